@@ -1,0 +1,68 @@
+//! The steps of an execution. Validators are identified by their index among the honest ones.
+
+use std::fmt;
+
+use crate::state::Transfer;
+
+/// One atomic step, chosen by the adversary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// `validator` locks the slot and signs a vote, which the adversary keeps for a certificate.
+    Vote { validator: usize, transfer: Transfer },
+    /// `validator` loses its disk, detects the loss and begins a recovery attempt.
+    LoseDisk { validator: usize },
+    /// `validator` begins a new attempt with its disk intact: it restarted in mid-recovery, or was
+    /// shown a higher announcement of its own.
+    Restart { validator: usize },
+    /// `source` signs a status for the current attempt of `validator`.
+    Status { validator: usize, source: usize },
+    /// `validator` announces an incarnation above all that its honest sources know. A Byzantine
+    /// source may have shown it any earlier announcement.
+    Announce { validator: usize, incarnation: u8 },
+    /// `reporter` records the announcement of `validator` and signs the page that covers the slot.
+    Report { validator: usize, reporter: usize },
+    /// `reporter` signs a later page of its report, with its current view and archive position.
+    ReportPage { validator: usize, reporter: usize },
+    /// `validator` catches up, adopts the reported views and locks, and becomes active.
+    Finish { validator: usize },
+    /// `validator` gains a lock that adds no vote to a certificate: by a vote that the adversary
+    /// discards or, while recovering, from its old disk or a Byzantine report.
+    Lock { validator: usize, transfer: Transfer },
+    /// `validator` records an announcement of `subject`, current or abandoned.
+    Record { validator: usize, subject: usize, incarnation: u8 },
+    /// `validator` applies the slot's certificate, which releases its lock.
+    Apply { validator: usize },
+    /// The disk of `validator` is rolled back to its watermark, which it cannot detect.
+    RollBackToWatermark { validator: usize },
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Vote { validator, transfer } => write!(f, "v{validator} votes for {transfer:?}"),
+            Self::LoseDisk { validator } => write!(f, "v{validator} loses its disk"),
+            Self::Restart { validator } => write!(f, "v{validator} begins a new attempt"),
+            Self::Status { validator, source } => {
+                write!(f, "v{source} signs a status for v{validator}")
+            }
+            Self::Announce { validator, incarnation } => {
+                write!(f, "v{validator} announces incarnation {incarnation}")
+            }
+            Self::Report { validator, reporter } => {
+                write!(f, "v{reporter} reports to v{validator}")
+            }
+            Self::ReportPage { validator, reporter } => {
+                write!(f, "v{reporter} signs a later page for v{validator}")
+            }
+            Self::Finish { validator } => write!(f, "v{validator} finishes recovery"),
+            Self::Lock { validator, transfer } => write!(f, "v{validator} locks {transfer:?}"),
+            Self::Record { validator, subject, incarnation } => {
+                write!(f, "v{validator} records incarnation {incarnation} of v{subject}")
+            }
+            Self::Apply { validator } => write!(f, "v{validator} applies the certificate"),
+            Self::RollBackToWatermark { validator } => {
+                write!(f, "v{validator} is rolled back to its watermark")
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The global state: the honest validators, and the signed messages that the adversary holds.
+
+/// The honest validators of the largest modelled committee: n - f with n = 7.
+pub const MAX_HONEST_COUNT: usize = 5;
+
+/// One value per honest validator. Entries beyond the committee keep their default.
+pub type PerValidator<T> = [T; MAX_HONEST_COUNT];
+
+/// One of the two conflicting transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Transfer {
+    A,
+    B,
+}
+
+/// What a validator or a set of reports holds for the slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Slot {
+    #[default]
+    Unlocked,
+    Locked(Transfer),
+    /// Locks on both transfers were merged, so the validator abstains.
+    Conflict,
+    /// A certificate was applied, which released the lock.
+    Applied,
+}
+
+impl Slot {
+    /// Whether a validator in this state may vote for `transfer`.
+    pub fn accepts_transfer(self, transfer: Transfer) -> bool {
+        self == Slot::Unlocked || self == Slot::Locked(transfer)
+    }
+
+    /// Raises `self` to the least state that refuses everything that either state refuses.
+    pub fn merge_slot(&mut self, other: Slot) {
+        *self = match (*self, other) {
+            (Slot::Locked(left), Slot::Locked(right)) if left != right => Slot::Conflict,
+            (left, right) => left.max(right),
+        };
+    }
+}
+
+/// The highest known incarnation of each validator. The holder's own entry is its incarnation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct View(pub PerValidator<u8>);
+
+impl View {
+    /// Raises the entry of `subject` to at least `incarnation`.
+    pub fn record_incarnation(&mut self, subject: usize, incarnation: u8) {
+        self.0[subject] = self.0[subject].max(incarnation);
+    }
+
+    /// Raises every entry to at least its value in `other`.
+    pub fn merge_view(&mut self, other: View) {
+        for (subject, incarnation) in other.0.into_iter().enumerate() {
+            self.record_incarnation(subject, incarnation);
+        }
+    }
+}
+
+/// Votes, statuses or reports of distinct honest validators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MessageSet {
+    pub signers: PerValidator<bool>,
+    /// The maximum of the messages' views. If the messages are pairwise compatible, each signer's
+    /// entry is the incarnation that it signed with.
+    pub view: View,
+}
+
+impl MessageSet {
+    pub fn count_signers(&self) -> usize {
+        self.signers.iter().filter(|&&has_signed| has_signed).count()
+    }
+
+    /// Whether a message of `signer` with `view` is compatible with those of all other signers:
+    /// neither view has a higher incarnation for the other's signer than that signer's own.
+    pub fn is_compatible(&self, signer: usize, view: View) -> bool {
+        self.view.0[signer] <= view.0[signer]
+            && (0..MAX_HONEST_COUNT)
+                .filter(|&other| other != signer && self.signers[other])
+                .all(|other| view.0[other] <= self.view.0[other])
+    }
+
+    pub fn add_message(&mut self, signer: usize, view: View) {
+        self.signers[signer] = true;
+        self.view.merge_view(view);
+    }
+}
+
+/// A validator's progress through recovery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Phase {
+    /// Not recovering.
+    #[default]
+    Active,
+    /// Collecting statuses, in order to choose an incarnation.
+    Polling,
+    /// Collecting reports for the announced incarnation.
+    Announced,
+}
+
+/// An honest validator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Validator {
+    pub phase: Phase,
+    pub slot: Slot,
+    pub view: View,
+    /// The statuses (while polling) or reports (once announced) that carry this attempt's nonce.
+    pub replies: MessageSet,
+    /// The merged locks and archives of the reports in `replies`.
+    pub reported_slot: Slot,
+    /// The view at the watermark's log position. Tracked only if the watermark omits reports.
+    pub watermark_view: View,
+}
+
+/// A state of the whole system.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct State {
+    pub validators: PerValidator<Validator>,
+    /// The votes that the adversary holds, indexed by [`Transfer`].
+    pub votes: [MessageSet; 2],
+    /// Each validator's highest announcement. The adversary holds it and all lower ones.
+    pub announced: View,
+    pub loss_count: u8,
+    pub restart_count: u8,
+}

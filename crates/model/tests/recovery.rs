@@ -1,0 +1,123 @@
+//! With all rules no execution certifies both transfers. Without any one rule, some execution does.
+
+use std::num::NonZeroUsize;
+
+use quorumpay_model::{Config, ConfigError, Outcome, Protocol, Replay, Rule, Search, check_model};
+
+fn build_config(validator_count: usize, max_loss_count: u8, max_restart_count: u8) -> Config {
+    Config {
+        validator_count,
+        max_loss_count,
+        max_restart_count,
+        all_actions: false,
+        removed_rule: None,
+    }
+}
+
+fn check_config(config: Config, search: Search) -> Outcome {
+    check_model(Protocol::new(config).unwrap(), search, NonZeroUsize::MIN)
+}
+
+fn assert_safe(config: Config) {
+    let outcome = check_config(config, Search::DepthFirst);
+    assert_eq!(outcome.counterexample, None);
+    assert_eq!(outcome.unreached_properties, [""; 0]);
+}
+
+/// Finds a counterexample without `rule`, and checks that the complete protocol refuses it.
+fn assert_rule_is_needed(rule: Rule, config: Config) {
+    let weakened = Config { removed_rule: Some(rule), ..config };
+    let trace =
+        check_config(weakened, Search::BreadthFirst).counterexample.expect("counterexample");
+    let replay_trace = |config| Protocol::new(config).unwrap().replay_trace(&trace);
+
+    assert_eq!(replay_trace(weakened), Replay::Completed { certificate_count: 2 });
+    let replay = replay_trace(Config { all_actions: true, ..config });
+    assert!(matches!(replay, Replay::Refused(_)), "{replay:?} for {trace:#?}");
+}
+
+#[test]
+fn four_validators_are_safe_with_three_losses_and_two_restarts() {
+    assert_safe(build_config(4, 3, 2));
+}
+
+#[test]
+fn four_validators_are_safe_with_two_losses_and_all_actions() {
+    assert_safe(Config { all_actions: true, ..build_config(4, 2, 0) });
+}
+
+#[test]
+fn five_and_six_validators_are_safe_with_two_losses() {
+    assert_safe(build_config(5, 2, 0));
+    assert_safe(build_config(6, 2, 0));
+}
+
+#[test]
+fn seven_validators_are_safe_with_two_losses_and_one_restart() {
+    assert_safe(build_config(7, 2, 1));
+}
+
+#[test]
+fn votes_must_be_compatible() {
+    assert_rule_is_needed(Rule::CompatibleVotes, build_config(4, 1, 0));
+}
+
+#[test]
+fn watermark_must_cover_reports() {
+    assert_rule_is_needed(Rule::WatermarkCoversReports, build_config(4, 2, 0));
+}
+
+#[test]
+fn recovery_must_catch_up_to_reports() {
+    assert_rule_is_needed(Rule::CatchUp, build_config(4, 1, 0));
+}
+
+#[test]
+fn recovery_must_adopt_views() {
+    assert_rule_is_needed(Rule::AdoptViews, build_config(4, 2, 0));
+}
+
+#[test]
+fn reports_must_be_compatible() {
+    assert_rule_is_needed(Rule::CompatibleReports, build_config(7, 2, 0));
+}
+
+#[test]
+fn status_sources_must_be_active() {
+    assert_rule_is_needed(Rule::ActiveStatusSources, build_config(4, 3, 0));
+}
+
+#[test]
+fn reporters_must_be_active() {
+    assert_rule_is_needed(Rule::ActiveReporters, build_config(4, 2, 0));
+}
+
+#[test]
+fn conflicts_must_be_reported() {
+    assert_rule_is_needed(Rule::ReportConflicts, build_config(4, 2, 0));
+}
+
+#[test]
+fn report_pages_must_share_one_incarnation() {
+    assert_rule_is_needed(Rule::SingleIncarnationReports, build_config(7, 2, 0));
+}
+
+#[test]
+fn higher_own_incarnation_must_not_be_adopted() {
+    assert_rule_is_needed(Rule::RejectHigherOwnIncarnation, build_config(4, 2, 2));
+}
+
+#[test]
+fn check_without_losses_reports_unreached_recovery() {
+    let outcome = check_config(build_config(4, 0, 0), Search::DepthFirst);
+    assert!(outcome.unreached_properties.contains(&"a recovery completes"));
+    assert!(!outcome.unreached_properties.contains(&"a certificate forms"));
+}
+
+#[test]
+fn unrepresentable_configs_are_rejected() {
+    let get_error = |config| Protocol::new(config).unwrap_err();
+    assert_eq!(get_error(build_config(3, 1, 0)), ConfigError::ValidatorCount(3));
+    assert_eq!(get_error(build_config(8, 1, 0)), ConfigError::ValidatorCount(8));
+    assert_eq!(get_error(build_config(4, 200, 56)), ConfigError::AttemptCount(256));
+}
