@@ -1,0 +1,99 @@
+//! Batches: unrelated transfers under one Merkle root, so that a validator signs once for all.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    BatchId, CertificateError, Domain, Hash, IndexSet, NetworkId, RecordId, SignedTransfer,
+    Transfer, TransferId, codec, compute_transfer_ids, limits::MAX_BATCH_OUTPUTS,
+    merkle::MerkleTree,
+};
+
+/// At least one signed transfer, within the batch bounds of [`crate::limits`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Batch {
+    pub transfers: Vec<SignedTransfer>,
+}
+
+impl Batch {
+    pub fn compute_ids(&self, network_id: &NetworkId) -> Vec<TransferId> {
+        compute_transfer_ids(network_id, self.transfers.iter().map(|signed| &signed.transfer))
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let transfers: Vec<SignedTransfer> = codec::read_list(reader)?;
+        check_batch_size(transfers.iter().map(|signed| &signed.transfer))?;
+        Ok(Self { transfers })
+    }
+}
+
+pub(crate) fn check_batch_size<'a>(
+    transfers: impl Iterator<Item = &'a Transfer>,
+) -> io::Result<()> {
+    match transfers.map(|transfer| transfer.get_outputs().len()).sum() {
+        1..=MAX_BATCH_OUTPUTS => Ok(()),
+        count => Err(codec::reject(format!(
+            "batch has {count} outputs, expected 1 to {MAX_BATCH_OUTPUTS}"
+        ))),
+    }
+}
+
+/// The Merkle tree over the transfer ids of a batch, or over some of them and their cover.
+#[derive(Clone, Debug)]
+pub struct BatchTree {
+    tree: MerkleTree,
+    batch_id: BatchId,
+}
+
+impl BatchTree {
+    /// Builds the tree of a whole batch.
+    pub fn build(ids: &[TransferId]) -> Self {
+        Self::from_tree(MerkleTree::build(Domain::BatchNode, ids.iter().map(|id| id.0)))
+    }
+
+    /// Builds the tree from the `ids` of the transfers at `indexes`, and the cover of `indexes`.
+    pub fn build_partial(
+        leaf_count: u16,
+        indexes: &IndexSet,
+        ids: &[TransferId],
+        cover: &[Hash],
+    ) -> Result<Self, CertificateError> {
+        let (index_count, transfer_count) = (indexes.len(), ids.len());
+        if index_count != transfer_count {
+            return Err(CertificateError::WrongTransferCount { index_count, transfer_count });
+        }
+        let leaves = indexes.iter().zip(ids.iter().map(|id| id.0)).collect();
+        MerkleTree::build_partial(Domain::BatchNode, leaf_count.into(), leaves, cover)
+            .map(Self::from_tree)
+    }
+
+    fn from_tree(tree: MerkleTree) -> Self {
+        let leaf_count = (tree.get_leaf_count() as u16).to_le_bytes();
+        let batch_id = BatchId(Domain::Batch.hash(&[&leaf_count, &tree.get_root()]));
+        Self { tree, batch_id }
+    }
+
+    pub fn get_batch_id(&self) -> BatchId {
+        self.batch_id
+    }
+
+    pub fn get_leaf_count(&self) -> u16 {
+        self.tree.get_leaf_count() as u16
+    }
+
+    /// Returns the hashes that cover the leaves outside `indexes`, which are ascending and among
+    /// those that built the tree. For one index, that is its Merkle path.
+    pub fn get_cover(&self, indexes: impl IntoIterator<Item = usize>) -> Vec<Hash> {
+        self.tree.get_cover(indexes.into_iter())
+    }
+}
+
+impl BatchId {
+    /// Returns the id of the record that holds the transfers at `indexes`.
+    pub fn compute_record_id(&self, indexes: &IndexSet) -> RecordId {
+        RecordId(Domain::Record.hash(&[&self.0, &codec::encode(indexes)]))
+    }
+}

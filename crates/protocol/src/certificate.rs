@@ -1,0 +1,166 @@
+//! Certificates of one transfer or one payment, which verify offline.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_crypto::HashBatch;
+
+use crate::{
+    BatchTree, Domain, Hash, IndexSet, Network, Output, Record, Transfer, TransferHeader,
+    TransferId, ValidatorIndex, Vote,
+    codec::{self, DecodeError, read_list, read_validator_list},
+    limits::MAX_BATCH_TRANSFERS,
+    merkle::MerkleTree,
+};
+
+/// Why a certificate or a record proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    #[error("certificate has {vote_count} votes, a quorum is {quorum}")]
+    TooFewVotes { vote_count: usize, quorum: usize },
+    #[error("the vote of validator {0} is repeated or out of order")]
+    RepeatedSigner(ValidatorIndex),
+    #[error("validator {0} is not in the committee")]
+    UnknownSigner(ValidatorIndex),
+    #[error("the vote of validator {0} has a lower incarnation than another vote's view")]
+    SupersededVote(ValidatorIndex),
+    #[error("invalid vote signature: the votes are not for this transfer, Merkle path and network")]
+    InvalidSignature,
+    #[error("fewer than a quorum of the votes accept the transfer at index {index}")]
+    NotAccepted { index: usize },
+    #[error("a leaf index is missing or not below the leaf count {leaf_count}")]
+    LeafOutOfRange { leaf_count: usize },
+    #[error("a Merkle path of {hash_count} hashes does not fit the leaf indexes")]
+    WrongPathLength { hash_count: usize },
+    #[error("record has {transfer_count} transfers for {index_count} indexes")]
+    WrongTransferCount { index_count: usize, transfer_count: usize },
+}
+
+/// Proves that one transfer id is final: its Merkle path in a batch, and that batch's votes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalityProof {
+    pub leaf_count: u16,
+    pub index: u16,
+    #[borsh(deserialize_with = "read_list")]
+    pub path: Vec<Hash>,
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub votes: Arc<[Vote]>,
+}
+
+impl FinalityProof {
+    fn get_indexes(&self) -> Result<IndexSet, CertificateError> {
+        match usize::from(self.index) {
+            index @ ..MAX_BATCH_TRANSFERS => Ok(IndexSet::from_iter([index])),
+            _ => Err(CertificateError::LeafOutOfRange { leaf_count: self.leaf_count.into() }),
+        }
+    }
+
+    fn verify(&self, network: &Network, id: TransferId) -> Result<TransferId, CertificateError> {
+        let indexes = self.get_indexes()?;
+        let tree = BatchTree::build_partial(self.leaf_count, &indexes, &[id], &self.path)?;
+        tree.verify_certified(network.get_committee(), &indexes, &self.votes)?;
+        Ok(id)
+    }
+}
+
+/// One final transfer. Any validator applies it without the rest of its batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    pub transfer: Transfer,
+    pub proof: FinalityProof,
+}
+
+impl Certificate {
+    /// Builds the certificate of `transfer`, which is the leaf at `index` of `tree`.
+    pub fn new(transfer: Transfer, tree: &BatchTree, index: usize, votes: Arc<[Vote]>) -> Self {
+        let (leaf_count, path) = (tree.get_leaf_count(), tree.get_cover([index]));
+        Self { transfer, proof: FinalityProof { leaf_count, index: index as u16, path, votes } }
+    }
+
+    /// Returns the transfer id if the transfer is final on `network`.
+    pub fn verify(&self, network: &Network) -> Result<TransferId, CertificateError> {
+        self.proof.verify(network, self.transfer.compute_id(network.get_id()))
+    }
+
+    /// Returns the form in which validators apply the certificate.
+    pub fn to_record(&self) -> Result<Record, CertificateError> {
+        Ok(Record {
+            leaf_count: self.proof.leaf_count,
+            indexes: self.proof.get_indexes()?,
+            cover: self.proof.path.clone(),
+            votes: self.proof.votes.clone(),
+            transfers: vec![self.transfer.clone()],
+        })
+    }
+
+    /// Returns a certificate for each output that discloses that output alone.
+    pub fn iter_payments(&self) -> impl Iterator<Item = PaymentCertificate> + '_ {
+        let tree = self.transfer.build_output_tree();
+        let outputs = self.transfer.get_outputs().iter().enumerate();
+        outputs.map(move |(index, output)| PaymentCertificate {
+            header: self.transfer.get_header(),
+            output_index: index as u16,
+            output: output.clone(),
+            output_path: tree.get_cover([index].into_iter()),
+            proof: self.proof.clone(),
+        })
+    }
+}
+
+/// One output of a final transfer, such as one salary of a payroll, without the other outputs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentCertificate {
+    pub header: TransferHeader,
+    pub output_index: u16,
+    pub output: Output,
+    #[borsh(deserialize_with = "read_list")]
+    pub output_path: Vec<Hash>,
+    pub proof: FinalityProof,
+}
+
+impl PaymentCertificate {
+    /// Returns the transfer id if the output belongs to a transfer that is final on `network`.
+    pub fn verify(&self, network: &Network) -> Result<TransferId, CertificateError> {
+        let mut leaf = HashBatch::default();
+        self.output.push_leaf(&mut leaf);
+        let leaves = vec![(self.output_index.into(), leaf.finish()[0])];
+        let output_count = self.header.output_count.into();
+        let tree =
+            MerkleTree::build_partial(Domain::OutputNode, output_count, leaves, &self.output_path)?;
+        let mut id = HashBatch::default();
+        self.header.push_id(network.get_id(), &tree.get_root(), &mut id);
+        self.proof.verify(network, TransferId(id.finish()[0]))
+    }
+}
+
+/// A certificate as a file stores it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CertificateFile {
+    Transfer(Certificate),
+    Payment(PaymentCertificate),
+}
+
+impl CertificateFile {
+    const MAGIC: [u8; 4] = *b"QPCF";
+    const VERSION: u8 = 1;
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(Self::MAGIC, Self::VERSION, self))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let reason = match bytes.strip_prefix(&Self::MAGIC) {
+            Some([Self::VERSION, body @ ..]) => return codec::decode(body),
+            Some([version, ..]) => format!("certificate file version {version} is unsupported"),
+            _ => "not a certificate file".into(),
+        };
+        Err(codec::reject(reason).into())
+    }
+
+    pub fn verify(&self, network: &Network) -> Result<TransferId, CertificateError> {
+        match self {
+            Self::Transfer(certificate) => certificate.verify(network),
+            Self::Payment(certificate) => certificate.verify(network),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! QuorumPay's messages, their canonical encoding, and certificate verification.
+//!
+//! A sender signs a [`Transfer`] for one [`Slot`]. A gateway puts unrelated transfers into a
+//! [`Batch`], and each validator answers with one [`Vote`] for the whole batch. A quorum of
+//! accepting votes makes a transfer final: a [`Certificate`] proves that for one transfer, and a
+//! [`Record`] for many. `docs/protocol.md` specifies the bytes.
+
+mod account;
+mod amount;
+mod batch;
+mod certificate;
+pub mod codec;
+mod committee;
+pub mod genesis;
+mod hash;
+mod index_set;
+pub mod limits;
+mod merkle;
+pub mod message;
+mod network;
+mod record;
+pub mod recovery;
+mod statement;
+pub mod testing;
+mod transfer;
+mod view;
+mod vote;
+
+pub use account::{AccountState, Address, AddressError, AddressPrefix};
+pub use amount::{Amount, AmountError};
+pub use batch::{Batch, BatchTree};
+pub use certificate::{
+    Certificate, CertificateError, CertificateFile, FinalityProof, PaymentCertificate,
+};
+pub use committee::{Committee, ValidatorIndex};
+pub use hash::{BatchId, ChainHash, CommitteeId, Domain, Hash, NetworkId, RecordId, TransferId};
+pub use index_set::IndexSet;
+pub use network::{GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry};
+pub use quorumpay_crypto::SigningKey;
+pub use record::{EncodedRecord, HashedRecord, Record};
+pub use statement::{Signature, Signed, Statement};
+pub use transfer::{
+    EquivocationProof, Memo, Output, Outputs, SignedTransfer, Slot, Transfer, TransferError,
+    TransferHeader, compute_transfer_ids,
+};
+pub use view::{Announcement, Incarnation, View};
+pub use vote::{Ballot, BatchCertificate, Vote, get_certified_indexes, verify_votes};

@@ -1,0 +1,21 @@
+//! The protocol's bounds. Decoders enforce them before they allocate.
+
+/// The smallest committee that tolerates one faulty validator.
+pub const MIN_VALIDATORS: usize = 4;
+/// A validator index is one byte.
+pub const MAX_VALIDATORS: usize = 256;
+/// Outputs of one transfer: a payroll of 100,000 rows takes 25 round trips.
+pub const MAX_OUTPUTS: usize = 4096;
+/// Bytes of one memo: enough for an invoice reference or a hash in hexadecimal.
+pub const MAX_MEMO_BYTES: usize = 64;
+/// Transfers of one batch: 20 ms of the peak rate through one gateway.
+pub const MAX_BATCH_TRANSFERS: usize = 4096;
+/// Outputs of one batch. At 107 bytes for the largest output, they take 1.8 MB.
+pub const MAX_BATCH_OUTPUTS: usize = 4 * MAX_OUTPUTS;
+/// Items of any other list in a message, so that an [`crate::IndexSet`] can refer to them.
+pub const MAX_LIST_LENGTH: usize = MAX_BATCH_TRANSFERS;
+/// A list of variable-size items ends with the first item that takes it past this size.
+pub const TARGET_LIST_BYTES: usize = 1 << 20;
+/// One frame: [`TARGET_LIST_BYTES`] plus the largest record (2.1 MB of transfers and hashes, and
+/// 1.5 MB for 256 votes of the largest size), rounded up.
+pub const MAX_FRAME_BYTES: usize = 6 << 20;

@@ -1,0 +1,112 @@
+//! Binary Merkle trees of which only some leaves may be known.
+//!
+//! Each level pairs adjacent nodes, and an unpaired last node moves up unchanged. A **cover** of a
+//! set of leaves lists the sibling hashes that those leaves do not determine, level by level from
+//! the leaves and from left to right. The cover of one leaf is its Merkle path.
+
+use quorumpay_crypto::HashBatch;
+
+use crate::{CertificateError, Domain, Hash};
+
+/// The known nodes of one level with their indexes, ascending.
+type Level = Vec<(usize, Hash)>;
+
+#[derive(Clone, Debug)]
+pub struct MerkleTree {
+    leaf_count: usize,
+    /// Every level below the root, with the cover's hashes filled in.
+    levels: Vec<Level>,
+    root: Hash,
+}
+
+impl MerkleTree {
+    /// Builds the tree over all of its leaves, of which there is at least one.
+    pub fn build(domain: Domain, leaves: impl ExactSizeIterator<Item = Hash>) -> Self {
+        Self::build_partial(domain, leaves.len(), leaves.enumerate().collect(), &[])
+            .expect("a complete, non-empty set of leaves needs no cover")
+    }
+
+    /// Builds the tree from ascending `(index, hash)` leaves and exactly their cover.
+    pub fn build_partial(
+        domain: Domain,
+        leaf_count: usize,
+        leaves: Level,
+        cover: &[Hash],
+    ) -> Result<Self, CertificateError> {
+        if leaves.last().is_none_or(|(index, _)| *index >= leaf_count) {
+            return Err(CertificateError::LeafOutOfRange { leaf_count });
+        }
+        let wrong_length = CertificateError::WrongPathLength { hash_count: cover.len() };
+        let mut cover = cover.iter().copied();
+        let mut levels = Vec::new();
+        let (mut known, mut width) = (leaves, leaf_count);
+        while width > 1 {
+            let level = fill_siblings(known, width, &mut cover).ok_or(wrong_length.clone())?;
+            known = hash_level(domain, &level);
+            levels.push(level);
+            width = width.div_ceil(2);
+        }
+        match cover.next() {
+            None => Ok(Self { leaf_count, levels, root: known[0].1 }),
+            Some(_) => Err(wrong_length),
+        }
+    }
+
+    pub fn get_root(&self) -> Hash {
+        self.root
+    }
+
+    pub fn get_leaf_count(&self) -> usize {
+        self.leaf_count
+    }
+
+    /// Returns the cover of ascending `indexes`, which are among the leaves that built the tree.
+    pub fn get_cover(&self, indexes: impl Iterator<Item = usize>) -> Vec<Hash> {
+        let mut indexes: Vec<usize> = indexes.collect();
+        let mut cover = Vec::new();
+        for level in &self.levels {
+            for siblings in indexes.chunk_by(|left, right| left / 2 == right / 2) {
+                // The search fails only for an unpaired last node.
+                if let [index] = siblings
+                    && let Ok(position) = level.binary_search_by_key(&(index ^ 1), |node| node.0)
+                {
+                    cover.push(level[position].1);
+                }
+            }
+            indexes.iter_mut().for_each(|index| *index /= 2);
+            indexes.dedup();
+        }
+        cover
+    }
+}
+
+/// Adds each missing sibling from `cover`. Returns `None` if the cover is too short.
+fn fill_siblings(
+    known: Level,
+    width: usize,
+    cover: &mut impl Iterator<Item = Hash>,
+) -> Option<Level> {
+    if known.len() == width {
+        return Some(known);
+    }
+    let mut level = Vec::with_capacity(2 * known.len());
+    for siblings in known.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
+        match *siblings {
+            [node] if node.0 % 2 == 1 => level.extend([(node.0 - 1, cover.next()?), node]),
+            [node] if node.0 + 1 < width => level.extend([node, (node.0 + 1, cover.next()?)]),
+            _ => level.extend_from_slice(siblings),
+        }
+    }
+    Some(level)
+}
+
+/// Returns the parents of a level in which only the last node may lack its sibling.
+fn hash_level(domain: Domain, level: &[(usize, Hash)]) -> Level {
+    let (pairs, unpaired) = level.as_chunks::<2>();
+    let mut hashes = HashBatch::with_capacity(pairs.len());
+    for [left, right] in pairs {
+        hashes.push(&[&[domain as u8], &left.1, &right.1]);
+    }
+    let parents = pairs.iter().map(|[left, _]| left.0 / 2).zip(hashes.finish());
+    parents.chain(unpaired.iter().map(|(index, hash)| (index / 2, *hash))).collect()
+}

@@ -1,0 +1,249 @@
+//! The requests that a validator serves, and its responses.
+//!
+//! Each frame is one [`Envelope`]. Every request gets one response with the same id, in any order,
+//! and no response leaves before the state that it depends on is durable.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountState, Address, Amount, Announcement, Batch, BatchCertificate, Certificate, Domain,
+    EncodedRecord, EquivocationProof, Hash, Incarnation, RecordId, Signed, SignedTransfer, Slot,
+    Statement, Vote,
+    codec::{self, read_list, read_validator_list},
+    recovery::{
+        ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
+    },
+};
+
+/// The protocol name and version that the TLS handshake negotiates.
+pub const VALIDATOR_PROTOCOL: &str = "quorumpay-validator/1";
+
+/// A message with the id that the client chose for the request.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Envelope<T> {
+    pub id: u64,
+    pub body: T,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Answered by [`Response::Vote`]. The validator keeps the batch for a while for `Certify`.
+    Vote(Arc<Batch>),
+    /// Applies the transfers that the votes certify, from a batch that the validator has kept.
+    /// Answered by [`Response::Applied`] with one result, or by [`Rejection::UnknownBatch`].
+    Certify(BatchCertificate),
+    /// Applies records in order. Answered by [`Response::Applied`] with one result for each.
+    Apply(#[borsh(deserialize_with = "read_list")] Vec<EncodedRecord>),
+    /// Answered by [`Response::Read`].
+    Read(ReadRequest),
+    /// Answered by [`Response::Slots`].
+    QuerySlots(#[borsh(deserialize_with = "read_list")] Vec<Slot>),
+    /// Answered by [`Response::Certificate`], which is `None` unless the slot is in the sender's
+    /// last applied record.
+    GetCertificate(Slot),
+    /// Stores the proofs that are valid and for an open slot. Answered by [`Response::Done`].
+    SubmitProofs(#[borsh(deserialize_with = "read_list")] Vec<EquivocationProof>),
+    /// Lists up to `limit` record ids from position `start`. Answered by [`Response::RecordIds`].
+    ListRecords { start: u64, limit: u16 },
+    /// Reads the records at these positions. Answered by [`Response::Records`].
+    FetchRecords(#[borsh(deserialize_with = "read_list")] Vec<u64>),
+    /// Lists the slots that have been locked for over a second and have no equivocation proof, in
+    /// the order in which they were locked, from a cursor that starts at 0. Answered by
+    /// [`Response::Locks`].
+    ListLocks { cursor: u64 },
+    /// Records announcements in the view. Answered by [`Response::Done`].
+    Announce(#[borsh(deserialize_with = "read_validator_list")] Vec<Announcement>),
+    /// Answered by [`Response::Attestation`].
+    Attest(Challenge),
+    /// Records announcements, and then answers with [`Response::Report`].
+    Report {
+        challenge: Challenge,
+        #[borsh(deserialize_with = "read_validator_list")]
+        announcements: Vec<Announcement>,
+        start: u32,
+    },
+    /// Accepted from the validator's own relay only. Answered by [`Response::Task`].
+    Recover(RecoveryInput),
+    /// Answered by [`Response::Status`].
+    GetStatus,
+    /// Summarizes one page of accounts from local index `start`, and lists those in `bucket`.
+    /// Answered by [`Response::Audit`].
+    Audit { start: u32, seed: u64, bucket: Option<u8> },
+}
+
+/// A list of variable-size items may answer only a prefix of the request, but at least one item.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Rejected(Rejection),
+    Done,
+    Vote(VoteReply),
+    Applied(#[borsh(deserialize_with = "read_list")] Vec<ApplyResult>),
+    Read(Signed<ReadReply>),
+    Slots(#[borsh(deserialize_with = "read_list")] Vec<SlotStatus>),
+    Certificate(Option<Box<Certificate>>),
+    RecordIds(RecordIds),
+    /// Ends before the first position that the archive lacks, and so may be empty.
+    Records(#[borsh(deserialize_with = "read_list")] Vec<EncodedRecord>),
+    Locks {
+        #[borsh(deserialize_with = "read_list")]
+        slots: Vec<Slot>,
+        /// The cursor of the next request. It equals the request's at the end of the list, and is 0
+        /// if the request's was beyond the end.
+        cursor: u64,
+    },
+    Attestation(Box<Signed<Attestation>>),
+    Report(Signed<ReportPage>),
+    Task(RecoveryTask),
+    Status(Status),
+    Audit(AuditPage),
+}
+
+/// Why a validator did not serve a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the validator is overloaded; resend the request")]
+    Overloaded,
+    #[error("the validator is starting or recovering")]
+    NotActive,
+    #[error("the validator's disk is full")]
+    DiskFull,
+    #[error("a signature in the request is invalid")]
+    InvalidSignature,
+    #[error("the validator does not hold the batch; send the record")]
+    UnknownBatch,
+    #[error("only the validator's own relay may send this request")]
+    Unauthorized,
+    #[error("the validator cannot read the requested data from its disk")]
+    Unreadable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VoteReply {
+    pub vote: Vote,
+    /// An unsigned hint for each refused index, in order.
+    #[borsh(deserialize_with = "read_list")]
+    pub reasons: Vec<RefusalReason>,
+    /// The signature that proves each entry of the vote's view.
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub announcements: Vec<Announcement>,
+}
+
+/// The vote rule that a transfer violates at one validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RefusalReason {
+    /// A certificate for the slot is applied.
+    Applied,
+    /// An earlier slot of the sender is not applied.
+    SequenceGap,
+    InsufficientFunds,
+    /// The slot is locked on another transfer, or the validator abstains on it.
+    Conflict,
+}
+
+/// What became of one record or batch certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ApplyResult {
+    /// Every slot of the record is durably applied, by this request or earlier.
+    Applied(RecordId),
+    /// Every transfer is durable, and some wait for other certificates.
+    Deferred(RecordId),
+    /// Some transfers cannot be applied yet and were not kept. This is no acknowledgment.
+    Declined,
+    /// The record is malformed, or its votes do not certify it.
+    Invalid,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReadRequest {
+    pub nonce: [u8; 16],
+    #[borsh(deserialize_with = "read_list")]
+    pub addresses: Vec<Address>,
+}
+
+impl ReadRequest {
+    /// Returns the context of the reply's signature.
+    pub fn compute_hash(&self) -> Hash {
+        Domain::ReadRequest.hash(&[&codec::encode(self)])
+    }
+}
+
+/// The state of each address of a [`ReadRequest`], in order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReadReply {
+    #[borsh(deserialize_with = "read_list")]
+    pub accounts: Vec<AccountState>,
+}
+
+impl Statement for ReadReply {
+    const DOMAIN: Domain = Domain::ReadReply;
+    type Context = Hash;
+}
+
+/// One slot at one validator. It is unsigned: the transfers in it carry their own signatures.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SlotStatus {
+    Applied,
+    /// An earlier slot of the sender is not applied.
+    SequenceGap,
+    /// The slot is the sender's next.
+    Open {
+        lock: Option<Box<SignedTransfer>>,
+        proof: Option<Box<EquivocationProof>>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordIds {
+    /// The position of the first id: the requested one, or the archive's end if that is lower. A
+    /// chain hash other than the expected one shows that the archive was rebuilt.
+    pub start: ArchiveCursor,
+    #[borsh(deserialize_with = "read_list")]
+    pub ids: Vec<RecordId>,
+    /// The length of the archive.
+    pub record_count: u64,
+}
+
+/// A validator's own, unsigned description of itself, for monitoring.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Status {
+    pub phase: Phase,
+    pub incarnation: Incarnation,
+    pub is_disk_full: bool,
+    pub account_count: u64,
+    pub record_count: u64,
+    /// Transfers applied since genesis. Equal certificate sets give equal counts.
+    pub applied_count: u64,
+    pub deferred_count: u64,
+    pub lock_count: u64,
+    pub proof_count: u64,
+}
+
+/// A summary of some accounts. Summed over all pages, it does not depend on the account order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AuditPage {
+    /// The start of the next page, or `None` on the last.
+    pub next: Option<u32>,
+    /// Pages with equal counts describe one state.
+    pub applied_count: u64,
+    pub balance_sum: Amount,
+    /// For each bucket, the wrapping sum of [`compute_audit_checksum`] over its accounts.
+    pub checksums: Box<[u64; 256]>,
+    #[borsh(deserialize_with = "read_list")]
+    pub accounts: Vec<(Address, AccountState)>,
+}
+
+/// Returns an account's audit bucket and checksum. The auditor draws `seed` at random, so a
+/// difference cannot be arranged to cancel out.
+pub fn compute_audit_checksum(seed: u64, address: &Address, state: &AccountState) -> (u8, u64) {
+    let mut bytes = [0; 56];
+    bytes[..32].copy_from_slice(&address.0);
+    bytes[32..40].copy_from_slice(&state.balance.0.to_le_bytes());
+    bytes[40..48].copy_from_slice(&state.next_sequence.to_le_bytes());
+    bytes[48..].copy_from_slice(&state.credit_count.to_le_bytes());
+    (address.0[0], xxhash_rust::xxh3::xxh3_64_with_seed(&bytes, seed))
+}

@@ -1,0 +1,145 @@
+//! The network file: everything that a client needs to reach a network and verify its certificates.
+
+use std::{
+    fmt, io,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Address, AddressError, AddressPrefix, Committee, Domain, NetworkId, codec,
+    genesis::GenesisSummary,
+    limits::{MAX_VALIDATORS, MIN_VALIDATORS},
+};
+
+/// The contents of `network.toml`. Endpoints, gateways and indexers are outside the network id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkFile {
+    /// Always [`NetworkFile::VERSION`].
+    pub version: u32,
+    pub name: String,
+    pub address_prefix: AddressPrefix,
+    pub epoch: u64,
+    /// Base URLs of indexers.
+    #[serde(default)]
+    pub indexers: Vec<String>,
+    pub genesis: GenesisSummary,
+    /// The committee, in index order.
+    pub validators: Vec<ValidatorEntry>,
+    #[serde(default)]
+    pub gateways: Vec<GatewayEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorEntry {
+    pub name: String,
+    #[serde(with = "hex")]
+    pub public_key: [u8; 32],
+    /// `host:port`.
+    pub endpoint: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayEntry {
+    #[serde(with = "hex")]
+    pub public_key: [u8; 32],
+    /// `host:port` of the binary interface.
+    pub endpoint: String,
+    /// Base URL of the HTTP API.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub http_url: Option<String>,
+}
+
+impl NetworkFile {
+    pub const VERSION: u32 = 1;
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML form")
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    #[error("cannot read the network file {path}: {error}")]
+    Unreadable { path: PathBuf, error: io::Error },
+    #[error("invalid network file: {0}")]
+    Malformed(#[from] toml::de::Error),
+    #[error("network file has version {0}, expected {expected}", expected = NetworkFile::VERSION)]
+    UnsupportedVersion(u32),
+    #[error("network has {0} validators, expected {MIN_VALIDATORS} to {MAX_VALIDATORS}")]
+    InvalidSize(usize),
+    #[error("validators[{0}].public_key repeats an earlier key")]
+    RepeatedKey(usize),
+    #[error("validators[{0}].public_key is not a valid Ed25519 key")]
+    InvalidKey(usize),
+}
+
+/// A validated network file with its id and committee. Share it with an `Arc`.
+pub struct Network {
+    file: NetworkFile,
+    id: NetworkId,
+    committee: Committee,
+}
+
+impl Network {
+    pub fn new(file: NetworkFile) -> Result<Self, NetworkError> {
+        if file.version != NetworkFile::VERSION {
+            return Err(NetworkError::UnsupportedVersion(file.version));
+        }
+        let keys: Vec<[u8; 32]> = file.validators.iter().map(|entry| entry.public_key).collect();
+        if !(MIN_VALIDATORS..=MAX_VALIDATORS).contains(&keys.len()) {
+            return Err(NetworkError::InvalidSize(keys.len()));
+        }
+        for (index, key) in keys.iter().enumerate() {
+            if keys[..index].contains(key) {
+                return Err(NetworkError::RepeatedKey(index));
+            }
+            if !quorumpay_crypto::is_valid_public_key(key) {
+                return Err(NetworkError::InvalidKey(index));
+            }
+        }
+        let identity = (&file.name, file.address_prefix.as_str(), &file.genesis, &keys);
+        let id = NetworkId(Domain::Network.hash(&[&codec::encode(&identity)]));
+        Ok(Self { committee: Committee::new(&id, file.epoch, keys), id, file })
+    }
+
+    pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
+        Self::new(toml::from_str(text)?)
+    }
+
+    pub fn load(path: &Path) -> Result<Self, NetworkError> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| NetworkError::Unreadable { path: path.into(), error })?;
+        Self::from_toml(&text)
+    }
+
+    pub fn get_file(&self) -> &NetworkFile {
+        &self.file
+    }
+
+    pub fn get_id(&self) -> &NetworkId {
+        &self.id
+    }
+
+    pub fn get_committee(&self) -> &Committee {
+        &self.committee
+    }
+
+    pub fn format_address(&self, address: &Address) -> String {
+        self.file.address_prefix.format_address(address)
+    }
+
+    pub fn parse_address(&self, text: &str) -> Result<Address, AddressError> {
+        self.file.address_prefix.parse_address(text)
+    }
+}
+
+impl fmt::Debug for Network {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Network({}, {})", self.file.name, self.id)
+    }
+}

@@ -1,0 +1,104 @@
+//! Records: certified transfers of one batch, with everything needed to verify them alone.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    BatchTree, Certificate, CertificateError, Committee, Hash, IndexSet, Network, NetworkId,
+    RecordId, Transfer, TransferId, Vote,
+    batch::check_batch_size,
+    codec::{self, DecodeError, read_list, read_validator_list},
+    compute_transfer_ids, verify_votes,
+};
+
+/// The transfers at `indexes` of a batch, the hashes that cover its other leaves, and its votes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub leaf_count: u16,
+    pub indexes: IndexSet,
+    #[borsh(deserialize_with = "read_list")]
+    pub cover: Vec<Hash>,
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub votes: Arc<[Vote]>,
+    #[borsh(deserialize_with = "read_transfers")]
+    pub transfers: Vec<Transfer>,
+}
+
+fn read_transfers(reader: &mut impl io::Read) -> io::Result<Vec<Transfer>> {
+    let transfers = read_list(reader)?;
+    check_batch_size(transfers.iter())?;
+    Ok(transfers)
+}
+
+impl Record {
+    /// Computes the transfer ids and the batch id. It does not verify the votes.
+    pub fn compute_hashes(self, network_id: &NetworkId) -> Result<HashedRecord, CertificateError> {
+        let ids = compute_transfer_ids(network_id, &self.transfers);
+        let tree = BatchTree::build_partial(self.leaf_count, &self.indexes, &ids, &self.cover)?;
+        Ok(HashedRecord { record: self, ids, tree })
+    }
+
+    /// Verifies that every transfer of the record is certified.
+    pub fn verify(self, network: &Network) -> Result<HashedRecord, CertificateError> {
+        let hashed = self.compute_hashes(network.get_id())?;
+        hashed.tree.verify_certified(
+            network.get_committee(),
+            &hashed.record.indexes,
+            &hashed.record.votes,
+        )?;
+        Ok(hashed)
+    }
+
+    pub fn encode(&self) -> EncodedRecord {
+        EncodedRecord(codec::encode(self))
+    }
+}
+
+impl BatchTree {
+    /// Verifies that `votes` certify the transfers at `indexes`. Every form of certificate ends here.
+    pub fn verify_certified(
+        &self,
+        committee: &Committee,
+        indexes: &IndexSet,
+        votes: &[Vote],
+    ) -> Result<(), CertificateError> {
+        let certified =
+            verify_votes(committee, &self.get_batch_id(), self.get_leaf_count(), votes)?;
+        match indexes.iter().find(|index| !certified.contains(*index)) {
+            Some(index) => Err(CertificateError::NotAccepted { index }),
+            None => Ok(()),
+        }
+    }
+}
+
+/// A record with the id of each of its transfers and its Merkle tree.
+#[derive(Clone, Debug)]
+pub struct HashedRecord {
+    pub record: Record,
+    pub ids: Vec<TransferId>,
+    pub tree: BatchTree,
+}
+
+impl HashedRecord {
+    pub fn compute_id(&self) -> RecordId {
+        self.tree.get_batch_id().compute_record_id(&self.record.indexes)
+    }
+
+    /// Returns the certificate of `record.transfers[position]`, if there is such a transfer.
+    pub fn extract_certificate(&self, position: usize) -> Option<Certificate> {
+        let index = self.record.indexes.iter().nth(position)?;
+        let transfer = self.record.transfers.get(position)?.clone();
+        Some(Certificate::new(transfer, &self.tree, index, self.record.votes.clone()))
+    }
+}
+
+/// A record in its encoding, which a relay forwards without decoding it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EncodedRecord(pub Vec<u8>);
+
+impl EncodedRecord {
+    pub fn decode(&self) -> Result<Record, DecodeError> {
+        codec::decode(&self.0)
+    }
+}

@@ -1,0 +1,105 @@
+//! A network whose keys are all known, for the tests of every crate and for the simulator.
+
+use std::sync::Arc;
+
+use quorumpay_crypto::{SigningKey, sha256};
+
+use crate::{
+    Address, AddressPrefix, Amount, Ballot, BatchId, BatchTree, Certificate, Memo, Network,
+    NetworkFile, Output, Record, SignedTransfer, Slot, Transfer, ValidatorEntry, ValidatorIndex,
+    Vote, compute_transfer_ids, genesis::write_genesis,
+};
+
+/// Equal parameters give equal keys, ids and signatures.
+pub struct TestNetwork {
+    pub network: Arc<Network>,
+    pub validator_keys: Vec<SigningKey>,
+    /// The genesis file, which funds the first accounts of [`TestNetwork::derive_account_key`].
+    pub genesis: Vec<u8>,
+}
+
+impl TestNetwork {
+    /// Builds a network in which account `i` starts with `balances[i]`.
+    pub fn new(validator_count: usize, balances: &[u64]) -> Self {
+        let validator_keys: Vec<_> =
+            (0..validator_count).map(|index| derive_key("validator", index)).collect();
+        let accounts = balances.iter().enumerate();
+        let accounts = accounts.map(|(index, units)| (Self::derive_address(index), Amount(*units)));
+        let mut genesis = Vec::new();
+        let summary = write_genesis(accounts, &mut genesis).expect("the supply fits in 64 bits");
+        let validators = validator_keys.iter().enumerate().map(|(index, key)| ValidatorEntry {
+            name: format!("validator-{index}"),
+            public_key: key.public_key(),
+            endpoint: "127.0.0.1:0".into(),
+        });
+        let file = NetworkFile {
+            version: NetworkFile::VERSION,
+            name: "test".into(),
+            address_prefix: AddressPrefix::new("qpt").expect("the prefix is valid"),
+            epoch: 0,
+            indexers: Vec::new(),
+            genesis: summary,
+            validators: validators.collect(),
+            gateways: Vec::new(),
+        };
+        let network = Arc::new(Network::new(file).expect("validator_count is within the limits"));
+        Self { network, validator_keys, genesis }
+    }
+
+    pub fn derive_account_key(account: usize) -> SigningKey {
+        derive_key("account", account)
+    }
+
+    pub fn derive_address(account: usize) -> Address {
+        Address::from(&Self::derive_account_key(account))
+    }
+
+    /// Signs a transfer with one output for each `(recipient, amount)`.
+    pub fn sign_transfer(
+        &self,
+        sender: usize,
+        sequence: u64,
+        outputs: &[(usize, u64)],
+    ) -> SignedTransfer {
+        let key = Self::derive_account_key(sender);
+        let outputs = outputs.iter().map(|(recipient, units)| Output {
+            recipient: Self::derive_address(*recipient),
+            amount: Amount(*units),
+            memo: Memo::default(),
+        });
+        Transfer::new(Slot { sender: Address::from(&key), sequence }, outputs.collect::<Vec<_>>())
+            .expect("the outputs are valid")
+            .sign(self.network.get_id(), &key)
+    }
+
+    pub fn sign_vote(&self, validator: usize, batch_id: &BatchId, ballot: Ballot) -> Vote {
+        let (signer, key) = (ValidatorIndex(validator as u8), &self.validator_keys[validator]);
+        Vote::sign(self.network.get_committee(), signer, key, batch_id, ballot)
+    }
+
+    /// Certifies `transfers` as one batch, with the votes of the first quorum of validators.
+    pub fn certify_batch(&self, transfers: &[SignedTransfer]) -> Record {
+        let transfers: Vec<_> = transfers.iter().map(|signed| signed.transfer.clone()).collect();
+        let tree = BatchTree::build(&compute_transfer_ids(self.network.get_id(), &transfers));
+        let votes = (0..self.network.get_committee().get_quorum())
+            .map(|validator| self.sign_vote(validator, &tree.get_batch_id(), Ballot::default()));
+        Record {
+            leaf_count: tree.get_leaf_count(),
+            indexes: (0..transfers.len()).collect(),
+            cover: Vec::new(),
+            votes: votes.collect(),
+            transfers,
+        }
+    }
+
+    /// Certifies one transfer in a batch of its own.
+    pub fn certify_transfer(&self, transfer: &SignedTransfer) -> Certificate {
+        let record = self.certify_batch(std::slice::from_ref(transfer));
+        let hashed = record.compute_hashes(self.network.get_id()).expect("the batch is complete");
+        hashed.extract_certificate(0).expect("the batch has one transfer")
+    }
+}
+
+fn derive_key(role: &str, index: usize) -> SigningKey {
+    SigningKey::from_seed(&sha256(&[role.as_bytes(), &(index as u64).to_le_bytes()]))
+}
