@@ -1,0 +1,78 @@
+//! The archive's file names and index format.
+//!
+//! The index is an array of [`RECORD_SIZE`]-byte records. The first is an envelope with the format
+//! version, and record N + 1 describes entry N. Data files hold the bare payloads.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::format::{Magic, append_encoded, compute_checksum, format_numbered_name};
+use crate::{MAX_PAYLOAD_SIZE, Result, StorageError};
+
+pub(super) const MAGIC: Magic = *b"QPAR";
+pub(super) const RECORD_SIZE: usize = 96;
+const BODY_SIZE: usize = RECORD_SIZE - size_of::<u64>();
+
+/// The file names of one archive.
+pub(crate) struct ArchiveNames {
+    /// The prefix of every file of the archive, and of no other.
+    pub(crate) prefix: String,
+    pub(crate) index: String,
+    pub(super) data_prefix: String,
+}
+
+impl ArchiveNames {
+    pub(crate) fn new(name: &str) -> Self {
+        assert!(!name.contains(['.', '/']), "archive name {name:?} contains '.' or '/'");
+        let prefix = format!("archive.{name}.");
+        Self { index: format!("{prefix}index"), data_prefix: format!("{prefix}data."), prefix }
+    }
+
+    pub(super) fn get_data_name(&self, file_number: u32) -> String {
+        format_numbered_name(&self.data_prefix, file_number.into())
+    }
+}
+
+/// A location in the data files.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct DataLocation {
+    pub(super) file_number: u32,
+    pub(super) offset: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct IndexRecord {
+    pub(super) id: [u8; 32],
+    pub(super) chain: [u8; 32],
+    pub(super) start: DataLocation,
+    pub(super) payload_length: u32,
+    pub(super) payload_checksum: u64,
+}
+
+/// Returns the offset in the index of the record of entry `number`.
+pub(super) fn get_record_offset(number: u64) -> u64 {
+    (number + 1) * RECORD_SIZE as u64
+}
+
+impl IndexRecord {
+    /// The checksum is seeded with `number`, so a record at a wrong offset is invalid.
+    pub(super) fn encode(&self, number: u64, output: &mut Vec<u8>) {
+        let start = output.len();
+        append_encoded(output, self);
+        output.extend(compute_checksum(number, &output[start..]).to_le_bytes());
+    }
+
+    pub(super) fn decode(number: u64, bytes: &[u8; RECORD_SIZE], file: &str) -> Result<Self> {
+        let (record, checksum): (Self, u64) = borsh::from_slice(bytes)?;
+        if checksum != compute_checksum(number, &bytes[..BODY_SIZE])
+            || record.payload_length as usize > MAX_PAYLOAD_SIZE
+        {
+            return Err(StorageError::new_corrupt(file, get_record_offset(number)));
+        }
+        Ok(record)
+    }
+
+    pub(super) fn get_end(&self) -> DataLocation {
+        let offset = self.start.offset.saturating_add(self.payload_length.into());
+        DataLocation { offset, ..self.start }
+    }
+}

@@ -1,0 +1,198 @@
+//! An append-only sequence of numbered entries, in constant memory.
+//!
+//! The archive is never synced on the commit path, because its tail can be recomputed: a snapshot
+//! records how many entries were durable, [`Archive::open`] truncates to that count, and the
+//! caller's log replay appends the rest again.
+
+mod index;
+mod reader;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use parking_lot::Mutex;
+
+pub(crate) use index::ArchiveNames;
+use index::{DataLocation, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
+use reader::Shared;
+pub use reader::{ArchiveEntry, ArchiveReader};
+
+use crate::disk::{discard_files, list_numbered_files, open_required};
+use crate::format::{check_payload_size, compute_checksum, decode_envelope, encode_envelope};
+use crate::{Disk, File, OpenMode, Result, StorageError};
+
+/// A year at 10 MB/s is 73,000 files, and a file is far below any file system's size limit.
+const DEFAULT_DATA_FILE_SIZE: u64 = 4 << 30;
+
+/// The writer of an archive.
+pub struct Archive {
+    reader: ArchiveReader,
+    data_file_size: u64,
+    /// The last data file that exists.
+    data_file: Option<Box<dyn File>>,
+    /// Where the next payload goes, unless it starts a new file.
+    end: DataLocation,
+    unflushed_records: Vec<u8>,
+    /// One run of payloads for each data file.
+    unflushed_data: VecDeque<(DataLocation, Vec<u8>)>,
+}
+
+impl Archive {
+    /// Opens the archive `name`, which contains no '.' or '/', and truncates it to `durable_count`
+    /// entries. With a count of 0, the archive need not exist.
+    ///
+    /// Verifies the last entry and that all data files exist. An archive that is short or damaged
+    /// gives an error with [`StorageError::is_data_loss`], and is not modified.
+    pub fn open(disk: Arc<dyn Disk>, name: &str, durable_count: u64) -> Result<Self> {
+        let names = ArchiveNames::new(name);
+        let index = match durable_count {
+            0 => create_index(&*disk, &names)?,
+            _ => open_index(&*disk, &names, name, durable_count)?,
+        };
+        let reader = ArchiveReader(Arc::new(Shared {
+            disk,
+            names,
+            index,
+            length: durable_count.into(),
+            file_count: 0.into(),
+            unsynced_bytes: 0.into(),
+            synced_file_count: Mutex::new(Some(0)),
+        }));
+        let mut archive = Self {
+            reader,
+            data_file_size: DEFAULT_DATA_FILE_SIZE,
+            data_file: None,
+            end: DataLocation::default(),
+            unflushed_records: Vec::new(),
+            unflushed_data: VecDeque::new(),
+        };
+        archive.truncate_files(durable_count)?;
+        Ok(archive)
+    }
+
+    /// Renames the files of the archive `name` to `discarded.N.*`, and starts an empty one.
+    pub fn reset(disk: Arc<dyn Disk>, name: &str) -> Result<Self> {
+        discard_files(&*disk, &[&ArchiveNames::new(name).prefix])?;
+        Self::open(disk, name, 0)
+    }
+
+    fn truncate_files(&mut self, entry_count: u64) -> Result<()> {
+        let shared = &*self.reader.0;
+        let Shared { disk, names, .. } = shared;
+        let file_numbers = list_numbered_files(&**disk, &names.data_prefix)?;
+        let mut file_count = 0;
+        if let Some(last) = self.reader.read_records(entry_count.saturating_sub(1), 1)?.pop() {
+            self.reader.read_payload(&last)?;
+            self.end = last.get_end();
+            file_count = self.end.file_number.saturating_add(1);
+            if let Some(gap) = (0..file_count).find(|&n| !file_numbers.contains(&n.into())) {
+                return Err(StorageError::Missing(names.get_data_name(gap)));
+            }
+            let file =
+                disk.open_file(&names.get_data_name(self.end.file_number), OpenMode::Write)?;
+            file.set_length(self.end.offset)?;
+            self.data_file = Some(file);
+        }
+        shared.index.set_length(get_record_offset(entry_count))?;
+        for &file_number in file_numbers.range(u64::from(file_count)..=u32::MAX.into()) {
+            disk.remove_file(&names.get_data_name(file_number as u32))?;
+        }
+        shared.file_count.store(file_count, SeqCst);
+        *shared.synced_file_count.lock() = Some(file_count);
+        Ok(())
+    }
+
+    /// Sets the size in bytes at which a new data file starts. The default is 4 GiB.
+    pub fn set_data_file_size(&mut self, data_file_size: u64) {
+        self.data_file_size = data_file_size;
+    }
+
+    /// Returns a handle for reads and syncs.
+    pub fn get_reader(&self) -> ArchiveReader {
+        self.reader.clone()
+    }
+
+    /// Returns the number of entries, unflushed ones included.
+    pub fn get_length(&self) -> u64 {
+        self.reader.get_length() + (self.unflushed_records.len() / RECORD_SIZE) as u64
+    }
+
+    /// Buffers an entry, without I/O, and returns its number.
+    pub fn append(&mut self, id: [u8; 32], chain: [u8; 32], payload: &[u8]) -> Result<u64> {
+        let payload_length = check_payload_size(payload)?;
+        let mut start = self.end;
+        if start.offset >= self.data_file_size.max(1) {
+            start = DataLocation { file_number: start.file_number + 1, offset: 0 };
+        }
+        match self.unflushed_data.back_mut() {
+            Some((run_start, bytes)) if run_start.file_number == start.file_number => {
+                bytes.extend_from_slice(payload);
+            }
+            _ => self.unflushed_data.push_back((start, payload.to_vec())),
+        }
+        let payload_checksum = compute_checksum(0, payload);
+        let record = IndexRecord { id, chain, start, payload_length, payload_checksum };
+        let number = self.get_length();
+        record.encode(number, &mut self.unflushed_records);
+        self.end = record.get_end();
+        Ok(number)
+    }
+
+    /// Makes the buffered entries visible to readers, with one write per file and no sync. After
+    /// an error, such as a full disk, they stay buffered and the call may be repeated.
+    pub fn flush(&mut self) -> Result<()> {
+        if self.unflushed_records.is_empty() {
+            return Ok(());
+        }
+        let shared = &*self.reader.0;
+        while let Some((start, bytes)) = self.unflushed_data.front() {
+            let file = match &mut self.data_file {
+                Some(file) if start.file_number < shared.file_count.load(SeqCst) => file,
+                data_file => {
+                    let name = shared.names.get_data_name(start.file_number);
+                    let file = data_file.insert(shared.disk.open_file(&name, OpenMode::Create)?);
+                    shared.file_count.store(start.file_number + 1, SeqCst);
+                    file
+                }
+            };
+            file.write_all_at(bytes, start.offset)?;
+            shared.unsynced_bytes.fetch_add(bytes.len() as u64, SeqCst);
+            self.unflushed_data.pop_front();
+        }
+        let offset = get_record_offset(self.reader.get_length());
+        shared.index.write_all_at(&self.unflushed_records, offset)?;
+        shared.unsynced_bytes.fetch_add(self.unflushed_records.len() as u64, SeqCst);
+        shared.length.store(self.get_length(), SeqCst);
+        self.unflushed_records.clear();
+        Ok(())
+    }
+}
+
+/// The name becomes durable with the first data file's.
+fn create_index(disk: &dyn Disk, names: &ArchiveNames) -> Result<Box<dyn File>> {
+    let index = disk.open_file(&names.index, OpenMode::Create)?;
+    index.write_all_at(&encode_envelope(MAGIC, &()), 0)?;
+    Ok(index)
+}
+
+fn open_index(
+    disk: &dyn Disk,
+    names: &ArchiveNames,
+    name: &str,
+    expected_count: u64,
+) -> Result<Box<dyn File>> {
+    let index = open_required(disk, &names.index, OpenMode::Write)?;
+    let actual_count = (index.get_length()? / RECORD_SIZE as u64).saturating_sub(1);
+    if actual_count < expected_count {
+        return Err(StorageError::ArchiveTooShort {
+            name: name.into(),
+            expected_count,
+            actual_count,
+        });
+    }
+    let mut header = [0; RECORD_SIZE];
+    index.read_exact_at(&mut header, 0)?;
+    decode_envelope::<()>(MAGIC, &names.index, &header)?;
+    Ok(index)
+}

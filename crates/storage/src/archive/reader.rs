@@ -1,0 +1,116 @@
+//! Concurrent reads and syncs of an archive.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+
+use super::index::{ArchiveNames, IndexRecord, RECORD_SIZE, get_record_offset};
+use crate::disk::{SYNC_STEP_SIZE, open_required, try_read_at};
+use crate::format::compute_checksum;
+use crate::{Disk, File, OpenMode, Result, StorageError};
+
+/// One entry of an archive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArchiveEntry {
+    /// The caller's identifier of the entry.
+    pub id: [u8; 32],
+    /// The caller's hash chain up to and including the entry.
+    pub chain: [u8; 32],
+    /// The contents.
+    pub payload: Vec<u8>,
+}
+
+pub(super) struct Shared {
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) names: ArchiveNames,
+    pub(super) index: Box<dyn File>,
+    /// The number of flushed entries.
+    pub(super) length: AtomicU64,
+    /// The data files below this number exist.
+    pub(super) file_count: AtomicU32,
+    pub(super) unsynced_bytes: AtomicU64,
+    /// The value of `file_count` at the last sync, or `None` after a failed sync.
+    pub(super) synced_file_count: Mutex<Option<u32>>,
+}
+
+/// Reads the flushed entries of an [`Archive`](super::Archive) from any thread, without blocking
+/// its writer. Every read verifies checksums and reports damage as [`StorageError::Corrupt`].
+#[derive(Clone)]
+pub struct ArchiveReader(pub(super) Arc<Shared>);
+
+impl ArchiveReader {
+    /// Returns the number of flushed entries.
+    pub fn get_length(&self) -> u64 {
+        self.0.length.load(SeqCst)
+    }
+
+    /// Returns the id and the chain of up to `limit` entries, beginning with entry `start`.
+    pub fn read_index(&self, start: u64, limit: usize) -> Result<Vec<([u8; 32], [u8; 32])>> {
+        let records = self.read_records(start, limit)?;
+        Ok(records.iter().map(|record| (record.id, record.chain)).collect())
+    }
+
+    /// Returns entry `number`, counted from 0, or `None` if it is not flushed.
+    pub fn read_entry(&self, number: u64) -> Result<Option<ArchiveEntry>> {
+        let Some(record) = self.read_records(number, 1)?.pop() else { return Ok(None) };
+        let payload = self.read_payload(&record)?;
+        Ok(Some(ArchiveEntry { id: record.id, chain: record.chain, payload }))
+    }
+
+    /// Syncs if at least 1 MiB is unsynced, and returns whether it did. A background thread calls
+    /// this often, so that no sync is large enough to delay the log's.
+    pub fn write_back(&self) -> Result<bool> {
+        let is_due = self.0.unsynced_bytes.load(SeqCst) >= SYNC_STEP_SIZE as u64;
+        if is_due {
+            self.sync()?;
+        }
+        Ok(is_due)
+    }
+
+    /// Makes every entry that was flushed before this call durable. After a failure, all later
+    /// syncs fail until the archive is reopened.
+    pub fn sync(&self) -> Result<()> {
+        let Shared { disk, names, index, .. } = &*self.0;
+        let mut synced_file_count = self.0.synced_file_count.lock();
+        let old_count = synced_file_count.take().ok_or(StorageError::Poisoned("archive"))?;
+        self.0.unsynced_bytes.store(0, SeqCst);
+        let new_count = self.0.file_count.load(SeqCst);
+        for file_number in old_count.saturating_sub(1)..new_count {
+            disk.open_file(&names.get_data_name(file_number), OpenMode::Write)?.sync()?;
+        }
+        index.sync()?;
+        if new_count > old_count {
+            disk.sync_directory()?;
+        }
+        *synced_file_count = Some(new_count);
+        Ok(())
+    }
+
+    pub(super) fn read_records(&self, start: u64, limit: usize) -> Result<Vec<IndexRecord>> {
+        let Shared { names, index, .. } = &*self.0;
+        let record_count = self.get_length().saturating_sub(start).min(limit as u64) as usize;
+        let mut records = vec![[0; RECORD_SIZE]; record_count];
+        if record_count > 0 {
+            let offset = get_record_offset(start);
+            if !try_read_at(&**index, records.as_flattened_mut(), offset)? {
+                return Err(StorageError::new_corrupt(&names.index, offset));
+            }
+        }
+        let numbered = records.iter().zip(start..);
+        numbered.map(|(bytes, number)| IndexRecord::decode(number, bytes, &names.index)).collect()
+    }
+
+    /// Opens the data file for each read, so the number of descriptors is independent of history.
+    pub(super) fn read_payload(&self, record: &IndexRecord) -> Result<Vec<u8>> {
+        let name = self.0.names.get_data_name(record.start.file_number);
+        let file = open_required(&*self.0.disk, &name, OpenMode::Read)?;
+        let mut payload = vec![0; record.payload_length as usize];
+        if !try_read_at(&*file, &mut payload, record.start.offset)?
+            || compute_checksum(0, &payload) != record.payload_checksum
+        {
+            return Err(StorageError::new_corrupt(&name, record.start.offset));
+        }
+        Ok(payload)
+    }
+}

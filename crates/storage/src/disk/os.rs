@@ -1,0 +1,146 @@
+//! The operating system's files.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use super::{Disk, File, OpenMode};
+use crate::{Result, StorageError};
+
+/// Files can hold keys and payment history, so only the owner may access them.
+const FILE_PERMISSIONS: u32 = 0o600;
+
+/// A directory of the operating system. Its errors name the operation and the path.
+#[derive(Clone, Debug)]
+pub struct OsDisk {
+    directory: PathBuf,
+}
+
+impl OsDisk {
+    /// Opens `directory`, durably creating it and its ancestors if necessary.
+    pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
+        let directory = directory.as_ref();
+        let directory = std::path::absolute(directory).add_context("resolve", directory)?;
+        let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
+        fs::create_dir_all(&directory).add_context("create directory", &directory)?;
+        directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)?;
+        Ok(Self { directory })
+    }
+}
+
+impl Disk for OsDisk {
+    fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
+        let path = self.directory.join(name);
+        let file = OpenOptions::new()
+            .read(true)
+            .write(mode != OpenMode::Read)
+            .create(mode == OpenMode::Create)
+            .truncate(mode == OpenMode::Create)
+            .mode(FILE_PERMISSIONS)
+            .open(&path)
+            .add_context("open", &path)?;
+        #[cfg(target_os = "linux")]
+        if mode == OpenMode::Direct {
+            match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
+                // EINVAL: the file system lacks O_DIRECT. Buffered writes are equally durable.
+                Ok(()) | Err(rustix::io::Errno::INVAL) => {}
+                Err(errno) => return Err(errno).add_context("set O_DIRECT on", &path),
+            }
+        }
+        Ok(Box::new(OsFile { file, path }))
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let old_path = self.directory.join(old_name);
+        fs::rename(&old_path, self.directory.join(new_name)).add_context("rename", &old_path)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        let path = self.directory.join(name);
+        fs::remove_file(&path).add_context("remove", &path)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names: Vec<String> = fs::read_dir(&self.directory)
+            .and_then(|entries| {
+                entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+            })
+            .add_context("list", &self.directory)?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        sync_directory(&self.directory)
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let usage = rustix::fs::statvfs(&self.directory).add_context("statvfs", &self.directory)?;
+        Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
+    }
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    fs::File::open(path).and_then(|directory| directory.sync_all()).add_context("fsync", path)
+}
+
+struct OsFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+impl File for OsFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset).add_context("read", &self.path)
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset).add_context("write", &self.path)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().add_context("fdatasync", &self.path)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().add_context("stat", &self.path)?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length).add_context("truncate", &self.path)
+    }
+}
+
+/// An exclusive `flock` on a file or directory. It is released on drop and at process exit.
+#[derive(Debug)]
+pub struct FileLock {
+    _file: fs::File,
+}
+
+impl FileLock {
+    /// Locks the existing `path`, or fails at once with [`StorageError::InUse`].
+    pub fn acquire(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        let file = fs::File::open(path).add_context("open", path)?;
+        match file.try_lock() {
+            Ok(()) => Ok(Self { _file: file }),
+            Err(TryLockError::WouldBlock) => Err(StorageError::InUse(path.to_owned())),
+            Err(TryLockError::Error(error)) => Ok(Err(error).add_context("lock", path)?),
+        }
+    }
+}
+
+trait ErrorContext<T> {
+    /// Adds `operation` and `path` to the error's message and preserves its kind.
+    fn add_context(self, operation: &str, path: &Path) -> io::Result<T>;
+}
+
+impl<T, E: Into<io::Error>> ErrorContext<T> for Result<T, E> {
+    fn add_context(self, operation: &str, path: &Path) -> io::Result<T> {
+        self.map_err(|error| {
+            let error = error.into();
+            io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
+        })
+    }
+}

@@ -1,0 +1,63 @@
+//! The crate's error type.
+
+use std::io;
+use std::path::PathBuf;
+
+/// The result of a storage operation.
+pub type Result<T, E = StorageError> = std::result::Result<T, E>;
+
+/// A failed storage operation.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// The operating system reported an error. It proves nothing about the stored data.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// Another process holds the lock on the path.
+    #[error("{} is in use by another process", .0.display())]
+    InUse(PathBuf),
+    /// The operation would overwrite the named file.
+    #[error("file {0} already exists")]
+    AlreadyExists(String),
+    /// The named file is required and absent.
+    #[error("file {0} is missing")]
+    Missing(String),
+    /// Stored bytes are truncated or fail their checksum.
+    #[error("file {file} is corrupt or truncated at offset {offset}")]
+    Corrupt { file: String, offset: u64 },
+    /// An intact file has a format version that this release cannot read.
+    #[error("file {file} has format version {actual}, expected {expected}")]
+    UnsupportedVersion { file: String, expected: u32, actual: u32 },
+    /// An archive lacks entries that a snapshot recorded as durable.
+    #[error("archive {name} has {actual_count} entries, expected at least {expected_count}")]
+    ArchiveTooShort { name: String, expected_count: u64, actual_count: u64 },
+    /// A payload exceeds [`MAX_PAYLOAD_SIZE`](crate::MAX_PAYLOAD_SIZE).
+    #[error("payload of {0} bytes exceeds the limit of {limit}", limit = crate::MAX_PAYLOAD_SIZE)]
+    PayloadTooLarge(usize),
+    /// An earlier write or sync failed. The kernel may have dropped the dirty pages, so a retry
+    /// could succeed without making them durable.
+    #[error("the {0} is unusable after a failed write or sync; reopen it")]
+    Poisoned(&'static str),
+    /// A log has at most one [`SnapshotWriter`](crate::SnapshotWriter).
+    #[error("another snapshot is being written")]
+    SnapshotInProgress,
+    /// Every attempt to copy the log overlapped with the completion of a snapshot.
+    #[error("a new snapshot superseded the log during each of {attempt_count} backup attempts")]
+    BackupSuperseded { attempt_count: u32 },
+}
+
+impl StorageError {
+    /// Whether stored data is proven missing or damaged, so that a retry cannot succeed.
+    pub fn is_data_loss(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Corrupt { .. } | Self::ArchiveTooShort { .. })
+    }
+
+    /// Whether the file system or the user's quota is full.
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+
+    pub(crate) fn new_corrupt(file: &str, offset: u64) -> Self {
+        Self::Corrupt { file: file.to_owned(), offset }
+    }
+}

@@ -1,0 +1,77 @@
+//! The checksum and the versioned envelope that all file formats share.
+//!
+//! An envelope is `magic: [u8; 4]`, `version: u32`, `body length: u32`, a Borsh body, and a
+//! checksum of all preceding bytes. Integers are little-endian.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Result, StorageError};
+
+/// The bound on a log payload, a snapshot chunk and an archive payload: an order of magnitude above
+/// the largest group commit. It limits the allocation that a corrupt length field can cause.
+pub const MAX_PAYLOAD_SIZE: usize = 512 << 20;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// Identifies the type of an envelope's body.
+pub(crate) type Magic = [u8; 4];
+
+/// Returns the XXH3-64 hash of `bytes`. Passing the previous checksum as `seed` forms a chain.
+pub(crate) fn compute_checksum(seed: u64, bytes: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot_with_seed(seed, bytes)
+}
+
+/// Returns the length field for `payload`.
+pub(crate) fn check_payload_size(payload: &[u8]) -> Result<u32> {
+    if payload.len() > MAX_PAYLOAD_SIZE {
+        return Err(StorageError::PayloadTooLarge(payload.len()));
+    }
+    Ok(payload.len() as u32)
+}
+
+/// Appends the Borsh encoding of `value` to `output`.
+pub(crate) fn append_encoded(output: &mut Vec<u8>, value: &impl BorshSerialize) {
+    value.serialize(output).expect("writing to a vector cannot fail");
+}
+
+pub(crate) fn encode_envelope(magic: Magic, body: &impl BorshSerialize) -> Vec<u8> {
+    let (mut body_bytes, mut bytes) = (Vec::new(), Vec::new());
+    append_encoded(&mut body_bytes, body);
+    append_encoded(&mut bytes, &(magic, FORMAT_VERSION, body_bytes));
+    bytes.extend(compute_checksum(0, &bytes).to_le_bytes());
+    bytes
+}
+
+/// Decodes the envelope at the start of `bytes`, which were read from `file`.
+pub(crate) fn decode_envelope<T: BorshDeserialize>(
+    magic: Magic,
+    file: &str,
+    bytes: &[u8],
+) -> Result<T> {
+    let new_corrupt = || StorageError::new_corrupt(file, 0);
+    let mut rest = bytes;
+    let (actual_magic, version, body_length) =
+        <(Magic, u32, u32)>::deserialize(&mut rest).map_err(|_| new_corrupt())?;
+    let (body, rest) = rest.split_at_checked(body_length as usize).ok_or_else(new_corrupt)?;
+    let checksum = compute_checksum(0, &bytes[..bytes.len() - rest.len()]);
+    if actual_magic != magic || !rest.starts_with(&checksum.to_le_bytes()) {
+        return Err(new_corrupt());
+    }
+    if version != FORMAT_VERSION {
+        let file = file.to_owned();
+        let expected = FORMAT_VERSION;
+        return Err(StorageError::UnsupportedVersion { file, expected, actual: version });
+    }
+    borsh::from_slice(body).map_err(|_| new_corrupt())
+}
+
+/// Returns the file name `prefix` + `number`, padded so that names sort numerically.
+pub(crate) fn format_numbered_name(prefix: &str, number: u64) -> String {
+    format!("{prefix}{number:012}")
+}
+
+/// The inverse of [`format_numbered_name`].
+pub(crate) fn parse_numbered_name(prefix: &str, name: &str) -> Option<u64> {
+    let number = name.strip_prefix(prefix)?.parse().ok()?;
+    (format_numbered_name(prefix, number) == name).then_some(number)
+}

@@ -1,0 +1,51 @@
+//! Durable storage of opaque bytes: a write-ahead [`Log`] with a watermark that detects an old or
+//! empty disk, snapshots that bound the log, an append-only [`Archive`], and online backup.
+//!
+//! The crate is synchronous, spawns no thread, reads no clock and does all I/O through [`Disk`],
+//! so the same code runs on [`OsDisk`] in production and on [`MemoryDisk`] in a simulation.
+//!
+//! ```
+//! use std::sync::Arc;
+//! use quorumpay_storage::*;
+//!
+//! # fn main() -> Result<()> {
+//! let machine = MemoryMachine::new(1);
+//! let disks = LogDisks {
+//!     data: Arc::new(machine.create_disk()),
+//!     watermark: Arc::new(machine.create_disk()),
+//! };
+//! let mut log = Log::create(&disks, LogConfig::default(), rand::random())?;
+//! let vote = log.commit(b"lock", Uncommitted::new("vote"))?.into_inner();
+//! assert_eq!(vote, "vote");
+//!
+//! machine.power_cycle();
+//! let (snapshot, mut replay) = Log::open(&disks, LogConfig::default(), rand::random())?;
+//! assert!(snapshot.is_none());
+//! assert_eq!(replay.read_payload()?, Some(&b"lock"[..]));
+//! let (log, integrity) = replay.finish()?;
+//! assert_eq!((log.get_position().get_commit_count(), integrity), (1, Integrity::Intact));
+//! # Ok(())
+//! # }
+//! ```
+
+mod archive;
+mod backup;
+mod disk;
+mod error;
+mod format;
+mod log;
+mod snapshot;
+
+pub use archive::{Archive, ArchiveEntry, ArchiveReader};
+pub use backup::{BackupSummary, create_backup, restore_backup};
+pub use disk::{
+    BLOCK_SIZE, Disk, DiskImage, File, FileLock, MemoryDisk, MemoryMachine, OpenMode, OsDisk,
+    read_file, replace_file,
+};
+pub use error::{Result, StorageError};
+pub use format::MAX_PAYLOAD_SIZE;
+pub use log::{
+    Durable, Integrity, Log, LogConfig, LogDisks, LogPosition, LossReason, Replay,
+    SegmentAllocator, Uncommitted,
+};
+pub use snapshot::{SnapshotReader, SnapshotWriter};

@@ -1,0 +1,152 @@
+//! The frame that holds one commit, and the reader that follows frames across segments.
+//!
+//! A frame is a header, the payload, and zeros up to a multiple of [`BLOCK_SIZE`]. It follows its
+//! predecessor directly or starts the next segment. Its checksum is seeded with its predecessor's,
+//! so it is valid only after the exact history that it was written after. Stale frames in recycled
+//! segments therefore need no erasing. Nor do frames behind a damaged one: the damaged frame's
+//! replacement has another nonce, and so another checksum, even if it has the same payload.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::LogPosition;
+use super::segments::get_segment_name;
+use crate::disk::{AlignedBuffer, open_if_present, try_read_at};
+use crate::format::{Magic, check_payload_size, compute_checksum};
+use crate::{BLOCK_SIZE, Disk, File, MAX_PAYLOAD_SIZE, OpenMode, Result};
+
+const MAGIC: Magic = *b"QPLF";
+const HEADER_SIZE: usize = 32;
+const CHECKSUM_SIZE: usize = size_of::<u64>();
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct FrameHeader {
+    /// Covers the rest of the header and the payload.
+    checksum: u64,
+    magic: Magic,
+    payload_length: u32,
+    commit_count: u64,
+    nonce: u64,
+}
+
+fn get_frame_size(payload_length: usize) -> usize {
+    (HEADER_SIZE + payload_length).next_multiple_of(BLOCK_SIZE)
+}
+
+/// Encodes the commit that follows `previous`. Returns the frame and its checksum.
+pub(super) fn encode_frame<'a>(
+    buffer: &'a mut AlignedBuffer,
+    previous: LogPosition,
+    nonce: u64,
+    payload: &[u8],
+) -> Result<(&'a [u8], u64)> {
+    let header = FrameHeader {
+        checksum: 0,
+        magic: MAGIC,
+        payload_length: check_payload_size(payload)?,
+        commit_count: previous.commit_count.wrapping_add(1),
+        nonce,
+    };
+    let frame = buffer.get_slice(get_frame_size(payload.len()));
+    let payload_end = HEADER_SIZE + payload.len();
+    header.serialize(&mut &mut frame[..HEADER_SIZE])?;
+    frame[HEADER_SIZE..payload_end].copy_from_slice(payload);
+    frame[payload_end..].fill(0);
+    let checksum = compute_checksum(previous.checksum, &frame[CHECKSUM_SIZE..payload_end]);
+    frame[..CHECKSUM_SIZE].copy_from_slice(&checksum.to_le_bytes());
+    Ok((frame, checksum))
+}
+
+/// A verified frame.
+pub(crate) struct Frame<'a> {
+    /// The position just after the frame.
+    pub(crate) end: LogPosition,
+    /// The offset of the frame in the segment `end.segment`.
+    pub(crate) offset: u64,
+    /// The header and the payload, without the padding.
+    pub(crate) bytes: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    pub(super) fn get_payload(&self) -> &'a [u8] {
+        &self.bytes[HEADER_SIZE..]
+    }
+}
+
+/// Reads the chain of intact frames that follows a position.
+pub(crate) struct FrameReader {
+    disk: Arc<dyn Disk>,
+    position: LogPosition,
+    /// The segment that holds `position`, if it exists.
+    segment: Option<Box<dyn File>>,
+    buffer: Vec<u8>,
+    /// The segment and offset of a frame that has the next commit count but fails its checksum.
+    damaged_frame: Option<(u64, u64)>,
+}
+
+impl FrameReader {
+    pub(crate) fn open(disk: Arc<dyn Disk>, position: LogPosition) -> Result<Self> {
+        let segment = open_if_present(&*disk, &get_segment_name(position.segment), OpenMode::Read)?;
+        Ok(Self { disk, position, segment, buffer: Vec::new(), damaged_frame: None })
+    }
+
+    pub(super) fn get_position(&self) -> LogPosition {
+        self.position
+    }
+
+    pub(super) fn get_damaged_frame(&self) -> Option<(u64, u64)> {
+        self.damaged_frame
+    }
+
+    /// Returns the next frame, or `None` at the end of the chain.
+    pub(crate) fn read_frame(&mut self) -> Result<Option<Frame<'_>>> {
+        self.damaged_frame = None;
+        let mut start = self.position;
+        let mut checksum = self.load_frame(None, start)?;
+        if checksum.is_none() {
+            start = start.move_to_next_segment();
+            let name = get_segment_name(start.segment);
+            if let Some(next_segment) = open_if_present(&*self.disk, &name, OpenMode::Read)? {
+                checksum = self.load_frame(Some(&*next_segment), start)?;
+                if checksum.is_some() {
+                    self.segment = Some(next_segment);
+                }
+            }
+        }
+        Ok(checksum.map(|checksum| {
+            let frame_size = get_frame_size(self.buffer.len() - HEADER_SIZE);
+            self.position = start.move_past_frame(frame_size, checksum);
+            Frame { end: self.position, offset: start.offset, bytes: &self.buffer }
+        }))
+    }
+
+    /// Loads the frame at `start` of `next_segment`, or else of the current segment, into the
+    /// buffer. Returns its checksum if it continues the chain.
+    fn load_frame(
+        &mut self,
+        next_segment: Option<&dyn File>,
+        start: LogPosition,
+    ) -> Result<Option<u64>> {
+        let Some(file) = next_segment.or(self.segment.as_deref()) else { return Ok(None) };
+        let mut header_bytes = [0; HEADER_SIZE];
+        if !try_read_at(file, &mut header_bytes, start.offset)? {
+            return Ok(None);
+        }
+        let header: FrameHeader = borsh::from_slice(&header_bytes)?;
+        if header.magic != MAGIC || header.commit_count != start.commit_count.wrapping_add(1) {
+            return Ok(None);
+        }
+        if header.payload_length as usize <= MAX_PAYLOAD_SIZE {
+            self.buffer.resize(HEADER_SIZE + header.payload_length as usize, 0);
+            if try_read_at(file, &mut self.buffer, start.offset)?
+                && compute_checksum(start.checksum, &self.buffer[CHECKSUM_SIZE..])
+                    == header.checksum
+            {
+                return Ok(Some(header.checksum));
+            }
+        }
+        self.damaged_frame.get_or_insert((start.segment, start.offset));
+        Ok(None)
+    }
+}

@@ -1,0 +1,234 @@
+//! The write-ahead log: one checksummed frame per group commit, then the watermark.
+//!
+//! Invariant: an output leaves only after its frame and then the watermark are durable. So a log
+//! that contains the watermark's position contains everything that any output depended on.
+
+mod durable;
+mod frame;
+mod replay;
+mod segments;
+mod watermark;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use durable::{Durable, Uncommitted};
+pub(crate) use frame::FrameReader;
+pub use replay::{Integrity, LossReason, Replay};
+pub use segments::SegmentAllocator;
+pub(crate) use segments::get_segment_name;
+pub(crate) use watermark::WATERMARK_NAME;
+use watermark::{StoredWatermark, WatermarkWriter, read_watermark};
+
+use crate::disk::{AlignedBuffer, discard_files, open_if_present, read_required, replace_file};
+use crate::format::{Magic, decode_envelope, encode_envelope};
+use crate::snapshot::{SNAPSHOT_PREFIX, remove_obsolete_snapshots};
+use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, SnapshotReader, StorageError};
+
+/// The file that holds the log id. The other files of a log count only while it exists.
+pub(crate) const HEADER_NAME: &str = "log.header";
+const HEADER_MAGIC: Magic = *b"QPLH";
+/// The prefixes of all files of a log and its snapshots.
+pub(crate) const FILE_PREFIXES: [&str; 2] = ["log.", SNAPSHOT_PREFIX];
+
+/// The two directories of a log. They must not be backed up or rolled back together.
+#[derive(Clone, Debug)]
+pub struct LogDisks {
+    /// Holds the segments and the snapshots.
+    pub data: Arc<dyn Disk>,
+    /// Holds the file `watermark`, beside the signing key.
+    pub watermark: Arc<dyn Disk>,
+}
+
+/// The sizes of a log's files. They may change between runs.
+#[derive(Clone, Copy, Debug)]
+pub struct LogConfig {
+    /// The size of a segment in bytes, rounded up to a positive multiple of [`BLOCK_SIZE`]. A
+    /// larger frame gets a segment of its own.
+    pub segment_size: u64,
+    /// The number of segments that [`SegmentAllocator::prepare`] keeps ready.
+    pub prepared_segment_count: u64,
+    /// The number of segments kept for reuse after a snapshot covers them. The allocator writes no
+    /// zeros in steady state if they hold the log between two snapshots.
+    pub recycled_segment_limit: u64,
+}
+
+impl Default for LogConfig {
+    /// At 20 MB/s, the prepared segments last 1.6 s and the recycled ones 100 s.
+    fn default() -> Self {
+        Self { segment_size: 16 << 20, prepared_segment_count: 2, recycled_segment_limit: 128 }
+    }
+}
+
+/// A commit boundary of one particular log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogPosition {
+    commit_count: u64,
+    /// Chained over the log id and all frames up to here.
+    checksum: u64,
+    pub(crate) segment: u64,
+    offset: u64,
+}
+
+impl LogPosition {
+    /// Returns the number of non-empty commits since the log was created or reset.
+    pub fn get_commit_count(&self) -> u64 {
+        self.commit_count
+    }
+
+    /// Segment 0 has no file, so the first commit starts segment 1, which can be prepared.
+    fn new_initial(log_id: u64) -> Self {
+        Self { commit_count: 0, checksum: log_id, segment: 0, offset: 0 }
+    }
+
+    fn move_to_next_segment(self) -> Self {
+        Self { segment: self.segment.saturating_add(1), offset: 0, ..self }
+    }
+
+    fn move_past_frame(self, frame_size: usize, checksum: u64) -> Self {
+        let commit_count = self.commit_count.wrapping_add(1);
+        Self { commit_count, checksum, offset: self.offset + frame_size as u64, ..self }
+    }
+}
+
+/// The writer of a write-ahead log. The caller ensures that there is only one, with a
+/// [`FileLock`](crate::FileLock) on each of the [`LogDisks`].
+///
+/// Each constructor takes a `nonce`: a random number that must be new for every call.
+pub struct Log {
+    allocator: SegmentAllocator,
+    watermark: WatermarkWriter,
+    /// The segment that holds `position`, if it exists.
+    segment: Option<Box<dyn File>>,
+    segment_size: u64,
+    position: LogPosition,
+    nonce: u64,
+    buffer: AlignedBuffer,
+    is_poisoned: bool,
+}
+
+impl Log {
+    /// Creates an empty log, with the log id `nonce`, and its watermark. Fails with
+    /// [`StorageError::AlreadyExists`] if a file of either exists.
+    pub fn create(disks: &LogDisks, config: LogConfig, nonce: u64) -> Result<Self> {
+        let is_log_file =
+            |name: &String| FILE_PREFIXES.iter().any(|&start| name.starts_with(start));
+        let log_file = disks.data.list_files()?.into_iter().find(is_log_file);
+        let watermark =
+            disks.watermark.list_files()?.into_iter().find(|name| name == WATERMARK_NAME);
+        if let Some(name) = log_file.or(watermark) {
+            return Err(StorageError::AlreadyExists(name));
+        }
+        let mut log = Self::reset(disks, config, nonce)?;
+        log.watermark.write_position(log.position)?;
+        Ok(log)
+    }
+
+    /// Returns the newest snapshot, if there is one, and the replay of the commits after it.
+    ///
+    /// If this call or a read of the snapshot fails with [`StorageError::is_data_loss`], nothing is
+    /// usable and the caller continues with [`Self::reset`]. [`Replay`] tabulates all cases.
+    pub fn open(
+        disks: &LogDisks,
+        config: LogConfig,
+        nonce: u64,
+    ) -> Result<(Option<SnapshotReader>, Replay)> {
+        // A killed process may have left renames that are visible but not durable.
+        disks.data.sync_directory()?;
+        disks.watermark.sync_directory()?;
+        let (snapshot, start) = open_start(&*disks.data)?;
+        remove_obsolete_snapshots(&*disks.data, start)?;
+        Ok((snapshot, Replay::start(disks, config, nonce, start)?))
+    }
+
+    /// Renames the files of the log and its snapshots to `discarded.N.*`, and starts an empty log
+    /// with the log id `nonce`. The caller must treat this like [`Integrity::Lost`]. The watermark
+    /// is untouched until the first commit, so a crash before then is detected again.
+    pub fn reset(disks: &LogDisks, config: LogConfig, nonce: u64) -> Result<Self> {
+        let watermark = read_watermark(&*disks.watermark)?;
+        discard_files(&*disks.data, &FILE_PREFIXES)?;
+        replace_file(&*disks.data, HEADER_NAME, &encode_envelope(HEADER_MAGIC, &nonce))?;
+        Self::resume(disks, config, nonce, watermark, 0, LogPosition::new_initial(nonce))
+    }
+
+    fn resume(
+        disks: &LogDisks,
+        config: LogConfig,
+        nonce: u64,
+        watermark: Option<StoredWatermark>,
+        first_required_segment: u64,
+        position: LogPosition,
+    ) -> Result<Self> {
+        let segment_size = config.segment_size.max(1).next_multiple_of(BLOCK_SIZE as u64);
+        let config = LogConfig { segment_size, ..config };
+        let (disk, active) = (disks.data.clone(), position.segment);
+        Ok(Self {
+            segment: open_if_present(&*disk, &get_segment_name(active), OpenMode::Direct)?,
+            allocator: SegmentAllocator::open(disk, config, first_required_segment, active)?,
+            watermark: WatermarkWriter::open(disks.watermark.clone(), watermark)?,
+            segment_size,
+            position,
+            nonce,
+            buffer: AlignedBuffer::default(),
+            is_poisoned: false,
+        })
+    }
+
+    /// Makes `payload` durable, advances the watermark, and then releases `outputs`. An empty
+    /// `payload` causes no I/O: the outputs depend only on earlier commits.
+    ///
+    /// An error is fatal. The outputs are dropped, and all later commits fail.
+    pub fn commit<T>(&mut self, payload: &[u8], outputs: Uncommitted<T>) -> Result<Durable<T>> {
+        if self.is_poisoned {
+            return Err(StorageError::Poisoned("log"));
+        }
+        if !payload.is_empty() {
+            self.is_poisoned = true;
+            let end = self.write_frame(payload)?;
+            self.watermark.write_position(end)?;
+            self.position = end;
+            self.is_poisoned = false;
+        }
+        Ok(outputs.mark_durable(self.position))
+    }
+
+    /// Writes and syncs the next frame, and returns the position after it.
+    fn write_frame(&mut self, payload: &[u8]) -> Result<LogPosition> {
+        let mut start = self.position;
+        let (frame, checksum) = frame::encode_frame(&mut self.buffer, start, self.nonce, payload)?;
+        let segment = match &mut self.segment {
+            Some(segment)
+                if frame.len() as u64 <= self.segment_size.saturating_sub(start.offset) =>
+            {
+                segment
+            }
+            segment => {
+                start = start.move_to_next_segment();
+                segment.insert(self.allocator.activate_segment(start.segment)?)
+            }
+        };
+        segment.write_all_at(frame, start.offset)?;
+        segment.sync()?;
+        Ok(start.move_past_frame(frame.len(), checksum))
+    }
+
+    /// Returns the position after the last commit.
+    pub fn get_position(&self) -> LogPosition {
+        self.position
+    }
+
+    /// Returns the handle that prepares segments, reports the headroom and starts snapshots.
+    pub fn get_allocator(&self) -> SegmentAllocator {
+        self.allocator.clone()
+    }
+}
+
+/// Returns the newest snapshot and the position at which replay starts. Modifies nothing.
+pub(crate) fn open_start(disk: &dyn Disk) -> Result<(Option<SnapshotReader>, LogPosition)> {
+    let header = read_required(disk, HEADER_NAME)?;
+    let initial = LogPosition::new_initial(decode_envelope(HEADER_MAGIC, HEADER_NAME, &header)?);
+    let snapshot = SnapshotReader::open_newest(disk)?;
+    let start = snapshot.as_ref().map_or(initial, SnapshotReader::get_position);
+    Ok((snapshot, start))
+}

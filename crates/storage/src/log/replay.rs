@@ -1,0 +1,154 @@
+//! Replay of the log, and the verdict on whether it holds every commit that released an output.
+
+use super::watermark::{StoredWatermark, read_watermark};
+use super::{FrameReader, Log, LogConfig, LogDisks, LogPosition, get_segment_name};
+use crate::{OpenMode, Result};
+
+/// Whether a log holds every commit that released an output.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "a caller that ignores a loss can contradict its earlier outputs"]
+pub enum Integrity {
+    /// It does.
+    Intact,
+    /// It may not. The caller's first commit must record that recovery has started, because that
+    /// commit overwrites the evidence in the watermark.
+    Lost(LossReason),
+}
+
+/// Why a log is not known to be complete. The numbers are commit counts.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LossReason {
+    /// The watermark file is absent, or both of its copies are damaged.
+    #[error("the watermark is missing or has no intact copy")]
+    MissingWatermark,
+    /// The damaged copy may have recorded a commit that the log lacks.
+    #[error("one watermark copy is damaged, and the log ends at the other (commit {watermark})")]
+    DamagedWatermark { watermark: u64 },
+    /// A frame that the watermark covers fails its checksum.
+    #[error("{file} is corrupt at offset {offset}, and the watermark is at commit {watermark}")]
+    CorruptFrame { file: String, offset: u64, watermark: u64 },
+    /// The data directory is an old copy, or has lost a segment or a snapshot.
+    #[error("the log ends at commit {log}, and the watermark is at commit {watermark}")]
+    BehindWatermark { log: u64, watermark: u64 },
+    /// The data directory holds another log, or another continuation of this one.
+    #[error("the log's checksum at commit {watermark} differs from the watermark's")]
+    Forked { watermark: u64 },
+    /// The watermark is an old copy, so it cannot be compared with the log.
+    #[error("the snapshot is at commit {snapshot}, beyond the watermark at commit {watermark}")]
+    SnapshotBeyondWatermark { snapshot: u64, watermark: u64 },
+}
+
+/// Streams the payloads that follow the snapshot, and then yields the [`Log`] and its verdict.
+///
+/// | on disk | result |
+/// | --- | --- |
+/// | the log ends at the watermark | `Intact` |
+/// | intact frames beyond the watermark | `Intact`; they are replayed, synced and watermarked |
+/// | a torn frame beyond the watermark | `Intact`; the next commit replaces it |
+/// | one damaged watermark copy, log beyond the other | `Intact`: a torn watermark write |
+/// | one damaged watermark copy, log not beyond the other | `Lost(DamagedWatermark)` |
+/// | no watermark, or two damaged copies | `Lost(MissingWatermark)` |
+/// | a damaged frame at or before the watermark | `Lost(CorruptFrame)` |
+/// | the log ends before the watermark | `Lost(BehindWatermark)` |
+/// | another checksum at the watermark's commit | `Lost(Forked)` |
+/// | the snapshot is beyond the watermark | `Lost(SnapshotBeyondWatermark)` |
+/// | no log header | error `Missing`; the caller resets |
+/// | a damaged log header or snapshot | error `Corrupt`; the caller resets |
+/// | a newer format version | error `UnsupportedVersion`; no verdict |
+/// | an I/O error | error `Io`; no verdict |
+///
+/// With `Lost`, the replayed payloads are a valid prefix of some log, the [`Log`] continues from
+/// that prefix, and the watermark is untouched until the first commit.
+pub struct Replay {
+    disks: LogDisks,
+    config: LogConfig,
+    nonce: u64,
+    start: LogPosition,
+    frames: FrameReader,
+    watermark: Option<StoredWatermark>,
+    /// Whether the log has passed through the watermark's position.
+    contains_watermark: bool,
+    /// The offset of the last frame in its segment.
+    last_frame_offset: Option<u64>,
+}
+
+impl Replay {
+    pub(super) fn start(
+        disks: &LogDisks,
+        config: LogConfig,
+        nonce: u64,
+        start: LogPosition,
+    ) -> Result<Self> {
+        let watermark = read_watermark(&*disks.watermark)?;
+        Ok(Self {
+            disks: disks.clone(),
+            config,
+            nonce,
+            start,
+            frames: FrameReader::open(disks.data.clone(), start)?,
+            watermark,
+            contains_watermark: watermark.is_some_and(|stored| stored.position == start),
+            last_frame_offset: None,
+        })
+    }
+
+    /// Returns the payload of the next commit, or `None` at the end of the log.
+    pub fn read_payload(&mut self) -> Result<Option<&[u8]>> {
+        let Some(frame) = self.frames.read_frame()? else { return Ok(None) };
+        self.contains_watermark |=
+            self.watermark.is_some_and(|stored| stored.position == frame.end);
+        self.last_frame_offset = Some(frame.offset);
+        Ok(Some(frame.get_payload()))
+    }
+
+    /// Skips any unread payloads, makes the replayed state durable, and returns the log.
+    pub fn finish(mut self) -> Result<(Log, Integrity)> {
+        while self.read_payload()?.is_some() {}
+        let end = self.frames.get_position();
+        if self.watermark.is_none_or(|stored| stored.position != end) {
+            self.rewrite_last_frame(end)?;
+        }
+        let Self { disks, config, nonce, watermark, start, .. } = &self;
+        let mut log = Log::resume(disks, *config, *nonce, *watermark, start.segment, end)?;
+        if let Some(reason) = self.find_loss(end) {
+            return Ok((log, Integrity::Lost(reason)));
+        }
+        // Written even if equal, because the copy that was read may exist only in the page cache.
+        log.watermark.write_position(end)?;
+        Ok((log, Integrity::Intact))
+    }
+
+    /// Only the last frame can be unsynced. A sync alone would not do: after a failed `fdatasync`,
+    /// Linux keeps the pages readable but marks them clean.
+    fn rewrite_last_frame(&self, end: LogPosition) -> Result<()> {
+        let Some(offset) = self.last_frame_offset else { return Ok(()) };
+        let segment = self.disks.data.open_file(&get_segment_name(end.segment), OpenMode::Write)?;
+        let length = end.offset.min(segment.get_length()?).saturating_sub(offset);
+        let mut frame = vec![0; length as usize];
+        segment.read_exact_at(&mut frame, offset)?;
+        segment.write_all_at(&frame, offset)?;
+        Ok(segment.sync()?)
+    }
+
+    fn find_loss(&self, end: LogPosition) -> Option<LossReason> {
+        let Some(stored) = self.watermark else { return Some(LossReason::MissingWatermark) };
+        let (snapshot, log) = (self.start.commit_count, end.commit_count);
+        let watermark = stored.position.commit_count;
+        if snapshot > watermark {
+            Some(LossReason::SnapshotBeyondWatermark { snapshot, watermark })
+        } else if log < watermark {
+            Some(match self.frames.get_damaged_frame() {
+                Some((segment, offset)) => {
+                    LossReason::CorruptFrame { file: get_segment_name(segment), offset, watermark }
+                }
+                None => LossReason::BehindWatermark { log, watermark },
+            })
+        } else if !self.contains_watermark {
+            Some(LossReason::Forked { watermark })
+        } else if stored.is_other_copy_damaged && log == watermark {
+            Some(LossReason::DamagedWatermark { watermark })
+        } else {
+            None
+        }
+    }
+}

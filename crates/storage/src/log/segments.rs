@@ -1,0 +1,185 @@
+//! Allocation and recycling of log segments, off the commit path.
+//!
+//! Overwriting allocated blocks changes no file system metadata, so its `fdatasync` is a single
+//! device flush. The allocator therefore keeps full-length segments ready under their final names.
+//! It takes them from the segments that a snapshot covers, and writes zeros only while the log is
+//! growing beyond its earlier size.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+
+use super::LogConfig;
+use crate::disk::{AlignedBuffer, SYNC_STEP_SIZE, list_numbered_files, open_if_present};
+use crate::format::format_numbered_name;
+use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result};
+
+const SEGMENT_PREFIX: &str = "log.segment.";
+/// The segment under preparation.
+const SPARE_NAME: &str = "log.spare";
+
+pub(crate) fn get_segment_name(number: u64) -> String {
+    format_numbered_name(SEGMENT_PREFIX, number)
+}
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    config: LogConfig,
+    /// The numbers of the segment files. The lock is held while a new name is made durable.
+    numbers: Mutex<BTreeSet<u64>>,
+    /// Serializes the use of [`SPARE_NAME`].
+    spare_lock: Mutex<()>,
+    /// Segments below this number are covered by a durable snapshot.
+    first_required: AtomicU64,
+    /// The segment that the log is writing.
+    active: AtomicU64,
+    /// Segments above `active`, up to this number, are prepared.
+    last_allocated: AtomicU64,
+    is_snapshot_in_progress: AtomicBool,
+}
+
+/// The background thread's handle to the files of a [`Log`](super::Log). Clones share their state.
+#[derive(Clone)]
+pub struct SegmentAllocator(Arc<Shared>);
+
+impl SegmentAllocator {
+    pub(super) fn open(
+        disk: Arc<dyn Disk>,
+        config: LogConfig,
+        first_required: u64,
+        active: u64,
+    ) -> Result<Self> {
+        let numbers = list_numbered_files(&*disk, SEGMENT_PREFIX)?;
+        let mut last_allocated = active;
+        for &number in numbers.range(active..).filter(|&&number| number > active) {
+            let length = disk.open_file(&get_segment_name(number), OpenMode::Read)?.get_length()?;
+            if number - 1 != last_allocated || length < config.segment_size {
+                break;
+            }
+            last_allocated = number;
+        }
+        Ok(Self(Arc::new(Shared {
+            disk,
+            config,
+            numbers: Mutex::new(numbers),
+            spare_lock: Mutex::new(()),
+            first_required: first_required.into(),
+            active: active.into(),
+            last_allocated: last_allocated.into(),
+            is_snapshot_in_progress: false.into(),
+        })))
+    }
+
+    /// Does one small step of preparing a segment or removing a surplus one. Returns false if there
+    /// was nothing to do. The caller throttles the steps. An error leaves the log usable, and the
+    /// call may be repeated.
+    pub fn prepare(&self) -> Result<bool> {
+        if self.get_prepared_count() < self.0.config.prepared_segment_count {
+            self.fill_spare()?;
+            return Ok(true);
+        }
+        self.remove_surplus_segment()
+    }
+
+    /// Returns the free bytes of the data disk plus the bytes of the prepared segments.
+    pub fn get_headroom(&self) -> Result<u64> {
+        let prepared_bytes = self.get_prepared_count() * self.0.config.segment_size;
+        Ok(self.0.disk.get_free_bytes()?.saturating_add(prepared_bytes))
+    }
+
+    fn get_prepared_count(&self) -> u64 {
+        self.0.last_allocated.load(SeqCst).saturating_sub(self.0.active.load(SeqCst))
+    }
+
+    /// Extends the spare by one step, and makes it the next segment once it has the full length.
+    fn fill_spare(&self) -> Result<()> {
+        let Shared { disk, config, .. } = &*self.0;
+        let _spare_guard = self.0.spare_lock.lock();
+        let spare = match open_if_present(&**disk, SPARE_NAME, OpenMode::Direct)? {
+            Some(spare) => spare,
+            None => self.create_spare()?,
+        };
+        let length = spare.get_length()? / BLOCK_SIZE as u64 * BLOCK_SIZE as u64;
+        let step_size = config.segment_size.saturating_sub(length).min(SYNC_STEP_SIZE as u64);
+        if step_size > 0 {
+            spare.write_all_at(AlignedBuffer::default().get_slice(step_size as usize), length)?;
+            spare.sync()?;
+        }
+        if length + step_size >= config.segment_size {
+            let mut numbers = self.0.numbers.lock();
+            let number = self.0.last_allocated.load(SeqCst).saturating_add(1);
+            disk.rename_file(SPARE_NAME, &get_segment_name(number))?;
+            self.publish_segment(&mut numbers, number)?;
+        }
+        Ok(())
+    }
+
+    fn create_spare(&self) -> Result<Box<dyn File>> {
+        let disk = &self.0.disk;
+        match self.take_covered_segment() {
+            Some(name) => disk.rename_file(&name, SPARE_NAME)?,
+            None => drop(disk.open_file(SPARE_NAME, OpenMode::Create)?),
+        }
+        // The old name must be gone for good before the file can receive new frames.
+        disk.sync_directory()?;
+        Ok(disk.open_file(SPARE_NAME, OpenMode::Direct)?)
+    }
+
+    fn take_covered_segment(&self) -> Option<String> {
+        let mut numbers = self.0.numbers.lock();
+        let is_covered = *numbers.first()? < self.0.first_required.load(SeqCst);
+        is_covered.then(|| numbers.pop_first())?.map(get_segment_name)
+    }
+
+    fn publish_segment(&self, numbers: &mut BTreeSet<u64>, number: u64) -> Result<()> {
+        self.0.disk.sync_directory()?;
+        numbers.insert(number);
+        self.0.last_allocated.store(number, SeqCst);
+        Ok(())
+    }
+
+    /// Covered segments never occupy more space than is free, so they cannot fill the disk.
+    fn remove_surplus_segment(&self) -> Result<bool> {
+        let Shared { disk, config, .. } = &*self.0;
+        let first_required = self.0.first_required.load(SeqCst);
+        let covered_count = self.0.numbers.lock().range(..first_required).count() as u64;
+        let limit = config.recycled_segment_limit.min(disk.get_free_bytes()? / config.segment_size);
+        let surplus = (covered_count > limit).then(|| self.take_covered_segment()).flatten();
+        if let Some(name) = &surplus {
+            disk.remove_file(name)?;
+        }
+        Ok(surplus.is_some())
+    }
+
+    /// Opens the segment `number`, which follows the active one. If it is not prepared, it starts
+    /// empty and grows with each commit, which is slower and equally durable.
+    pub(super) fn activate_segment(&self, number: u64) -> Result<Box<dyn File>> {
+        let name = get_segment_name(number);
+        let is_allocated = || number <= self.0.last_allocated.load(SeqCst);
+        if !is_allocated() {
+            let mut numbers = self.0.numbers.lock();
+            if !is_allocated() {
+                self.0.disk.open_file(&name, OpenMode::Create)?;
+                self.publish_segment(&mut numbers, number)?;
+            }
+        }
+        self.0.active.store(number, SeqCst);
+        Ok(self.0.disk.open_file(&name, OpenMode::Direct)?)
+    }
+
+    pub(crate) fn get_disk(&self) -> &dyn Disk {
+        &*self.0.disk
+    }
+
+    /// Allows the reuse of the segments below `first_required`.
+    pub(crate) fn release_segments(&self, first_required: u64) {
+        self.0.first_required.fetch_max(first_required, SeqCst);
+    }
+
+    /// Records whether a snapshot writer exists, and returns the previous value.
+    pub(crate) fn set_snapshot_in_progress(&self, is_in_progress: bool) -> bool {
+        self.0.is_snapshot_in_progress.swap(is_in_progress, SeqCst)
+    }
+}
