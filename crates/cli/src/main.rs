@@ -1,0 +1,49 @@
+//! The `quorumpay` binary. Each command is one module of [`commands`].
+//!
+//! `main` starts no async runtime: a command builds the runtime and the threads that it needs.
+
+#![warn(clippy::print_stdout, clippy::print_stderr)] // They panic on a closed pipe; use `Console`.
+
+mod commands;
+mod console;
+mod error;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::{
+    commands::Command,
+    console::Console,
+    error::{CommandError, ErrorKind},
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A payment network whose validators settle transfers in parallel, without consensus.
+#[derive(Parser)]
+#[command(name = "quorumpay", version)]
+struct Arguments {
+    /// Print the result, or the error, as one JSON document on standard output.
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let (console, result) = match Arguments::try_parse() {
+        Ok(Arguments { json, command }) => {
+            let console = Console { is_json: json };
+            (console, command.run(console))
+        }
+        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+            let message = error.to_string();
+            let message = message.trim_start_matches("error: ").trim_end();
+            (Console { is_json: true }, Err(CommandError::new(ErrorKind::Usage, message)))
+        }
+        Err(error) => error.exit(),
+    };
+    result.map_or_else(|error| error.report(console), |()| ExitCode::SUCCESS)
+}
