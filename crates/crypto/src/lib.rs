@@ -2,11 +2,19 @@
 //!
 //! Every signed message is a 32-byte digest, signed as plain RFC 8032 Ed25519. Validity follows
 //! ZIP 215, so single, batched, portable and SIMD verification accept exactly the same signatures.
+//!
+//! The free functions use the fastest [`Backend`] that the CPU supports. The environment variable
+//! `QUORUMPAY_CPU=portable` selects the one without AVX-512 instead.
 
+mod backend;
 mod hash;
 mod signing;
 mod verification;
 
+pub use backend::{Backend, get_backend_name};
 pub use hash::{HashBatch, Sha256, sha256};
+pub use quorumpay_ed25519_ifma::{PreparedSignature, SignedDigest};
 pub use signing::SigningKey;
-pub use verification::*;
+pub use verification::{
+    PreparedKeys, find_invalid, is_valid_public_key, verify_batch, verify_signature,
+};

@@ -1,86 +1,116 @@
-//! Signature verification.
+//! Ed25519 verification by the rules of ZIP 215.
+//!
+//! Batch verification draws secret randomizers, but its result is a function of its input, except
+//! with probability `2^-127`. Deterministic state machines may therefore call it.
+
+use std::fmt;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
-/// A signature with its public key and message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SignedDigest {
-    /// The signer's encoded public key.
-    pub public_key: [u8; 32],
-    /// The signed message.
-    pub digest: [u8; 32],
-    /// The encoded point R, then the scalar s.
-    pub signature: [u8; 64],
-}
-
-/// A signature by one of the [`PreparedKeys`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PreparedSignature {
-    /// The index of the signer's key. The signature is invalid if the index is out of range.
-    pub key_index: usize,
-    /// The signed message.
-    pub digest: [u8; 32],
-    /// The encoded point R, then the scalar s.
-    pub signature: [u8; 64],
-}
-
-fn to_item(signed: &SignedDigest) -> batch::Item {
-    let public_key = VerificationKeyBytes::from(signed.public_key);
-    (public_key, Signature::from_bytes(&signed.signature), &signed.digest).into()
-}
+use crate::{Backend, PreparedSignature, SignedDigest};
 
 /// Returns whether the signature is valid.
 pub fn verify_signature(signed: &SignedDigest) -> bool {
-    to_item(signed).verify_single().is_ok()
+    verify_batch(std::slice::from_ref(signed))
 }
 
 /// Returns whether all signatures are valid; true for an empty batch.
 pub fn verify_batch(batch: &[SignedDigest]) -> bool {
-    let mut verifier = batch::Verifier::new();
-    batch.iter().for_each(|signed| verifier.queue(to_item(signed)));
-    verifier.verify(rand::rng()).is_ok()
+    Backend::get_selected().verify_batch(batch)
 }
 
 /// Returns the indices of the invalid signatures, in ascending order.
+///
+/// A valid batch costs one [`verify_batch`]. Any other costs about four times as much, however
+/// many of its signatures are invalid.
 pub fn find_invalid(batch: &[SignedDigest]) -> Vec<usize> {
-    if verify_batch(batch) {
-        return Vec::new();
-    }
-    (0..batch.len()).filter(|&index| !verify_signature(&batch[index])).collect()
+    Backend::get_selected().find_invalid(batch)
 }
 
-/// Returns whether `public_key` decodes to a point that is not of small order.
+/// Returns whether `public_key` decodes to a point that is not of small order. Anyone can sign for
+/// a key of small order.
 pub fn is_valid_public_key(public_key: &[u8; 32]) -> bool {
     CompressedEdwardsY(*public_key).decompress().is_some_and(|point| !point.is_small_order())
 }
 
-/// The name of the code path in use.
-pub fn get_backend_name() -> &'static str {
-    "portable"
+impl Backend {
+    /// [`verify_batch`] on this backend.
+    pub fn verify_batch(self, batch: &[SignedDigest]) -> bool {
+        match (self, batch) {
+            (Self::Portable, []) => true,
+            (Self::Portable, [signed]) => to_zebra_item(signed).verify_single().is_ok(),
+            (Self::Portable, _) => {
+                let mut verifier = batch::Verifier::new();
+                batch.iter().for_each(|signed| verifier.queue(to_zebra_item(signed)));
+                verifier.verify(rand::rng()).is_ok()
+            }
+            #[cfg(target_arch = "x86_64")]
+            (Self::Avx512(kernel), _) => kernel.verify_batch(batch),
+        }
+    }
+
+    /// [`find_invalid`] on this backend.
+    pub fn find_invalid(self, batch: &[SignedDigest]) -> Vec<usize> {
+        if self.verify_batch(batch) { Vec::new() } else { self.verify_individually(batch) }
+    }
+
+    /// Returns the invalid indices without trying the batch equation.
+    fn verify_individually(self, batch: &[SignedDigest]) -> Vec<usize> {
+        match self {
+            Self::Portable => (0..batch.len())
+                .filter(|&index| !self.verify_batch(&batch[index..=index]))
+                .collect(),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx512(kernel) => kernel.find_invalid(batch),
+        }
+    }
 }
 
-/// A fixed set of public keys, such as a committee's.
-#[derive(Debug)]
+fn to_zebra_item(signed: &SignedDigest) -> batch::Item {
+    let public_key = VerificationKeyBytes::from(signed.public_key);
+    (public_key, Signature::from_bytes(&signed.signature), &signed.digest).into()
+}
+
+/// A fixed set of public keys, such as a committee's, whose signatures verify at a lower cost.
 pub struct PreparedKeys {
+    backend: Backend,
     public_keys: Vec<[u8; 32]>,
+    #[cfg(target_arch = "x86_64")]
+    table: std::sync::OnceLock<quorumpay_ed25519_ifma::KeyTable>,
 }
 
 impl PreparedKeys {
-    /// Stores `public_keys`. A key that does not decode never verifies.
+    /// Copies `public_keys`; the first verification precomputes their table. A key that does not
+    /// decode never verifies.
     pub fn new(public_keys: &[[u8; 32]]) -> Self {
-        Self { public_keys: public_keys.to_vec() }
+        Self::with_backend(Backend::get_selected(), public_keys)
     }
 
-    fn resolve_key(&self, prepared: &PreparedSignature) -> Option<SignedDigest> {
-        let public_key = *self.public_keys.get(prepared.key_index)?;
-        Some(SignedDigest { public_key, digest: prepared.digest, signature: prepared.signature })
+    /// [`PreparedKeys::new`] on the given `backend`.
+    pub fn with_backend(backend: Backend, public_keys: &[[u8; 32]]) -> Self {
+        Self {
+            backend,
+            public_keys: public_keys.to_vec(),
+            #[cfg(target_arch = "x86_64")]
+            table: std::sync::OnceLock::new(),
+        }
     }
 
     /// Returns whether all signatures are valid; true for an empty batch.
     pub fn verify_batch(&self, batch: &[PreparedSignature]) -> bool {
-        let resolved: Option<Vec<_>> = batch.iter().map(|item| self.resolve_key(item)).collect();
-        resolved.is_some_and(|batch| verify_batch(&batch))
+        match self.backend {
+            Backend::Portable => batch
+                .iter()
+                .map(|prepared| prepared.resolve_key(&self.public_keys))
+                .collect::<Option<Vec<_>>>()
+                .is_some_and(|resolved| self.backend.verify_batch(&resolved)),
+            #[cfg(target_arch = "x86_64")]
+            Backend::Avx512(kernel) => {
+                let table = self.table.get_or_init(|| kernel.build_key_table(&self.public_keys));
+                kernel.verify_prepared_batch(table, batch)
+            }
+        }
     }
 
     /// Returns the indices of the invalid signatures, in ascending order.
@@ -88,6 +118,28 @@ impl PreparedKeys {
         if self.verify_batch(batch) {
             return Vec::new();
         }
-        (0..batch.len()).filter(|&index| !self.verify_batch(&batch[index..=index])).collect()
+        let (mut invalid_indices, mut resolved_indices, mut resolved) = (vec![], vec![], vec![]);
+        for (index, prepared) in batch.iter().enumerate() {
+            match prepared.resolve_key(&self.public_keys) {
+                Some(signed) => {
+                    resolved_indices.push(index);
+                    resolved.push(signed);
+                }
+                None => invalid_indices.push(index),
+            }
+        }
+        let rejected = self.backend.verify_individually(&resolved);
+        invalid_indices.extend(rejected.into_iter().map(|index| resolved_indices[index]));
+        invalid_indices.sort_unstable();
+        invalid_indices
+    }
+}
+
+impl fmt::Debug for PreparedKeys {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("PreparedKeys")
+            .field("key_count", &self.public_keys.len())
+            .finish_non_exhaustive()
     }
 }

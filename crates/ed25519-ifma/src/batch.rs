@@ -1,0 +1,169 @@
+//! Batch verification: one random linear combination of the verification equations,
+//!
+//! ```text
+//! [8] (sum [z_i] R_i + sum [z_i k_i] A_i + [sum z_i s_i] (-B)) = identity.
+//! ```
+//!
+//! Each randomizer `z_i` has 127 bits from a CSPRNG and is drawn after the batch is fixed, so a
+//! batch with an invalid signature passes with probability at most `2^-127`. A valid batch always
+//! passes.
+
+use rand::Rng;
+
+use crate::challenge::compute_challenges;
+use crate::decompress::{NEGATED_BASE_POINT, append_points, decompress_points};
+use crate::msm::Buckets;
+use crate::point::AffinePoint;
+use crate::scalar::{Multiplier, ScalarSum, split_scalar};
+use crate::simd::{LANE_COUNT, Row, Vector, load_words, transpose_columns};
+use crate::{PreparedSignature, SignedDigest};
+
+/// Reusable working memory: 161 KiB of buckets and 352 bytes per signature.
+#[derive(Default)]
+pub struct Scratch {
+    encodings: Vec<[u8; 32]>,
+    points: Vec<AffinePoint>,
+    /// The scalars of `points`.
+    scalars: Vec<i128>,
+    /// The scalars of `2^128` times a prefix of `points`.
+    high_scalars: Vec<i128>,
+    buckets: Buckets,
+}
+
+impl Scratch {
+    fn clear(&mut self) {
+        self.encodings.clear();
+        self.points.clear();
+        self.scalars.clear();
+        self.high_scalars.clear();
+    }
+}
+
+/// Returns whether all signatures are valid.
+#[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
+pub fn verify_batch(batch: &[SignedDigest], scratch: &mut Scratch) -> bool {
+    if !batch.iter().all(SignedDigest::has_canonical_response) {
+        return false;
+    }
+    scratch.clear();
+    let Scratch { encodings, points, scalars, high_scalars, buckets } = scratch;
+
+    // The terms are every A, then -B, then every R.
+    encodings.extend(batch.iter().map(|signed| signed.public_key));
+    encodings.push(NEGATED_BASE_POINT);
+    encodings.extend(batch.iter().map(SignedDigest::get_commitment));
+    if !append_points(encodings, points) {
+        return false;
+    }
+
+    let base_index = batch.len();
+    scalars.resize(encodings.len(), 0);
+    high_scalars.resize(base_index + 1, 0);
+    let base_sum = compute_coefficients(batch, |index, randomizer, key_scalar| {
+        (scalars[index], high_scalars[index]) = split_scalar(key_scalar);
+        scalars[base_index + 1 + index] = randomizer;
+    });
+    (scalars[base_index], high_scalars[base_index]) = split_scalar(reduce_sums(&[base_sum])[0]);
+
+    let high_half = buckets.multiply(points, high_scalars);
+    buckets.multiply(points, scalars).add_high_half(&high_half).is_small_order()
+}
+
+/// Decoded public keys with their multiples by `2^128`, which halve the length of their scalars:
+/// 273 bytes per key.
+pub struct KeyTable {
+    public_keys: Vec<[u8; 32]>,
+    /// Bit `i % 8` of entry `i / 8` is set if key `i` decodes.
+    decoded_masks: Vec<u8>,
+    /// The keys followed by `-B`. Each group of eight points precedes its multiple by `2^128`.
+    points: Vec<AffinePoint>,
+}
+
+impl KeyTable {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub(crate) fn new(public_keys: &[[u8; 32]]) -> Self {
+        let (mut decoded_masks, mut points) = (Vec::new(), Vec::new());
+        decompress_points(&[public_keys, &[NEGATED_BASE_POINT]].concat(), &mut |point, decoded| {
+            decoded_masks.push(decoded);
+            points.extend([point, point.to_extended().multiply_by_power_of_two(128).to_affine()]);
+        });
+        Self { public_keys: public_keys.to_vec(), decoded_masks, points }
+    }
+
+    /// Returns the signature with its public key, unless the key is missing or does not decode.
+    fn resolve_key(&self, prepared: &PreparedSignature) -> Option<SignedDigest> {
+        let index = prepared.key_index;
+        let signed = prepared.resolve_key(&self.public_keys)?;
+        (self.decoded_masks[index / LANE_COUNT] >> (index % LANE_COUNT) & 1 == 1).then_some(signed)
+    }
+
+    /// Returns whether all signatures are valid. The signatures of one key share one term.
+    #[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
+    pub(crate) fn verify_batch(&self, batch: &[PreparedSignature], scratch: &mut Scratch) -> bool {
+        let resolved: Vec<_> = batch
+            .iter()
+            .filter_map(|prepared| self.resolve_key(prepared))
+            .filter(SignedDigest::has_canonical_response)
+            .collect();
+        if resolved.len() < batch.len() {
+            return false;
+        }
+        scratch.clear();
+        let Scratch { encodings, points, scalars, buckets, .. } = scratch;
+
+        // The terms are the table's points, then every R.
+        points.extend(&self.points);
+        encodings.extend(resolved.iter().map(SignedDigest::get_commitment));
+        if !append_points(encodings, points) {
+            return false;
+        }
+
+        scalars.resize(self.points.len() * LANE_COUNT, 0);
+        let mut sums = vec![ScalarSum::default(); self.public_keys.len() + 1];
+        sums[self.public_keys.len()] =
+            compute_coefficients(&resolved, |index, randomizer, key_scalar| {
+                sums[batch[index].key_index].add(key_scalar);
+                scalars.push(randomizer);
+            });
+        for (group, halves) in sums.chunks(LANE_COUNT).zip(scalars.chunks_mut(2 * LANE_COUNT)) {
+            for (lane, scalar) in reduce_sums(group).into_iter().take(group.len()).enumerate() {
+                (halves[lane], halves[LANE_COUNT + lane]) = split_scalar(scalar);
+            }
+        }
+        buckets.multiply(points, scalars).is_small_order()
+    }
+}
+
+/// Draws the randomizers, calls `consume(i, z_i, z_i * k_i)` in index order, and returns the sum of
+/// all `z_i * s_i`.
+#[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
+fn compute_coefficients(
+    batch: &[SignedDigest],
+    mut consume: impl FnMut(usize, i128, Row),
+) -> ScalarSum {
+    let mut rng = rand::rng();
+    let mut base_sum = ScalarSum::default();
+    for (group_index, group) in batch.chunks(LANE_COUNT).enumerate() {
+        let mut words = [Vector::ZERO; 2];
+        rng.fill_bytes(bytemuck::bytes_of_mut(&mut words));
+        let [low, high] = [words[0], words[1] >> 1];
+        let multiplier = Multiplier::new([low, high]);
+        let key_scalars = transpose_columns(multiplier.multiply(&compute_challenges(group)));
+        let responses = load_words(group, SignedDigest::get_response);
+        let base_scalars = transpose_columns(multiplier.multiply(&responses));
+        for lane in 0..group.len() {
+            let randomizer = bytemuck::cast([low.as_lanes()[lane], high.as_lanes()[lane]]);
+            consume(group_index * LANE_COUNT + lane, randomizer, key_scalars[lane]);
+            base_sum.add(base_scalars[lane]);
+        }
+    }
+    base_sum
+}
+
+/// Reduces 1 to 8 `sums` modulo `L`.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn reduce_sums(sums: &[ScalarSum]) -> [Row; LANE_COUNT] {
+    let words: [Vector; 8] =
+        bytemuck::cast([load_words(sums, |sum| &sum.0[0]), load_words(sums, |sum| &sum.0[1])]);
+    transpose_columns(Multiplier::new([Vector::splat(1), Vector::ZERO]).multiply(&words))
+}

@@ -1,0 +1,191 @@
+//! Each layer against an independent implementation: big integers, `sha2` or `curve25519-dalek`.
+//! The tests pass trivially on a CPU that cannot run the kernel.
+#![allow(unsafe_code)]
+
+use std::array::from_fn;
+
+use bytemuck::{bytes_of, cast};
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use num_bigint::BigUint;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use sha2::{Digest, Sha512};
+
+use crate::Kernel;
+use crate::decompress::append_points;
+use crate::field::{Element, Unreduced, invert};
+use crate::msm::Buckets;
+use crate::scalar::{Multiplier, is_canonical};
+use crate::sha512::hash_96_bytes;
+use crate::simd::{LANE_COUNT, Vector};
+
+/// Defines a test that runs with the kernel's target features and a seeded generator.
+macro_rules! kernel_test {
+    (fn $name:ident($rng:ident) $body:block) => {
+        #[test]
+        fn $name() {
+            #[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
+            fn run_test($rng: &mut StdRng) $body
+
+            if Kernel::detect().is_some() {
+                // SAFETY: the CPU has the target features.
+                unsafe { run_test(&mut StdRng::seed_from_u64(215)) }
+            }
+        }
+    };
+}
+
+const MAX_ELEMENT_LIMB: u64 = (1 << 51) + (1 << 18) - 1;
+const MAX_PRODUCT_LIMB: u64 = (1 << 59) - 1;
+
+fn get_field_modulus() -> BigUint {
+    (BigUint::from(1u8) << 255) - 19u8
+}
+
+fn get_group_order() -> BigUint {
+    BigUint::from_bytes_le((-Scalar::ONE).as_bytes()) + 1u8
+}
+
+fn to_integer(limbs: &[Vector], lane: usize, limb_bits: usize) -> BigUint {
+    limbs.iter().rev().fold(BigUint::ZERO, |sum, limb| (sum << limb_bits) + limb.as_lanes()[lane])
+}
+
+fn to_residue(value: Unreduced, lane: usize) -> BigUint {
+    to_integer(&value.0, lane, 51) % get_field_modulus()
+}
+
+fn get_largest_limb(value: Unreduced) -> u64 {
+    cast::<_, [u64; 40]>(value.0).into_iter().max().unwrap()
+}
+
+/// Limbs up to `maximum`, most of them at a carry boundary.
+fn draw_limbs<const N: usize>(rng: &mut StdRng, maximum: u64) -> [Vector; N] {
+    from_fn(|_| {
+        Vector::from_lanes(from_fn(|_| match rng.random_range(0..8) {
+            0 => 0,
+            1 => (1 << 51) - 1,
+            2..6 => maximum,
+            _ => rng.random_range(0..=maximum),
+        }))
+    })
+}
+
+kernel_test! {
+    fn field_operations_match_big_integers_and_respect_limb_bounds(rng) {
+        let p = get_field_modulus();
+        for _ in 0..2_000 {
+            let [a, b] = from_fn(|_| Element::from_vectors(draw_limbs(rng, MAX_ELEMENT_LIMB)));
+            let [c, d] = from_fn(|_| Unreduced(draw_limbs(rng, MAX_PRODUCT_LIMB)));
+            let wide = Unreduced(draw_limbs(rng, u64::MAX));
+            assert!(get_largest_limb(a * b) <= MAX_PRODUCT_LIMB);
+            assert!(get_largest_limb(a.square()) <= MAX_PRODUCT_LIMB);
+            assert!(get_largest_limb(wide.reduce().widen()) <= MAX_ELEMENT_LIMB);
+            for lane in 0..LANE_COUNT {
+                let evaluate = |value| to_residue(value, lane);
+                assert_eq!(evaluate(a * b), evaluate(a.widen()) * evaluate(b.widen()) % &p);
+                assert_eq!(evaluate(a.square()), evaluate(a.widen()).pow(2) % &p);
+                assert_eq!(evaluate(c + d), (evaluate(c) + evaluate(d)) % &p);
+                assert_eq!(evaluate(c - d), (evaluate(c) + &p - evaluate(d)) % &p);
+                assert_eq!(evaluate(wide.reduce().widen()), evaluate(wide));
+                assert_eq!(a.test_odd() >> lane & 1 == 1, evaluate(a.widen()).bit(0));
+            }
+        }
+    }
+}
+
+kernel_test! {
+    fn zero_and_parity_tests_canonicalize_values_around_the_modulus(_rng) {
+        // Lane i holds p - 3 + i.
+        let mut limbs = [Vector::splat((1 << 51) - 1); 5];
+        limbs[0] = Vector::from_lanes(from_fn(|lane| (1 << 51) - 22 + lane as u64));
+        assert_eq!(Element::from_vectors(limbs).test_zero(), 0b0000_1000);
+        assert_eq!(Element::from_vectors(limbs).test_odd(), 0b0101_0010);
+        assert_eq!(Element::ZERO.test_zero(), 0xff);
+    }
+}
+
+kernel_test! {
+    fn inversion_matches_big_integers(rng) {
+        let p = get_field_modulus();
+        let value = Element::from_vectors(draw_limbs(rng, MAX_ELEMENT_LIMB));
+        for lane in 0..LANE_COUNT {
+            let expected = to_residue(value.widen(), lane).modinv(&p).unwrap();
+            assert_eq!(to_residue(invert(value).widen(), lane), expected);
+        }
+    }
+}
+
+kernel_test! {
+    fn scalar_multiplication_matches_big_integers(rng) {
+        let order = get_group_order();
+        for _ in 0..2_000 {
+            let (factor, words) = (draw_limbs::<2>(rng, u64::MAX), draw_limbs::<8>(rng, u64::MAX));
+            let product = Multiplier::new(factor).multiply(&words);
+            for lane in 0..LANE_COUNT {
+                let actual = to_integer(&product, lane, 64);
+                let expected = to_integer(&factor, lane, 64) * to_integer(&words, lane, 64);
+                assert!(actual.bits() <= 254);
+                assert_eq!(actual % &order, expected % &order);
+            }
+        }
+    }
+}
+
+#[test]
+fn canonical_scalars_end_below_the_group_order() {
+    let mut bytes = (-Scalar::ONE).to_bytes();
+    assert!(is_canonical(&bytes));
+    bytes[0] += 1;
+    assert!(!is_canonical(&bytes));
+    assert!(is_canonical(&[0; 32]));
+    assert!(!is_canonical(&[0xff; 32]));
+}
+
+kernel_test! {
+    fn sha512_matches_the_library(rng) {
+        let words: [Vector; 12] = from_fn(|_| Vector::from_lanes(rng.random()));
+        let digests = hash_96_bytes(&cast(words));
+        for lane in 0..LANE_COUNT {
+            let message = words.map(|word| word.as_lanes()[lane]);
+            let digest = digests.map(|word| word.as_lanes()[lane]);
+            assert_eq!(bytes_of(&digest), Sha512::digest(bytes_of(&message)).as_slice());
+        }
+    }
+}
+
+/// Scalars whose digits reach the extremes of each window width, and random ones.
+fn draw_scalar(rng: &mut StdRng) -> i128 {
+    let pieces = [0x0000, 0xffff, 0x8000, 0x7fff, 0x8080, 0x7f7f, 0x8210, 0x8888, 0x7777u16];
+    match rng.random_range(0..8) {
+        0 => [0, 1, -1, i128::MIN, i128::MAX][rng.random_range(0..5)],
+        1..4 => cast(from_fn::<_, 8, _>(|_| pieces[rng.random_range(0..pieces.len())])),
+        _ => rng.random(),
+    }
+}
+
+kernel_test! {
+    fn multi_scalar_multiplication_matches_the_library_at_every_window_width(rng) {
+        let mut buckets = Buckets::default();
+        for term_count in [0, 1, 7, 8, 9, 40, 200, 700] {
+            let (mut encodings, mut scalars, mut sum) = (vec![], vec![], EdwardsPoint::default());
+            for index in 0..term_count {
+                let point = EdwardsPoint::mul_base(&Scalar::from(rng.random::<u128>()));
+                let point = point + EIGHT_TORSION[index % 8];
+                let scalar = draw_scalar(rng);
+                let multiple = point * Scalar::from(scalar.unsigned_abs());
+                sum += if scalar < 0 { -multiple } else { multiple };
+                encodings.push(point.compress().0);
+                scalars.push(scalar);
+            }
+            encodings.push(sum.compress().0);
+            let mut points = Vec::new();
+            assert!(append_points(&encodings, &mut points));
+            for (last_scalar, expected) in [(-1, true), (1, term_count == 0)] {
+                let scalars = [&scalars[..], &[last_scalar]].concat();
+                let actual = buckets.multiply(&points, &scalars).is_small_order();
+                assert_eq!(actual, expected, "{term_count} terms, last scalar {last_scalar}");
+            }
+        }
+    }
+}
