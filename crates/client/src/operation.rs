@@ -1,0 +1,124 @@
+//! What a client asks of the network, and the signature checks that precede it.
+//!
+//! A validator refuses a whole batch for one forged signature, so the driver accepts only
+//! [`VerifiedOperation`]s.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{
+    Address, Certificate, Network, SignedTransfer, Slot, TransferId, compute_transfer_ids,
+    message::ReadRequest,
+};
+
+use crate::{CertifiedTransfer, Completion, Failure, Outcome, Reply};
+
+/// Each operation gets one [`Reply`]. Any but `Submit` may get [`Reply::Failed`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Operation {
+    /// Answered by [`Reply::Outcome`]. With `notify_spendable`, a final outcome is followed by a
+    /// second reply: [`Reply::Spendable`] or [`Reply::Failed`].
+    Submit { transfer: SignedTransfer, notify_spendable: bool },
+    /// A quorum read among the validators whose next sequence for `address` is at least
+    /// `min_sequence`. Answered by [`Reply::Account`].
+    Read { address: Address, min_sequence: u64 },
+    /// Collects signed replies for `address`, until 2f + 1 show exactly `sequence` or no more are
+    /// expected. The caller draws `nonce` at random. Answered by [`Reply::SignedAccounts`].
+    ReadSigned { address: Address, sequence: u64, nonce: [u8; 16] },
+    /// Asks every validator about a slot. Answered by [`Reply::Slot`].
+    QuerySlot(Slot),
+    /// Hands a certificate to every validator. Answered by [`Reply::Acknowledged`].
+    SubmitCertificate(Box<Certificate>),
+}
+
+impl Operation {
+    /// Returns the account that the operation is about.
+    pub fn get_address(&self) -> &Address {
+        match self {
+            Self::Submit { transfer, .. } => &transfer.transfer.get_slot().sender,
+            Self::Read { address, .. } | Self::ReadSigned { address, .. } => address,
+            Self::QuerySlot(slot) => &slot.sender,
+            Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
+        }
+    }
+
+    /// Returns the reply that says that the operation was shed.
+    pub fn to_overloaded_reply(&self) -> Reply {
+        match self {
+            Self::Submit { .. } => Reply::Outcome(Outcome::Overloaded),
+            _ => Reply::Failed(Failure::Overloaded),
+        }
+    }
+}
+
+/// Returns the request whose hash the replies to [`Operation::ReadSigned`] sign.
+pub(crate) fn build_read_request(address: Address, nonce: [u8; 16]) -> ReadRequest {
+    ReadRequest { nonce, addresses: vec![address] }
+}
+
+/// An [`Operation`] whose signatures are valid.
+#[derive(Debug)]
+pub struct VerifiedOperation(pub(crate) Verified);
+
+#[derive(Debug)]
+pub(crate) enum Verified {
+    Submit { id: TransferId, transfer: SignedTransfer, notify_spendable: bool },
+    Read { address: Address, min_sequence: u64 },
+    ReadSigned { request: ReadRequest, sequence: u64 },
+    QuerySlot(Slot),
+    SubmitCertificate(CertifiedTransfer),
+}
+
+/// Verifies all sender signatures in one batch. Returns the valid operations in order, and the
+/// replies to the others.
+pub fn verify_operations<T>(
+    network: &Network,
+    operations: Vec<(T, Operation)>,
+) -> (Vec<(T, VerifiedOperation)>, Vec<Completion<T>>) {
+    let transfers: Vec<&SignedTransfer> = (operations.iter())
+        .filter_map(|(_, operation)| match operation {
+            Operation::Submit { transfer, .. } => Some(transfer),
+            _ => None,
+        })
+        .collect();
+    let mut ids = verify_transfers(network, &transfers).into_iter();
+    let (mut valid, mut invalid) = (Vec::with_capacity(operations.len()), Vec::new());
+    for (tag, operation) in operations {
+        let verified = match operation {
+            Operation::Submit { transfer, notify_spendable } => (ids.next().flatten())
+                .map(|id| Verified::Submit { id, transfer, notify_spendable })
+                .ok_or(Reply::Outcome(Outcome::Invalid)),
+            Operation::Read { address, min_sequence } => {
+                Ok(Verified::Read { address, min_sequence })
+            }
+            Operation::ReadSigned { address, sequence, nonce } => {
+                Ok(Verified::ReadSigned { request: build_read_request(address, nonce), sequence })
+            }
+            Operation::QuerySlot(slot) => Ok(Verified::QuerySlot(slot)),
+            Operation::SubmitCertificate(certificate) => {
+                CertifiedTransfer::verify(network, &certificate)
+                    .map(Verified::SubmitCertificate)
+                    .map_err(|_| Reply::Failed(Failure::InvalidCertificate))
+            }
+        };
+        match verified {
+            Ok(verified) => valid.push((tag, VerifiedOperation(verified))),
+            Err(reply) => invalid.push(Completion { tag, reply }),
+        }
+    }
+    (valid, invalid)
+}
+
+/// Returns the id of each transfer whose signature is valid.
+pub(crate) fn verify_transfers(
+    network: &Network,
+    transfers: &[&SignedTransfer],
+) -> Vec<Option<TransferId>> {
+    let ids =
+        compute_transfer_ids(network.get_id(), transfers.iter().map(|signed| &signed.transfer));
+    let digests: Vec<_> =
+        transfers.iter().zip(&ids).map(|(signed, id)| signed.to_signed_digest(id)).collect();
+    let mut ids: Vec<_> = ids.into_iter().map(Some).collect();
+    for index in quorumpay_crypto::find_invalid(&digests) {
+        ids[index] = None;
+    }
+    ids
+}

@@ -1,0 +1,170 @@
+//! The results of operations.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{
+    AccountState, Certificate, CertificateError, HashedRecord, Network, Signed, SignedTransfer,
+    Transfer, TransferId,
+    codec::{read_list, read_validator_list},
+    message::ReadReply,
+};
+
+/// A reply with the tag that the caller gave to the operation.
+#[derive(Clone, Debug)]
+pub struct Completion<T = u64> {
+    pub tag: T,
+    pub reply: Reply,
+}
+
+/// The result of an [`crate::Operation`]. `C` is the form of its certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply<C = CertifiedTransfer> {
+    Outcome(Outcome<C>),
+    /// A quorum of validators has applied the transfer, so its recipients can spend it.
+    Spendable,
+    /// The median of each field over at least 2f + 1 validators. It is for display, not for signing.
+    Account(AccountState),
+    /// Replies of distinct validators, each with one account. The driver does not verify their
+    /// signatures; [`crate::Pipeline`] does.
+    SignedAccounts(#[borsh(deserialize_with = "read_validator_list")] Vec<Signed<ReadReply>>),
+    Slot(SlotReport),
+    /// A quorum of validators has stored the certificate durably.
+    Acknowledged,
+    Failed(Failure),
+}
+
+impl<C> Reply<C> {
+    /// Converts the certificate, if the reply has one.
+    pub fn try_map_certificate<D, E>(
+        self,
+        convert: impl FnOnce(C) -> Result<D, E>,
+    ) -> Result<Reply<D>, E> {
+        Ok(match self {
+            Self::Outcome(outcome) => Reply::Outcome(match outcome {
+                Outcome::Final(certificate) => Outcome::Final(convert(certificate)?),
+                Outcome::Superseded(certificate) => Outcome::Superseded(convert(certificate)?),
+                Outcome::Invalid => Outcome::Invalid,
+                Outcome::Refused(refusal) => Outcome::Refused(refusal),
+                Outcome::Pending(reason) => Outcome::Pending(reason),
+                Outcome::Overloaded => Outcome::Overloaded,
+            }),
+            Self::Spendable => Reply::Spendable,
+            Self::Account(state) => Reply::Account(state),
+            Self::SignedAccounts(replies) => Reply::SignedAccounts(replies),
+            Self::Slot(report) => Reply::Slot(report),
+            Self::Acknowledged => Reply::Acknowledged,
+            Self::Failed(failure) => Reply::Failed(failure),
+        })
+    }
+}
+
+impl Reply {
+    /// Builds the certificate, if the reply has one.
+    pub fn build_certificate(self) -> Reply<Certificate> {
+        let Ok(reply) = self.try_map_certificate(|certified| {
+            Ok::<_, std::convert::Infallible>(certified.to_certificate())
+        });
+        reply
+    }
+}
+
+/// What became of a submitted transfer. Only the first three outcomes are terminal: after the
+/// others the signed bytes stay valid, and the sender must sign nothing else for the slot.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Outcome<C = Certificate> {
+    Final(C),
+    /// Another transfer is final for the slot, and this is its certificate.
+    Superseded(C),
+    /// The signature is not valid for this transfer and network.
+    Invalid,
+    Refused(Refusal),
+    Pending(PendingReason),
+    Overloaded,
+}
+
+/// Why the validators do not accept a transfer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("a quorum of validators reports insufficient funds")]
+    InsufficientFunds,
+    /// Holds the other transfer.
+    #[error("the sender has signed another transfer for the same sequence")]
+    Equivocation(Box<SignedTransfer>),
+}
+
+/// Why a transfer has no certificate yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum PendingReason {
+    #[error("fewer than a quorum of validators accepted the transfer before the deadline")]
+    NoQuorum,
+    #[error("an earlier transfer of the sender is not applied")]
+    SequenceGap,
+    #[error("the sequence is used, and validators no longer serve its certificate; ask an indexer")]
+    AlreadyApplied,
+    #[error("no gateway answered before the deadline")]
+    Unreachable,
+}
+
+/// Why an operation other than a transfer has no result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("the operation was shed under load; resend it")]
+    Overloaded,
+    #[error("too few validators answered before the deadline")]
+    NoQuorum,
+    #[error("too few validators are at the requested sequence")]
+    SequenceNotReached,
+    #[error("the certificate is not valid on this network")]
+    InvalidCertificate,
+    #[error("no gateway answered before the deadline")]
+    Unreachable,
+}
+
+/// One slot at all validators that answered. The counts are unsigned, so a gateway can forge them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlotReport {
+    pub reply_count: u16,
+    /// Validators that have applied a certificate for the slot.
+    pub applied_count: u16,
+    /// Validators that have not applied an earlier slot of the sender.
+    pub gap_count: u16,
+    /// Distinct transfers for the slot with valid signatures, at most two. Two are an equivocation.
+    #[borsh(deserialize_with = "read_list")]
+    pub transfers: Vec<SignedTransfer>,
+}
+
+/// A transfer in a verified record. It shares the votes and the Merkle tree with the rest of its
+/// batch, and builds a [`Certificate`] only on demand.
+#[derive(Clone, Debug)]
+pub struct CertifiedTransfer {
+    pub(crate) record: Arc<HashedRecord>,
+    /// The index into the record's transfers.
+    pub(crate) position: usize,
+}
+
+impl CertifiedTransfer {
+    pub(crate) fn verify(
+        network: &Network,
+        certificate: &Certificate,
+    ) -> Result<Self, CertificateError> {
+        Ok(Self { record: Arc::new(certificate.to_record()?.verify(network)?), position: 0 })
+    }
+
+    pub fn get_id(&self) -> TransferId {
+        self.record.ids[self.position]
+    }
+
+    pub fn get_transfer(&self) -> &Transfer {
+        &self.record.record.transfers[self.position]
+    }
+
+    /// Returns the verified record, which holds the votes.
+    pub fn get_record(&self) -> &Arc<HashedRecord> {
+        &self.record
+    }
+
+    pub fn to_certificate(&self) -> Certificate {
+        self.record.extract_certificate(self.position).expect("position is within the record")
+    }
+}
