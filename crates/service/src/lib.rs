@@ -1,0 +1,16 @@
+//! What every long-running QuorumPay process shares: its configuration file, key file, logs,
+//! administrative HTTP server, clock, descriptor limit and shutdown signal.
+
+mod admin;
+mod clock;
+mod config;
+mod key_file;
+mod logging;
+mod process;
+
+pub use admin::{AdminConfig, AdminError, AdminServer, Readiness};
+pub use clock::Clock;
+pub use config::{ConfigError, load_config, resolve_path};
+pub use key_file::{KeyFileError, generate_key_file, load_key_file, write_key_file};
+pub use logging::{LogConfig, LogError, LogFormat, init_logging};
+pub use process::{raise_open_file_limit, wait_for_shutdown};

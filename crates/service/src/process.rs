@@ -1,0 +1,27 @@
+//! Signals and resource limits.
+
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Returns a future that completes at the first SIGINT or SIGTERM after this call. The handlers are
+/// installed by the call, not by the first poll, so call it before reporting readiness.
+///
+/// # Panics
+///
+/// Panics outside a Tokio runtime.
+pub fn wait_for_shutdown() -> impl Future<Output = ()> + Send + 'static {
+    let mut interrupt = signal(SignalKind::interrupt()).expect("SIGINT can be handled");
+    let mut terminate = signal(SignalKind::terminate()).expect("SIGTERM can be handled");
+    async move {
+        let signal_name = tokio::select! {
+            _ = interrupt.recv() => "SIGINT",
+            _ = terminate.recv() => "SIGTERM",
+        };
+        tracing::info!(signal = signal_name, "shutting down");
+    }
+}
+
+/// Raises the soft limit on open files to the hard limit, and returns it. The usual soft limit of
+/// 1,024 is far below a server's connection count.
+pub fn raise_open_file_limit() -> std::io::Result<u64> {
+    rlimit::increase_nofile_limit(u64::MAX)
+}

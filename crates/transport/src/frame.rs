@@ -1,0 +1,74 @@
+//! The frame format: a `u32` little-endian length, then the payload.
+
+use bytes::Bytes;
+
+use crate::TransportError;
+
+const HEADER_LENGTH: usize = size_of::<u32>();
+
+/// An encoded empty frame.
+pub(crate) const KEEPALIVE: [u8; HEADER_LENGTH] = [0; HEADER_LENGTH];
+
+pub(crate) fn encode_header(payload: &[u8]) -> [u8; HEADER_LENGTH] {
+    u32::try_from(payload.len()).expect("a payload is shorter than 4 GiB").to_le_bytes()
+}
+
+/// Splits a byte stream into frames.
+///
+/// Memory follows the bytes received, never a declared length, and is released whenever the stream
+/// pauses at a frame boundary.
+pub(crate) struct FrameDecoder {
+    buffer: Vec<u8>,
+    /// The length of the prefix of `buffer` that is already decoded.
+    offset: usize,
+    max_length: usize,
+}
+
+impl FrameDecoder {
+    pub(crate) fn new(max_length: usize) -> Self {
+        Self { buffer: Vec::new(), offset: 0, max_length }
+    }
+
+    /// Returns the buffer to which the caller appends the stream's next bytes.
+    pub(crate) fn get_input_buffer(&mut self) -> &mut Vec<u8> {
+        self.buffer.drain(..std::mem::take(&mut self.offset));
+        &mut self.buffer
+    }
+
+    /// Returns the next complete frame that is not a keepalive.
+    pub(crate) fn decode_frame(&mut self) -> Result<Option<Bytes>, TransportError> {
+        while let Some((header, remainder)) = self.buffer[self.offset..].split_first_chunk() {
+            let length = u32::from_le_bytes(*header) as usize;
+            if length > self.max_length {
+                return Err(TransportError::FrameTooLong { length, max_length: self.max_length });
+            }
+            if length > remainder.len() {
+                return Ok(None);
+            }
+            self.offset += HEADER_LENGTH + length;
+            if length > 0 {
+                return Ok(Some(self.take_payload(length)));
+            }
+        }
+        if self.offset == self.buffer.len() {
+            self.take_buffer();
+        }
+        Ok(None)
+    }
+
+    /// Returns the `length` bytes that end at `offset`. The payload takes over the buffer only if
+    /// it fills half of it, so a queue that counts payload bytes also bounds memory.
+    fn take_payload(&mut self, length: usize) -> Bytes {
+        let range = self.offset - length..self.offset;
+        if range.end == self.buffer.len() && length >= self.buffer.capacity() / 2 {
+            Bytes::from(self.take_buffer()).slice(range)
+        } else {
+            Bytes::copy_from_slice(&self.buffer[range])
+        }
+    }
+
+    fn take_buffer(&mut self) -> Vec<u8> {
+        self.offset = 0;
+        std::mem::take(&mut self.buffer)
+    }
+}

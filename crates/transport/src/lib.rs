@@ -1,0 +1,38 @@
+//! Framed TLS 1.3 connections between peers that are identified by Ed25519 public keys.
+//!
+//! A server binds a [`Listener`]. A client calls [`connect`] for one connection, or starts
+//! [`Links`] for a set of connections that reconnect by themselves.
+//!
+//! # Wire format
+//!
+//! 1. A TLS 1.3 handshake with raw public keys (RFC 7250). The client pins the server's key, and
+//!    may prove a key of its own. ALPN carries the protocol's name and version.
+//! 2. The server admits the client with a keepalive, or refuses it by closing the connection.
+//! 3. Frames in both directions: a `u32` little-endian length, then the payload. An empty frame is
+//!    a keepalive, and is never delivered.
+//!
+//! A connection delivers a prefix of the frames that were sent, in order. Nothing is acknowledged
+//! or retransmitted across connections.
+
+mod client;
+mod connection;
+mod error;
+mod frame;
+mod links;
+mod listener;
+mod options;
+mod receiver;
+mod sender;
+mod tls;
+mod writer;
+
+pub use client::connect;
+pub use error::{SendError, TransportError};
+pub use links::{LinkEvent, LinkEvents, Links, Peer};
+pub use listener::{AcceptedConnection, Listener};
+pub use options::{ConnectionOptions, ListenerOptions};
+pub use receiver::FrameReceiver;
+pub use sender::FrameSender;
+
+/// An Ed25519 public key.
+pub type PublicKey = [u8; 32];

@@ -1,0 +1,205 @@
+//! Self-reconnecting connections to a fixed list of peers, with one event stream.
+//!
+//! Each peer has its own budget of undelivered events. A peer that exhausts it is not read until
+//! the consumer catches up, so it delays other peers by at most that budget.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quorumpay_crypto::SigningKey;
+use rustls::ClientConfig;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::{Instant, sleep},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    ConnectionOptions, FrameReceiver, FrameSender, PublicKey, SendError, TransportError,
+    client::connect_with_config, tls,
+};
+
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+
+/// The payload bytes of one peer's undelivered events. A longer frame takes the whole budget.
+const EVENT_BUDGET_BYTES: usize = 1 << 20;
+/// One peer's undelivered events: 13 flooding peers put at most 416 ahead of an honest peer's.
+const MAX_EVENTS_PER_PEER: usize = 32;
+
+/// A server to stay connected to.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    /// `host:port`, resolved again at each connection attempt.
+    pub endpoint: String,
+    pub key: PublicKey,
+}
+
+/// An event of the peer at an index. For each peer, `Connected` and `Disconnected` alternate, and
+/// frames occur only between them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LinkEvent {
+    Connected(usize),
+    Frame(usize, Bytes),
+    /// Frames sent since `Connected` may have been lost.
+    Disconnected(usize),
+}
+
+/// Sends to peers by index. Dropping the last clone closes every connection.
+///
+/// A connection becomes usable when its [`LinkEvent::Connected`] is taken from [`LinkEvents`], so a
+/// frame never reaches a connection that the consumer does not know about. Methods panic if `index`
+/// is not the index of a peer.
+#[derive(Clone)]
+pub struct Links {
+    states: Arc<[Mutex<LinkState>]>,
+    _tasks: Arc<[AbortOnDropHandle<()>]>,
+}
+
+#[derive(Default)]
+struct LinkState {
+    sender: Option<FrameSender>,
+    last_error: Option<TransportError>,
+}
+
+impl Links {
+    /// Starts connecting to `peers`. Must be called within a Tokio runtime.
+    pub fn start(
+        peers: impl IntoIterator<Item = Peer>,
+        identity: Option<&SigningKey>,
+        options: ConnectionOptions,
+    ) -> (Self, LinkEvents) {
+        let peers = Vec::from_iter(peers);
+        let states: Arc<[_]> = peers.iter().map(|_| Mutex::default()).collect();
+        // Bounded by the budgets: each queued event holds a permit.
+        let (event_sender, events) = mpsc::unbounded_channel();
+        let tasks = peers.into_iter().enumerate().map(|(index, peer)| {
+            let link = Link {
+                index,
+                endpoint: peer.endpoint,
+                config: tls::build_client_config(peer.key, identity, options.protocol),
+                options,
+                states: states.clone(),
+                budget: Arc::new(Semaphore::new(EVENT_BUDGET_BYTES)),
+                events: event_sender.clone(),
+            };
+            AbortOnDropHandle::new(tokio::spawn(link.run()))
+        });
+        (Self { _tasks: tasks.collect(), states: states.clone() }, LinkEvents { events, states })
+    }
+
+    /// Queues `frame` without blocking. Fails with [`SendError::Closed`] while the peer is
+    /// disconnected: nothing is kept for a later connection.
+    pub fn try_send(&self, index: usize, frame: Bytes) -> Result<(), SendError> {
+        self.states[index].lock().sender.as_ref().ok_or(SendError::Closed)?.try_send(frame)
+    }
+
+    /// Returns the sender of the peer's current connection. Closing it causes a reconnection.
+    pub fn get_sender(&self, index: usize) -> Option<FrameSender> {
+        self.states[index].lock().sender.clone()
+    }
+
+    /// Returns why the peer's latest connection or attempt failed, or `None` while it is connected
+    /// or its first attempt is in progress.
+    pub fn get_last_error(&self, index: usize) -> Option<TransportError> {
+        self.states[index].lock().last_error.clone()
+    }
+}
+
+/// The events of all peers of one [`Links`].
+pub struct LinkEvents {
+    events: mpsc::UnboundedReceiver<QueuedEvent>,
+    states: Arc<[Mutex<LinkState>]>,
+}
+
+struct QueuedEvent {
+    event: LinkEvent,
+    /// The new connection's sender, for `Connected`.
+    sender: Option<FrameSender>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl LinkEvents {
+    /// Returns the next event, or `None` once every [`Links`] clone is dropped or if there are no
+    /// peers. Cancel-safe.
+    pub async fn receive(&mut self) -> Option<LinkEvent> {
+        let queued = self.events.recv().await?;
+        Some(self.deliver_event(queued))
+    }
+
+    /// Returns the next event if one is queued.
+    pub fn try_receive(&mut self) -> Option<LinkEvent> {
+        let queued = self.events.try_recv().ok()?;
+        Some(self.deliver_event(queued))
+    }
+
+    fn deliver_event(&self, queued: QueuedEvent) -> LinkEvent {
+        if let LinkEvent::Connected(index) | LinkEvent::Disconnected(index) = queued.event {
+            self.states[index].lock().sender = queued.sender;
+        }
+        queued.event
+    }
+}
+
+/// The task that maintains the connection to one peer.
+struct Link {
+    index: usize,
+    endpoint: String,
+    config: Arc<ClientConfig>,
+    options: ConnectionOptions,
+    states: Arc<[Mutex<LinkState>]>,
+    budget: Arc<Semaphore>,
+    events: mpsc::UnboundedSender<QueuedEvent>,
+}
+
+impl Link {
+    async fn run(self) {
+        let mut reconnect_delay = MIN_RECONNECT_DELAY;
+        while !self.events.is_closed() {
+            match connect_with_config(&self.endpoint, self.config.clone(), self.options).await {
+                Ok((receiver, sender)) => {
+                    let connect_time = Instant::now();
+                    self.forward_frames(receiver, sender).await;
+                    // A peer that closes each connection at once keeps its backoff.
+                    if connect_time.elapsed() >= MAX_RECONNECT_DELAY {
+                        reconnect_delay = MIN_RECONNECT_DELAY;
+                    }
+                }
+                Err(error) => self.record_error(error),
+            }
+            let next_delay = MAX_RECONNECT_DELAY.min(reconnect_delay * 2);
+            // Jitter spreads the handshakes of a restarted server's clients.
+            sleep(rand::random_range(reconnect_delay..=next_delay)).await;
+            reconnect_delay = next_delay.min(MAX_RECONNECT_DELAY / 2);
+        }
+    }
+
+    async fn forward_frames(&self, mut receiver: FrameReceiver, sender: FrameSender) {
+        self.states[self.index].lock().last_error = None;
+        self.queue_event(LinkEvent::Connected(self.index), Some(sender)).await;
+        let error = loop {
+            match receiver.receive().await {
+                Ok(frame) => self.queue_event(LinkEvent::Frame(self.index, frame), None).await,
+                Err(error) => break error,
+            }
+        };
+        drop(receiver);
+        self.record_error(error);
+        self.queue_event(LinkEvent::Disconnected(self.index), None).await;
+    }
+
+    async fn queue_event(&self, event: LinkEvent, sender: Option<FrameSender>) {
+        let length = if let LinkEvent::Frame(_, frame) = &event { frame.len() } else { 0 };
+        let cost = length.clamp(EVENT_BUDGET_BYTES / MAX_EVENTS_PER_PEER, EVENT_BUDGET_BYTES);
+        let permit = self.budget.clone().acquire_many_owned(cost as u32).await;
+        let _permit = permit.expect("the budget semaphore is never closed");
+        // A send fails only after the consumer is dropped, when no event matters.
+        self.events.send(QueuedEvent { event, sender, _permit }).ok();
+    }
+
+    fn record_error(&self, error: TransportError) {
+        tracing::debug!(index = self.index, endpoint = self.endpoint, %error, "link is down");
+        self.states[self.index].lock().last_error = Some(error);
+    }
+}

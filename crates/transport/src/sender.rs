@@ -1,0 +1,159 @@
+//! The bounded send queue of a connection, and the handle that fills it.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce};
+
+use crate::{SendError, TransportError};
+
+/// Charged for each queued frame in addition to its payload: its `Bytes` handle and the allocator's
+/// bookkeeping. Without it, tiny frames could occupy many times the queue's bound.
+const FRAME_OVERHEAD_BYTES: usize = 64;
+
+/// Queues frames for a connection. Dropping it leaves the connection open.
+///
+/// Payloads are shared, not copied, until they are encrypted. An empty payload is a keepalive, which
+/// the peer does not deliver.
+#[derive(Clone)]
+pub struct FrameSender {
+    queue: Arc<SendQueue>,
+}
+
+impl FrameSender {
+    pub(crate) fn new(queue: Arc<SendQueue>) -> Self {
+        Self { queue }
+    }
+
+    /// Queues `frame` without blocking. Any thread may call it, with or without a runtime.
+    pub fn try_send(&self, frame: Bytes) -> Result<(), SendError> {
+        self.queue.try_push(frame)
+    }
+
+    /// Queues `frame`, waiting while the queue is full. It fails only with [`SendError::Closed`].
+    /// If it is cancelled, the frame was not queued.
+    pub async fn send(&self, frame: Bytes) -> Result<(), SendError> {
+        loop {
+            let capacity_released = self.queue.capacity_released.notified();
+            match self.queue.try_push(frame.clone()) {
+                Err(SendError::Full) => capacity_released.await,
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns the bytes that count against `max_queued_bytes`: for each frame that is not yet
+    /// written to the socket, its payload length plus 64.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queue.state.lock().queued_bytes
+    }
+
+    /// Refuses further frames, ends `receive`, and closes the connection once the queued frames are
+    /// flushed or `send_timeout` has passed.
+    pub fn close(&self) {
+        self.queue.close(TransportError::ClosedLocally);
+    }
+
+    /// Returns whether the connection has stopped accepting frames.
+    pub fn is_closed(&self) -> bool {
+        self.queue.state.lock().is_closed
+    }
+}
+
+/// The frames that await the writer, and the reason why the connection ended.
+#[derive(Default)]
+pub(crate) struct SendQueue {
+    state: Mutex<QueueState>,
+    max_queued_bytes: usize,
+    frame_queued: Notify,
+    capacity_released: Notify,
+    close_reason: SetOnce<TransportError>,
+}
+
+#[derive(Default)]
+struct QueueState {
+    frames: VecDeque<Bytes>,
+    /// Includes the frames that the writer has taken and not yet released.
+    queued_bytes: usize,
+    is_closed: bool,
+}
+
+impl SendQueue {
+    pub(crate) fn new(max_queued_bytes: usize) -> Self {
+        Self { max_queued_bytes, ..Self::default() }
+    }
+
+    /// Admission ignores the length of `frame`, so short frames cannot starve a long one.
+    fn try_push(&self, frame: Bytes) -> Result<(), SendError> {
+        let mut state = self.state.lock();
+        if state.is_closed {
+            return Err(SendError::Closed);
+        }
+        if state.queued_bytes >= self.max_queued_bytes {
+            return Err(SendError::Full);
+        }
+        let was_empty = state.frames.is_empty();
+        state.queued_bytes += get_charged_bytes(&frame);
+        state.frames.push_back(frame);
+        drop(state);
+        if was_empty {
+            self.frame_queued.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Waits for frames and takes up to `max_frame_count`, or returns `None` once the queue is
+    /// closed and empty. Cancel-safe.
+    pub(crate) async fn take_frames(&self, max_frame_count: usize) -> Option<VecDeque<Bytes>> {
+        loop {
+            {
+                let mut state = self.state.lock();
+                if state.frames.len() > max_frame_count {
+                    return Some(state.frames.drain(..max_frame_count).collect());
+                }
+                if !state.frames.is_empty() {
+                    // Taking the allocation too leaves an idle connection without one.
+                    return Some(std::mem::take(&mut state.frames));
+                }
+                if state.is_closed {
+                    return None;
+                }
+            }
+            self.frame_queued.notified().await;
+        }
+    }
+
+    /// Drops frames that are written, and returns their capacity to the senders.
+    pub(crate) fn release_frames(&self, frames: impl Iterator<Item = Bytes>) {
+        let released_bytes: usize = frames.map(|frame| get_charged_bytes(&frame)).sum();
+        self.state.lock().queued_bytes -= released_bytes;
+        self.capacity_released.notify_waiters();
+    }
+
+    /// Ends the connection. The first reason is kept.
+    pub(crate) fn close(&self, reason: TransportError) {
+        self.state.lock().is_closed = true;
+        self.close_reason.set(reason).ok();
+        self.frame_queued.notify_one();
+        self.capacity_released.notify_waiters();
+    }
+
+    /// Drops all frames and refuses further ones. The writer calls it when it stops.
+    pub(crate) fn discard_frames(&self) {
+        *self.state.lock() = QueueState { is_closed: true, ..QueueState::default() };
+        self.capacity_released.notify_waiters();
+    }
+
+    pub(crate) fn get_close_reason(&self) -> Option<&TransportError> {
+        self.close_reason.get()
+    }
+
+    pub(crate) async fn wait_for_close(&self) -> &TransportError {
+        self.close_reason.wait().await
+    }
+}
+
+fn get_charged_bytes(frame: &Bytes) -> usize {
+    frame.len() + FRAME_OVERHEAD_BYTES
+}

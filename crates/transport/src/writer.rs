@@ -1,0 +1,109 @@
+//! The task that moves a connection's queued frames to its socket.
+
+use std::{collections::VecDeque, io::IoSlice, sync::Arc};
+
+use bytes::Bytes;
+use tokio::{
+    io::AsyncWriteExt,
+    net::tcp::OwnedWriteHalf,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    ConnectionOptions, TransportError,
+    connection::TlsSession,
+    frame::{KEEPALIVE, encode_header},
+    sender::SendQueue,
+};
+
+/// The most frames that are encrypted together. rustls scans all slices for each record, so this
+/// keeps the cost linear, while a system call is still shared by a thousand short frames.
+const MAX_COALESCED_FRAMES: usize = 1024;
+
+pub(crate) struct Writer {
+    pub(crate) socket: OwnedWriteHalf,
+    pub(crate) session: Arc<TlsSession>,
+    pub(crate) queue: Arc<SendQueue>,
+    pub(crate) options: ConnectionOptions,
+}
+
+impl Writer {
+    pub(crate) async fn run(mut self) {
+        let queue = self.queue.clone();
+        let flush_timeout = self.options.send_timeout;
+        let abort = async {
+            if let TransportError::ClosedLocally = queue.wait_for_close().await {
+                sleep(flush_timeout).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = abort => {}
+            result = self.write_until_closed() => {
+                // After a socket error the receiver continues: it delivers the frames that the
+                // peer sent before it closed, and then meets the end of the stream itself.
+                if let Err(error @ TransportError::SendTimeout(_)) = result {
+                    queue.close(error);
+                }
+            }
+        }
+        queue.discard_frames();
+    }
+
+    async fn write_until_closed(&mut self) -> Result<(), TransportError> {
+        loop {
+            let next_frames = self.queue.take_frames(MAX_COALESCED_FRAMES);
+            match timeout(self.options.keepalive_interval, next_frames).await {
+                Ok(Some(frames)) => self.write_frames(frames).await?,
+                Ok(None) => return self.shut_down_socket().await,
+                Err(_) => {
+                    let records = self.session.encrypt(&mut &mut [IoSlice::new(&KEEPALIVE)][..])?;
+                    self.write_records(&records).await?;
+                }
+            }
+        }
+    }
+
+    /// Writes `frames` as one stream of records, so that they share records and system calls.
+    async fn write_frames(&mut self, frames: VecDeque<Bytes>) -> Result<(), TransportError> {
+        let headers: Vec<_> = frames.iter().map(|frame| encode_header(frame)).collect();
+        let mut slices: Vec<_> = std::iter::zip(&headers, &frames)
+            .flat_map(|(header, frame)| [IoSlice::new(header), IoSlice::new(frame)])
+            .collect();
+        let mut plaintext = slices.as_mut_slice();
+        while !plaintext.is_empty() {
+            let records = self.session.encrypt(&mut plaintext)?;
+            self.write_records(&records).await?;
+        }
+        self.queue.release_frames(frames.into_iter());
+        Ok(())
+    }
+
+    async fn write_records(&mut self, mut records: &[u8]) -> Result<(), TransportError> {
+        let send_timeout = self.options.send_timeout;
+        while !records.is_empty() {
+            let write = timeout(send_timeout, self.socket.write_buf(&mut records));
+            write.await.map_err(|_| TransportError::SendTimeout(send_timeout))??;
+        }
+        Ok(())
+    }
+
+    /// Ends the stream, then discards input until the peer closes too. Closing a socket that has
+    /// unread input would reset the connection and lose the output that is still in the kernel.
+    async fn shut_down_socket(&mut self) -> Result<(), TransportError> {
+        let records = self.session.encrypt_close_notify()?;
+        self.write_records(&records).await?;
+        self.socket.shutdown().await?;
+        loop {
+            tokio::task::coop::consume_budget().await;
+            self.socket.as_ref().readable().await?;
+            match self.socket.as_ref().try_read(&mut [0; 4096]) {
+                Ok(0) => return Ok(()),
+                Err(error) if error.kind() != std::io::ErrorKind::WouldBlock => {
+                    return Err(error.into());
+                }
+                _ => {}
+            }
+        }
+    }
+}
