@@ -3,13 +3,13 @@
 //! Usage: `cargo run --release -p quorumpay-crypto --example throughput [BACKEND]`
 //!
 //! Each figure is the median time of the calls in 100 ms. Successive calls take different inputs
-//! from a pool of distinct keys, and every result is checked.
+//! from a pool of distinct keys, and every verification result is checked.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use quorumpay_crypto::{
-    Backend, PreparedKeys, PreparedSignature, SignedDigest, SigningKey, sha256,
+    Backend, HashBatch, PreparedKeys, PreparedSignature, SignedDigest, SigningKey, sha256,
 };
 
 const POOL_SIZE: usize = 16_384;
@@ -26,6 +26,7 @@ fn main() {
             println!("{}", backend.get_name());
             report_distinct_keys(backend, &keys);
             report_prepared_keys(backend, &keys[..COMMITTEE_SIZE]);
+            report_hashing(backend);
         }
     }
     let signing_time = measure_chunks(&keys, 1, |keys| {
@@ -96,4 +97,36 @@ fn report_prepared_keys(backend: Backend, keys: &[SigningKey]) {
     print_row("27 of 40 prepared keys, us per certificate by count", &[1, 2, 4, 16], |count| {
         measure(count * QUORUM_SIZE) / count as f64
     });
+}
+
+fn report_hashing(backend: Backend) {
+    let pool: Vec<_> = (0..POOL_SIZE).map(|index| derive_bytes("message", index)).collect();
+    report_hash_batch("41-byte", backend, &pool, |batch, bytes| {
+        batch.push(&[&[0], bytes, &[1; 8]])
+    });
+    report_hash_batch("65-byte", backend, &pool, |batch, bytes| batch.push(&[&[0], bytes, bytes]));
+}
+
+fn report_hash_batch(
+    label: &str,
+    backend: Backend,
+    pool: &[[u8; 32]],
+    push_message: impl Fn(&mut HashBatch, &[u8; 32]),
+) {
+    // Each timed call hashes 1024 messages, so that reading the clock is negligible.
+    const MESSAGE_COUNT: usize = 1024;
+    print_row(
+        &format!("HashBatch, ns per {label} message by count"),
+        &[1, 4, 8, 16, 1024],
+        |count| {
+            let microseconds = measure_chunks(pool, MESSAGE_COUNT, |messages| {
+                for chunk in messages.chunks(count) {
+                    let mut batch = HashBatch::with_backend(backend, count);
+                    chunk.iter().for_each(|bytes| push_message(&mut batch, bytes));
+                    black_box(batch.finish());
+                }
+            });
+            microseconds * 1e3 / MESSAGE_COUNT as f64
+        },
+    );
 }

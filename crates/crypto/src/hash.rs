@@ -1,4 +1,4 @@
-//! SHA-256 of one message, of a stream, and of many short messages at once.
+//! SHA-256 of one message or stream.
 
 use sha2::Digest;
 
@@ -31,29 +31,5 @@ impl Sha256 {
     #[inline]
     pub fn finalize(self) -> [u8; 32] {
         self.0.finalize().into()
-    }
-}
-
-/// Independent messages that are hashed together.
-#[derive(Default)]
-pub struct HashBatch {
-    digests: Vec<[u8; 32]>,
-}
-
-impl HashBatch {
-    /// Reserves space for `message_count` messages.
-    pub fn with_capacity(message_count: usize) -> Self {
-        Self { digests: Vec::with_capacity(message_count) }
-    }
-
-    /// Appends one message, the concatenation of `parts`.
-    #[inline]
-    pub fn push(&mut self, parts: &[&[u8]]) {
-        self.digests.push(sha256(parts));
-    }
-
-    /// Returns the digests in push order.
-    pub fn finish(self) -> Vec<[u8; 32]> {
-        self.digests
     }
 }

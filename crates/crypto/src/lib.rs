@@ -8,11 +8,15 @@
 
 mod backend;
 mod hash;
+mod hash_batch;
+#[cfg(target_arch = "x86_64")]
+mod sha256_avx512;
 mod signing;
 mod verification;
 
 pub use backend::{Backend, get_backend_name};
-pub use hash::{HashBatch, Sha256, sha256};
+pub use hash::{Sha256, sha256};
+pub use hash_batch::HashBatch;
 pub use quorumpay_ed25519_ifma::{PreparedSignature, SignedDigest};
 pub use signing::SigningKey;
 pub use verification::{

@@ -1,0 +1,133 @@
+//! SHA-256 of many short messages at once.
+//!
+//! A message is padded straight into the queue for its block count, and a queue is hashed whenever
+//! it has one message per SIMD lane. The working set is 3 KiB for a batch of any size.
+
+use sha2::block_api::compress256;
+
+use crate::{Backend, sha256};
+
+pub(crate) const LANE_COUNT: usize = 16;
+
+#[rustfmt::skip]
+pub(crate) const INITIAL_STATE: [u32; 8] = [
+    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+];
+
+pub(crate) type Block = [u8; 64];
+
+/// Padding adds the byte `0x80` and the 8-byte message length.
+const MIN_PADDING_BYTES: usize = 9;
+
+/// Independent messages that are hashed together. Those of up to 119 bytes use SIMD lanes.
+pub struct HashBatch {
+    backend: Backend,
+    /// One entry per message; that of a queued message is still zero.
+    digests: Vec<[u8; 32]>,
+    one_block_queue: Queue<1>,
+    two_block_queue: Queue<2>,
+}
+
+impl Default for HashBatch {
+    #[inline]
+    fn default() -> Self {
+        Self::with_capacity(0)
+    }
+}
+
+impl HashBatch {
+    /// Reserves space for `message_count` digests.
+    #[inline]
+    pub fn with_capacity(message_count: usize) -> Self {
+        Self::with_backend(Backend::get_selected(), message_count)
+    }
+
+    /// [`HashBatch::with_capacity`] on the given `backend`.
+    #[inline]
+    pub fn with_backend(backend: Backend, message_count: usize) -> Self {
+        Self {
+            backend,
+            digests: Vec::with_capacity(message_count),
+            one_block_queue: Queue::new(),
+            two_block_queue: Queue::new(),
+        }
+    }
+
+    /// Appends one message, the concatenation of `parts`.
+    // Inlining makes the part lengths constants, which turns each copy into a few stores.
+    #[inline(always)]
+    pub fn push(&mut self, parts: &[&[u8]]) {
+        let length: usize = parts.iter().map(|part| part.len()).sum();
+        match (length + MIN_PADDING_BYTES).div_ceil(size_of::<Block>()) {
+            1 => self.one_block_queue.push(parts, self.backend, &mut self.digests),
+            2 => self.two_block_queue.push(parts, self.backend, &mut self.digests),
+            _ => self.digests.push(sha256(parts)),
+        }
+    }
+
+    /// Returns the digests in push order.
+    #[inline]
+    pub fn finish(mut self) -> Vec<[u8; 32]> {
+        self.one_block_queue.flush(self.backend, &mut self.digests);
+        self.two_block_queue.flush(self.backend, &mut self.digests);
+        self.digests
+    }
+}
+
+/// Up to sixteen padded messages of `BLOCK_COUNT` blocks.
+#[repr(C, align(64))]
+struct Queue<const BLOCK_COUNT: usize> {
+    messages: [[Block; BLOCK_COUNT]; LANE_COUNT],
+    digest_indices: [usize; LANE_COUNT],
+    message_count: usize,
+}
+
+impl<const BLOCK_COUNT: usize> Queue<BLOCK_COUNT> {
+    #[inline]
+    fn new() -> Self {
+        Self { messages: [[[0; _]; _]; _], digest_indices: [0; _], message_count: 0 }
+    }
+
+    #[inline(always)]
+    fn push(&mut self, parts: &[&[u8]], backend: Backend, digests: &mut Vec<[u8; 32]>) {
+        let padded = self.messages[self.message_count].as_flattened_mut();
+        padded.fill(0);
+        let mut length = 0;
+        for part in parts {
+            padded[length..][..part.len()].copy_from_slice(part);
+            length += part.len();
+        }
+        padded[length] = 0x80;
+        let length_offset = padded.len() - size_of::<u64>();
+        padded[length_offset..].copy_from_slice(&(8 * length as u64).to_be_bytes());
+
+        self.digest_indices[self.message_count] = digests.len();
+        digests.push([0; 32]);
+        self.message_count += 1;
+        if self.message_count == LANE_COUNT {
+            self.flush(backend, digests);
+        }
+    }
+
+    /// Hashes the queued messages into their entries of `digests`.
+    fn flush(&mut self, backend: Backend, digests: &mut [[u8; 32]]) {
+        let digest_indices = &self.digest_indices[..std::mem::take(&mut self.message_count)];
+        match backend {
+            // One pass over sixteen lanes costs as much as five messages with the SHA extensions.
+            #[cfg(target_arch = "x86_64")]
+            Backend::Avx512(_) if digest_indices.len() >= 5 => {
+                #[allow(unsafe_code)]
+                // SAFETY: this backend holds a proof that the CPU supports AVX-512 F and BW.
+                let lanes = unsafe { crate::sha256_avx512::hash_messages(&self.messages) };
+                digest_indices.iter().zip(&lanes).for_each(|(&index, lane)| digests[index] = *lane);
+            }
+            _ => {
+                for (&index, message) in digest_indices.iter().zip(&self.messages) {
+                    let mut state = INITIAL_STATE;
+                    compress256(&mut state, message);
+                    digests[index] = bytemuck::cast(state.map(u32::to_be_bytes));
+                }
+            }
+        }
+    }
+}

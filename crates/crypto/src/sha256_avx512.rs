@@ -1,0 +1,99 @@
+//! The SHA-256 compression function (FIPS 180-4) on sixteen messages, one per 32-bit lane.
+
+use std::arch::x86_64::*;
+
+use bytemuck::cast;
+
+use crate::hash_batch::{Block, INITIAL_STATE, LANE_COUNT};
+
+#[rustfmt::skip]
+const ROUND_CONSTANTS: [u32; 64] = [
+    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
+    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
+    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
+    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
+    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
+    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
+    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
+    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
+];
+
+/// Truth tables for `_mm512_ternarylogic_epi32`.
+const XOR: i32 = 0x96;
+const CHOICE: i32 = 0xca;
+const MAJORITY: i32 = 0xe8;
+
+/// Returns the digests of sixteen padded messages of `BLOCK_COUNT` blocks each.
+#[target_feature(enable = "avx512f,avx512bw")]
+pub fn hash_messages<const BLOCK_COUNT: usize>(
+    messages: &[[Block; BLOCK_COUNT]; LANE_COUNT],
+) -> [[u8; 32]; LANE_COUNT] {
+    let mut state = INITIAL_STATE.map(|word| _mm512_set1_epi32(word as i32));
+    for block_index in 0..BLOCK_COUNT {
+        let rows = messages.each_ref().map(|message| swap_bytes(cast(message[block_index])));
+        compress(&mut state, transpose(rows));
+    }
+    cast(transpose(state.map(|words| swap_bytes(words))))
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw")]
+fn swap_bytes(words: __m512i) -> __m512i {
+    _mm512_shuffle_epi8(
+        words,
+        _mm512_set4_epi32(0x0c0d_0e0f, 0x0809_0a0b, 0x0405_0607, 0x0001_0203),
+    )
+}
+
+/// Transposes a row-major matrix of `N` rows and 16 columns, for a power of two `N`. Each perfect
+/// shuffle rotates the bits of an element's index by one, so `log2(N)` of them move the row bits
+/// below the column bits.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn transpose<const N: usize>(mut rows: [__m512i; N]) -> [__m512i; N] {
+    let low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+    let high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
+    for _ in 0..N.ilog2() {
+        let inputs = rows;
+        for index in 0..N / 2 {
+            let (first, second) = (inputs[index], inputs[index + N / 2]);
+            rows[2 * index] = _mm512_permutex2var_epi32(first, low, second);
+            rows[2 * index + 1] = _mm512_permutex2var_epi32(first, high, second);
+        }
+    }
+    rows
+}
+
+#[target_feature(enable = "avx512f")]
+fn compress(state: &mut [__m512i; 8], mut schedule: [__m512i; 16]) {
+    let add = |a, b| _mm512_add_epi32(a, b);
+    let xor = |a, b, c| _mm512_ternarylogic_epi32::<XOR>(a, b, c);
+    let rotate = |words, bit_count| _mm512_rorv_epi32(words, _mm512_set1_epi32(bit_count));
+    let mut variables = *state;
+    // Constant indices keep the schedule and the variables in registers.
+    macro_rules! run_rounds {
+        ($constants:expr, $extend_schedule:expr, $($index:literal)+) => {$(
+            let [a, b, c, d, e, f, g, h] = variables;
+            let sum_0 = xor(rotate(a, 2), rotate(a, 13), rotate(a, 22));
+            let sum_1 = xor(rotate(e, 6), rotate(e, 11), rotate(e, 25));
+            let choice = _mm512_ternarylogic_epi32::<CHOICE>(e, f, g);
+            let majority = _mm512_ternarylogic_epi32::<MAJORITY>(a, b, c);
+            let word = schedule[$index];
+            let input = add(word, _mm512_set1_epi32($constants[$index] as i32));
+            let temporary = add(add(add(h, input), choice), sum_1);
+            variables = [add(temporary, add(sum_0, majority)), a, b, c, add(d, temporary), e, f, g];
+            if $extend_schedule {
+                let (x, y) = (schedule[($index + 1) % 16], schedule[($index + 14) % 16]);
+                let sigma_0 = xor(rotate(x, 7), rotate(x, 18), _mm512_srli_epi32::<3>(x));
+                let sigma_1 = xor(rotate(y, 17), rotate(y, 19), _mm512_srli_epi32::<10>(y));
+                schedule[$index] = add(add(word, sigma_0), add(schedule[($index + 9) % 16], sigma_1));
+            }
+        )+};
+    }
+    for (index, constants) in ROUND_CONSTANTS.as_chunks::<16>().0.iter().enumerate() {
+        run_rounds!(constants, index < 3, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+    }
+    for (word, variable) in state.iter_mut().zip(variables) {
+        *word = add(*word, variable);
+    }
+}
