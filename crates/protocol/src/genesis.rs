@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Address, Amount, Hash};
 
 /// The magic bytes and format version 1.
-const HEADER: [u8; 8] = *b"QPGN\x01\0\0\0";
-const ACCOUNT_BYTES: usize = 40;
+pub const HEADER: [u8; 8] = *b"QPGN\x01\0\0\0";
+/// The address and the balance.
+pub const ACCOUNT_BYTES: usize = 40;
 /// Accounts per read: 160 KB stays in the L2 cache between hashing and insertion.
 const CHUNK_ACCOUNTS: usize = 4096;
 

@@ -237,13 +237,19 @@ pub struct AuditPage {
     pub accounts: Vec<(Address, AccountState)>,
 }
 
-/// Returns an account's audit bucket and checksum. The auditor draws `seed` at random, so a
-/// difference cannot be arranged to cancel out.
+/// Returns an account's audit bucket and checksum: the wrapping sum of the fields of `state`, each
+/// times an odd weight that depends on `seed` and `address`.
+///
+/// The checksum is linear in `state`, so the effects of separate sets of transfers add up. The
+/// auditor chooses `seed`, so a difference cannot be arranged to cancel out.
 pub fn compute_audit_checksum(seed: u64, address: &Address, state: &AccountState) -> (u8, u64) {
-    let mut bytes = [0; 56];
-    bytes[..32].copy_from_slice(&address.0);
-    bytes[32..40].copy_from_slice(&state.balance.0.to_le_bytes());
-    bytes[40..48].copy_from_slice(&state.next_sequence.to_le_bytes());
-    bytes[48..].copy_from_slice(&state.credit_count.to_le_bytes());
-    (address.0[0], xxhash_rust::xxh3::xxh3_64_with_seed(&bytes, seed))
+    let hash = xxhash_rust::xxh3::xxh3_128_with_seed(&address.0, seed);
+    let (low, high) = (hash as u64, (hash >> 64) as u64);
+    let terms = [
+        (low, state.balance.0),
+        (high, state.next_sequence),
+        (low.rotate_left(32) ^ high, state.credit_count),
+    ];
+    let products = terms.map(|(weight, value)| (weight | 1).wrapping_mul(value));
+    (address.0[0], products.into_iter().fold(0, u64::wrapping_add))
 }

@@ -1,0 +1,111 @@
+//! The ledger that certificates imply, in the form that validators report to an audit.
+//!
+//! The audit checksum is linear in an account's state. So a ledger is 2 KB however many accounts it
+//! has, and the ledgers of separate threads and machines add up without sharing any account.
+
+use quorumpay_protocol::{
+    AccountState, Address, Amount, Transfer, message::compute_audit_checksum,
+};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::accounts::Accounts;
+
+const BUCKET_COUNT: usize = 256;
+
+/// The state of all accounts, or the change that some transfers make to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerSummary {
+    /// The seed of the checksums. Only summaries with equal seeds compare and add up.
+    pub seed: u64,
+    pub applied_count: u64,
+    pub balance_sum: Amount,
+    /// For each of the 256 buckets, the wrapping sum of [`compute_audit_checksum`].
+    pub checksums: Vec<u64>,
+}
+
+impl LedgerSummary {
+    /// Returns the summary of no accounts and no transfers.
+    pub fn new(seed: u64) -> Self {
+        Self { seed, applied_count: 0, balance_sum: Amount::ZERO, checksums: vec![0; BUCKET_COUNT] }
+    }
+
+    pub fn from_genesis(seed: u64, accounts: &Accounts) -> Self {
+        let genesis = accounts.get_summary();
+        let add_account = |mut summary: Self, index| {
+            let (address, balance) = accounts.get_entry(index);
+            summary.add_state(&address, balance, 0, 0);
+            summary
+        };
+        let parts = (0..genesis.account_count as u32).into_par_iter();
+        let parts: Vec<Self> = parts.fold(|| Self::new(seed), add_account).collect();
+        let mut summary = Self { balance_sum: genesis.supply, ..Self::new(seed) };
+        parts.iter().for_each(|part| summary.add_change(part));
+        summary
+    }
+
+    /// Applies a certified transfer. The caller applies each slot once.
+    pub fn apply_transfer(&mut self, transfer: &Transfer) {
+        self.applied_count += 1;
+        self.add_state(&transfer.get_slot().sender, transfer.get_total().0.wrapping_neg(), 1, 0);
+        for output in transfer.get_outputs() {
+            self.add_state(&output.recipient, output.amount.0, 0, 1);
+        }
+    }
+
+    /// Adds the transfers of `change`, which has the same seed and leaves the supply as it is.
+    pub fn add_change(&mut self, change: &Self) {
+        self.applied_count += change.applied_count;
+        for (sum, term) in self.checksums.iter_mut().zip(&change.checksums) {
+            *sum = sum.wrapping_add(*term);
+        }
+    }
+
+    fn add_state(
+        &mut self,
+        address: &Address,
+        balance: u64,
+        next_sequence: u64,
+        credit_count: u64,
+    ) {
+        let state = AccountState { balance: Amount(balance), next_sequence, credit_count };
+        let (bucket, checksum) = compute_audit_checksum(self.seed, address, &state);
+        let sum = &mut self.checksums[usize::from(bucket)];
+        *sum = sum.wrapping_add(checksum);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    fn summarize_states(states: [(u64, u64, u64); 3]) -> Vec<u64> {
+        let mut summary = LedgerSummary::new(7);
+        for (account, (balance, sequence, credit_count)) in states.into_iter().enumerate() {
+            summary.add_state(
+                &TestNetwork::derive_address(account),
+                balance,
+                sequence,
+                credit_count,
+            );
+        }
+        summary.checksums
+    }
+
+    #[test]
+    fn separate_changes_add_up_to_the_final_state() {
+        let network = TestNetwork::new(4, &[10, 10]);
+        let initial = summarize_states([(10, 0, 0), (10, 0, 0), (0, 0, 0)]);
+        let mut total = LedgerSummary { checksums: initial, ..LedgerSummary::new(7) };
+        for (sender, outputs) in [(0, [(1, 3), (2, 4)]), (1, [(2, 1), (2, 1)])] {
+            let mut change = LedgerSummary::new(7);
+            change.apply_transfer(&network.sign_transfer(sender, 0, &outputs).transfer);
+            total.add_change(&change);
+        }
+        assert_eq!(total.applied_count, 2);
+        assert_eq!(total.checksums, summarize_states([(3, 1, 0), (11, 1, 1), (6, 0, 3)]));
+        assert_ne!(total.checksums, summarize_states([(4, 1, 0), (10, 1, 1), (6, 0, 3)]));
+    }
+}

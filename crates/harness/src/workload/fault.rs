@@ -1,0 +1,164 @@
+//! The `[[faults]]` tables.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Scope, Workload, WorkloadError};
+
+/// One fault, or one series of faults. Times count from the end of the warm-up.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fault {
+    pub at: Duration,
+    /// `None` lasts through the drain.
+    pub duration: Option<Duration>,
+    pub role: Role,
+    pub targets: Targets,
+    pub kind: FaultKind,
+    pub repeat_every: Option<Duration>,
+}
+
+/// The kind of process that a fault affects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    #[default]
+    Validator,
+    Gateway,
+    Relay,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Targets {
+    /// This many, drawn from those that are neither faulty nor recovering.
+    Count(usize),
+    /// Distinct indexes, each below the number of processes in the role.
+    Indexes(Vec<usize>),
+}
+
+/// `Wipe`, `Rollback` and `Byzantine` apply to validators only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Partition,
+    Delay { delay: Duration },
+    Wipe,
+    Rollback { age: Duration },
+    Byzantine { behavior: Behavior },
+}
+
+/// How a Byzantine validator uses its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Behavior {
+    SignEverything,
+    RefuseEverything,
+    RandomVotes,
+    InvalidSignatures,
+    FalseReads,
+    FalseHistory,
+    Slow,
+    Mixed,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct FaultTable {
+    kind: KindName,
+    at_s: f64,
+    duration_s: Option<f64>,
+    #[serde(default)]
+    role: Role,
+    count: Option<usize>,
+    indexes: Option<Vec<usize>>,
+    repeat_every_s: Option<f64>,
+    delay_ms: Option<f64>,
+    age_s: Option<f64>,
+    behavior: Option<Behavior>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum KindName {
+    Kill,
+    Pause,
+    Partition,
+    Delay,
+    Wipe,
+    Rollback,
+    Byzantine,
+}
+
+impl FaultTable {
+    pub(super) fn validate(
+        mut self,
+        scope: &Scope,
+        workload: &Workload,
+    ) -> Result<Fault, WorkloadError> {
+        let parse_length =
+            |key, value: Option<f64>| value.map(|value| scope.parse_length(key, value)).transpose();
+        Ok(Fault {
+            kind: self.take_kind(scope)?,
+            at: scope.parse_time("at_s", self.at_s)?,
+            duration: parse_length("duration_s", self.duration_s)?,
+            repeat_every: parse_length("repeat_every_s", self.repeat_every_s)?,
+            role: self.role,
+            targets: self.take_targets(scope, workload)?,
+        })
+    }
+
+    fn take_kind(&mut self, scope: &Scope) -> Result<FaultKind, WorkloadError> {
+        let kind = match self.kind {
+            KindName::Kill => FaultKind::Kill,
+            KindName::Pause => FaultKind::Pause,
+            KindName::Partition => FaultKind::Partition,
+            KindName::Delay => {
+                let delay_ms = scope.require("delay_ms", &mut self.delay_ms)?;
+                FaultKind::Delay { delay: scope.parse_length("delay_ms", delay_ms)? / 1000 }
+            }
+            KindName::Wipe => FaultKind::Wipe,
+            KindName::Rollback => {
+                let age_s = scope.require("age_s", &mut self.age_s)?;
+                FaultKind::Rollback { age: scope.parse_length("age_s", age_s)? }
+            }
+            KindName::Byzantine => {
+                FaultKind::Byzantine { behavior: scope.require("behavior", &mut self.behavior)? }
+            }
+        };
+        let needs_validator =
+            matches!(self.kind, KindName::Wipe | KindName::Rollback | KindName::Byzantine);
+        if needs_validator && self.role != Role::Validator {
+            return Err(scope.reject("role", "must be \"validator\" for this kind"));
+        }
+        scope.reject_unused(&[
+            ("delay_ms", self.delay_ms.is_some()),
+            ("age_s", self.age_s.is_some()),
+            ("behavior", self.behavior.is_some()),
+        ])?;
+        Ok(kind)
+    }
+
+    fn take_targets(self, scope: &Scope, workload: &Workload) -> Result<Targets, WorkloadError> {
+        let process_count = match self.role {
+            Role::Validator | Role::Relay => workload.validator_count,
+            Role::Gateway => workload.gateway_count,
+        };
+        match (self.count, self.indexes) {
+            (Some(count), None) => {
+                scope.check_range("count", count, 1, process_count).map(Targets::Count)
+            }
+            (None, Some(indexes)) if !indexes.is_empty() => {
+                for (position, index) in indexes.iter().enumerate() {
+                    let key = format!("indexes[{position}]");
+                    scope.check_range(&key, *index, 0, process_count - 1)?;
+                    if indexes[..position].contains(index) {
+                        return Err(scope.reject(&key, format!("repeats {index}")));
+                    }
+                }
+                Ok(Targets::Indexes(indexes))
+            }
+            _ => Err(scope.reject("count", "or a non-empty `indexes` is required, and not both")),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Workload files: the accounts, the traffic and the faults of one run.
+//!
+//! `docs/workloads.md` specifies the keys. Parsing validates everything, so the rest of the crate
+//! relies on the bounds that each type documents.
+
+mod fault;
+mod rate;
+#[cfg(test)]
+mod tests;
+mod traffic;
+
+use std::{
+    io,
+    ops::Range,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+pub use fault::{Behavior, Fault, FaultKind, Role, Targets};
+use quorumpay_protocol::limits::{MAX_VALIDATORS, MIN_VALIDATORS};
+pub use rate::Rate;
+use serde::Deserialize;
+pub use traffic::{Interface, Recipients, Selector, Traffic, TrafficKind};
+
+/// Faults continue and results count for this long after the last arrival.
+pub const DRAIN: Duration = Duration::from_secs(5);
+/// The longest time in a workload, one week. It keeps sums of times far from overflow.
+const MAX_SECONDS: f64 = 604_800.0;
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkloadError {
+    #[error("cannot read the workload file {path}: {error}")]
+    Unreadable { path: PathBuf, error: io::Error },
+    #[error("invalid workload: {0}")]
+    Malformed(#[from] toml::de::Error),
+    #[error("invalid workload: `{key}` {reason}")]
+    Invalid { key: String, reason: String },
+}
+
+/// A validated workload file.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u64,
+    pub validator_count: usize,
+    pub gateway_count: usize,
+    pub account_count: u32,
+    pub initial_balance: u64,
+    /// Exceptions to `initial_balance`. Where they overlap, the last one holds.
+    pub balances: Vec<BalanceRange>,
+    pub warmup: Duration,
+    pub duration: Duration,
+    pub traffic: Vec<Traffic>,
+    pub faults: Vec<Fault>,
+}
+
+/// The genesis balance of the accounts `first..first + count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BalanceRange {
+    pub first: u32,
+    pub count: u32,
+    pub balance: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WorkloadTable {
+    name: String,
+    seed: u64,
+    validators: Option<usize>,
+    gateways: Option<usize>,
+    accounts: u32,
+    initial_balance: Option<u64>,
+    #[serde(default)]
+    balances: Vec<BalanceRange>,
+    warmup_s: Option<f64>,
+    duration_s: f64,
+    #[serde(default)]
+    traffic: Vec<traffic::TrafficTable>,
+    #[serde(default)]
+    faults: Vec<fault::FaultTable>,
+}
+
+impl Workload {
+    pub fn load(path: &Path) -> Result<Self, WorkloadError> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| WorkloadError::Unreadable { path: path.into(), error })?;
+        Self::from_toml(&text)
+    }
+
+    pub fn from_toml(text: &str) -> Result<Self, WorkloadError> {
+        let table: WorkloadTable = toml::from_str(text)?;
+        let scope = Scope::default();
+        let validators = table.validators.unwrap_or(40);
+        let mut workload = Self {
+            name: table.name,
+            seed: table.seed,
+            validator_count: scope.check_range(
+                "validators",
+                validators,
+                MIN_VALIDATORS,
+                MAX_VALIDATORS,
+            )?,
+            gateway_count: scope.check_range("gateways", table.gateways.unwrap_or(2), 1, 256)?,
+            account_count: scope.check_range("accounts", table.accounts, 1, u32::MAX)?,
+            initial_balance: table.initial_balance.unwrap_or(100_000_000_000),
+            balances: table.balances,
+            warmup: scope.parse_time("warmup_s", table.warmup_s.unwrap_or(5.0))?,
+            duration: scope.parse_length("duration_s", table.duration_s)?,
+            traffic: Vec::new(),
+            faults: Vec::new(),
+        };
+        for (index, range) in workload.balances.iter().enumerate() {
+            let scope = Scope(format!("balances[{index}]."));
+            scope.check_accounts(range.first, range.count, workload.account_count)?;
+        }
+        for (index, table) in table.traffic.into_iter().enumerate() {
+            let traffic = table.validate(&Scope(format!("traffic[{index}].")), &workload)?;
+            workload.traffic.push(traffic);
+        }
+        for (index, table) in table.faults.into_iter().enumerate() {
+            let fault = table.validate(&Scope(format!("faults[{index}].")), &workload)?;
+            workload.faults.push(fault);
+        }
+        workload.check_senders()?;
+        Ok(workload)
+    }
+
+    /// Multiplies every rate by `factor`.
+    pub fn scale_rates(&mut self, factor: f64) -> Result<(), WorkloadError> {
+        let scope = Scope::default();
+        scope.check_range("--rate-scale", factor, 1e-9, 1e9)?;
+        for traffic in &mut self.traffic {
+            traffic.rate.scale(factor);
+            scope.check_range("rate", traffic.rate.get_peak(), 0.0, rate::MAX_RATE)?;
+        }
+        self.check_senders()
+    }
+
+    pub fn get_genesis_balance(&self, account: u32) -> u64 {
+        let mut ranges = self.balances.iter().rev();
+        let range = ranges.find(|range| account.wrapping_sub(range.first) < range.count);
+        range.map_or(self.initial_balance, |range| range.balance)
+    }
+
+    /// Returns the accounts that the source at `index` must not use as senders: those of every
+    /// other dishonest source.
+    pub fn get_excluded_senders(&self, index: usize) -> Vec<Range<u32>> {
+        let others = self.traffic.iter().enumerate().filter(|(other, _)| *other != index);
+        let dishonest = others.filter(|(_, traffic)| traffic.kind.is_dishonest());
+        dishonest.map(|(_, traffic)| traffic.senders.get_range()).collect()
+    }
+
+    /// Checks that each source keeps a sender after the exclusions.
+    fn check_senders(&self) -> Result<(), WorkloadError> {
+        for (index, traffic) in self.traffic.iter().enumerate() {
+            let mut excluded = self.get_excluded_senders(index);
+            excluded.sort_by_key(|range| range.start);
+            let mut senders = traffic.senders.get_range();
+            for range in excluded {
+                if range.contains(&senders.start) {
+                    senders.start = range.end;
+                }
+            }
+            if senders.is_empty() {
+                let reason = "has no account outside the senders of other dishonest sources";
+                return Err(Scope(format!("traffic[{index}].")).reject("senders", reason));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The path of the table under validation, which prefixes the key in each error.
+#[derive(Default)]
+struct Scope(String);
+
+impl Scope {
+    fn reject(&self, key: &str, reason: impl Into<String>) -> WorkloadError {
+        WorkloadError::Invalid { key: format!("{}{key}", self.0), reason: reason.into() }
+    }
+
+    fn check_range<T: PartialOrd + std::fmt::Display>(
+        &self,
+        key: &str,
+        value: T,
+        min: T,
+        max: T,
+    ) -> Result<T, WorkloadError> {
+        if min <= value && value <= max {
+            return Ok(value);
+        }
+        Err(self.reject(key, format!("is {value}, expected {min} to {max}")))
+    }
+
+    fn check_accounts(&self, first: u32, count: u32, total: u32) -> Result<(), WorkloadError> {
+        self.check_range("first", first, 0, total - 1)?;
+        self.check_range("count", count, 1, total - first).map(drop)
+    }
+
+    fn parse_time(&self, key: &str, seconds: f64) -> Result<Duration, WorkloadError> {
+        self.check_range(key, seconds, 0.0, MAX_SECONDS).map(Duration::from_secs_f64)
+    }
+
+    fn parse_length(&self, key: &str, seconds: f64) -> Result<Duration, WorkloadError> {
+        self.check_range(key, seconds, 0.001, MAX_SECONDS).map(Duration::from_secs_f64)
+    }
+
+    /// Takes the value of a key that the table's kind requires.
+    fn require<T>(&self, key: &str, value: &mut Option<T>) -> Result<T, WorkloadError> {
+        value.take().ok_or_else(|| self.reject(key, "is required for this kind"))
+    }
+
+    /// Rejects the first `(key, is_present)` that the table's kind did not take.
+    fn reject_unused(&self, keys: &[(&str, bool)]) -> Result<(), WorkloadError> {
+        match keys.iter().find(|(_, is_present)| *is_present) {
+            Some((key, _)) => Err(self.reject(key, "does not apply to this kind")),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! The `[[traffic]]` tables.
+
+use std::ops::{Range, RangeInclusive};
+
+use quorumpay_protocol::limits::{MAX_MEMO_BYTES, MAX_OUTPUTS};
+use serde::Deserialize;
+
+use super::{Rate, Scope, Workload, WorkloadError, rate::RateValue};
+
+/// Outputs of one payroll and hops of one chain: ten times the largest payroll in the targets.
+const MAX_ARRIVAL_SIZE: u32 = 1_000_000;
+/// Connections of one source over all shards: ten times the fan-in target.
+const MAX_CONNECTIONS: usize = 1_000_000;
+/// The largest amount with which the outputs of one transfer cannot overflow.
+const MAX_AMOUNT: u64 = u64::MAX / MAX_OUTPUTS as u64;
+
+/// One open-loop source with Poisson arrivals.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Traffic {
+    pub name: String,
+    pub kind: TrafficKind,
+    pub rate: Rate,
+    pub senders: Selector,
+    pub recipients: Recipients,
+    /// Base units of one output, log-uniform.
+    pub amount: RangeInclusive<u64>,
+    pub memo_bytes: usize,
+    pub interface: Interface,
+    /// Connections over all shards, or `None` for as few as possible.
+    pub connections: Option<usize>,
+}
+
+/// What one arrival is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TrafficKind {
+    Payment,
+    Payroll {
+        outputs: u32,
+    },
+    Chain {
+        hops: u32,
+    },
+    BalanceRead,
+    Abandoned {
+        deliver_to: usize,
+    },
+    /// `split` holds the relative sizes of at least two groups of validators.
+    Equivocation {
+        split: Vec<u32>,
+        via_gateways: bool,
+    },
+    Overdraft,
+    Replay,
+    InvalidSignature,
+}
+
+impl TrafficKind {
+    /// Returns whether the source makes its senders unusable for other sources.
+    pub fn is_dishonest(&self) -> bool {
+        matches!(self, Self::Equivocation { .. } | Self::Overdraft)
+    }
+}
+
+/// How a source reaches the network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Interface {
+    #[default]
+    Stream,
+    Http,
+    Direct,
+}
+
+/// A distribution over the genesis accounts `first..first + count`, of which there is at least one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Selector {
+    pub first: u32,
+    pub count: u32,
+    /// The Zipf exponent, with `first` the busiest account, or `None` for a uniform distribution.
+    pub zipf_exponent: Option<f64>,
+}
+
+impl Selector {
+    pub fn get_range(&self) -> Range<u32> {
+        self.first..self.first + self.count
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Recipients {
+    Genesis(Selector),
+    /// Addresses that no transfer has paid before.
+    New,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TrafficTable {
+    name: String,
+    kind: KindName,
+    rate: RateValue,
+    #[serde(default)]
+    senders: SelectorTable,
+    #[serde(default)]
+    recipients: SelectorTable,
+    amount: Option<(u64, u64)>,
+    #[serde(default)]
+    memo_bytes: usize,
+    #[serde(default)]
+    interface: Interface,
+    connections: Option<usize>,
+    outputs: Option<u32>,
+    hops: Option<u32>,
+    deliver_to: Option<usize>,
+    split: Option<Vec<u32>>,
+    via_gateways: Option<bool>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum KindName {
+    Payment,
+    Payroll,
+    Chain,
+    BalanceRead,
+    Abandoned,
+    Equivocation,
+    Overdraft,
+    Replay,
+    InvalidSignature,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+struct SelectorTable {
+    distribution: Distribution,
+    exponent: Option<f64>,
+    first: Option<u32>,
+    count: Option<u32>,
+}
+
+#[derive(Default, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Distribution {
+    #[default]
+    Uniform,
+    Zipf,
+    New,
+}
+
+impl TrafficTable {
+    /// Validates the table against `workload`, which holds the earlier sources.
+    pub(super) fn validate(
+        mut self,
+        scope: &Scope,
+        workload: &Workload,
+    ) -> Result<Traffic, WorkloadError> {
+        if workload.traffic.iter().any(|traffic| traffic.name == self.name) {
+            return Err(scope.reject("name", format!("repeats {:?}", self.name)));
+        }
+        let kind = self.take_kind(scope, workload.validator_count)?;
+        let Recipients::Genesis(senders) = self.senders.validate(scope, "senders", workload)?
+        else {
+            return Err(scope.reject("senders.distribution", "is \"new\", which has no funds"));
+        };
+        let (min, max) = self.amount.unwrap_or((10_000, 100_000_000));
+        scope.check_range("amount[0]", min, 1, MAX_AMOUNT)?;
+        scope.check_range("amount[1]", max, min, MAX_AMOUNT)?;
+        let check_connections = |count| scope.check_range("connections", count, 1, MAX_CONNECTIONS);
+        Ok(Traffic {
+            name: self.name,
+            kind,
+            rate: self.rate.validate(scope)?,
+            senders,
+            recipients: self.recipients.validate(scope, "recipients", workload)?,
+            amount: min..=max,
+            memo_bytes: scope.check_range("memo_bytes", self.memo_bytes, 0, MAX_MEMO_BYTES)?,
+            interface: self.interface,
+            connections: self.connections.map(check_connections).transpose()?,
+        })
+    }
+
+    fn take_kind(
+        &mut self,
+        scope: &Scope,
+        validator_count: usize,
+    ) -> Result<TrafficKind, WorkloadError> {
+        let take_size =
+            |key, value| scope.check_range(key, scope.require(key, value)?, 1, MAX_ARRIVAL_SIZE);
+        let kind = match self.kind {
+            KindName::Payment => TrafficKind::Payment,
+            KindName::Payroll => {
+                TrafficKind::Payroll { outputs: take_size("outputs", &mut self.outputs)? }
+            }
+            KindName::Chain => TrafficKind::Chain { hops: take_size("hops", &mut self.hops)? },
+            KindName::BalanceRead => TrafficKind::BalanceRead,
+            KindName::Abandoned => {
+                let deliver_to = scope.require("deliver_to", &mut self.deliver_to)?;
+                scope.check_range("deliver_to", deliver_to, 0, validator_count)?;
+                TrafficKind::Abandoned { deliver_to }
+            }
+            KindName::Equivocation => {
+                let split = self.split.take().unwrap_or(vec![1, 1]);
+                if !(2..=validator_count).contains(&split.len()) || split.contains(&0) {
+                    let reason = format!("needs 2 to {validator_count} positive group sizes");
+                    return Err(scope.reject("split", reason));
+                }
+                let via_gateways = self.via_gateways.take().unwrap_or(false);
+                TrafficKind::Equivocation { split, via_gateways }
+            }
+            KindName::Overdraft => TrafficKind::Overdraft,
+            KindName::Replay => TrafficKind::Replay,
+            KindName::InvalidSignature => TrafficKind::InvalidSignature,
+        };
+        scope.reject_unused(&[
+            ("outputs", self.outputs.is_some()),
+            ("hops", self.hops.is_some()),
+            ("deliver_to", self.deliver_to.is_some()),
+            ("split", self.split.is_some()),
+            ("via_gateways", self.via_gateways.is_some()),
+        ])?;
+        Ok(kind)
+    }
+}
+
+impl SelectorTable {
+    fn validate(
+        &self,
+        scope: &Scope,
+        key: &str,
+        workload: &Workload,
+    ) -> Result<Recipients, WorkloadError> {
+        let scope = Scope(format!("{}{key}.", scope.0));
+        let is_new = self.distribution == Distribution::New;
+        let is_zipf = self.distribution == Distribution::Zipf;
+        scope.reject_unused(&[
+            ("exponent", !is_zipf && self.exponent.is_some()),
+            ("first", is_new && self.first.is_some()),
+            ("count", is_new && self.count.is_some()),
+        ])?;
+        if is_new {
+            return Ok(Recipients::New);
+        }
+        let first = self.first.unwrap_or(0);
+        let count = self.count.unwrap_or(workload.account_count.saturating_sub(first));
+        scope.check_accounts(first, count, workload.account_count)?;
+        let exponent = scope.check_range("exponent", self.exponent.unwrap_or(1.0), 0.0, 10.0)?;
+        Ok(Recipients::Genesis(Selector {
+            first,
+            count,
+            zipf_exponent: is_zipf.then_some(exponent),
+        }))
+    }
+}
