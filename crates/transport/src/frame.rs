@@ -72,3 +72,53 @@ impl FrameDecoder {
         std::mem::take(&mut self.buffer)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    #[test]
+    fn header_is_little_endian() {
+        assert_eq!(encode_header(&[0; 0x01_0203]), [3, 2, 1, 0]);
+    }
+
+    #[test]
+    fn declared_length_allocates_nothing() {
+        let mut decoder = FrameDecoder::new(1 << 30);
+        decoder.get_input_buffer().extend([0, 0, 0, 0x40, 7]);
+        assert_eq!(decoder.decode_frame().unwrap(), None);
+        assert!(decoder.buffer.capacity() < 64);
+    }
+
+    #[test]
+    fn excessive_length_is_rejected_from_the_header_alone() {
+        let mut decoder = FrameDecoder::new(100);
+        decoder.get_input_buffer().extend([101, 0, 0, 0]);
+        let error = decoder.decode_frame().unwrap_err();
+        assert_eq!(error.to_string(), "the peer sent a frame of 101 bytes, the maximum is 100");
+    }
+
+    proptest! {
+        #[test]
+        fn any_split_of_the_stream_gives_the_same_frames(
+            payloads in vec(vec(any::<u8>(), 0..=40), 0..20),
+            chunk_length in 1..200usize,
+        ) {
+            let stream: Vec<u8> = payloads
+                .iter()
+                .flat_map(|payload| [&encode_header(payload)[..], payload].concat())
+                .collect();
+            let mut decoder = FrameDecoder::new(40);
+            let mut frames = Vec::new();
+            for chunk in stream.chunks(chunk_length) {
+                decoder.get_input_buffer().extend(chunk);
+                frames.extend(std::iter::from_fn(|| decoder.decode_frame().unwrap()));
+            }
+            let expected: Vec<_> = payloads.into_iter().filter(|payload| !payload.is_empty()).collect();
+            prop_assert_eq!(frames, expected);
+            prop_assert_eq!(decoder.buffer.capacity(), 0);
+        }
+    }
+}
