@@ -33,6 +33,7 @@ mod backup;
 mod disk;
 mod error;
 mod format;
+pub mod fuzzing;
 mod log;
 mod snapshot;
 

@@ -4,6 +4,10 @@ use super::LogPosition;
 
 /// Outputs that depend on state that is not yet durable. Only [`Log::commit`](super::Log::commit)
 /// gives access to them.
+///
+/// ```compile_fail,E0616
+/// let vote = quorumpay_storage::Uncommitted::new("vote").0;
+/// ```
 #[derive(Default)]
 #[must_use = "the outputs are released only by a commit"]
 pub struct Uncommitted<T>(T);

@@ -1,0 +1,195 @@
+//! Backup of a running writer, and restore.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+
+use quorumpay_storage::*;
+
+use crate::fixture::*;
+
+/// A log and an archive in one directory, with the commits `make_payloads(0..)`.
+struct Writer {
+    log: Log,
+    archive: Archive,
+    commit_count: u8,
+}
+
+impl Writer {
+    fn create(disks: &LogDisks) -> Self {
+        let mut archive = Archive::open(disks.data.clone(), "a", 0).unwrap();
+        archive.set_data_file_size(20_000);
+        Self { log: Log::create(disks, CONFIG, 1).unwrap(), archive, commit_count: 0 }
+    }
+
+    fn commit_payloads(&mut self, count: u8) {
+        for value in self.commit_count..self.commit_count + count {
+            prepare_segments(&self.log);
+            commit_payloads(&mut self.log, value..value + 1);
+            append_payloads(&mut self.archive, &make_payloads(value..value + 1)).unwrap();
+        }
+        self.commit_count += count;
+    }
+
+    /// Writes a snapshot and then enough commits to overwrite the recycled segments.
+    fn write_snapshot_and_commit(&mut self) {
+        self.archive.get_reader().sync().unwrap();
+        write_snapshot(&self.log, &make_payloads(0..self.commit_count)).unwrap();
+        self.commit_payloads(20);
+    }
+}
+
+/// Calls `hook` before each opening of a file.
+struct HookDisk<F>(MemoryDisk, F);
+
+impl<F> std::fmt::Debug for HookDisk<F> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl<F: Fn() + Send + Sync> Disk for HookDisk<F> {
+    fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
+        (self.1)();
+        self.0.open_file(name, mode)
+    }
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.0.rename_file(old_name, new_name)
+    }
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.0.remove_file(name)
+    }
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.0.list_files()
+    }
+    fn sync_directory(&self) -> io::Result<()> {
+        self.0.sync_directory()
+    }
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        self.0.get_free_bytes()
+    }
+}
+
+/// Restores `backup` over another log, and checks that it holds `commit_count` commits.
+fn check_restore(backup: &dyn Disk, commit_count: u64) {
+    let target = Fixture::new(2);
+    target.create_log(3);
+    let archive_disk = target.machine.create_disk();
+    let summary = restore_backup(backup, &target.disks, &[(&archive_disk, "a")]).unwrap();
+    assert_eq!(summary.commit_count, commit_count);
+    let expected = make_payloads(0..commit_count as u8);
+    assert!(target.restart() == (expected.clone(), Integrity::Lost(LossReason::MissingWatermark)));
+
+    let (snapshot, _) = Log::open(&target.disks, CONFIG, 0).unwrap();
+    let durable_count = snapshot.map_or(0, |reader| reader.get_position().get_commit_count());
+    let archive = Archive::open(Arc::new(archive_disk), "a", durable_count).unwrap();
+    assert!(read_archive(&archive.get_reader()).unwrap() == expected[..durable_count as usize]);
+
+    commit_payload(&mut target.open_log().unwrap().0, b"marker").unwrap();
+    assert!(target.restart() == ([expected, vec![b"marker".to_vec()]].concat(), Integrity::Intact));
+}
+
+fn create_source() -> (Fixture, Writer) {
+    let source = Fixture::new(1);
+    let mut writer = Writer::create(&source.disks);
+    writer.commit_payloads(6);
+    writer.write_snapshot_and_commit();
+    (source, writer)
+}
+
+#[test]
+fn backup_is_complete_when_a_snapshot_finishes_at_any_step() {
+    for step in 0.. {
+        let (source, writer) = create_source();
+        let (writer, open_count) = (Mutex::new(writer), Arc::new(AtomicU64::new(0)));
+        let hook_count = open_count.clone();
+        let data: Arc<dyn Disk> = Arc::new(HookDisk(source.data.clone(), move || {
+            if hook_count.fetch_add(1, SeqCst) == step {
+                writer.lock().unwrap().write_snapshot_and_commit();
+            }
+        }));
+        let backup = source.machine.create_disk();
+        let summary = create_backup(&data, &[(&*data, "a")], &backup).unwrap();
+        source.machine.power_cycle();
+        assert!(summary.commit_count >= 26);
+        check_restore(&backup, summary.commit_count);
+        if open_count.load(SeqCst) <= step {
+            break;
+        }
+    }
+}
+
+#[test]
+fn backup_of_a_running_writer_on_real_files_is_restorable() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_disk = |name: &str| Arc::new(OsDisk::open(directory.path().join(name)).unwrap());
+    let disks = LogDisks { data: open_disk("data"), watermark: open_disk("key") };
+    let mut writer = Writer::create(&disks);
+    let is_finished = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for index in 0.. {
+                let is_last = is_finished.load(SeqCst);
+                let backup = open_disk(&format!("backup-{index}"));
+                let summary = create_backup(&disks.data, &[(&*disks.data, "a")], &*backup).unwrap();
+                check_restore(&*backup, summary.commit_count);
+                if is_last {
+                    return assert_eq!(summary.commit_count, 120);
+                }
+            }
+        });
+        (0..6).for_each(|_| writer.write_snapshot_and_commit());
+        is_finished.store(true, SeqCst);
+    });
+    let (_, payloads, integrity) = open_log(&disks, 2).unwrap();
+    assert!((payloads, integrity) == (make_payloads(0..120), Integrity::Intact));
+}
+
+#[test]
+fn backup_refuses_a_used_destination_and_a_corrupt_snapshot() {
+    let (source, _) = create_source();
+    let error = expect_error(create_backup(&source.disks.data, &[], &source.key));
+    assert!(matches!(error, StorageError::AlreadyExists(_)));
+    source.data.corrupt_byte("snapshot.000000000006", 500);
+    let error = expect_error(create_backup(&source.disks.data, &[], &source.machine.create_disk()));
+    assert!(error.is_data_loss());
+}
+
+#[test]
+fn restore_of_a_damaged_backup_changes_nothing() {
+    let (source, _) = create_source();
+    let (backup, archives) = (source.machine.create_disk(), [(&*source.disks.data, "a")]);
+    create_backup(&source.disks.data, &archives, &backup).unwrap();
+    let (image, expected) =
+        (backup.save_image(), (source.data.save_image(), source.key.save_image()));
+    assert!(!image.contains_key("watermark"));
+    for name in image.keys() {
+        backup.load_image(&image);
+        backup.corrupt_byte(name, 9);
+        assert!(expect_error(restore_backup(&backup, &source.disks, &archives)).is_data_loss());
+        backup.remove_file(name).unwrap();
+        assert!(expect_error(restore_backup(&backup, &source.disks, &archives)).is_data_loss());
+    }
+    assert!((source.data.save_image(), source.key.save_image()) == expected);
+}
+
+#[test]
+fn interrupted_restore_is_never_intact_with_old_contents() {
+    for operation_count in 0.. {
+        let (source, mut writer) = create_source();
+        let backup = source.machine.create_disk();
+        create_backup(&source.disks.data, &[], &backup).unwrap();
+        writer.commit_payloads(1);
+        source.machine.lose_power_after(operation_count);
+        let result = restore_backup(&backup, &source.disks, &[]);
+        source.machine.power_cycle();
+        match source.open_log() {
+            Ok((_, payloads, Integrity::Intact)) => assert!(payloads == make_payloads(0..27)),
+            Ok((_, payloads, _)) => assert!(make_payloads(0..27).starts_with(&payloads)),
+            Err(error) => assert!(error.is_data_loss() && result.is_err()),
+        }
+        if result.is_ok() {
+            break;
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Test vectors of the disk formats, and random damage through the fuzzing entry point.
+
+use std::fmt::Write;
+
+use quorumpay_storage::*;
+use rand::{Rng, SeedableRng};
+
+use crate::fixture::*;
+
+/// A change to `formats.txt` requires a new format version.
+#[test]
+fn files_match_the_test_vectors() {
+    let fixture = Fixture::new(0);
+    let mut log = fixture.create_log(0);
+    commit_payload(&mut log, b"payload").unwrap();
+    write_snapshot(&log, &[b"chunk".to_vec()]).unwrap();
+    let mut archive = Archive::open(fixture.disks.data.clone(), "a", 0).unwrap();
+    append_payloads(&mut archive, &[b"entry".to_vec()]).unwrap();
+    let backup = fixture.machine.create_disk();
+    create_backup(&fixture.disks.data, &[], &backup).unwrap();
+
+    let mut files = backup.save_image();
+    files.extend(fixture.data.save_image().into_iter().chain(fixture.key.save_image()));
+    let mut actual = String::new();
+    for (name, contents) in files {
+        writeln!(actual, "{name}, {} bytes", contents.len()).unwrap();
+        for (row, bytes) in contents.chunks(32).enumerate() {
+            if bytes.iter().any(|&byte| byte != 0) {
+                writeln!(actual, "  {:04x} {}", row * 32, hex::encode(bytes)).unwrap();
+            }
+        }
+    }
+    assert!(actual == include_str!("formats.txt"), "the files are now:\n{actual}");
+}
+
+#[test]
+fn random_damage_causes_no_panic_and_no_wrong_data() {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    for index in 0..10_000 {
+        let mut mutations = vec![[0; 5]; index % 5];
+        for mutation in &mut mutations {
+            rng.fill(mutation);
+            // Headers are at the start of the first two blocks.
+            mutation[3] &= 0x10;
+        }
+        fuzzing::check_damaged_files(mutations.as_flattened());
+    }
+}

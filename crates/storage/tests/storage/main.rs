@@ -1,0 +1,10 @@
+//! Tests of the public interface.
+
+mod archive;
+mod backup;
+mod crash;
+mod disk;
+mod fixture;
+mod format;
+mod integrity;
+mod space;
