@@ -146,7 +146,7 @@ pub enum RefusalReason {
 /// What became of one record or batch certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ApplyResult {
-    /// Every slot of the record is durably applied, by this request or earlier.
+    /// Every slot of the record is durably applied, at least one of them by this request.
     Applied(RecordId),
     /// Every transfer is durable, and some wait for other certificates.
     Deferred(RecordId),
@@ -154,6 +154,19 @@ pub enum ApplyResult {
     Declined,
     /// The record is malformed, or its votes do not certify it.
     Invalid,
+    /// Every slot of the record was durably applied before this request. It acknowledges the record
+    /// as `Applied` does, and tells a relay that the transfer of the record was wasted.
+    Duplicate(RecordId),
+}
+
+impl ApplyResult {
+    /// Returns the record's id if every slot of the record is applied.
+    pub fn get_applied_id(&self) -> Option<RecordId> {
+        match self {
+            Self::Applied(id) | Self::Duplicate(id) => Some(*id),
+            Self::Deferred(_) | Self::Declined | Self::Invalid => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
