@@ -1,6 +1,6 @@
 //! The client side of QuorumPay.
 
-#[allow(dead_code)] // Read by the driver, which the next commit adds.
+pub mod driver;
 mod operation;
 mod reply;
 

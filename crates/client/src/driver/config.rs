@@ -1,0 +1,47 @@
+//! The driver's settings.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug)]
+pub struct DriverConfig {
+    pub spare_votes: SpareVotes,
+    /// The batching delay under load. It doubles up to twice when validators queue requests.
+    pub batch_delay: Duration,
+    /// The time after which an operation is answered with `pending` or a failure.
+    pub timeout: Duration,
+    /// The outputs of recent final transfers that are kept for resubmissions, at about 270 bytes
+    /// each.
+    pub cached_outputs: usize,
+}
+
+impl Default for DriverConfig {
+    fn default() -> Self {
+        Self {
+            spare_votes: SpareVotes::default(),
+            batch_delay: Duration::from_millis(5),
+            // A client can try a second gateway within the 5 s in which every payment must finish.
+            timeout: Duration::from_secs(2),
+            cached_outputs: 16_384,
+        }
+    }
+}
+
+/// How many validators beyond a quorum are asked at first. In a file it is a number or `"all"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase", expecting = "a number from 0 to 255, or \"all\"")]
+pub enum SpareVotes {
+    /// Ask every validator. At n = 40 it costs a third more signature checks than the default, and
+    /// saves one round trip at the moment when more than three validators fail
+    /// (journal/thrifty-voting.md).
+    All,
+    #[serde(untagged)]
+    Count(u8),
+}
+
+impl Default for SpareVotes {
+    fn default() -> Self {
+        Self::Count(3)
+    }
+}

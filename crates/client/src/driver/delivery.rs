@@ -1,0 +1,305 @@
+//! Delivers certificates to every validator, and counts their acknowledgments.
+//!
+//! A validator that holds the batch gets only the votes. The others get the record, which needs no
+//! sender signatures. Resending is bounded in time and memory; relays deliver whatever remains.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use quorumpay_protocol::{
+    BatchCertificate, HashedRecord, Network, ValidatorIndex,
+    message::{ApplyResult, Rejection, Request, Response},
+};
+
+use super::{
+    ValidatorSet,
+    cache::get_record_weight,
+    outbox::{Component, EncodedRequest, Outbox},
+    rate_limit::RateLimit,
+};
+use crate::{CertifiedTransfer, Failure, Reply};
+
+/// One timer serves all deliveries. It is also the first resend delay, which then doubles.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_RESEND_DELAY: Duration = Duration::from_millis(500);
+/// How long a record that a quorum has acknowledged is offered to the remaining validators.
+const ACKNOWLEDGED_LIFETIME: Duration = Duration::from_secs(1);
+/// How long a record without a quorum of acknowledgments is offered: longer than a restart.
+const MAX_LIFETIME: Duration = Duration::from_secs(15);
+/// Retained outputs: over two seconds at 200,000 transfers/s, and about 150 MB.
+const MAX_RETAINED_WEIGHT: usize = 1 << 19;
+/// A client's certificate costs each validator q signature checks: at this rate, 10% of a core.
+const CLIENT_CERTIFICATES_PER_S: u32 = 1000;
+const CLIENT_CERTIFICATE_BURST: u32 = 1024;
+
+/// The operations that wait for a delivery.
+pub struct Watchers<T> {
+    /// Answered when a quorum has applied the record.
+    pub spendable: Vec<T>,
+    /// Answered when a quorum has applied or deferred it.
+    pub acknowledged: Option<T>,
+}
+
+impl<T> Watchers<T> {
+    pub fn new(spendable: Vec<T>) -> Self {
+        Self { spendable, acknowledged: None }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.spendable.is_empty() && self.acknowledged.is_none()
+    }
+
+    fn send_failure(&mut self, failure: Failure, outbox: &mut Outbox<T>) {
+        for tag in self.spendable.drain(..).chain(self.acknowledged.take()) {
+            outbox.send_reply(tag, Reply::Failed(failure));
+        }
+    }
+}
+
+struct Delivery<T> {
+    id: u64,
+    record: Arc<HashedRecord>,
+    weight: usize,
+    apply_request: Option<EncodedRequest>,
+    watchers: Watchers<T>,
+    start_time: Duration,
+    /// The validators that have not acknowledged the record.
+    remaining: ValidatorSet,
+    outstanding: ValidatorSet,
+    /// Outstanding validators that were sent only the votes.
+    holders: ValidatorSet,
+    deferred: ValidatorSet,
+    declined: ValidatorSet,
+    resend_time: Duration,
+    resend_delay: Duration,
+}
+
+impl<T> Delivery<T> {
+    fn send_record(&mut self, validators: ValidatorSet, outbox: &mut Outbox<T>) {
+        if validators.is_empty() {
+            return;
+        }
+        let request = self.apply_request.get_or_insert_with(|| {
+            EncodedRequest::new(self.id, Request::Apply(vec![self.record.record.encode()]))
+        });
+        self.outstanding = self.outstanding | validators;
+        outbox.send_request(validators, request);
+    }
+
+    fn resend_record(
+        &mut self,
+        now: Duration,
+        connected: ValidatorSet,
+        is_acknowledged: bool,
+        outbox: &mut Outbox<T>,
+    ) {
+        // A validator that declines is far behind. It is asked again only while a quorum needs it.
+        let validators = match (self.watchers.spendable.is_empty(), is_acknowledged) {
+            (false, _) => self.remaining | self.deferred,
+            (true, false) => self.remaining,
+            (true, true) => self.remaining - self.declined,
+        };
+        let validators = (validators & connected) - self.outstanding;
+        if now >= self.resend_time && !validators.is_empty() {
+            self.resend_delay = MAX_RESEND_DELAY.min(2 * self.resend_delay);
+            self.resend_time = now + self.resend_delay;
+            self.send_record(validators, outbox);
+        }
+    }
+}
+
+pub struct Deliveries<T> {
+    network: Arc<Network>,
+    /// How long watchers wait.
+    timeout: Duration,
+    connected: ValidatorSet,
+    deliveries: BTreeMap<u64, Delivery<T>>,
+    retained_weight: usize,
+    sweep_time: Duration,
+    client_certificates: RateLimit,
+}
+
+impl<T> Deliveries<T> {
+    pub fn new(network: Arc<Network>, timeout: Duration) -> Self {
+        Self {
+            network,
+            timeout,
+            connected: ValidatorSet::default(),
+            deliveries: BTreeMap::new(),
+            retained_weight: 0,
+            sweep_time: Duration::ZERO,
+            client_certificates: RateLimit::new(
+                CLIENT_CERTIFICATES_PER_S,
+                CLIENT_CERTIFICATE_BURST,
+            ),
+        }
+    }
+
+    /// Delivers a new record to all validators, of which `holders` have its batch.
+    pub fn deliver_record(
+        &mut self,
+        now: Duration,
+        record: Arc<HashedRecord>,
+        holders: ValidatorSet,
+        watchers: Watchers<T>,
+        outbox: &mut Outbox<T>,
+    ) {
+        let everyone = self.network.get_committee().iter_indexes().collect();
+        self.start_delivery(now, record, everyone, holders, watchers, outbox);
+    }
+
+    /// Delivers a record that was fetched from a validator to those that are known to lack it.
+    pub fn forward_record(
+        &mut self,
+        now: Duration,
+        record: Arc<HashedRecord>,
+        recipients: ValidatorSet,
+        outbox: &mut Outbox<T>,
+    ) {
+        if !recipients.is_empty() {
+            let watchers = Watchers::new(Vec::new());
+            self.start_delivery(now, record, recipients, ValidatorSet::default(), watchers, outbox);
+        }
+    }
+
+    /// Delivers one certificate at a client's request, within a rate limit.
+    pub fn deliver_certificate(
+        &mut self,
+        now: Duration,
+        certified: &CertifiedTransfer,
+        mut watchers: Watchers<T>,
+        outbox: &mut Outbox<T>,
+    ) {
+        if !self.client_certificates.try_acquire(now) {
+            return watchers.send_failure(Failure::Overloaded, outbox);
+        }
+        let record = (certified.to_certificate().to_record())
+            .and_then(|record| record.compute_hashes(self.network.get_id()))
+            .expect("a certificate from a verified record is well formed");
+        self.deliver_record(now, Arc::new(record), ValidatorSet::default(), watchers, outbox);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        validator: ValidatorIndex,
+        request_id: u64,
+        response: Response,
+        outbox: &mut Outbox<T>,
+    ) {
+        let Some(delivery) = self.deliveries.get_mut(&request_id) else { return };
+        if !delivery.outstanding.remove(validator) {
+            return;
+        }
+        let is_holder = delivery.holders.remove(validator);
+        match response {
+            Response::Rejected(Rejection::UnknownBatch) if is_holder => {
+                delivery.send_record(ValidatorSet::from_iter([validator]), outbox);
+            }
+            Response::Applied(results) => match results[..] {
+                [ApplyResult::Applied(_)] => {
+                    delivery.remaining.remove(validator);
+                    delivery.deferred.remove(validator);
+                }
+                [ApplyResult::Deferred(_)] => {
+                    delivery.remaining.remove(validator);
+                    delivery.deferred.insert(validator);
+                }
+                _ => delivery.declined.insert(validator),
+            },
+            _ => {}
+        }
+
+        let max_faulty = self.network.get_committee().get_max_faulty();
+        if delivery.remaining.len() <= max_faulty
+            && let Some(tag) = delivery.watchers.acknowledged.take()
+        {
+            outbox.send_reply(tag, Reply::Acknowledged);
+        }
+        if (delivery.remaining | delivery.deferred).len() <= max_faulty {
+            let tags = delivery.watchers.spendable.drain(..);
+            tags.for_each(|tag| outbox.send_reply(tag, Reply::Spendable));
+        }
+        if delivery.remaining.is_empty() && delivery.watchers.is_empty() {
+            self.retained_weight -= delivery.weight;
+            self.deliveries.remove(&request_id);
+        }
+    }
+
+    pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.connected.insert(validator);
+        // The next poll sends the missed records before any new batch.
+        self.sweep_time = now;
+    }
+
+    pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
+        self.connected.remove(validator);
+        for delivery in self.deliveries.values_mut() {
+            delivery.outstanding.remove(validator);
+            delivery.holders.remove(validator);
+        }
+    }
+
+    pub fn poll(&mut self, now: Duration, outbox: &mut Outbox<T>) {
+        if now < self.sweep_time {
+            return;
+        }
+        self.sweep_time = now + SWEEP_INTERVAL;
+        let max_faulty = self.network.get_committee().get_max_faulty();
+        self.deliveries.retain(|_, delivery| {
+            let age = now.saturating_sub(delivery.start_time);
+            if age >= self.timeout {
+                delivery.watchers.send_failure(Failure::NoQuorum, outbox);
+            }
+            let is_acknowledged = delivery.remaining.len() <= max_faulty;
+            let lifetime = if is_acknowledged { ACKNOWLEDGED_LIFETIME } else { MAX_LIFETIME };
+            if age >= lifetime && delivery.watchers.is_empty() {
+                self.retained_weight -= delivery.weight;
+                return false;
+            }
+            delivery.resend_record(now, self.connected, is_acknowledged, outbox);
+            true
+        });
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        (!self.deliveries.is_empty()).then_some(self.sweep_time)
+    }
+
+    fn start_delivery(
+        &mut self,
+        now: Duration,
+        record: Arc<HashedRecord>,
+        recipients: ValidatorSet,
+        holders: ValidatorSet,
+        watchers: Watchers<T>,
+        outbox: &mut Outbox<T>,
+    ) {
+        let (id, holders) = (outbox.allocate_id(Component::Delivery), holders & self.connected);
+        let (batch_id, votes) = (record.tree.get_batch_id(), record.record.votes.clone());
+        let certify = Request::Certify(BatchCertificate { batch_id, votes });
+        outbox.send_request(holders, &EncodedRequest::new(id, certify));
+        let mut delivery = Delivery {
+            id,
+            weight: get_record_weight(&record),
+            record,
+            apply_request: None,
+            watchers,
+            start_time: now,
+            remaining: recipients,
+            outstanding: holders,
+            holders,
+            deferred: ValidatorSet::default(),
+            declined: ValidatorSet::default(),
+            resend_time: now,
+            resend_delay: SWEEP_INTERVAL,
+        };
+        delivery.send_record((recipients & self.connected) - holders, outbox);
+        self.retained_weight += delivery.weight;
+        self.deliveries.insert(id, delivery);
+        while self.retained_weight > MAX_RETAINED_WEIGHT
+            && let Some((_, mut oldest)) = self.deliveries.pop_first()
+        {
+            self.retained_weight -= oldest.weight;
+            oldest.watchers.send_failure(Failure::Overloaded, outbox);
+        }
+    }
+}

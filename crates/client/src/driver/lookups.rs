@@ -1,0 +1,252 @@
+//! Turns unsigned hints into evidence: the certificate of an applied slot, or the other signed
+//! transfer of a conflicting one.
+//!
+//! A lookup asks one hinting validator at a time, and at most f + 1 of them, which include an
+//! honest one if there are that many. Conflict lookups for one validator share a request.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use quorumpay_protocol::{
+    Network, SignedTransfer, Slot, ValidatorIndex,
+    message::{Request, Response, SlotStatus},
+};
+
+use super::{
+    ValidatorSet,
+    health::Health,
+    outbox::{Component, Outbox},
+    rate_limit::RateLimit,
+    voting::Candidate,
+};
+use crate::{CertifiedTransfer, operation::verify_transfers};
+
+/// A fetched certificate costs q signature checks, so this rate takes about a third of the thread.
+const REQUESTS_PER_S: u32 = 4000;
+const REQUEST_BURST: u32 = 32;
+/// Waiting lookups of each kind: one second of requests. It covers the transfers that clients resend
+/// when another gateway fails.
+const MAX_QUEUED_LOOKUPS: usize = REQUESTS_PER_S as usize;
+/// Slots in one request, whose verification takes about a millisecond.
+const MAX_SLOTS_PER_REQUEST: usize = 256;
+/// A validator gets twice its vote latency plus this, because it may read its disk.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LookupKind {
+    Certificate,
+    Conflict,
+}
+
+pub struct Lookup {
+    pub kind: LookupKind,
+    pub candidate: Candidate,
+    /// The hinting validators that have not been asked.
+    pub sources: ValidatorSet,
+    /// The validators that voted without the hint.
+    pub other_voters: ValidatorSet,
+    /// Whether more than f validators gave the hint. Otherwise it may be a lie, and the transfer is
+    /// retried while the lookup runs.
+    pub is_confirmed: bool,
+    /// The validators that answered without evidence.
+    pub miss_count: usize,
+}
+
+impl Lookup {
+    fn get_slot(&self) -> &Slot {
+        self.candidate.transfer.transfer.get_slot()
+    }
+}
+
+pub enum Finding {
+    Certificate(CertifiedTransfer),
+    Conflict(Box<SignedTransfer>),
+    /// The hinting validators have no evidence.
+    Nothing,
+    /// The queue was full, or the deadline passed.
+    Shed,
+}
+
+struct OpenRequest {
+    validator: ValidatorIndex,
+    lookups: Vec<Lookup>,
+    timeout: Duration,
+}
+
+pub struct Lookups {
+    network: Arc<Network>,
+    /// Indexed by [`LookupKind`].
+    queues: [VecDeque<Lookup>; 2],
+    requests: BTreeMap<u64, OpenRequest>,
+    findings: Vec<(Lookup, Finding)>,
+    rate_limit: RateLimit,
+    rotation: usize,
+}
+
+impl Lookups {
+    pub fn new(network: Arc<Network>) -> Self {
+        Self {
+            network,
+            queues: Default::default(),
+            requests: BTreeMap::new(),
+            findings: Vec::new(),
+            rate_limit: RateLimit::new(REQUESTS_PER_S, REQUEST_BURST),
+            rotation: 0,
+        }
+    }
+
+    pub fn start_lookup(&mut self, lookup: Lookup) {
+        // Hints that may be lies cannot displace confirmed ones.
+        let limit = if lookup.is_confirmed { MAX_QUEUED_LOOKUPS } else { MAX_QUEUED_LOOKUPS / 16 };
+        match &mut self.queues[lookup.kind as usize] {
+            queue if queue.len() < limit => queue.push_back(lookup),
+            _ => self.findings.push((lookup, Finding::Shed)),
+        }
+    }
+
+    pub fn handle_response(&mut self, validator: ValidatorIndex, id: u64, response: Response) {
+        if self.requests.get(&id).is_none_or(|request| request.validator != validator) {
+            return;
+        }
+        let Some(OpenRequest { lookups, .. }) = self.requests.remove(&id) else { return };
+        let findings = match (lookups[0].kind, response) {
+            (LookupKind::Certificate, Response::Certificate(certificate)) => {
+                let certified = certificate
+                    .filter(|found| found.transfer.get_slot() == lookups[0].get_slot())
+                    .and_then(|found| CertifiedTransfer::verify(&self.network, &found).ok());
+                vec![certified.map(Finding::Certificate)]
+            }
+            (LookupKind::Conflict, Response::Slots(statuses)) => {
+                self.find_conflicts(&lookups, statuses)
+            }
+            _ => Vec::new(),
+        };
+        let mut findings = findings.into_iter();
+        for mut lookup in lookups {
+            match findings.next() {
+                Some(Some(finding)) => self.findings.push((lookup, finding)),
+                answer => {
+                    lookup.miss_count += usize::from(answer.is_some());
+                    self.continue_lookup(lookup);
+                }
+            }
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
+        let requests = self.requests.values_mut();
+        requests.filter(|r| r.validator == validator).for_each(|r| r.timeout = Duration::ZERO);
+    }
+
+    /// Sends the requests that are due, and returns the lookups that have ended.
+    pub fn poll<T>(
+        &mut self,
+        now: Duration,
+        health: &Health,
+        outbox: &mut Outbox<T>,
+    ) -> Vec<(Lookup, Finding)> {
+        let expired: Vec<_> = self.requests.extract_if(.., |_, r| r.timeout <= now).collect();
+        for lookup in expired.into_iter().flat_map(|(_, request)| request.lookups) {
+            self.continue_lookup(lookup);
+        }
+        while self.has_queued_lookups() && self.rate_limit.try_acquire(now) {
+            // The kinds take turns while both have lookups.
+            self.rotation += 1;
+            let turn = self.rotation % 2;
+            let kind = if self.queues[turn].is_empty() { 1 - turn } else { turn };
+            self.send_request(now, kind, health, outbox);
+        }
+        std::mem::take(&mut self.findings)
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let send_time = self.has_queued_lookups().then(|| self.rate_limit.get_available_time());
+        self.requests.values().map(|request| request.timeout).chain(send_time).min()
+    }
+
+    fn has_queued_lookups(&self) -> bool {
+        self.queues.iter().any(|queue| !queue.is_empty())
+    }
+
+    fn continue_lookup(&mut self, lookup: Lookup) {
+        if lookup.miss_count > self.network.get_committee().get_max_faulty() {
+            self.findings.push((lookup, Finding::Nothing));
+        } else {
+            self.queues[lookup.kind as usize].push_front(lookup);
+        }
+    }
+
+    /// Serves the first lookup of a queue.
+    fn send_request<T>(
+        &mut self,
+        now: Duration,
+        kind: usize,
+        health: &Health,
+        outbox: &mut Outbox<T>,
+    ) {
+        let queue = &mut self.queues[kind];
+        while let Some(expired) = queue.pop_front_if(|lookup| lookup.candidate.deadline <= now) {
+            self.findings.push((expired, Finding::Shed));
+        }
+        let Some(first) = queue.pop_front() else { return };
+        let connected = first.sources & health.get_connected();
+        let healthy = connected & health.get_healthy(now);
+        let sources = if healthy.is_empty() { connected } else { healthy };
+        let Some(validator) = sources.iter().nth(self.rotation / 2 % sources.len().max(1)) else {
+            return self.findings.push((first, Finding::Nothing));
+        };
+        let mut lookups = vec![first];
+        let request = match lookups[0].kind {
+            LookupKind::Certificate => Request::GetCertificate(*lookups[0].get_slot()),
+            LookupKind::Conflict => {
+                for _ in 0..queue.len().min(MAX_SLOTS_PER_REQUEST - 1) {
+                    match queue.pop_front_if(|lookup| lookup.sources.contains(validator)) {
+                        Some(lookup) => lookups.push(lookup),
+                        None => queue.rotate_left(1),
+                    }
+                }
+                Request::QuerySlots(lookups.iter().map(|lookup| *lookup.get_slot()).collect())
+            }
+        };
+        for lookup in &mut lookups {
+            lookup.sources.remove(validator);
+        }
+        let request = outbox.encode_request(Component::Lookups, request);
+        outbox.send_request(ValidatorSet::from_iter([validator]), &request);
+        let timeout = now + 2 * health.estimate_latency(now, validator) + TIMEOUT_MARGIN;
+        self.requests.insert(request.id, OpenRequest { validator, lookups, timeout });
+    }
+
+    /// Returns an answer for each status: another validly signed transfer for the slot, or `None`.
+    fn find_conflicts(
+        &self,
+        lookups: &[Lookup],
+        statuses: Vec<SlotStatus>,
+    ) -> Vec<Option<Finding>> {
+        let others: Vec<_> = (lookups.iter().zip(statuses))
+            .map(|(lookup, status)| {
+                extract_transfers(status, *lookup.get_slot())
+                    .find(|other| other.transfer != lookup.candidate.transfer.transfer)
+            })
+            .collect();
+        let present: Vec<_> = others.iter().flatten().collect();
+        let mut ids = verify_transfers(&self.network, &present).into_iter();
+        let verified =
+            others.into_iter().map(|other| other.filter(|_| ids.next().flatten().is_some()));
+        verified.map(|other| other.map(|other| Finding::Conflict(Box::new(other)))).collect()
+    }
+}
+
+/// Returns the transfers for `slot` in `status`. Their signatures are not verified.
+pub fn extract_transfers(status: SlotStatus, slot: Slot) -> impl Iterator<Item = SignedTransfer> {
+    let (lock, proof) = match status {
+        SlotStatus::Open { lock, proof } => (lock, proof),
+        SlotStatus::Applied | SlotStatus::SequenceGap => (None, None),
+    };
+    (lock.map(|lock| *lock).into_iter())
+        .chain(proof.into_iter().flat_map(|proof| proof.0))
+        .filter(move |signed| *signed.transfer.get_slot() == slot)
+}

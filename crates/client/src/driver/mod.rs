@@ -1,0 +1,155 @@
+//! The quorum driver: a deterministic state machine that turns operations into requests to
+//! validators, and their responses into replies.
+//!
+//! The gateway, the direct client, the relay and the simulator all run it. The caller passes in
+//! operations, responses and connection changes, calls [`Driver::poll`] after any of them and at
+//! [`Driver::get_next_timeout`], and sends the frames in order. Time is a monotonic duration since
+//! the Unix epoch. The caller bounds the operations in flight; everything else is bounded here.
+//!
+//! A transfer moves through these modules:
+//!
+//! ```text
+//! transfers -> batcher -> voting (round, tally, views) -> delivery, cache
+//!     ^                      |
+//!     +---- retry, lookups <-+  uncertified, with hints
+//! ```
+
+mod batcher;
+mod cache;
+mod config;
+mod delivery;
+mod health;
+mod lookups;
+mod outbox;
+mod queries;
+mod rate_limit;
+mod reads;
+mod round;
+mod tally;
+mod transfers;
+mod validator_set;
+mod views;
+mod voting;
+
+use std::{sync::Arc, time::Duration};
+
+pub use config::{DriverConfig, SpareVotes};
+pub use outbox::{BatchStatistics, Frame, Output};
+use quorumpay_protocol::{
+    Network, ValidatorIndex,
+    message::{Envelope, Response},
+};
+pub use validator_set::ValidatorSet;
+
+use self::{
+    delivery::Watchers,
+    health::Health,
+    outbox::{Component, Outbox},
+    queries::Queries,
+    reads::Reads,
+    transfers::{Submitter, Transfers},
+};
+use crate::{VerifiedOperation, operation::Verified};
+
+/// `T` is the caller's tag for an operation. Methods panic if a validator index is outside the
+/// committee. Request ids stay below 2^63, so a caller can use the others on the same connections.
+pub struct Driver<T> {
+    outbox: Outbox<T>,
+    transfers: Transfers<T>,
+    reads: Reads<T>,
+    queries: Queries<T>,
+}
+
+impl<T: Copy> Driver<T> {
+    /// Starts with no validator connected. `seed` staggers the rotations of different drivers.
+    pub fn new(network: Arc<Network>, config: DriverConfig, seed: u64) -> Self {
+        let create_health = || Health::new(network.get_committee(), config.spare_votes, seed);
+        Self {
+            outbox: Outbox::new(),
+            transfers: Transfers::new(network.clone(), &config, create_health()),
+            reads: Reads::new(&config, create_health()),
+            queries: Queries::new(network.clone(), config.timeout, create_health()),
+        }
+    }
+
+    pub fn submit(&mut self, now: Duration, tag: T, operation: VerifiedOperation) {
+        let outbox = &mut self.outbox;
+        match operation.0 {
+            Verified::Submit { id, transfer, notify_spendable } => {
+                let submitter = Submitter { tag, notify_spendable };
+                self.transfers.submit_transfer(now, submitter, id, transfer, outbox);
+            }
+            Verified::Read { address, min_sequence } => {
+                self.reads.submit_read(now, tag, address, min_sequence);
+            }
+            Verified::ReadSigned { request, sequence } => {
+                self.queries.submit_signed_read(now, tag, request, sequence, outbox);
+            }
+            Verified::QuerySlot(slot) => self.queries.submit_slot_query(now, tag, slot, outbox),
+            Verified::SubmitCertificate(certified) => {
+                let watchers = Watchers { spendable: Vec::new(), acknowledged: Some(tag) };
+                self.transfers.deliveries.deliver_certificate(now, &certified, watchers, outbox);
+            }
+        }
+    }
+
+    /// Handles a response from an authenticated connection. An unsolicited one is ignored.
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        validator: ValidatorIndex,
+        Envelope { id, body }: Envelope<Response>,
+    ) {
+        match Component::from_request_id(id) {
+            Component::Voting => self.transfers.voting.handle_response(now, validator, id, body),
+            Component::Delivery => {
+                self.transfers.deliveries.handle_response(validator, id, body, &mut self.outbox);
+            }
+            Component::Lookups => self.transfers.lookups.handle_response(validator, id, body),
+            Component::Reads => self.reads.handle_response(now, validator, id, body),
+            Component::Queries => self.queries.handle_response(now, validator, id, body),
+        }
+    }
+
+    pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.transfers.voting.health.handle_connected(validator);
+        self.transfers.deliveries.handle_connected(now, validator);
+        self.reads.health.handle_connected(validator);
+        self.queries.health.handle_connected(validator);
+    }
+
+    /// Requests that `validator` has not answered count as lost.
+    pub fn handle_disconnected(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.transfers.voting.handle_disconnected(now, validator);
+        self.transfers.deliveries.handle_disconnected(validator);
+        self.transfers.lookups.handle_disconnected(validator);
+        self.reads.handle_disconnected(now, validator);
+        self.queries.handle_disconnected(now, validator);
+    }
+
+    pub fn poll(&mut self, now: Duration) -> Output<T> {
+        self.transfers.poll(now, &mut self.outbox);
+        self.reads.poll(now, &mut self.outbox);
+        self.queries.poll(now, &mut self.outbox);
+        std::mem::take(&mut self.outbox.output)
+    }
+
+    /// Returns when to poll next if no input arrives. `None` means that the driver is idle.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let timeouts = [
+            self.transfers.get_next_timeout(),
+            self.reads.get_next_timeout(),
+            self.queries.get_next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    pub fn get_connected(&self) -> ValidatorSet {
+        self.transfers.voting.health.get_connected()
+    }
+
+    /// Returns the connected validators that have recently been neither silent nor unhelpful.
+    pub fn get_healthy(&self, now: Duration) -> ValidatorSet {
+        self.transfers.voting.health.get_healthy(now)
+    }
+}

@@ -1,0 +1,110 @@
+//! The driver's outputs, and the request ids that route each response back to its component.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumpay_protocol::{
+    codec,
+    message::{Envelope, Request},
+};
+
+use super::ValidatorSet;
+use crate::{Completion, Reply};
+
+/// One encoded request for a set of validators. Frames must be sent in order on each connection.
+#[derive(Clone, Debug)]
+pub struct Frame {
+    pub validators: ValidatorSet,
+    /// The id inside `bytes`. If a send queue is full, pass the driver a
+    /// [`Rejection::Overloaded`](quorumpay_protocol::message::Rejection) with this id.
+    pub request_id: u64,
+    /// An encoded `Envelope<Request>`.
+    pub bytes: Bytes,
+}
+
+/// One batch whose voting has ended.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchStatistics {
+    pub transfer_count: usize,
+    pub certified_count: usize,
+    /// Whether every connected validator was asked.
+    pub is_widened: bool,
+    pub duration: Duration,
+}
+
+/// Everything that the driver produced since the last poll.
+#[derive(Debug)]
+pub struct Output<T> {
+    pub frames: Vec<Frame>,
+    pub completions: Vec<Completion<T>>,
+    pub batches: Vec<BatchStatistics>,
+}
+
+impl<T> Default for Output<T> {
+    fn default() -> Self {
+        Self { frames: Vec::new(), completions: Vec::new(), batches: Vec::new() }
+    }
+}
+
+/// The sender of a request, stored in the low bits of its id.
+#[derive(Clone, Copy)]
+pub enum Component {
+    Voting,
+    Delivery,
+    Lookups,
+    Reads,
+    Queries,
+}
+
+impl Component {
+    const ALL: [Self; 5] =
+        [Self::Voting, Self::Delivery, Self::Lookups, Self::Reads, Self::Queries];
+
+    pub fn from_request_id(request_id: u64) -> Self {
+        Self::ALL[(request_id % Self::ALL.len() as u64) as usize]
+    }
+}
+
+/// A request with its id, encoded once for all validators and all resends.
+pub struct EncodedRequest {
+    pub id: u64,
+    bytes: Bytes,
+}
+
+impl EncodedRequest {
+    pub fn new(id: u64, body: Request) -> Self {
+        Self { id, bytes: codec::encode(&Envelope { id, body }).into() }
+    }
+}
+
+pub struct Outbox<T> {
+    pub output: Output<T>,
+    request_count: u64,
+}
+
+impl<T> Outbox<T> {
+    pub fn new() -> Self {
+        Self { output: Output::default(), request_count: 0 }
+    }
+
+    /// Returns an id that is greater than all earlier ones.
+    pub fn allocate_id(&mut self, component: Component) -> u64 {
+        self.request_count += 1;
+        self.request_count * Component::ALL.len() as u64 + component as u64
+    }
+
+    pub fn encode_request(&mut self, component: Component, body: Request) -> EncodedRequest {
+        EncodedRequest::new(self.allocate_id(component), body)
+    }
+
+    pub fn send_request(&mut self, validators: ValidatorSet, request: &EncodedRequest) {
+        if !validators.is_empty() {
+            let (request_id, bytes) = (request.id, request.bytes.clone());
+            self.output.frames.push(Frame { validators, request_id, bytes });
+        }
+    }
+
+    pub fn send_reply(&mut self, tag: T, reply: Reply) {
+        self.output.completions.push(Completion { tag, reply });
+    }
+}

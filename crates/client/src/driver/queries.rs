@@ -1,0 +1,185 @@
+//! A wallet's queries, which go to every validator unbatched: signed reads and slot queries.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use quorumpay_protocol::{
+    Network, Signed, Slot, ValidatorIndex,
+    message::{ReadReply, ReadRequest, Request, Response, SlotStatus},
+};
+
+use super::{
+    health::Health,
+    lookups::extract_transfers,
+    outbox::{Component, Outbox},
+    rate_limit::RateLimit,
+    round::{Round, Scope},
+};
+use crate::{Failure, Reply, SlotReport};
+
+/// A query costs each validator a signature and two messages: at this rate, 5% of a core.
+const QUERIES_PER_S: u32 = 2000;
+const QUERY_BURST: u32 = 512;
+/// A signed read that lacks a quorum at its sequence waits this long for slow validators.
+const SIGNED_READ_WAIT: Duration = Duration::from_millis(50);
+/// A restored wallet needs all n replies, so a slot query waits longer than any round trip.
+const SLOT_QUERY_WAIT: Duration = Duration::from_secs(1);
+
+enum Answers {
+    SignedRead { sequence: u64, replies: Vec<Signed<ReadReply>> },
+    Slot { slot: Slot, report: SlotReport },
+}
+
+impl Answers {
+    /// Returns false if `response` does not answer the query.
+    fn add_response(
+        &mut self,
+        network: &Network,
+        validator: ValidatorIndex,
+        response: Response,
+    ) -> bool {
+        match (self, response) {
+            (Self::SignedRead { replies, .. }, Response::Read(reply))
+                if reply.signer == validator && reply.body.accounts.len() == 1 =>
+            {
+                replies.push(reply);
+            }
+            (Self::Slot { slot, report }, Response::Slots(statuses)) => {
+                let Ok([status]) = <[_; 1]>::try_from(statuses) else { return false };
+                report.reply_count += 1;
+                report.applied_count += u16::from(status == SlotStatus::Applied);
+                report.gap_count += u16::from(status == SlotStatus::SequenceGap);
+                for signed in extract_transfers(status, *slot) {
+                    if report.transfers.len() < 2
+                        && report.transfers.iter().all(|known| known.transfer != signed.transfer)
+                        && signed.verify(network.get_id()).is_some()
+                    {
+                        report.transfers.push(signed);
+                    }
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Returns whether further replies would add nothing.
+    fn is_complete(&self, network: &Network) -> bool {
+        let committee = network.get_committee();
+        match self {
+            Self::SignedRead { sequence, replies } => {
+                let states = replies.iter().map(|reply| reply.body.accounts[0]);
+                let match_count = states.filter(|state| state.next_sequence == *sequence).count();
+                match_count >= committee.get_quorum() || replies.len() == committee.get_size()
+            }
+            Self::Slot { report, .. } => usize::from(report.reply_count) == committee.get_size(),
+        }
+    }
+}
+
+struct Query<T> {
+    tag: T,
+    round: Round,
+    answers: Answers,
+    deadline: Duration,
+}
+
+pub struct Queries<T> {
+    network: Arc<Network>,
+    timeout: Duration,
+    /// Separate from that of reads: a validator serves slot queries while it declines reads.
+    pub health: Health,
+    queries: BTreeMap<u64, Query<T>>,
+    rate_limit: RateLimit,
+}
+
+impl<T: Copy> Queries<T> {
+    pub fn new(network: Arc<Network>, timeout: Duration, health: Health) -> Self {
+        let rate_limit = RateLimit::new(QUERIES_PER_S, QUERY_BURST);
+        Self { network, timeout, health, queries: BTreeMap::new(), rate_limit }
+    }
+
+    pub fn submit_signed_read(
+        &mut self,
+        now: Duration,
+        tag: T,
+        request: ReadRequest,
+        sequence: u64,
+        outbox: &mut Outbox<T>,
+    ) {
+        let answers = Answers::SignedRead { sequence, replies: Vec::new() };
+        self.start_query(now, tag, Request::Read(request), answers, outbox);
+    }
+
+    pub fn submit_slot_query(&mut self, now: Duration, tag: T, slot: Slot, outbox: &mut Outbox<T>) {
+        let answers = Answers::Slot { slot, report: SlotReport::default() };
+        self.start_query(now, tag, Request::QuerySlots(vec![slot]), answers, outbox);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        validator: ValidatorIndex,
+        request_id: u64,
+        response: Response,
+    ) {
+        let is_served = !matches!(response, Response::Rejected(_));
+        self.health.record_response(now, validator, request_id, is_served);
+        if let Some(query) = self.queries.get_mut(&request_id)
+            && query.round.record_response(now, validator, is_served)
+            && !query.answers.add_response(&self.network, validator, response)
+        {
+            query.round.discard_response(now, validator);
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.health.handle_disconnected(now, validator);
+        self.queries.values_mut().for_each(|query| query.round.handle_disconnected(validator));
+    }
+
+    pub fn poll(&mut self, now: Duration, outbox: &mut Outbox<T>) {
+        let quorum = self.health.get_quorum();
+        let finished: Vec<_> = (self.queries)
+            .extract_if(.., |_, query| {
+                let reply_count = query.round.get_counted().len();
+                query.round.advance(now, reply_count, &mut self.health, outbox);
+                now >= query.deadline
+                    || (reply_count >= quorum
+                        && (query.round.is_overdue() || query.answers.is_complete(&self.network)))
+            })
+            .collect();
+        for (_, query) in finished {
+            let reply = match query.answers {
+                _ if query.round.get_counted().len() < quorum => Reply::Failed(Failure::NoQuorum),
+                Answers::SignedRead { replies, .. } => Reply::SignedAccounts(replies),
+                Answers::Slot { report, .. } => Reply::Slot(report),
+            };
+            outbox.send_reply(query.tag, reply);
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.queries.values().map(|query| query.round.get_next_timeout(query.deadline)).min()
+    }
+
+    fn start_query(
+        &mut self,
+        now: Duration,
+        tag: T,
+        request: Request,
+        answers: Answers,
+        outbox: &mut Outbox<T>,
+    ) {
+        if !self.rate_limit.try_acquire(now) {
+            return outbox.send_reply(tag, Reply::Failed(Failure::Overloaded));
+        }
+        let extra_wait = match answers {
+            Answers::SignedRead { .. } => SIGNED_READ_WAIT,
+            Answers::Slot { .. } => SLOT_QUERY_WAIT,
+        };
+        let request = outbox.encode_request(Component::Queries, request);
+        let round = Round::start(now, request, Scope::All { extra_wait }, &mut self.health, outbox);
+        let query = Query { tag, round, answers, deadline: now + self.timeout };
+        self.queries.insert(query.round.get_id(), query);
+    }
+}

@@ -1,0 +1,181 @@
+//! One request that needs replies from a quorum.
+//!
+//! A round starts with the selected validators, and **widens** to all connected ones as soon as a
+//! quorum is in doubt or the hedge delay passes. A widened round resends the same request after a
+//! rejection or a reconnection, because replies add up only within one request.
+
+use std::time::Duration;
+
+use quorumpay_protocol::ValidatorIndex;
+
+use super::{
+    ValidatorSet,
+    health::Health,
+    outbox::{EncodedRequest, Outbox},
+};
+
+/// The first delay before a rejected request is resent. It doubles each time.
+const INITIAL_RESEND_DELAY: Duration = Duration::from_millis(5);
+const MAX_RESEND_DELAY: Duration = Duration::from_millis(200);
+
+/// The validators that a round starts with.
+#[derive(Clone, Copy)]
+pub enum Scope {
+    Selected,
+    /// Everyone. Slow validators get `extra_wait` beyond the hedge delay.
+    All {
+        extra_wait: Duration,
+    },
+}
+
+pub struct Round {
+    request: EncodedRequest,
+    selected: ValidatorSet,
+    outstanding: ValidatorSet,
+    answered: ValidatorSet,
+    /// Not asked again before `resend_time`.
+    rejected: ValidatorSet,
+    resend_time: Option<Duration>,
+    resend_delay: Duration,
+    is_widened: bool,
+    wait_duration: Duration,
+    /// The hedge time, then the end of the wait after widening, then `None`.
+    wait_end: Option<Duration>,
+}
+
+impl Round {
+    pub fn start<T>(
+        now: Duration,
+        request: EncodedRequest,
+        scope: Scope,
+        health: &mut Health,
+        outbox: &mut Outbox<T>,
+    ) -> Self {
+        let selection = health.select_validators(now);
+        let (is_widened, extra_wait) = match scope {
+            Scope::Selected => (selection.selected.len() < health.get_quorum(), Duration::ZERO),
+            Scope::All { extra_wait } => (true, extra_wait),
+        };
+        let wait_duration = selection.hedge_delay + extra_wait;
+        let mut round = Self {
+            request,
+            selected: selection.selected,
+            outstanding: ValidatorSet::default(),
+            answered: ValidatorSet::default(),
+            rejected: ValidatorSet::default(),
+            resend_time: None,
+            resend_delay: INITIAL_RESEND_DELAY,
+            is_widened,
+            wait_duration,
+            wait_end: Some(now + wait_duration),
+        };
+        let thrifty = selection.selected | selection.probed;
+        let validators = if is_widened { health.get_connected() } else { thrifty };
+        round.send_request(now, validators, health, outbox);
+        round
+    }
+
+    pub fn get_id(&self) -> u64 {
+        self.request.id
+    }
+
+    pub fn is_widened(&self) -> bool {
+        self.is_widened
+    }
+
+    /// Returns the validators whose replies count. A probed validator's reply counts only after
+    /// widening, so that a known liar cannot split a batch into several certificates.
+    pub fn get_counted(&self) -> ValidatorSet {
+        if self.is_widened { self.answered } else { self.answered & self.selected }
+    }
+
+    /// Returns the validators that have received the request and not rejected it.
+    pub fn get_recipients(&self) -> ValidatorSet {
+        self.outstanding | self.answered
+    }
+
+    /// Returns how many selected validators have yet to reply.
+    pub fn get_expected_count(&self) -> usize {
+        (self.outstanding & self.selected).len()
+    }
+
+    /// Returns whether the wait after widening is over.
+    pub fn is_overdue(&self) -> bool {
+        self.wait_end.is_none()
+    }
+
+    /// Returns whether everyone was asked and no further reply is worth waiting for.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_overdue() || (self.is_widened && (self.outstanding | self.rejected).is_empty())
+    }
+
+    /// Records a response, and returns whether it is a solicited, served one.
+    pub fn record_response(
+        &mut self,
+        now: Duration,
+        validator: ValidatorIndex,
+        is_served: bool,
+    ) -> bool {
+        if !self.outstanding.remove(validator) {
+            return false;
+        }
+        self.answered.insert(validator);
+        if !is_served {
+            self.discard_response(now, validator);
+        }
+        is_served
+    }
+
+    /// Forgets the reply of `validator`, so that it is asked again after a delay.
+    pub fn discard_response(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.answered.remove(validator);
+        self.rejected.insert(validator);
+        self.resend_time.get_or_insert(now + self.resend_delay);
+    }
+
+    pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
+        self.outstanding.remove(validator);
+    }
+
+    /// Handles the timers and sends what is due. `usable_count` is the number of replies that
+    /// support the caller's worst unresolved item.
+    pub fn advance<T>(
+        &mut self,
+        now: Duration,
+        usable_count: usize,
+        health: &mut Health,
+        outbox: &mut Outbox<T>,
+    ) {
+        let has_waited = self.wait_end.take_if(|time| *time <= now).is_some();
+        let is_endangered = usable_count + self.get_expected_count() < health.get_quorum();
+        if !self.is_widened && (has_waited || is_endangered) {
+            self.is_widened = true;
+            self.wait_end = Some(now + self.wait_duration);
+        }
+        if self.resend_time.take_if(|time| *time <= now).is_some() {
+            self.rejected = ValidatorSet::default();
+            self.resend_delay = MAX_RESEND_DELAY.min(2 * self.resend_delay);
+        }
+        if self.is_widened {
+            let validators = health.get_connected() - self.get_recipients() - self.rejected;
+            self.send_request(now, validators, health, outbox);
+        }
+    }
+
+    /// Returns the time of the next timer, or `deadline` if that is earlier.
+    pub fn get_next_timeout(&self, deadline: Duration) -> Duration {
+        self.wait_end.into_iter().chain(self.resend_time).fold(deadline, Duration::min)
+    }
+
+    fn send_request<T>(
+        &mut self,
+        now: Duration,
+        validators: ValidatorSet,
+        health: &mut Health,
+        outbox: &mut Outbox<T>,
+    ) {
+        self.outstanding = self.outstanding | validators;
+        health.record_request(now, validators, self.request.id);
+        outbox.send_request(validators, &self.request);
+    }
+}

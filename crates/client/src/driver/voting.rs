@@ -1,0 +1,284 @@
+//! Collects votes on batches, and turns them into records.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use quorumpay_protocol::{
+    Batch, BatchId, BatchTree, HashedRecord, IndexSet, Network, Record, SignedTransfer, TransferId,
+    ValidatorIndex, Vote,
+    message::{Request, Response, VoteReply},
+};
+
+use super::{
+    BatchStatistics, ValidatorSet,
+    batcher::ClosedBatch,
+    health::{Health, MAX_PENALTY},
+    outbox::{Component, Outbox},
+    round::Round,
+    tally::{Hints, Progress, Tally},
+    views::Announcements,
+};
+
+/// Finished batches whose late votes still affect their signers' health: over half a second of them.
+const MAX_FINISHED_BATCHES: usize = 128;
+/// The penalty for refusing every supported transfer of a batch. A fraction costs in proportion.
+const REFUSAL_PENALTY: Duration = Duration::from_secs(2);
+
+/// A transfer with a verified signature.
+pub struct Candidate {
+    pub id: TransferId,
+    pub transfer: SignedTransfer,
+    pub deadline: Duration,
+}
+
+/// What one poll decided.
+pub enum Decision {
+    /// Newly certified transfers, and the validators that hold their batch.
+    Certified(Arc<HashedRecord>, ValidatorSet),
+    /// A transfer that its batch did not certify.
+    Uncertified(Box<(Candidate, Hints)>),
+}
+
+struct OpenBatch {
+    round: Round,
+    tally: Tally,
+    progress: Progress,
+    /// Whether the votes changed since `progress` was measured.
+    is_changed: bool,
+    batch: Arc<Batch>,
+    ids: Vec<TransferId>,
+    deadlines: Vec<Duration>,
+    tree: BatchTree,
+    start_time: Duration,
+    /// The earliest of `deadlines`.
+    deadline: Duration,
+}
+
+impl OpenBatch {
+    fn build_record(&self, indexes: IndexSet, votes: Arc<[Vote]>) -> HashedRecord {
+        let (mut ids, mut transfers) =
+            (Vec::with_capacity(indexes.len()), Vec::with_capacity(indexes.len()));
+        for index in indexes.iter() {
+            ids.push(self.ids[index]);
+            transfers.push(self.batch.transfers[index].transfer.clone());
+        }
+        let (leaf_count, cover) = (self.tree.get_leaf_count(), self.tree.get_cover(indexes.iter()));
+        let record = Record { leaf_count, indexes, cover, votes, transfers };
+        HashedRecord { record, ids, tree: self.tree.clone() }
+    }
+
+    /// With fewer than q votes a new batch would fare no better, so only the deadline ends the wait.
+    fn is_finished(&self, now: Duration, quorum: usize) -> bool {
+        let Progress { vote_count, is_certifiable, .. } = self.progress;
+        let is_hopeless = !is_certifiable && self.round.get_expected_count() == 0;
+        self.tally.get_open_count() == 0
+            || now >= self.deadline
+            || (vote_count >= quorum && (is_hopeless || self.round.is_exhausted()))
+    }
+}
+
+struct FinishedBatch {
+    request_id: u64,
+    batch_id: BatchId,
+    supported: IndexSet,
+}
+
+pub struct Voting {
+    network: Arc<Network>,
+    pub health: Health,
+    announcements: Announcements,
+    /// Ascending by request id.
+    batches: Vec<OpenBatch>,
+    finished: VecDeque<FinishedBatch>,
+}
+
+impl Voting {
+    pub fn new(network: Arc<Network>, health: Health) -> Self {
+        let announcements = Announcements::default();
+        Self { network, health, announcements, batches: Vec::new(), finished: VecDeque::new() }
+    }
+
+    pub fn start_batch<T>(
+        &mut self,
+        now: Duration,
+        ClosedBatch { items, scope }: ClosedBatch<Candidate>,
+        outbox: &mut Outbox<T>,
+    ) {
+        let (ids, deadlines, transfers): (Vec<_>, Vec<_>, Vec<_>) =
+            items.into_iter().map(|item| (item.id, item.deadline, item.transfer)).collect();
+        let (tree, batch) = (BatchTree::build(&ids), Arc::new(Batch { transfers }));
+        let request = outbox.encode_request(Component::Voting, Request::Vote(batch.clone()));
+        self.batches.push(OpenBatch {
+            round: Round::start(now, request, scope, &mut self.health, outbox),
+            tally: Tally::new(tree.get_batch_id(), ids.len()),
+            progress: Progress::default(),
+            is_changed: false,
+            deadline: deadlines.iter().copied().fold(Duration::MAX, Duration::min),
+            start_time: now,
+            batch,
+            ids,
+            deadlines,
+            tree,
+        });
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        validator: ValidatorIndex,
+        request_id: u64,
+        response: Response,
+    ) {
+        let is_vote = matches!(response, Response::Vote(_));
+        self.health.record_response(now, validator, request_id, is_vote);
+        match self.batches.binary_search_by_key(&request_id, |batch| batch.round.get_id()) {
+            Ok(position) => {
+                if self.batches[position].round.record_response(now, validator, is_vote)
+                    && let Response::Vote(reply) = response
+                {
+                    self.add_vote(now, position, validator, reply);
+                }
+            }
+            Err(_) => {
+                let finished = self.finished.iter().rfind(|batch| batch.request_id == request_id);
+                if let (Some(finished), Response::Vote(reply)) = (finished, response)
+                    && reply.vote.signer == validator
+                {
+                    finished.assess_vote(now, &self.network, &reply.vote, &mut self.health);
+                }
+            }
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.health.handle_disconnected(now, validator);
+        self.batches.iter_mut().for_each(|batch| batch.round.handle_disconnected(validator));
+    }
+
+    pub fn poll<T>(&mut self, now: Duration, outbox: &mut Outbox<T>) -> Vec<Decision> {
+        let mut decisions = Vec::new();
+        let mut position = 0;
+        while position < self.batches.len() {
+            self.update_tally(now, position, outbox, &mut decisions);
+            let batch = &mut self.batches[position];
+            let quorum = self.health.get_quorum();
+            if !batch.is_finished(now, quorum) {
+                let was_widened = batch.round.is_widened();
+                batch.round.advance(now, batch.progress.usable_count, &mut self.health, outbox);
+                if batch.round.is_widened() != was_widened {
+                    // The votes of probed validators count from now on.
+                    batch.is_changed = true;
+                    continue;
+                }
+            }
+            if batch.is_finished(now, quorum) {
+                let batch = self.batches.remove(position);
+                self.finish_batch(now, batch, outbox, &mut decisions);
+            } else {
+                position += 1;
+            }
+        }
+        decisions
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.batches.iter().map(|batch| batch.round.get_next_timeout(batch.deadline)).min()
+    }
+
+    fn add_vote(
+        &mut self,
+        now: Duration,
+        position: usize,
+        validator: ValidatorIndex,
+        reply: VoteReply,
+    ) {
+        let batch = &mut self.batches[position];
+        if batch.tally.is_well_formed(validator, &reply)
+            && self.announcements.adopt_view(self.network.get_committee(), &reply)
+        {
+            batch.tally.add_vote(reply);
+            batch.is_changed = true;
+        } else {
+            self.health.record_forgery(now, validator);
+        }
+    }
+
+    fn update_tally<T>(
+        &mut self,
+        now: Duration,
+        position: usize,
+        outbox: &mut Outbox<T>,
+        decisions: &mut Vec<Decision>,
+    ) {
+        let batch = &mut self.batches[position];
+        if !std::mem::take(&mut batch.is_changed) {
+            return;
+        }
+        batch.tally.retain_votes(|vote| {
+            let Some(announcement) = self.announcements.find_superseding(vote) else { return true };
+            // The signer stops voting when it sees its own higher announcement, and recovers.
+            let request = Request::Announce(vec![announcement.clone()]);
+            let request = outbox.encode_request(Component::Voting, request);
+            outbox.send_request(ValidatorSet::from_iter([vote.signer]), &request);
+            batch.round.discard_response(now, vote.signer);
+            self.health.add_penalty(now, vote.signer, MAX_PENALTY / 5);
+            false
+        });
+        let (committee, counted) = (self.network.get_committee(), batch.round.get_counted());
+        let certified = batch.tally.certify_transfers(now, committee, counted, &mut self.health);
+        if let Some((indexes, votes)) = certified {
+            let record = Arc::new(batch.build_record(indexes, votes));
+            decisions.push(Decision::Certified(record, batch.round.get_recipients()));
+        }
+        batch.progress = batch.tally.measure_progress(committee, counted);
+    }
+
+    fn finish_batch<T>(
+        &mut self,
+        now: Duration,
+        batch: OpenBatch,
+        outbox: &mut Outbox<T>,
+        decisions: &mut Vec<Decision>,
+    ) {
+        for (index, hints) in batch.tally.collect_hints() {
+            let transfer = batch.batch.transfers[index].clone();
+            let (id, deadline) = (batch.ids[index], batch.deadlines[index]);
+            let candidate = Candidate { id, transfer, deadline };
+            decisions.push(Decision::Uncertified(Box::new((candidate, hints))));
+        }
+        outbox.output.batches.push(BatchStatistics {
+            transfer_count: batch.ids.len(),
+            certified_count: batch.ids.len() - batch.tally.get_open_count(),
+            is_widened: batch.round.is_widened(),
+            duration: now.saturating_sub(batch.start_time),
+        });
+        let finished = FinishedBatch {
+            request_id: batch.round.get_id(),
+            batch_id: batch.tree.get_batch_id(),
+            supported: batch.tally.get_supported_indexes(self.network.get_committee()),
+        };
+        for vote in batch.tally.iter_votes() {
+            finished.assess_vote(now, &self.network, vote, &mut self.health);
+        }
+        if self.finished.len() == MAX_FINISHED_BATCHES {
+            self.finished.pop_front();
+        }
+        self.finished.push_back(finished);
+    }
+}
+
+impl FinishedBatch {
+    /// Penalizes the signer if the vote would not have helped.
+    fn assess_vote(&self, now: Duration, network: &Network, vote: &Vote, health: &mut Health) {
+        let refused = vote.body.refused.iter();
+        let refusal_count = refused.filter(|index| self.supported.contains(*index)).count();
+        if refusal_count > 0 {
+            let penalty = REFUSAL_PENALTY * refusal_count as u32 / self.supported.len() as u32;
+            health.add_penalty(now, vote.signer, penalty);
+        }
+        if health.is_signature_check_due(now, vote.signer)
+            && !vote.verify(network.get_committee(), &self.batch_id)
+        {
+            health.record_forgery(now, vote.signer);
+        }
+    }
+}
