@@ -64,6 +64,9 @@ impl MerkleTree {
     pub fn get_cover(&self, indexes: impl Iterator<Item = usize>) -> Vec<Hash> {
         let mut indexes: Vec<usize> = indexes.collect();
         let mut cover = Vec::new();
+        if indexes.len() == self.leaf_count {
+            return cover;
+        }
         for level in &self.levels {
             for siblings in indexes.chunk_by(|left, right| left / 2 == right / 2) {
                 // The search fails only for an unpaired last node.

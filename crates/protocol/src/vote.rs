@@ -35,6 +35,11 @@ impl Vote {
     pub fn get_incarnation(&self) -> Incarnation {
         self.body.view.get_incarnation(self.signer)
     }
+
+    /// Returns the incarnation and log position, which order the votes of one validator.
+    pub fn get_progress(&self) -> (Incarnation, u64) {
+        (self.get_incarnation(), self.body.log_position)
+    }
 }
 
 /// Compatible votes of distinct validators, ascending by signer, for a batch that the receiver has.

@@ -1,0 +1,225 @@
+//! The apply rule: apply a certified transfer when its sequence is next and the balance covers it,
+//! whatever the local lock says, and otherwise defer it.
+//!
+//! Applying one certificate never disables another, so every delivery order ends in the same state.
+
+use std::sync::Arc;
+
+use quorumpay_protocol::{
+    BatchId, BatchTree, HashedRecord, IndexSet, Record, Slot, Vote, codec,
+    message::{ApplyResult, RefusalReason},
+};
+
+use crate::{
+    AccountIndex, ArchiveEntry, Ledger, Proposal, Resolution, compact,
+    deferred::DeferredPosition,
+    log::{FORMAT_VERSION, LogEntry, RecordHeader},
+    resolve::ResolvedTransfer,
+};
+
+/// A missed batch blocks less than one transfer of a later batch on average. More than this many
+/// show a long gap, across which partial application would split every batch into small records.
+const MAX_BLOCKED_LIVE_TRANSFERS: usize = 16;
+
+/// Where a record comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordSource {
+    /// A gateway or a client. A validator that is far behind declines the whole record.
+    Live,
+    /// Another validator's archive, in its order. Whatever can be applied is applied.
+    CatchUp,
+}
+
+/// A certified transfer and its index in the batch.
+type Leaf<'a> = (usize, ResolvedTransfer<'a>);
+
+impl Ledger {
+    /// Applies the transfers at `certified` of a batch. The caller has verified `votes`.
+    pub fn apply_batch(
+        &mut self,
+        proposal: &Proposal,
+        resolution: &Resolution,
+        tree: &BatchTree,
+        certified: &IndexSet,
+        votes: &Arc<[Vote]>,
+    ) -> ApplyResult {
+        self.accounts.prefetch(resolution.iter_accounts());
+        let transfers = resolution.attach(proposal.iter_transfers());
+        let leaves: Vec<Leaf> = certified.iter().map(|index| (index, transfers[index])).collect();
+        self.apply_leaves(tree, votes, &leaves, RecordSource::Live)
+    }
+
+    /// Applies a record that the caller has verified.
+    pub fn apply_record(&mut self, hashed: &HashedRecord, source: RecordSource) -> ApplyResult {
+        let Record { indexes, transfers, votes, .. } = &hashed.record;
+        let resolution = Resolution::new(&self.accounts, transfers);
+        let leaves: Vec<Leaf> = indexes.iter().zip(resolution.attach(transfers)).collect();
+        self.apply_leaves(&hashed.tree, votes, &leaves, source)
+    }
+
+    fn apply_leaves(
+        &mut self,
+        tree: &BatchTree,
+        votes: &Arc<[Vote]>,
+        leaves: &[Leaf],
+        source: RecordSource,
+    ) -> ApplyResult {
+        if source == RecordSource::Live {
+            let limit = if self.deferred.is_full() { 0 } else { MAX_BLOCKED_LIVE_TRANSFERS };
+            let is_new = |leaf: &&Leaf| self.is_blocked(leaf) && !self.is_deferred(leaf);
+            if leaves.iter().filter(is_new).count() > limit {
+                return ApplyResult::Declined;
+            }
+        }
+        let mut released = Vec::new();
+        let blocked = self.apply_step(tree, votes, leaves, &mut released);
+        let mut is_kept = true;
+        let new: Vec<Leaf> =
+            blocked.iter().filter(|leaf| !self.is_deferred(leaf)).copied().collect();
+        if !new.is_empty() {
+            is_kept = self.defer_leaves(tree, votes, &new);
+            // A later transfer of this record may have funded an earlier one.
+            released.extend(
+                new.iter().filter_map(|leaf| self.deferred.find(leaf.1.transfer.get_slot())),
+            );
+        }
+        self.apply_released(released);
+        let indexes = leaves.iter().map(|(index, _)| *index).collect();
+        let id = tree.get_batch_id().compute_record_id(&indexes);
+        match blocked.iter().all(|leaf| self.check_debit(&leaf.1) == Err(RefusalReason::Applied)) {
+            true => ApplyResult::Applied(id),
+            false if is_kept => ApplyResult::Deferred(id),
+            false => ApplyResult::Declined,
+        }
+    }
+
+    #[inline]
+    fn is_blocked(&self, (_, resolved): &Leaf) -> bool {
+        self.check_debit(resolved).is_err_and(|reason| reason != RefusalReason::Applied)
+    }
+
+    fn is_deferred(&self, (_, resolved): &Leaf) -> bool {
+        self.deferred.find(resolved.transfer.get_slot()).is_some()
+    }
+
+    /// Applies what it can of `leaves` in order, as one record, and returns the blocked ones.
+    fn apply_step<'a>(
+        &mut self,
+        tree: &BatchTree,
+        votes: &Arc<[Vote]>,
+        leaves: &[Leaf<'a>],
+        released: &mut Vec<DeferredPosition>,
+    ) -> Vec<Leaf<'a>> {
+        let (mut indexes, mut blocked) = (IndexSet::default(), Vec::new());
+        let mut compact_transfers = Vec::with_capacity(24 * leaves.len());
+        for leaf @ (index, resolved) in leaves {
+            match self.execute_transfer(resolved, released) {
+                Ok(()) => {
+                    indexes.push(*index);
+                    compact::push_transfer(resolved, &mut compact_transfers);
+                }
+                Err(RefusalReason::Applied) => {}
+                Err(_) => blocked.push(*leaf),
+            }
+        }
+        if !indexes.is_empty() {
+            let (leaf_count, cover) = (tree.get_leaf_count(), tree.get_cover(indexes.iter()));
+            let header = RecordHeader { leaf_count, indexes, cover, votes: votes.clone() };
+            let mut payload = codec::encode(&(FORMAT_VERSION, &header));
+            payload.extend_from_slice(&compact_transfers);
+            let batch_id = tree.get_batch_id();
+            self.changes.append_entry(&LogEntry::Apply { batch_id, record: payload.clone() });
+            self.archive_record(&batch_id, &header.indexes, votes, payload);
+        }
+        blocked
+    }
+
+    /// Debits and credits atomically, and adds to `released` each deferred transfer that may now
+    /// apply. No sum overflows, because the supply fits in 64 bits.
+    #[inline]
+    pub(crate) fn execute_transfer(
+        &mut self,
+        resolved: &ResolvedTransfer,
+        released: &mut Vec<DeferredPosition>,
+    ) -> Result<(), RefusalReason> {
+        let sender = self.check_debit(resolved)?;
+        self.save_for_snapshot(sender);
+        self.release_slot(sender);
+        let account = &mut self.accounts[sender];
+        account.balance -= resolved.transfer.get_total().0;
+        account.next_sequence += 1;
+        account.set_last_record(self.archive.record_count);
+        if !self.deferred.is_empty() {
+            self.deferred.remove(resolved.transfer.get_slot());
+            released.extend(self.find_next_deferred(sender));
+        }
+        for (output, recipient) in resolved.transfer.get_outputs().iter().zip(resolved.recipients) {
+            let recipient =
+                recipient.unwrap_or_else(|| self.accounts.find_or_create(&output.recipient));
+            self.save_for_snapshot(recipient);
+            let account = &mut self.accounts[recipient];
+            account.balance += output.amount.0;
+            account.credit_count += 1;
+            if !self.deferred.is_empty() {
+                released.extend(self.find_next_deferred(recipient));
+            }
+        }
+        Ok(())
+    }
+
+    fn find_next_deferred(&self, account: AccountIndex) -> Option<DeferredPosition> {
+        let account = &self.accounts[account];
+        self.deferred.find(&Slot { sender: account.get_address(), sequence: account.next_sequence })
+    }
+
+    pub(crate) fn archive_record(
+        &mut self,
+        batch_id: &BatchId,
+        indexes: &IndexSet,
+        votes: &[Vote],
+        payload: Vec<u8>,
+    ) {
+        let id = batch_id.compute_record_id(indexes);
+        self.archive.advance(&id);
+        self.applied_count += indexes.len() as u64;
+        self.roster.record_votes(batch_id, votes);
+        self.changes.records.push(ArchiveEntry { id: id.0, chain: self.archive.chain.0, payload });
+    }
+
+    /// Keeps `leaves` durably if there is room, and returns whether there was.
+    fn defer_leaves(&mut self, tree: &BatchTree, votes: &Arc<[Vote]>, leaves: &[Leaf]) -> bool {
+        if self.deferred.is_full() {
+            return false;
+        }
+        let indexes: IndexSet = leaves.iter().map(|(index, _)| *index).collect();
+        let record = Record {
+            leaf_count: tree.get_leaf_count(),
+            cover: tree.get_cover(indexes.iter()),
+            indexes,
+            votes: votes.clone(),
+            transfers: leaves.iter().map(|(_, resolved)| resolved.transfer.clone()).collect(),
+        };
+        self.changes.append_entry(&LogEntry::Defer(record.clone()));
+        self.restore_deferred(record).expect("part of a valid record is valid");
+        true
+    }
+
+    /// Applies deferred transfers until none can be. Those of one record share a step if they can.
+    fn apply_released(&mut self, mut released: Vec<DeferredPosition>) {
+        while !released.is_empty() {
+            let mut round = std::mem::take(&mut released);
+            round.sort_unstable();
+            round.dedup();
+            for group in round.chunk_by(|left, right| left.0 == right.0) {
+                let Some(hashed) = self.deferred.get_record(&group[0].0) else { continue };
+                let Record { indexes, transfers, votes, .. } = &hashed.record;
+                let indexes: Vec<usize> = indexes.iter().collect();
+                let transfers = group.iter().map(|(_, position)| &transfers[*position]);
+                let resolution = Resolution::new(&self.accounts, transfers.clone());
+                let indexes = group.iter().map(|(_, position)| indexes[*position]);
+                let leaves: Vec<Leaf> = indexes.zip(resolution.attach(transfers)).collect();
+                self.apply_step(&hashed.tree, votes, &leaves, &mut released);
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! What the ledger stores, and the replay of its log.
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{
+    Announcement, Batch, BatchId, Hash, IndexSet, Record, Signature, SignedTransfer, Vote, codec,
+};
+
+use crate::{Ledger, LoadError, Proposal, Resolution, compact};
+
+/// The first byte of each log payload, archive entry and snapshot chunk.
+pub(crate) const FORMAT_VERSION: u8 = 1;
+
+/// Returns what follows the version byte.
+pub(crate) fn strip_version(bytes: &[u8]) -> Result<&[u8], LoadError> {
+    match bytes {
+        [FORMAT_VERSION, rest @ ..] => Ok(rest),
+        [version, ..] => Err(LoadError::UnsupportedVersion(*version)),
+        [] => Err(LoadError::Inconsistent("the version byte is missing")),
+    }
+}
+
+/// An entry of the record archive or of the lock archive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArchiveEntry {
+    /// The record id, or the id of the locked transfer.
+    pub id: Hash,
+    /// The chain hash up to and including this record. The lock archive has none.
+    pub chain: Hash,
+    pub payload: Vec<u8>,
+}
+
+/// What must reach the disk. Only `log` needs a sync: its replay produces the rest again.
+#[derive(Debug, Default)]
+pub struct Changes {
+    /// One payload for the write-ahead log, or nothing.
+    pub log: Vec<u8>,
+    pub records: Vec<ArchiveEntry>,
+    pub locks: Vec<ArchiveEntry>,
+}
+
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.log.is_empty() && self.records.is_empty() && self.locks.is_empty()
+    }
+
+    pub(crate) fn append_entry(&mut self, entry: &LogEntry) {
+        if self.log.is_empty() {
+            self.log.push(FORMAT_VERSION);
+        }
+        codec::encode_into(entry, &mut self.log);
+    }
+}
+
+/// A log payload is the version byte and then any number of these.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum LogEntry {
+    /// New locks: compact transfers, and the signature of each.
+    Lock {
+        transfers: Vec<u8>,
+        signatures: Vec<Signature>,
+    },
+    /// One step of application: the payload of its archive entry.
+    Apply {
+        batch_id: BatchId,
+        record: Vec<u8>,
+    },
+    Defer(Record),
+    /// Signed transfers that conflict with the slot's lock, or with each other.
+    Conflict {
+        transfers: Vec<SignedTransfer>,
+        abstains: bool,
+    },
+    Announcement(Announcement),
+    Recovering(bool),
+}
+
+/// The payload of a record's archive entry is the version byte, this, and the compact transfers.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct RecordHeader {
+    pub leaf_count: u16,
+    pub indexes: IndexSet,
+    pub cover: Vec<Hash>,
+    pub votes: Arc<[Vote]>,
+}
+
+/// Decodes the payload of an entry of the lock archive.
+pub fn decode_lock_entry(payload: &[u8]) -> Result<SignedTransfer, LoadError> {
+    Ok(codec::decode(strip_version(payload)?)?)
+}
+
+impl Ledger {
+    /// Restores the record that an entry of the record archive holds.
+    pub fn expand_record(&self, payload: &[u8]) -> Result<Record, LoadError> {
+        self.expand_and_resolve_record(payload).map(|(record, _)| record)
+    }
+
+    fn expand_and_resolve_record(&self, payload: &[u8]) -> Result<(Record, Resolution), LoadError> {
+        let mut bytes = strip_version(payload)?;
+        let RecordHeader { leaf_count, indexes, cover, votes } =
+            RecordHeader::deserialize(&mut bytes)?;
+        let (transfers, resolution) = compact::expand_transfers(&self.accounts, bytes)?;
+        Ok((Record { leaf_count, indexes, cover, votes, transfers }, resolution))
+    }
+
+    /// Repeats the changes of one log payload, and returns their archive entries.
+    pub fn replay(&mut self, payload: &[u8]) -> Result<Changes, LoadError> {
+        let mut bytes = strip_version(payload)?;
+        while !bytes.is_empty() {
+            match LogEntry::deserialize(&mut bytes)? {
+                LogEntry::Lock { transfers, signatures } => {
+                    let (transfers, _) = compact::expand_transfers(&self.accounts, &transfers)?;
+                    let signed = transfers.into_iter().zip(signatures);
+                    let signed =
+                        signed.map(|(transfer, signature)| SignedTransfer { transfer, signature });
+                    self.restore_locks(signed.collect())?;
+                    self.log_position += 1;
+                }
+                LogEntry::Apply { batch_id, record } => self.replay_record(&batch_id, record)?,
+                LogEntry::Defer(record) => self.restore_deferred(record)?,
+                LogEntry::Conflict { transfers, abstains } => {
+                    self.store_conflict(transfers, abstains);
+                }
+                LogEntry::Announcement(announcement) => self.record_announcement(announcement),
+                LogEntry::Recovering(is_recovering) => self.set_recovering(is_recovering),
+            }
+        }
+        Ok(Changes { log: Vec::new(), ..self.take_changes() })
+    }
+
+    fn replay_record(&mut self, batch_id: &BatchId, payload: Vec<u8>) -> Result<(), LoadError> {
+        let (record, resolution) = self.expand_and_resolve_record(&payload)?;
+        // The log holds the release of each deferred transfer as a step of its own.
+        let mut released = Vec::new();
+        for resolved in resolution.attach(&record.transfers) {
+            self.execute_transfer(&resolved, &mut released)
+                .map_err(|_| LoadError::Inconsistent("a logged transfer does not apply"))?;
+        }
+        self.archive_record(batch_id, &record.indexes, &record.votes, payload);
+        Ok(())
+    }
+
+    /// Locks `transfers` as the log or a snapshot lists them.
+    pub(crate) fn restore_locks(
+        &mut self,
+        transfers: Vec<SignedTransfer>,
+    ) -> Result<(), LoadError> {
+        let proposal = Proposal::new(Arc::new(Batch { transfers }), self.network.get_id());
+        let senders = proposal.iter_transfers().map(|transfer| &transfer.get_slot().sender);
+        for (position, sender) in self.accounts.find_many(senders).into_iter().enumerate() {
+            let sender = sender.ok_or(LoadError::Inconsistent("a lock has an unknown sender"))?;
+            self.insert_lock(sender, &proposal, position, Duration::ZERO);
+        }
+        Ok(())
+    }
+
+    /// Defers the transfers of `record` that are not applied, as the log or a snapshot lists it.
+    pub(crate) fn restore_deferred(&mut self, record: Record) -> Result<(), LoadError> {
+        let record = record.compute_hashes(self.network.get_id());
+        let record = record.map_err(|_| LoadError::Inconsistent("a deferred record is invalid"))?;
+        self.deferred.insert(record, |slot| {
+            let sender = self.accounts.find(&slot.sender);
+            sender.is_none_or(|sender| self.accounts[sender].next_sequence <= slot.sequence)
+        });
+        Ok(())
+    }
+}

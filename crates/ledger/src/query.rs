@@ -1,0 +1,142 @@
+//! Read-only views of the ledger.
+
+use quorumpay_protocol::{
+    AccountState, Address, Amount, Slot,
+    limits::MAX_LIST_LENGTH,
+    message::{AuditPage, compute_audit_checksum},
+};
+
+use crate::{AccountIndex, Ledger, TransferLocation, locks::LockState};
+
+/// Accounts in one audit page: about 0.3 ms of work, and 64 accounts per bucket on average.
+const AUDIT_PAGE_ACCOUNTS: u32 = 1 << 14;
+
+/// One slot, with the location of each signed transfer that the validator holds for it.
+#[derive(Clone, Debug)]
+pub enum SlotLocation {
+    Applied,
+    SequenceGap,
+    Open { lock: Option<TransferLocation>, proof: Option<[TransferLocation; 2]> },
+}
+
+/// The sizes of the ledger's parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Counts {
+    pub accounts: u64,
+    pub applied_transfers: u64,
+    pub deferred_transfers: u64,
+    pub locks: u64,
+    pub proofs: u64,
+    /// The length of the lock archive.
+    pub lock_entries: u64,
+}
+
+impl Ledger {
+    pub fn get_counts(&self) -> Counts {
+        Counts {
+            accounts: self.accounts.len().into(),
+            applied_transfers: self.applied_count,
+            deferred_transfers: self.deferred.len() as u64,
+            locks: self.locks.recent.len() as u64 + self.locks.archived_lock_count,
+            proofs: self.locks.proof_count,
+            lock_entries: self.locks.entry_count,
+        }
+    }
+
+    pub fn read_accounts(&self, addresses: &[Address]) -> Vec<AccountState> {
+        let accounts = self.accounts.find_many(addresses).into_iter();
+        accounts
+            .map(|account| account.map(|a| self.accounts[a].get_state()).unwrap_or_default())
+            .collect()
+    }
+
+    /// Returns the position of the only record in which a lookup of the applied `slot` can succeed.
+    pub fn find_last_record(&self, slot: &Slot) -> Option<u64> {
+        let account = &self.accounts[self.accounts.find(&slot.sender)?];
+        (account.next_sequence.checked_sub(1) == Some(slot.sequence))
+            .then(|| account.get_last_record())
+    }
+
+    pub fn locate_slot(&self, slot: &Slot) -> SlotLocation {
+        let account = self.accounts.find(&slot.sender);
+        let next_sequence = account.map_or(0, |account| self.accounts[account].next_sequence);
+        if slot.sequence < next_sequence {
+            return SlotLocation::Applied;
+        } else if slot.sequence > next_sequence {
+            return SlotLocation::SequenceGap;
+        }
+        let proof = account.and_then(|account| self.locate_proof(account));
+        SlotLocation::Open { lock: account.and_then(|account| self.locate_lock(account)), proof }
+    }
+
+    fn locate_lock(&self, account: AccountIndex) -> Option<TransferLocation> {
+        if let Some(lock) = self.get_recent_lock(account) {
+            return Some(TransferLocation::Memory(Box::new(lock.get_transfer().clone())));
+        }
+        let archived = self.get_archived_slot(account)?;
+        archived
+            .entry
+            .filter(|_| archived.state != LockState::Abstaining)
+            .map(TransferLocation::Archive)
+    }
+
+    fn locate_proof(&self, account: AccountIndex) -> Option<[TransferLocation; 2]> {
+        Some(self.get_archived_slot(account)?.proof?.map(TransferLocation::Archive))
+    }
+
+    /// Returns whether `entry` of the lock archive is the lock of `slot`, without a proof.
+    pub fn is_pending_lock(&self, slot: &Slot, entry: u64) -> bool {
+        let archived = self.accounts.find(&slot.sender).and_then(|a| self.get_archived_slot(a));
+        archived.is_some_and(|archived| archived.entry == Some(entry) && archived.proof.is_none())
+    }
+
+    /// Lists, for the first `limit` locked accounts from `start`, the locked transfer, or both
+    /// transfers of an abstention. Also returns the next locked account.
+    pub fn list_locks(
+        &self,
+        start: AccountIndex,
+        limit: usize,
+    ) -> (Vec<(AccountIndex, Vec<TransferLocation>)>, Option<AccountIndex>) {
+        let archived = self.locks.archived.range(start..).map(|(account, _)| account);
+        let recent = self.locks.recent.keys().filter(|account| **account >= start);
+        let mut accounts: Vec<_> = archived.take(limit + 1).chain(recent).copied().collect();
+        accounts.sort_unstable();
+        accounts.dedup();
+        let locks =
+            accounts.iter().take(limit).map(|&account| match self.get_lock_state(account) {
+                LockState::Abstaining => {
+                    (account, self.locate_proof(account).into_iter().flatten().collect())
+                }
+                _ => (account, self.locate_lock(account).into_iter().collect()),
+            });
+        (locks.collect(), accounts.get(limit).copied())
+    }
+
+    /// Summarizes the accounts of one page from `start`, and lists those in `bucket`.
+    pub fn audit_accounts(&self, start: u32, seed: u64, bucket: Option<u8>) -> AuditPage {
+        let end = start.saturating_add(AUDIT_PAGE_ACCOUNTS).min(self.accounts.len());
+        let mut page = AuditPage {
+            next: (end < self.accounts.len()).then_some(end),
+            applied_count: self.applied_count,
+            balance_sum: Amount::ZERO,
+            checksums: Box::new([0; 256]),
+            accounts: Vec::new(),
+        };
+        for index in start..end {
+            if page.accounts.len() == MAX_LIST_LENGTH {
+                page.next = Some(index);
+                break;
+            }
+            let account = &self.accounts[AccountIndex(index)];
+            let (address, state) = (account.get_address(), account.get_state());
+            let (account_bucket, checksum) = compute_audit_checksum(seed, &address, &state);
+            let sum = &mut page.checksums[usize::from(account_bucket)];
+            *sum = sum.wrapping_add(checksum);
+            page.balance_sum.0 += state.balance.0;
+            if bucket == Some(account_bucket) {
+                page.accounts.push((address, state));
+            }
+        }
+        page
+    }
+}

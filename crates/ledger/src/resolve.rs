@@ -1,0 +1,57 @@
+//! Looks up the accounts of many transfers at once, so that later passes need no hash lookup.
+
+use quorumpay_protocol::{Address, Transfer};
+
+use crate::table::{AccountIndex, AccountTable};
+
+/// For each transfer of a list, the sender's account and then each recipient's. `None` means that
+/// the account did not exist at the time of the lookup; it may exist now.
+#[derive(Clone, Debug, Default)]
+pub struct Resolution(pub(crate) Vec<Option<AccountIndex>>);
+
+/// A transfer and its part of a [`Resolution`].
+#[derive(Clone, Copy)]
+pub(crate) struct ResolvedTransfer<'a> {
+    pub transfer: &'a Transfer,
+    pub sender: Option<AccountIndex>,
+    pub recipients: &'a [Option<AccountIndex>],
+}
+
+impl Resolution {
+    pub(crate) fn new<'a>(
+        table: &AccountTable,
+        transfers: impl IntoIterator<Item = &'a Transfer>,
+    ) -> Self {
+        let mut addresses: Vec<&Address> = Vec::new();
+        for transfer in transfers {
+            addresses.push(&transfer.get_slot().sender);
+            addresses.extend(transfer.get_outputs().iter().map(|output| &output.recipient));
+        }
+        Self(table.find_many(addresses))
+    }
+
+    /// Pairs the resolution with the `transfers` that it was made from.
+    pub(crate) fn attach<'a>(
+        &'a self,
+        transfers: impl IntoIterator<Item = &'a Transfer>,
+    ) -> Vec<ResolvedTransfer<'a>> {
+        let mut start = 0;
+        let attach = |transfer: &'a Transfer| {
+            let accounts = &self.0[start..=start + transfer.get_outputs().len()];
+            start += accounts.len();
+            ResolvedTransfer { transfer, sender: accounts[0], recipients: &accounts[1..] }
+        };
+        transfers.into_iter().map(attach).collect()
+    }
+
+    pub(crate) fn iter_accounts(&self) -> impl Iterator<Item = AccountIndex> + '_ {
+        self.0.iter().flatten().copied()
+    }
+}
+
+impl ResolvedTransfer<'_> {
+    #[inline]
+    pub fn find_sender(&self, table: &AccountTable) -> Option<AccountIndex> {
+        self.sender.or_else(|| table.find(&self.transfer.get_slot().sender))
+    }
+}

@@ -1,0 +1,77 @@
+//! What a validator durably knows about each validator's incarnation and latest vote.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{Announcement, BatchId, Incarnation, ValidatorIndex, View, Vote};
+
+use crate::{Ledger, log::LogEntry};
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    announcements: BTreeMap<ValidatorIndex, Announcement>,
+    /// From applied certificates. They let their signers notice a rollback.
+    latest_votes: BTreeMap<ValidatorIndex, (BatchId, Vote)>,
+    /// Durable, so that a restart in the middle of a recovery does not look clean.
+    is_recovering: bool,
+}
+
+impl Roster {
+    pub fn get_view(&self) -> View {
+        self.announcements.values().map(|announced| (announced.signer, announced.body)).collect()
+    }
+
+    /// Returns the signature for each entry of the view.
+    pub fn get_announcements(&self) -> Vec<Announcement> {
+        self.announcements.values().cloned().collect()
+    }
+
+    pub fn get_announcement(&self, validator: ValidatorIndex) -> Option<&Announcement> {
+        self.announcements.get(&validator)
+    }
+
+    pub fn get_incarnation(&self, validator: ValidatorIndex) -> Incarnation {
+        self.get_announcement(validator).map(|announced| announced.body).unwrap_or_default()
+    }
+
+    /// Returns whether `announcement` would raise the view.
+    pub fn is_new(&self, announcement: &Announcement) -> bool {
+        announcement.body > self.get_incarnation(announcement.signer)
+    }
+
+    pub fn get_latest_vote(&self, validator: ValidatorIndex) -> Option<&(BatchId, Vote)> {
+        self.latest_votes.get(&validator)
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering
+    }
+
+    pub(crate) fn record_votes(&mut self, batch_id: &BatchId, votes: &[Vote]) {
+        for vote in votes {
+            let latest = self.get_latest_vote(vote.signer);
+            if latest.is_none_or(|(_, latest)| latest.get_progress() < vote.get_progress()) {
+                self.latest_votes.insert(vote.signer, (*batch_id, vote.clone()));
+            }
+        }
+    }
+}
+
+impl Ledger {
+    pub fn get_roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Raises the view to an announcement that the caller has verified.
+    pub fn record_announcement(&mut self, announcement: Announcement) {
+        if self.roster.is_new(&announcement) {
+            self.changes.append_entry(&LogEntry::Announcement(announcement.clone()));
+            self.roster.announcements.insert(announcement.signer, announcement);
+        }
+    }
+
+    pub fn set_recovering(&mut self, is_recovering: bool) {
+        self.changes.append_entry(&LogEntry::Recovering(is_recovering));
+        self.roster.is_recovering = is_recovering;
+    }
+}

@@ -1,0 +1,184 @@
+//! Snapshots that are exact for one log position, although the ledger keeps changing.
+//!
+//! A scan copies the accounts in small steps. An account ahead of the scan is copied just before its
+//! first change, and flagged so that the scan skips it. Each account is thus written once, as it was
+//! at the start, without a pause and without a second copy of the table. Accounts that are as the
+//! genesis file has them are left out.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{
+    AccountState, Address, HashedRecord, Record, SignedTransfer,
+    codec::{self, read_varint, write_varint},
+    recovery::ArchiveCursor,
+};
+
+use crate::{
+    AccountIndex, Ledger, LoadError, Roster,
+    locks::{ArchivedSlot, RecentLock},
+    log::{FORMAT_VERSION, strip_version},
+    table::Flag,
+};
+
+/// Accounts scanned in one step: 1 MB of the table, at most 0.3 ms.
+const ACCOUNTS_PER_STEP: u32 = 1 << 14;
+/// A step stops adding locks and deferred records at this size.
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// A chunk is the version byte and then any number of these. The header comes first.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum SnapshotItem {
+    Header(Header),
+    Account(AccountRow),
+    RecentLock(Box<SignedTransfer>),
+    Deferred(Box<Record>),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    account_count: u32,
+    applied_count: u64,
+    log_position: u64,
+    archive: ArchiveCursor,
+    lock_entry_count: u64,
+    roster: Roster,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct AccountRow {
+    index: AccountIndex,
+    /// `None` for a genesis account.
+    address: Option<Address>,
+    state: AccountState,
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    last_record: u64,
+    archived_slot: Option<ArchivedSlot>,
+}
+
+pub(crate) struct SnapshotScan {
+    /// The accounts that the scan has yet to reach.
+    remaining: std::ops::Range<u32>,
+    recent_locks: Vec<(AccountIndex, RecentLock)>,
+    deferred: Vec<Arc<HashedRecord>>,
+    chunk: Vec<u8>,
+}
+
+impl Ledger {
+    /// Starts a snapshot of the present state. The caller has just taken the changes.
+    pub fn start_snapshot(&mut self) {
+        assert!(self.snapshot.is_none() && self.changes.is_empty());
+        let header = Header {
+            account_count: self.accounts.len(),
+            applied_count: self.applied_count,
+            log_position: self.log_position,
+            archive: self.archive,
+            lock_entry_count: self.locks.entry_count,
+            roster: self.roster.clone(),
+        };
+        let mut recent_locks = Vec::from_iter(self.locks.recent.clone());
+        recent_locks.sort_unstable_by_key(|(account, _)| *account);
+        self.snapshot = Some(SnapshotScan {
+            remaining: 0..self.accounts.len(),
+            recent_locks,
+            deferred: self.deferred.iter_records().cloned().collect(),
+            chunk: codec::encode(&(FORMAT_VERSION, SnapshotItem::Header(header))),
+        });
+    }
+
+    /// Must precede every change to an account's state or archived slot.
+    #[inline]
+    pub(crate) fn save_for_snapshot(&mut self, account: AccountIndex) {
+        if self.snapshot.as_ref().is_some_and(|scan| scan.remaining.contains(&account.0))
+            && !self.accounts[account].has_flag(Flag::IsSaved)
+        {
+            self.accounts[account].set_flag(Flag::IsSaved);
+            self.write_account_row(account);
+        }
+    }
+
+    fn write_account_row(&mut self, index: AccountIndex) {
+        let (account, archived_slot) = (&self.accounts[index], self.get_archived_slot(index));
+        let is_genesis = u64::from(index.0) < self.network.get_file().genesis.account_count;
+        let is_unused = account.next_sequence == 0 && account.credit_count == 0;
+        if let Some(scan) = &mut self.snapshot
+            && !(is_genesis && is_unused && archived_slot.is_none())
+        {
+            let address = (!is_genesis).then(|| account.get_address());
+            let (state, last_record) = (account.get_state(), account.get_last_record());
+            let row = AccountRow { index, address, state, last_record, archived_slot };
+            codec::encode_into(&SnapshotItem::Account(row), &mut scan.chunk);
+        }
+    }
+
+    /// Performs one step of the snapshot in progress, and returns its chunk. Returns `None` once
+    /// the snapshot is complete.
+    pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
+        let remaining = self.snapshot.as_ref()?.remaining.clone();
+        let end = remaining.start.saturating_add(ACCOUNTS_PER_STEP).min(remaining.end);
+        for account in (remaining.start..end).map(AccountIndex) {
+            if !self.accounts[account].take_flag(Flag::IsSaved) {
+                self.write_account_row(account);
+            }
+        }
+        let mut scan = self.snapshot.take()?;
+        scan.remaining.start = end;
+        let mut is_complete = false;
+        // Locks and deferred records follow the accounts, because loading them needs the accounts.
+        while scan.remaining.is_empty() && !is_complete && scan.chunk.len() < CHUNK_BYTES {
+            if let Some((_, lock)) = scan.recent_locks.pop() {
+                let item = SnapshotItem::RecentLock(Box::new(lock.get_transfer().clone()));
+                codec::encode_into(&item, &mut scan.chunk);
+            } else if let Some(hashed) = scan.deferred.pop() {
+                let item = SnapshotItem::Deferred(Box::new(hashed.record.clone()));
+                codec::encode_into(&item, &mut scan.chunk);
+            } else {
+                is_complete = true;
+            }
+        }
+        let chunk = std::mem::replace(&mut scan.chunk, vec![FORMAT_VERSION]);
+        self.snapshot = (!is_complete).then_some(scan);
+        Some(chunk)
+    }
+
+    /// Loads the next chunk of a snapshot into a ledger that started from the genesis.
+    pub fn load_snapshot_chunk(&mut self, chunk: &[u8]) -> Result<(), LoadError> {
+        let mut bytes = strip_version(chunk)?;
+        let mut locks = Vec::new();
+        while !bytes.is_empty() {
+            match SnapshotItem::deserialize(&mut bytes)? {
+                SnapshotItem::Header(header) => {
+                    self.accounts.grow(header.account_count);
+                    self.applied_count = header.applied_count;
+                    self.log_position = header.log_position;
+                    self.archive = header.archive;
+                    self.locks.entry_count = header.lock_entry_count;
+                    self.roster = header.roster;
+                }
+                SnapshotItem::Account(row) => self.load_account_row(row)?,
+                SnapshotItem::RecentLock(transfer) => locks.push(*transfer),
+                SnapshotItem::Deferred(record) => self.restore_deferred(*record)?,
+            }
+        }
+        self.restore_locks(locks)
+    }
+
+    fn load_account_row(&mut self, row: AccountRow) -> Result<(), LoadError> {
+        if row.index.0 >= self.accounts.len() {
+            return Err(LoadError::Inconsistent("a snapshot row is beyond the account count"));
+        }
+        if let Some(address) = row.address {
+            self.accounts.set_address(row.index, &address);
+        }
+        let account = &mut self.accounts[row.index];
+        account.balance = row.state.balance.0;
+        account.next_sequence = row.state.next_sequence;
+        account.credit_count = row.state.credit_count;
+        account.set_last_record(row.last_record);
+        if row.archived_slot.is_some() {
+            account.set_flag(Flag::HasArchivedSlot);
+            self.locks.set_archived(row.index, row.archived_slot);
+        }
+        Ok(())
+    }
+}

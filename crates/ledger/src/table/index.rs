@@ -1,0 +1,112 @@
+//! A multimap from 32-bit hashes to account indexes that grows without a pause.
+//!
+//! It uses extendible hashing: the high bits of a hash select a shard through a directory, and the
+//! low bits a slot for linear probing. A shard that fills up splits alone, in about a millisecond.
+
+use bytemuck::{Pod, Zeroable};
+
+use super::{
+    AccountIndex,
+    memory::{Block, prefetch},
+};
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Entry {
+    hash: u32,
+    /// The account index plus one. Zero marks an empty slot.
+    account: u32,
+}
+
+const SLOT_COUNT: usize = Block::<Entry>::LENGTH;
+/// At a load of 3/4, a successful probe reads 2.5 slots on average, mostly in one cache line.
+const MAX_SHARD_LENGTH: usize = SLOT_COUNT / 4 * 3;
+
+struct Shard {
+    slots: Block<Entry>,
+    length: usize,
+    /// The number of high hash bits that all of its entries share.
+    depth: u32,
+}
+
+impl Shard {
+    fn new(depth: u32, is_huge: bool) -> Self {
+        Self { slots: Block::new(is_huge), length: 0, depth }
+    }
+
+    #[inline]
+    fn insert(&mut self, entry: Entry) {
+        let mut slot = entry.hash as usize % SLOT_COUNT;
+        while self.slots[slot].account != 0 {
+            slot = (slot + 1) % SLOT_COUNT;
+        }
+        self.slots[slot] = entry;
+        self.length += 1;
+    }
+}
+
+pub struct HashIndex {
+    shards: Vec<Shard>,
+    /// The shard for each value of the high `depth` bits.
+    directory: Vec<u32>,
+    depth: u32,
+}
+
+impl HashIndex {
+    pub fn with_capacity(capacity: usize, is_huge: bool) -> Self {
+        let shard_count = capacity.div_ceil(MAX_SHARD_LENGTH).next_power_of_two();
+        let depth = shard_count.ilog2();
+        let shards = (0..shard_count).map(|_| Shard::new(depth, is_huge)).collect();
+        Self { shards, directory: (0..shard_count as u32).collect(), depth }
+    }
+
+    #[inline]
+    fn find_shard(&self, hash: u32) -> usize {
+        self.directory[(u64::from(hash) >> (32 - self.depth)) as usize] as usize
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hash: u32) {
+        prefetch(&self.shards[self.find_shard(hash)].slots[hash as usize % SLOT_COUNT]);
+    }
+
+    /// Iterates over the accounts that were inserted with `hash`.
+    #[inline]
+    pub fn iter_candidates(&self, hash: u32) -> impl Iterator<Item = AccountIndex> + '_ {
+        let slots: &[Entry] = &self.shards[self.find_shard(hash)].slots;
+        (hash as usize..)
+            .map(|slot| slots[slot % SLOT_COUNT])
+            .take_while(|entry| entry.account != 0)
+            .filter(move |entry| entry.hash == hash)
+            .map(|entry| AccountIndex(entry.account - 1))
+    }
+
+    #[inline]
+    pub fn insert(&mut self, hash: u32, account: AccountIndex) {
+        let shard = self.find_shard(hash);
+        self.shards[shard].insert(Entry { hash, account: account.0 + 1 });
+        if self.shards[shard].length > MAX_SHARD_LENGTH {
+            self.split_shard(shard);
+        }
+    }
+
+    #[cold]
+    fn split_shard(&mut self, shard: usize) {
+        let depth = self.shards[shard].depth + 1;
+        if depth > self.depth {
+            self.directory = self.directory.iter().flat_map(|shard| [*shard; 2]).collect();
+            self.depth = depth;
+        }
+        let full = std::mem::replace(&mut self.shards[shard], Shard::new(depth, true));
+        for (prefix, target) in self.directory.iter_mut().enumerate() {
+            if *target as usize == shard && (prefix >> (self.depth - depth)) & 1 == 1 {
+                *target = self.shards.len() as u32;
+            }
+        }
+        self.shards.push(Shard::new(depth, true));
+        for entry in full.slots.iter().filter(|entry| entry.account != 0) {
+            let shard = self.find_shard(entry.hash);
+            self.shards[shard].insert(*entry);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Memory for tables that are far larger than the caches.
+
+use std::{
+    marker::PhantomData,
+    ops::{Deref, DerefMut},
+};
+
+use bytemuck::Pod;
+use memmap2::MmapMut;
+
+/// One transparent huge page. With small pages, nearly every access would also miss the TLB.
+pub const BLOCK_BYTES: usize = 2 << 20;
+
+/// A zeroed array of [`BLOCK_BYTES`].
+pub struct Block<T> {
+    memory: MmapMut,
+    item: PhantomData<T>,
+}
+
+impl<T: Pod> Block<T> {
+    pub const LENGTH: usize = BLOCK_BYTES / size_of::<T>();
+
+    /// Maps a block. A small table passes `is_huge = false` to pay only for the pages it touches.
+    pub fn new(is_huge: bool) -> Self {
+        let memory = MmapMut::map_anon(BLOCK_BYTES).expect("out of memory for the account table");
+        #[cfg(target_os = "linux")]
+        if is_huge {
+            // A kernel without transparent huge pages refuses the advice, which costs only speed.
+            memory.advise(memmap2::Advice::HugePage).ok();
+        }
+        Self { memory, item: PhantomData }
+    }
+}
+
+impl<T: Pod> Deref for Block<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        bytemuck::cast_slice(&self.memory[..BLOCK_BYTES])
+    }
+}
+
+impl<T: Pod> DerefMut for Block<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [T] {
+        bytemuck::cast_slice_mut(&mut self.memory[..BLOCK_BYTES])
+    }
+}
+
+/// Starts to load the cache line of `item`, so that many cache misses overlap.
+#[inline]
+#[allow(unsafe_code)]
+pub fn prefetch<T>(item: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE, and a prefetch has no effect on program state.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(item).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = item;
+}
