@@ -16,6 +16,9 @@ pub(crate) const INITIAL_STATE: [u32; 8] = [
 
 pub(crate) type Block = [u8; 64];
 
+/// One pass over sixteen lanes costs about as much as this many messages with the SHA extensions.
+const MIN_SIMD_MESSAGES: usize = 6;
+
 /// Padding adds the byte `0x80` and the 8-byte message length.
 const MIN_PADDING_BYTES: usize = 9;
 
@@ -24,8 +27,8 @@ pub struct HashBatch {
     backend: Backend,
     /// One entry per message; that of a queued message is still zero.
     digests: Vec<[u8; 32]>,
-    one_block_queue: Queue<1>,
-    two_block_queue: Queue<2>,
+    /// Allocated on first use.
+    queues: Option<Box<(Queue<1>, Queue<2>)>>,
 }
 
 impl Default for HashBatch {
@@ -45,12 +48,7 @@ impl HashBatch {
     /// [`HashBatch::with_capacity`] on the given `backend`.
     #[inline]
     pub fn with_backend(backend: Backend, message_count: usize) -> Self {
-        Self {
-            backend,
-            digests: Vec::with_capacity(message_count),
-            one_block_queue: Queue::new(),
-            two_block_queue: Queue::new(),
-        }
+        Self { backend, digests: Vec::with_capacity(message_count), queues: None }
     }
 
     /// Appends one message, the concatenation of `parts`.
@@ -58,36 +56,44 @@ impl HashBatch {
     #[inline(always)]
     pub fn push(&mut self, parts: &[&[u8]]) {
         let length: usize = parts.iter().map(|part| part.len()).sum();
-        match (length + MIN_PADDING_BYTES).div_ceil(size_of::<Block>()) {
-            1 => self.one_block_queue.push(parts, self.backend, &mut self.digests),
-            2 => self.two_block_queue.push(parts, self.backend, &mut self.digests),
-            _ => self.digests.push(sha256(parts)),
+        let block_count = (length + MIN_PADDING_BYTES).div_ceil(size_of::<Block>());
+        // The capacity bounds the message count so far, so a small batch never allocates queues.
+        if block_count > 2 || self.digests.capacity() < MIN_SIMD_MESSAGES {
+            return self.digests.push(sha256(parts));
+        }
+        let (one_block_queue, two_block_queue) = &mut **self.queues.get_or_insert_default();
+        if block_count == 1 {
+            one_block_queue.push(parts, self.backend, &mut self.digests);
+        } else {
+            two_block_queue.push(parts, self.backend, &mut self.digests);
         }
     }
 
     /// Returns the digests in push order.
     #[inline]
     pub fn finish(mut self) -> Vec<[u8; 32]> {
-        self.one_block_queue.flush(self.backend, &mut self.digests);
-        self.two_block_queue.flush(self.backend, &mut self.digests);
+        if let Some((one_block_queue, two_block_queue)) = self.queues.as_deref_mut() {
+            one_block_queue.flush(self.backend, &mut self.digests);
+            two_block_queue.flush(self.backend, &mut self.digests);
+        }
         self.digests
     }
 }
 
 /// Up to sixteen padded messages of `BLOCK_COUNT` blocks.
-#[repr(C, align(64))]
 struct Queue<const BLOCK_COUNT: usize> {
     messages: [[Block; BLOCK_COUNT]; LANE_COUNT],
     digest_indices: [usize; LANE_COUNT],
     message_count: usize,
 }
 
-impl<const BLOCK_COUNT: usize> Queue<BLOCK_COUNT> {
-    #[inline]
-    fn new() -> Self {
+impl<const BLOCK_COUNT: usize> Default for Queue<BLOCK_COUNT> {
+    fn default() -> Self {
         Self { messages: [[[0; _]; _]; _], digest_indices: [0; _], message_count: 0 }
     }
+}
 
+impl<const BLOCK_COUNT: usize> Queue<BLOCK_COUNT> {
     #[inline(always)]
     fn push(&mut self, parts: &[&[u8]], backend: Backend, digests: &mut Vec<[u8; 32]>) {
         let padded = self.messages[self.message_count].as_flattened_mut();
@@ -113,9 +119,8 @@ impl<const BLOCK_COUNT: usize> Queue<BLOCK_COUNT> {
     fn flush(&mut self, backend: Backend, digests: &mut [[u8; 32]]) {
         let digest_indices = &self.digest_indices[..std::mem::take(&mut self.message_count)];
         match backend {
-            // One pass over sixteen lanes costs as much as five messages with the SHA extensions.
             #[cfg(target_arch = "x86_64")]
-            Backend::Avx512(_) if digest_indices.len() >= 5 => {
+            Backend::Avx512(_) if digest_indices.len() >= MIN_SIMD_MESSAGES => {
                 #[allow(unsafe_code)]
                 // SAFETY: this backend holds a proof that the CPU supports AVX-512 F and BW.
                 let lanes = unsafe { crate::sha256_avx512::hash_messages(&self.messages) };

@@ -10,7 +10,7 @@ fn assert_batch_matches(lengths: &[usize], rng: &mut StdRng) {
         lengths.iter().map(|&length| rng.random_iter().take(length).collect()).collect();
     let expected: Vec<_> = messages.iter().map(|message| sha256(&[message])).collect();
     for backend in Backend::list_supported() {
-        let mut batch = HashBatch::with_backend(backend, 0);
+        let mut batch = HashBatch::with_backend(backend, rng.random_range(0..=lengths.len()));
         for message in &messages {
             let (head, tail) = message.split_at(rng.random_range(0..=message.len()));
             batch.push(&[head, &[], tail]);

@@ -225,7 +225,7 @@ fn errors_that_cancel_in_an_unweighted_sum_are_detected() {
 fn batch_sizes_around_lane_window_and_chunk_boundaries_verify() {
     let pool = create_valid_batch(2049);
     assert_invalid_indices(&[], &[]);
-    for size in (1..=42).chain([63, 64, 65, 78, 79, 80, 239, 240, 241, 478, 479, 480, 2048, 2049]) {
+    for size in (1..=42).chain([62, 63, 64, 65, 191, 192, 382, 383, 384, 2048, 2049]) {
         let mut batch = pool[..size].to_vec();
         assert_invalid_indices(&batch, &[]);
         batch[size - 1].digest[0] ^= 1;

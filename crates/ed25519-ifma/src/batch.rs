@@ -12,13 +12,13 @@ use rand::Rng;
 
 use crate::challenge::compute_challenges;
 use crate::decompress::{NEGATED_BASE_POINT, append_points, decompress_points};
-use crate::msm::Buckets;
+use crate::msm::{self, Buckets, MultipleTable, WindowSums};
 use crate::point::AffinePoint;
 use crate::scalar::{Multiplier, ScalarSum, split_scalar};
 use crate::simd::{LANE_COUNT, Row, Vector, load_words, transpose_columns};
 use crate::{PreparedSignature, SignedDigest};
 
-/// Reusable working memory: 161 KiB of buckets and 352 bytes per signature.
+/// Reusable working memory: 162 KiB of buckets and 352 bytes per signature.
 #[derive(Default)]
 pub struct Scratch {
     encodings: Vec<[u8; 32]>,
@@ -65,36 +65,35 @@ pub fn verify_batch(batch: &[SignedDigest], scratch: &mut Scratch) -> bool {
     });
     (scalars[base_index], high_scalars[base_index]) = split_scalar(reduce_sums(&[base_sum])[0]);
 
-    let high_half = buckets.multiply(points, high_scalars);
-    buckets.multiply(points, scalars).add_high_half(&high_half).is_small_order()
+    msm::is_small_order(&[
+        msm::multiply(points, scalars, buckets),
+        msm::multiply(points, high_scalars, buckets),
+    ])
 }
 
-/// Decoded public keys with their multiples by `2^128`, which halve the length of their scalars:
-/// 273 bytes per key.
+/// Precomputed multiples of a fixed set of public keys: 2.5 KiB per key.
 pub struct KeyTable {
     public_keys: Vec<[u8; 32]>,
-    /// Bit `i % 8` of entry `i / 8` is set if key `i` decodes.
-    decoded_masks: Vec<u8>,
-    /// The keys followed by `-B`. Each group of eight points precedes its multiple by `2^128`.
-    points: Vec<AffinePoint>,
+    /// For each key `A` that decodes, and lastly for `-B`, the multiples of `A` and of `2^128 * A`.
+    multiples: Vec<Option<[MultipleTable; 2]>>,
 }
 
 impl KeyTable {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub(crate) fn new(public_keys: &[[u8; 32]]) -> Self {
-        let (mut decoded_masks, mut points) = (Vec::new(), Vec::new());
-        decompress_points(&[public_keys, &[NEGATED_BASE_POINT]].concat(), &mut |point, decoded| {
-            decoded_masks.push(decoded);
-            points.extend([point, point.to_extended().multiply_by_power_of_two(128).to_affine()]);
+        let encodings = [public_keys, &[NEGATED_BASE_POINT]].concat();
+        let mut multiples = Vec::with_capacity(encodings.len().next_multiple_of(LANE_COUNT));
+        decompress_points(&encodings, &mut |points, decoded| {
+            let points = points.to_extended();
+            let low = MultipleTable::build(&points);
+            let high = MultipleTable::build(&points.multiply_by_power_of_two(128));
+            multiples.extend(
+                (0..LANE_COUNT)
+                    .map(|lane| (decoded >> lane & 1 == 1).then_some([low[lane], high[lane]])),
+            );
         });
-        Self { public_keys: public_keys.to_vec(), decoded_masks, points }
-    }
-
-    /// Returns the signature with its public key, unless the key is missing or does not decode.
-    fn resolve_key(&self, prepared: &PreparedSignature) -> Option<SignedDigest> {
-        let index = prepared.key_index;
-        let signed = prepared.resolve_key(&self.public_keys)?;
-        (self.decoded_masks[index / LANE_COUNT] >> (index % LANE_COUNT) & 1 == 1).then_some(signed)
+        multiples.truncate(encodings.len());
+        Self { public_keys: public_keys.to_vec(), multiples }
     }
 
     /// Returns whether all signatures are valid. The signatures of one key share one term.
@@ -102,7 +101,7 @@ impl KeyTable {
     pub(crate) fn verify_batch(&self, batch: &[PreparedSignature], scratch: &mut Scratch) -> bool {
         let resolved: Vec<_> = batch
             .iter()
-            .filter_map(|prepared| self.resolve_key(prepared))
+            .filter_map(|prepared| prepared.resolve_key(&self.public_keys))
             .filter(SignedDigest::has_canonical_response)
             .collect();
         if resolved.len() < batch.len() {
@@ -110,27 +109,37 @@ impl KeyTable {
         }
         scratch.clear();
         let Scratch { encodings, points, scalars, buckets, .. } = scratch;
-
-        // The terms are the table's points, then every R.
-        points.extend(&self.points);
         encodings.extend(resolved.iter().map(SignedDigest::get_commitment));
         if !append_points(encodings, points) {
             return false;
         }
 
-        scalars.resize(self.points.len() * LANE_COUNT, 0);
-        let mut sums = vec![ScalarSum::default(); self.public_keys.len() + 1];
+        let mut sums = vec![ScalarSum::default(); self.multiples.len()];
+        let mut key_indices = vec![self.public_keys.len()];
         sums[self.public_keys.len()] =
             compute_coefficients(&resolved, |index, randomizer, key_scalar| {
                 sums[batch[index].key_index].add(key_scalar);
                 scalars.push(randomizer);
             });
-        for (group, halves) in sums.chunks(LANE_COUNT).zip(scalars.chunks_mut(2 * LANE_COUNT)) {
-            for (lane, scalar) in reduce_sums(group).into_iter().take(group.len()).enumerate() {
-                (halves[lane], halves[LANE_COUNT + lane]) = split_scalar(scalar);
+        key_indices.extend(batch.iter().map(|prepared| prepared.key_index));
+        key_indices.sort_unstable();
+        key_indices.dedup();
+
+        let mut key_terms = WindowSums::ZERO;
+        for group in key_indices.chunks(LANE_COUNT) {
+            let group_sums: Vec<_> = group.iter().map(|&key_index| sums[key_index]).collect();
+            for (&key_index, scalar) in group.iter().zip(reduce_sums(&group_sums)) {
+                let Some([low_table, high_table]) = &self.multiples[key_index] else {
+                    return false;
+                };
+                let (low, high) = split_scalar(scalar);
+                key_terms.add_term(low_table, low);
+                key_terms.add_term(high_table, high);
             }
         }
-        buckets.multiply(points, scalars).is_small_order()
+        msm::is_small_order(&[
+            msm::multiply(points, scalars, buckets).add(&key_terms.combine_windows())
+        ])
     }
 }
 

@@ -14,6 +14,8 @@
 
 use std::ops::{Add, Mul, Sub};
 
+use bytemuck::{Pod, Zeroable};
+
 use crate::simd::{Mask, Vector, extract_bits, unroll};
 
 const LIMB_BITS: u64 = 51;
@@ -30,7 +32,8 @@ macro_rules! limbs {
 pub(crate) use limbs;
 
 /// Eight field elements that can be multiplied.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
 pub struct Element([Vector; 5]);
 
 /// Eight field elements with pending carries.
@@ -40,6 +43,7 @@ pub struct Unreduced(pub [Vector; 5]);
 impl Element {
     pub const ZERO: Self = Self::from_limbs([0; 5]);
     pub const ONE: Self = Self::from_limbs([1, 0, 0, 0, 0]);
+    pub const TWO: Self = Self::from_limbs([2, 0, 0, 0, 0]);
     /// The curve parameter `d = -121665 / 121666`.
     pub const D: Self = Self::from_limbs([
         0x34dca135978a3,
@@ -266,13 +270,6 @@ pub fn raise_to_p_minus_5_over_8<const N: usize>(base: &[Element; N]) -> [Elemen
     let ones_200 = square_then_multiply(&ones_100, 100, &ones_100);
     let ones_250 = square_then_multiply(&ones_200, 50, &ones_50);
     square_then_multiply(&ones_250, 2, base)
-}
-
-/// Returns `1 / value`, as `value^(p - 2) = (value^((p - 5) / 8))^8 * value^3`.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn invert(value: Element) -> Element {
-    let cube = square_then_multiply(&[value], 1, &[value]);
-    square_then_multiply(&raise_to_p_minus_5_over_8(&[value]), 3, &cube)[0]
 }
 
 /// Returns `values[i]^(2^squaring_count) * factors[i]` for each `i`.

@@ -5,19 +5,18 @@
 
 use crate::SignedDigest;
 use crate::challenge::compute_challenges;
-use crate::decompress::{NEGATED_BASE_POINT, decompress_points};
-use crate::point::{AffinePoint, Point};
+use crate::decompress::{NEGATED_BASE_POINT, append_points, decompress_points};
+use crate::msm::{MultipleTable, WINDOW_BITS};
+use crate::point::{Addend, Point};
 use crate::scalar::{Digits, Multiplier};
 use crate::simd::{LANE_COUNT, Mask, Vector, extract_bits, load_words};
-
-const WINDOW_BITS: usize = 4;
 
 /// Returns the indices of the invalid signatures, in ascending order.
 #[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
 pub fn find_invalid(batch: &[SignedDigest]) -> Vec<usize> {
     let mut base_point = Vec::new();
-    decompress_points(&[NEGATED_BASE_POINT], &mut |point, _| base_point.push(point));
-    let base_multiples = Multiples::new(&base_point[0]);
+    append_points(&[NEGATED_BASE_POINT], &mut base_point);
+    let base_multiples = MultipleTable::build(&base_point[0].to_extended())[0];
     let mut invalid_indices = Vec::new();
     for (group_index, group) in batch.chunks(LANE_COUNT).enumerate() {
         let satisfied = check_equations(group, &base_multiples);
@@ -32,7 +31,7 @@ pub fn find_invalid(batch: &[SignedDigest]) -> Vec<usize> {
 
 /// The lanes in which both points decode and the verification equation holds.
 #[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
-fn check_equations(group: &[SignedDigest], base_multiples: &Multiples) -> Mask {
+fn check_equations(group: &[SignedDigest], base_multiples: &MultipleTable) -> Mask {
     let mut encodings = [[0; 32]; 2 * LANE_COUNT];
     for (lane, signed) in group.iter().enumerate() {
         encodings[lane] = signed.public_key;
@@ -42,16 +41,16 @@ fn check_equations(group: &[SignedDigest], base_multiples: &Multiples) -> Mask {
     decompress_points(&encodings, &mut |point, decoded| points.push((point, decoded)));
     let ((keys, decoded_keys), (commitments, decoded_commitments)) = (&points[0], &points[1]);
 
-    let key_multiples = Multiples::new(keys);
+    let key_multiples = keys.to_extended().compute_multiples();
     let challenges =
         Multiplier::new([Vector::splat(1), Vector::ZERO]).multiply(&compute_challenges(group));
     let responses = load_words(group, SignedDigest::get_response);
     let mut sum = Point::IDENTITY;
-    for offset in (0..256).step_by(WINDOW_BITS).rev() {
-        sum = sum
-            .multiply_by_power_of_two(WINDOW_BITS as u64)
-            .add(&key_multiples.select(extract_digits(&challenges, offset)))
-            .add(&base_multiples.select(extract_digits(&responses, offset)));
+    for offset in (0..256).step_by(WINDOW_BITS as usize).rev() {
+        sum = sum.multiply_by_power_of_two(WINDOW_BITS);
+        let digits = extract_digits(&challenges, offset);
+        sum.add_signed(&select_multiples(&key_multiples, digits.magnitudes), digits.negative);
+        base_multiples.add_multiples(&mut sum, extract_digits(&responses, offset));
     }
     sum.add_affine(commitments, 0).test_small_order() & decoded_keys & decoded_commitments
 }
@@ -61,32 +60,18 @@ fn check_equations(group: &[SignedDigest], base_multiples: &Multiples) -> Mask {
 fn extract_digits(words: &[Vector; 4], offset: usize) -> Digits {
     let bits = match offset {
         0 => words[0] << 1,
-        _ => extract_bits(words, offset - 1, WINDOW_BITS + 1),
+        _ => extract_bits(words, offset - 1, WINDOW_BITS as usize + 1),
     };
-    Digits::from_window(bits, WINDOW_BITS as u64)
+    Digits::from_window(bits, WINDOW_BITS)
 }
 
-/// A point multiplied by each digit magnitude, 0 to 8.
-struct Multiples([Point; (1 << (WINDOW_BITS - 1)) + 1]);
-
-impl Multiples {
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn new(point: &AffinePoint) -> Self {
-        let mut multiples = [Point::IDENTITY; _];
-        for magnitude in 1..multiples.len() {
-            multiples[magnitude] = multiples[magnitude - 1].add_affine(point, 0);
-        }
-        Self(multiples)
+/// Takes each lane from the entry of `multiples` for its magnitude, 1 to 8, or from the identity.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn select_multiples(multiples: &[Addend; 8], magnitudes: Vector) -> Addend {
+    let mut selected = Addend::IDENTITY;
+    for (index, multiple) in multiples.iter().enumerate() {
+        selected =
+            selected.blend(magnitudes.compare_equal(Vector::splat(index as u64 + 1)), multiple);
     }
-
-    /// Returns the point multiplied by `digits`.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn select(&self, digits: Digits) -> Point {
-        let mut selected = Point::IDENTITY;
-        for (magnitude, multiple) in (0..).zip(&self.0).skip(1) {
-            selected =
-                selected.blend(digits.magnitudes.compare_equal(Vector::splat(magnitude)), multiple);
-        }
-        selected.negate_lanes(digits.negative)
-    }
+    selected
 }

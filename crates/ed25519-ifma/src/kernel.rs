@@ -7,7 +7,7 @@ use crate::batch::{self, KeyTable, Scratch};
 use crate::{PreparedSignature, SignedDigest, individual};
 
 /// The most signatures in one multi-scalar multiplication. It bounds a thread's scratch memory to
-/// 865 KiB, which fits a 1 MiB L2 cache; the cost per signature is nearly flat beyond it.
+/// 866 KiB, which fits a 1 MiB L2 cache; the cost per signature is nearly flat beyond it.
 const MAX_CHUNK_SIZE: usize = 2048;
 
 thread_local! {

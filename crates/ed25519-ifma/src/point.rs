@@ -3,8 +3,12 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson, "Twisted Edwards Curves Revisited",
 //! with their variable names. They are complete: no input on the curve is a special case.
 
-use crate::field::{self, Element, Unreduced, limbs};
-use crate::simd::{LANE_COUNT, Mask, Row, Vector, transpose_columns, transpose_rows, unroll};
+use bytemuck::{Pod, Zeroable, cast, cast_mut, cast_ref};
+
+use crate::field::{Element, Unreduced, limbs};
+use crate::simd::{
+    LANE_COUNT, Mask, Row, Vector, transpose_columns, transpose_rows, transpose_square, unroll,
+};
 
 /// Eight points in extended coordinates: `(x / z, y / z)` with `x * y = z * t`. Each coordinate
 /// satisfies the limb bound of a product.
@@ -17,12 +21,22 @@ pub struct Point {
 }
 
 /// Eight affine points, in the form that an addition consumes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 pub struct AffinePoint {
     y_plus_x: Element,
     y_minus_x: Element,
     /// `2 * d * x * y`.
     scaled_t: Element,
+}
+
+/// Eight projective points, in the form that an addition consumes.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Addend {
+    /// The affine form, multiplied by `z`.
+    numerators: AffinePoint,
+    double_z: Element,
 }
 
 /// One lane of a [`Point`] in contiguous memory: for each limb index, the limbs of x, y, z and t.
@@ -37,10 +51,15 @@ impl PackedPoint {
 impl AffinePoint {
     #[inline(always)]
     pub fn new(x: Element, y: Element) -> Self {
+        Self::from_coordinates(x.widen(), y.widen(), x * y)
+    }
+
+    #[inline(always)]
+    fn from_coordinates(x: Unreduced, y: Unreduced, t: Unreduced) -> Self {
         Self {
-            y_plus_x: (y.widen() + x.widen()).reduce(),
-            y_minus_x: (y.widen() - x.widen()).reduce(),
-            scaled_t: ((x * y).reduce() * Element::DOUBLE_D).reduce(),
+            y_plus_x: (y + x).reduce(),
+            y_minus_x: (y - x).reduce(),
+            scaled_t: (t.reduce() * Element::DOUBLE_D).reduce(),
         }
     }
 
@@ -57,6 +76,50 @@ impl AffinePoint {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn to_extended(self) -> Point {
         Point::IDENTITY.add_affine(&self, 0)
+    }
+}
+
+/// The limbs of all four coordinates of an [`Addend`].
+type AddendLimbs = [Vector; 20];
+
+impl Addend {
+    pub const IDENTITY: Self = Self {
+        numerators: AffinePoint {
+            y_plus_x: Element::ONE,
+            y_minus_x: Element::ONE,
+            scaled_t: Element::ZERO,
+        },
+        double_z: Element::TWO,
+    };
+
+    /// Takes the lanes in `mask` from `other`, and the rest from `self`.
+    #[inline(always)]
+    pub fn blend(self, mask: Mask, other: &Self) -> Self {
+        let mut limbs: AddendLimbs = cast(self);
+        for (limb, other_limb) in limbs.iter_mut().zip(cast_ref::<_, AddendLimbs>(other)) {
+            *limb = limb.blend(mask, *other_limb);
+        }
+        cast(limbs)
+    }
+
+    /// Sets lane `i` to lane `indices[i] % 8` of `self`.
+    #[inline(always)]
+    pub fn permute(self, indices: Vector) -> Self {
+        let mut limbs: AddendLimbs = cast(self);
+        for limb in &mut limbs {
+            *limb = limb.permute(indices);
+        }
+        cast(limbs)
+    }
+
+    /// Exchanges lane `i` of `addends[j]` with lane `j` of `addends[i]`, for all `i` and `j`.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn transpose(addends: &mut [Self; LANE_COUNT]) {
+        let addends: &mut [AddendLimbs; LANE_COUNT] = cast_mut(addends);
+        for limb_index in 0..addends[0].len() {
+            let rows = transpose_square(addends.each_ref().map(|limbs| limbs[limb_index]));
+            addends.iter_mut().zip(rows).for_each(|(limbs, row)| limbs[limb_index] = row);
+        }
     }
 }
 
@@ -78,24 +141,37 @@ impl Point {
     /// Subtracts `other` in the lanes of `negative`, and adds it in the rest: 7 multiplications.
     #[inline(always)]
     pub fn add_affine(&self, other: &AffinePoint, negative: Mask) -> Self {
-        // Negating `other` exchanges y + x with y - x and negates `c`, which exchanges `f` with `g`.
-        let a = (self.y - self.x).reduce() * other.y_minus_x.blend(negative, other.y_plus_x);
-        let b = (self.y + self.x).reduce() * other.y_plus_x.blend(negative, other.y_minus_x);
-        let c = self.t.reduce() * other.scaled_t;
-        let d = self.z + self.z;
-        let (f, g) = (d - c, d + c);
-        Self::from_factors(b - a, f.blend(negative, g), g.blend(negative, f), b + a)
+        self.add_numerators(other, self.z + self.z, negative)
+    }
+
+    /// Like [`Point::add_affine`], with 8 multiplications.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn add_signed(&mut self, other: &Addend, negative: Mask) {
+        *self = self.add_numerators(&other.numerators, self.z.reduce() * other.double_z, negative);
     }
 
     /// 9 multiplications.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn add(&self, other: &Self) -> Self {
-        let t_product = (self.t.reduce() * other.t.reduce()).reduce();
-        let a = (self.y - self.x).reduce() * (other.y - other.x).reduce();
-        let b = (self.y + self.x).reduce() * (other.y + other.x).reduce();
-        let d = (self.z + self.z).reduce() * other.z.reduce();
-        let c = t_product * Element::DOUBLE_D;
-        Self::from_factors(b - a, d - c, d + c, b + a)
+    pub fn add(mut self, other: &Self) -> Self {
+        self.add_signed(&other.to_addend(), 0);
+        self
+    }
+
+    /// `d` is twice the product of the two `z` coordinates.
+    #[inline(always)]
+    fn add_numerators(&self, other: &AffinePoint, d: Unreduced, negative: Mask) -> Self {
+        // Negating `other` exchanges y + x with y - x and negates `c`, which exchanges `f` with `g`.
+        let a = (self.y - self.x).reduce() * other.y_minus_x.blend(negative, other.y_plus_x);
+        let b = (self.y + self.x).reduce() * other.y_plus_x.blend(negative, other.y_minus_x);
+        let c = self.t.reduce() * other.scaled_t;
+        let (f, g) = (d - c, d + c);
+        Self::from_factors(b - a, f.blend(negative, g), g.blend(negative, f), b + a)
+    }
+
+    #[inline(always)]
+    pub fn to_addend(self) -> Addend {
+        let numerators = AffinePoint::from_coordinates(self.x, self.y, self.t);
+        Addend { numerators, double_z: (self.z + self.z).reduce() }
     }
 
     /// 4 squarings and 4 multiplications. It does not read `t`.
@@ -119,6 +195,33 @@ impl Point {
         point.double()
     }
 
+    /// Returns lane 0 multiplied by `2^exponent`, in every lane.
+    ///
+    /// The lanes hold the four coordinates of that one point meanwhile, so a doubling takes one
+    /// squaring and one multiplication.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn multiply_first_lane_by_power_of_two(&self, exponent: u64) -> Self {
+        #[inline(always)]
+        fn select(value: Unreduced, [a, b, c, d]: [u64; 4]) -> Unreduced {
+            value.permute(Vector::from_lanes([a, b, c, d, a, b, c, d]))
+        }
+        let zero = Element::ZERO.widen();
+        let Self { x, y, z, t } = self.broadcast_lane(0);
+        let mut point = x.blend(0b0010, y).blend(0b0100, z).blend(0b1000, t);
+        for _ in 0..exponent {
+            let inputs = select(point, [0, 1, 2, 0]) + zero.blend(0b1000, select(point, [1; 4]));
+            // a = x^2, b = y^2, z^2 and s = (x + y)^2.
+            let squares = inputs.reduce().square();
+            // (e, f, g, h) = (a, a, a, a) + (b, 2 z^2, 0, b) - (s, b, b, 0).
+            let addends = select(squares.blend(0b0100, squares + squares), [1, 2, 0, 1]);
+            let factors = select(squares, [0; 4]) + addends.blend(0b0100, zero)
+                - select(squares, [3, 1, 1, 0]).blend(0b1000, zero);
+            point = select(factors, [0, 2, 1, 0]).reduce() * select(factors, [1, 3, 2, 3]).reduce();
+        }
+        let [x, y, z, t] = unroll!(lane in [0, 1, 2, 3] => select(point, [lane as u64; 4]));
+        Self { x, y, z, t }
+    }
+
     /// The lanes whose order divides the cofactor, 8.
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn test_small_order(&self) -> Mask {
@@ -126,46 +229,33 @@ impl Point {
         x.reduce().test_zero() & (y - z).reduce().test_zero()
     }
 
+    /// Returns the points multiplied by 1 to 8.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn to_affine(self) -> AffinePoint {
-        let z_inverse = field::invert(self.z.reduce());
-        let (x, y) = (self.x.reduce() * z_inverse, self.y.reduce() * z_inverse);
-        AffinePoint::new(x.reduce(), y.reduce())
-    }
-
-    /// Negates the lanes in `mask`.
-    #[inline(always)]
-    pub fn negate_lanes(&self, mask: Mask) -> Self {
-        Self { x: self.x.negate_lanes(mask).widen(), t: self.t.negate_lanes(mask).widen(), ..*self }
-    }
-
-    /// Takes the lanes in `mask` from `other`, and the rest from `self`.
-    #[inline(always)]
-    pub fn blend(&self, mask: Mask, other: &Self) -> Self {
-        Self {
-            x: self.x.blend(mask, other.x),
-            y: self.y.blend(mask, other.y),
-            z: self.z.blend(mask, other.z),
-            t: self.t.blend(mask, other.t),
+    pub fn compute_multiples(&self) -> [Addend; 8] {
+        let mut multiples = [self.to_addend(); 8];
+        let mut multiple = *self;
+        for index in 1..multiples.len() {
+            multiple.add_signed(&multiples[0], 0);
+            multiples[index] = multiple.to_addend();
         }
+        multiples
     }
 
-    /// Sets lane `i` to lane `indices[i]` of `self`.
+    /// Copies the point in `lane` to all lanes.
     #[inline(always)]
-    pub fn permute(&self, indices: Vector) -> Self {
-        Self {
-            x: self.x.permute(indices),
-            y: self.y.permute(indices),
-            z: self.z.permute(indices),
-            t: self.t.permute(indices),
-        }
+    pub fn broadcast_lane(&self, lane: usize) -> Self {
+        let indices = Vector::splat(lane as u64);
+        let Self { x, y, z, t } = self;
+        let [x, y, z, t] = unroll!(i in [0, 1, 2, 3] => [x, y, z, t][i].permute(indices));
+        Self { x, y, z, t }
     }
 
     /// Loads lane `i` from `points[indices[i]]`.
     #[inline(always)]
-    pub fn gather(points: &[PackedPoint], indices: &[usize; LANE_COUNT]) -> Self {
+    pub fn gather(points: &[PackedPoint], indices: &Vector) -> Self {
+        let indices = indices.as_lanes();
         let limbs = limbs!(i => transpose_rows(
-            unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] => points[indices[lane]].0[i])
+            unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] => points[indices[lane] as usize].0[i])
         ));
         let [x, y, z, t] = unroll!(j in [0, 1, 2, 3] => Unreduced(limbs!(i => limbs[i][j])));
         Self { x, y, z, t }
@@ -173,11 +263,12 @@ impl Point {
 
     /// Stores lane `i` to `points[indices[i]]`.
     #[inline(always)]
-    pub fn scatter(&self, points: &mut [PackedPoint], indices: &[usize; LANE_COUNT]) {
+    pub fn scatter(&self, points: &mut [PackedPoint], indices: &Vector) {
+        let indices = indices.as_lanes();
         let Self { x, y, z, t } = self;
         let rows = limbs!(i => transpose_columns([x.0[i], y.0[i], z.0[i], t.0[i]]));
         unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] => {
-            points[indices[lane]] = PackedPoint(limbs!(i => rows[i][lane]));
+            points[indices[lane] as usize] = PackedPoint(limbs!(i => rows[i][lane]));
         });
     }
 }

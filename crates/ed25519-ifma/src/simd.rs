@@ -189,6 +189,18 @@ fn transpose_halves([a, b, c, d]: [Vector; 4]) -> [Vector; 4] {
     ]
 }
 
+/// Transposes an 8 x 8 matrix by three perfect shuffles.
+#[inline(always)]
+pub fn transpose_square(mut rows: [Vector; LANE_COUNT]) -> [Vector; LANE_COUNT] {
+    const HALVES: [[u64; 8]; 2] = [[0, 8, 1, 9, 2, 10, 3, 11], [4, 12, 5, 13, 6, 14, 7, 15]];
+    for _ in 0..3 {
+        rows = unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7] => {
+            rows[i / 2].shuffle(rows[i / 2 + 4], HALVES[i % 2])
+        });
+    }
+    rows
+}
+
 /// Loads 32 bytes from each of 1 to 8 `items` as four little-endian words, one item per lane.
 /// The remaining lanes repeat the last item, so they are valid exactly if that item is.
 #[inline(always)]

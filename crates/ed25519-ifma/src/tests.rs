@@ -14,8 +14,8 @@ use sha2::{Digest, Sha512};
 
 use crate::Kernel;
 use crate::decompress::append_points;
-use crate::field::{Element, Unreduced, invert};
-use crate::msm::Buckets;
+use crate::field::{Element, Unreduced};
+use crate::msm::{self, Buckets};
 use crate::scalar::{Multiplier, is_canonical};
 use crate::sha512::hash_96_bytes;
 use crate::simd::{LANE_COUNT, Vector};
@@ -106,17 +106,6 @@ kernel_test! {
 }
 
 kernel_test! {
-    fn inversion_matches_big_integers(rng) {
-        let p = get_field_modulus();
-        let value = Element::from_vectors(draw_limbs(rng, MAX_ELEMENT_LIMB));
-        for lane in 0..LANE_COUNT {
-            let expected = to_residue(value.widen(), lane).modinv(&p).unwrap();
-            assert_eq!(to_residue(invert(value).widen(), lane), expected);
-        }
-    }
-}
-
-kernel_test! {
     fn scalar_multiplication_matches_big_integers(rng) {
         let order = get_group_order();
         for _ in 0..2_000 {
@@ -183,7 +172,7 @@ kernel_test! {
             assert!(append_points(&encodings, &mut points));
             for (last_scalar, expected) in [(-1, true), (1, term_count == 0)] {
                 let scalars = [&scalars[..], &[last_scalar]].concat();
-                let actual = buckets.multiply(&points, &scalars).is_small_order();
+                let actual = msm::is_small_order(&[msm::multiply(&points, &scalars, &mut buckets)]);
                 assert_eq!(actual, expected, "{term_count} terms, last scalar {last_scalar}");
             }
         }

@@ -1,0 +1,50 @@
+//! Multi-scalar multiplication with one part of every scalar per lane.
+//!
+//! A signed 128-bit scalar is cut into eight 16-bit pieces, and lane `i` computes the sum for piece
+//! `i`. Every addition therefore uses all lanes, for any number of terms. The result is a point of
+//! *piece sums*, in which lane `i` has the weight `2^(16 * i)`. A full scalar is two such halves.
+
+mod pippenger;
+mod straus;
+
+pub use pippenger::Buckets;
+pub use straus::{MultipleTable, WINDOW_BITS, WindowSums};
+
+use crate::point::{AffinePoint, Point};
+use crate::scalar::Digits;
+use crate::simd::{ALL_LANES, LANE_COUNT, Vector};
+
+const PIECE_BITS: u64 = 16;
+
+/// Returns the piece sums of `scalars[i]` times lane `i % 8` of `points[i / 8]`, over all `i`.
+///
+/// The thresholds are measured. A bucket pass costs one addition per term, plus about 2.4 for each
+/// of its `2^(width - 1)` buckets.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn multiply(points: &[AffinePoint], scalars: &[i128], buckets: &mut Buckets) -> Point {
+    match scalars.len() {
+        0..64 => straus::multiply(points, scalars),
+        64..384 => buckets.multiply(points, scalars, &[6, 5, 5]),
+        _ => buckets.multiply(points, scalars, &[8, 8]),
+    }
+}
+
+/// Returns whether the cofactor annihilates the sum of `2^(128 * i)` times the piece sums
+/// `halves[i]`.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn is_small_order(halves: &[Point]) -> bool {
+    let pieces =
+        halves.iter().flat_map(|half| (0..LANE_COUNT).map(|lane| half.broadcast_lane(lane)));
+    let total = pieces
+        .rev()
+        .reduce(|total, piece| total.multiply_first_lane_by_power_of_two(PIECE_BITS).add(&piece));
+    total.is_none_or(|total| total.test_small_order() == ALL_LANES)
+}
+
+/// Recodes bits `offset..offset + width` of each piece of `scalar`.
+#[inline(always)]
+fn extract_digits(scalar: i128, offset: u64, width: u64) -> Digits {
+    let pieces = Vector::from_16_bit_pieces(scalar);
+    let lower_pieces = pieces.shuffle(Vector::ZERO, [8, 0, 1, 2, 3, 4, 5, 6]);
+    Digits::from_window((pieces << 1 | lower_pieces >> (PIECE_BITS - 1)) >> offset, width)
+}
