@@ -1,10 +1,43 @@
 //! The client side of QuorumPay.
+//!
+//! | layer | use |
+//! | --- | --- |
+//! | [`Client`] | one async call for each payment or read |
+//! | [`Pipeline`] | tagged [`Operation`]s in bulk, verified [`Completion`]s out |
+//! | [`stream`] | the binary protocol between a client and a gateway |
+//! | [`driver`], [`ConnectedDriver`] | the quorum logic, without and with connections |
+//! | [`ValidatorConnection`] | requests to one validator |
+//!
+//! Both [`Route`]s give the same results, and every certificate is verified before it is returned.
+//!
+//! ```no_run
+//! # use std::sync::Arc;
+//! # use quorumpay_client::{Client, ClientConfig, Outcome, Route};
+//! # use quorumpay_protocol::{Network, SignedTransfer};
+//! # async fn pay(network: Arc<Network>, transfer: SignedTransfer) {
+//! let client = Client::connect(network, ClientConfig::new(Route::Gateways));
+//! match client.submit(transfer).await {
+//!     Outcome::Final(certificate) => println!("paid {}", certificate.transfer.get_total()),
+//!     outcome => println!("not final: {outcome:?}"),
+//! }
+//! # }
+//! ```
 
+mod client;
+mod connected_driver;
 pub mod driver;
 mod operation;
+mod pipeline;
 mod reply;
+mod route;
+pub mod stream;
+mod validator_connection;
 
+pub use client::Client;
+pub use connected_driver::ConnectedDriver;
 pub use operation::{Operation, VerifiedOperation, verify_operations};
+pub use pipeline::{ClientConfig, Pipeline, Route};
 pub use reply::{
     CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
 };
+pub use validator_connection::{ConnectionError, VALIDATOR_OPTIONS, ValidatorConnection};

@@ -40,6 +40,11 @@ impl Operation {
         }
     }
 
+    /// Returns whether a second reply follows a final outcome.
+    pub fn is_spendable_requested(&self) -> bool {
+        matches!(self, Self::Submit { notify_spendable: true, .. })
+    }
+
     /// Returns the reply that says that the operation was shed.
     pub fn to_overloaded_reply(&self) -> Reply {
         match self {

@@ -1,6 +1,6 @@
 //! The results of operations.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
@@ -35,7 +35,7 @@ pub enum Reply<C = CertifiedTransfer> {
 }
 
 impl<C> Reply<C> {
-    /// Converts the certificate, if the reply has one.
+    /// Like [`Self::map_certificate`], with a conversion that can fail.
     pub fn try_map_certificate<D, E>(
         self,
         convert: impl FnOnce(C) -> Result<D, E>,
@@ -57,15 +57,18 @@ impl<C> Reply<C> {
             Self::Failed(failure) => Reply::Failed(failure),
         })
     }
+
+    /// Converts the certificate, if the reply has one.
+    pub fn map_certificate<D>(self, convert: impl FnOnce(C) -> D) -> Reply<D> {
+        let Ok(reply) = self.try_map_certificate(|form| Ok::<_, Infallible>(convert(form)));
+        reply
+    }
 }
 
 impl Reply {
     /// Builds the certificate, if the reply has one.
     pub fn build_certificate(self) -> Reply<Certificate> {
-        let Ok(reply) = self.try_map_certificate(|certified| {
-            Ok::<_, std::convert::Infallible>(certified.to_certificate())
-        });
-        reply
+        self.map_certificate(|certified| certified.to_certificate())
     }
 }
 
@@ -141,14 +144,19 @@ pub struct CertifiedTransfer {
     pub(crate) record: Arc<HashedRecord>,
     /// The index into the record's transfers.
     pub(crate) position: usize,
+    /// The index into the batch.
+    pub(crate) index: usize,
 }
 
 impl CertifiedTransfer {
-    pub(crate) fn verify(
-        network: &Network,
-        certificate: &Certificate,
-    ) -> Result<Self, CertificateError> {
-        Ok(Self { record: Arc::new(certificate.to_record()?.verify(network)?), position: 0 })
+    pub(crate) fn new(record: Arc<HashedRecord>, position: usize) -> Self {
+        let index = record.record.indexes.iter().nth(position).expect("position is in the record");
+        Self { record, position, index }
+    }
+
+    /// Succeeds if `certificate` proves that its transfer is final on `network`.
+    pub fn verify(network: &Network, certificate: &Certificate) -> Result<Self, CertificateError> {
+        Ok(Self::new(Arc::new(certificate.to_record()?.verify(network)?), 0))
     }
 
     pub fn get_id(&self) -> TransferId {
@@ -165,6 +173,7 @@ impl CertifiedTransfer {
     }
 
     pub fn to_certificate(&self) -> Certificate {
-        self.record.extract_certificate(self.position).expect("position is within the record")
+        let HashedRecord { record, tree, .. } = &*self.record;
+        Certificate::new(self.get_transfer().clone(), tree, self.index, record.votes.clone())
     }
 }

@@ -64,8 +64,7 @@ impl FinalCache {
             let index = (location >> POSITION_BITS).checked_sub(self.first_number)?;
             let (record, _) = &self.records[index as usize];
             let position = (location % (1 << POSITION_BITS)) as usize;
-            (record.ids[position] == *id)
-                .then(|| CertifiedTransfer { record: record.clone(), position })
+            (record.ids[position] == *id).then(|| CertifiedTransfer::new(record.clone(), position))
         })
     }
 

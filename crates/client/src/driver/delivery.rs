@@ -195,7 +195,7 @@ impl<T> Deliveries<T> {
                 delivery.send_record(ValidatorSet::from_iter([validator]), outbox);
             }
             Response::Applied(results) => match results[..] {
-                [ApplyResult::Applied(_)] => {
+                [ApplyResult::Applied(_) | ApplyResult::Duplicate(_)] => {
                     delivery.remaining.remove(validator);
                     delivery.deferred.remove(validator);
                 }

@@ -24,6 +24,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_EXPIRY: Duration = Duration::from_secs(2);
 /// Only the oldest unanswered request affects the estimates, so later ones need not be tracked.
 const MAX_TRACKED_REQUESTS: usize = 256;
+/// More than the probe interval, so that the penalty grows while the rejections last.
+pub const REJECTION_PENALTY: Duration = Duration::from_millis(300);
 /// Penalties add up to this, which is also how soon a repaired validator is selected again.
 pub const MAX_PENALTY: Duration = Duration::from_secs(5);
 
@@ -126,12 +128,14 @@ impl Health {
         self.get_entry(validator).estimate_latency(now)
     }
 
-    /// Returns the median time that requests spend queued at healthy validators. Unlike the
+    /// Returns the median time that requests spend queued at the validators. Unlike the
     /// latency, it does not grow with distance.
     pub fn estimate_queueing_delay(&self, now: Duration) -> Duration {
-        let entries = self.get_healthy(now).iter().map(|index| self.get_entry(index));
+        let entries = self.connected.iter().map(|index| self.get_entry(index));
         let mut delays: Vec<_> = entries
-            .filter_map(|entry| Some(entry.latency?.0.saturating_sub(entry.base_latency?)))
+            .filter_map(|entry| {
+                Some(entry.estimate_latency(now).saturating_sub(entry.base_latency?))
+            })
             .collect();
         delays.sort_unstable();
         delays.get(delays.len() / 2).copied().unwrap_or_default()
@@ -203,8 +207,7 @@ impl Health {
             Some((_, sent_at)) if is_served => {
                 entry.record_latency(now, now.saturating_sub(sent_at));
             }
-            // More than the probe interval, so that the penalty grows while the cause lasts.
-            Some(_) => self.add_penalty(now, validator, 3 * PROBE_INTERVAL),
+            Some(_) => self.add_penalty(now, validator, REJECTION_PENALTY),
             None => {}
         }
     }

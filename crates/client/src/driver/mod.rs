@@ -37,13 +37,13 @@ pub use config::{DriverConfig, SpareVotes};
 pub use outbox::{BatchStatistics, Frame, Output};
 use quorumpay_protocol::{
     Network, ValidatorIndex,
-    message::{Envelope, Response},
+    message::{ApplyResult, Envelope, Response},
 };
 pub use validator_set::ValidatorSet;
 
 use self::{
     delivery::Watchers,
-    health::Health,
+    health::{Health, REJECTION_PENALTY},
     outbox::{Component, Outbox},
     queries::Queries,
     reads::Reads,
@@ -60,7 +60,7 @@ pub struct Driver<T> {
     queries: Queries<T>,
 }
 
-impl<T: Copy> Driver<T> {
+impl<T: Clone> Driver<T> {
     /// Starts with no validator connected. `seed` staggers the rotations of different drivers.
     pub fn new(network: Arc<Network>, config: DriverConfig, seed: u64) -> Self {
         let create_health = || Health::new(network.get_committee(), config.spare_votes, seed);
@@ -103,6 +103,11 @@ impl<T: Copy> Driver<T> {
         match Component::from_request_id(id) {
             Component::Voting => self.transfers.voting.handle_response(now, validator, id, body),
             Component::Delivery => {
+                if matches!(&body, Response::Applied(results) if *results == [ApplyResult::Declined])
+                {
+                    // The validator is far behind, so it would refuse many transfers.
+                    self.transfers.voting.health.add_penalty(now, validator, REJECTION_PENALTY);
+                }
                 self.transfers.deliveries.handle_response(validator, id, body, &mut self.outbox);
             }
             Component::Lookups => self.transfers.lookups.handle_response(validator, id, body),
@@ -142,6 +147,11 @@ impl<T: Copy> Driver<T> {
             self.queries.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
+    }
+
+    /// Returns the median time that a batch waits at a validator, excluding the round trip.
+    pub fn estimate_queueing_delay(&self, now: Duration) -> Duration {
+        self.transfers.voting.health.estimate_queueing_delay(now)
     }
 
     pub fn get_connected(&self) -> ValidatorSet {

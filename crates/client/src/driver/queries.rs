@@ -92,7 +92,7 @@ pub struct Queries<T> {
     rate_limit: RateLimit,
 }
 
-impl<T: Copy> Queries<T> {
+impl<T: Clone> Queries<T> {
     pub fn new(network: Arc<Network>, timeout: Duration, health: Health) -> Self {
         let rate_limit = RateLimit::new(QUERIES_PER_S, QUERY_BURST);
         Self { network, timeout, health, queries: BTreeMap::new(), rate_limit }

@@ -40,7 +40,7 @@ struct OpenBatch<T> {
     deadline: Duration,
 }
 
-impl<T: Copy> OpenBatch<T> {
+impl<T: Clone> OpenBatch<T> {
     /// Answers each read for which a quorum of replies has reached its `min_sequence`.
     fn answer_reads(&mut self, quorum: usize, outbox: &mut Outbox<T>) {
         if self.replies.len() < quorum || self.replies.len() == self.evaluated_count {
@@ -56,7 +56,7 @@ impl<T: Copy> OpenBatch<T> {
                 self.stale_count = self.stale_count.max(self.replies.len() - states.len());
                 return true;
             }
-            outbox.send_reply(read.tag, Reply::Account(compute_medians(&mut states)));
+            outbox.send_reply(read.tag.clone(), Reply::Account(compute_medians(&mut states)));
             false
         });
     }
@@ -86,7 +86,7 @@ pub struct Reads<T> {
     batches: Vec<OpenBatch<T>>,
 }
 
-impl<T: Copy> Reads<T> {
+impl<T: Clone> Reads<T> {
     pub fn new(config: &DriverConfig, health: Health) -> Self {
         let batcher = Batcher::new(config.batch_delay);
         Self { health, timeout: config.timeout, batcher, batches: Vec::new() }

@@ -20,7 +20,6 @@ use super::{
 use crate::{CertifiedTransfer, Outcome, PendingReason, Refusal, Reply};
 
 /// One submission of a transfer.
-#[derive(Clone, Copy)]
 pub struct Submitter<T> {
     pub tag: T,
     pub notify_spendable: bool,
@@ -46,7 +45,7 @@ pub struct Transfers<T> {
     pub deliveries: Deliveries<T>,
 }
 
-impl<T: Copy> Transfers<T> {
+impl<T: Clone> Transfers<T> {
     pub fn new(network: Arc<Network>, config: &DriverConfig, health: Health) -> Self {
         Self {
             timeout: config.timeout,
@@ -122,12 +121,12 @@ impl<T: Copy> Transfers<T> {
         self.cache.insert_record(record);
         outbox.output.completions.reserve(record.ids.len());
         let mut spendable = Vec::new();
-        for (position, id) in record.ids.iter().enumerate() {
+        for ((position, index), id) in record.record.indexes.iter().enumerate().zip(&record.ids) {
             let Some(attempt) = self.attempts.remove(id) else { continue };
             for Submitter { tag, notify_spendable } in attempt.submitters {
-                let certified = CertifiedTransfer { record: record.clone(), position };
+                spendable.extend(notify_spendable.then(|| tag.clone()));
+                let certified = CertifiedTransfer { record: record.clone(), position, index };
                 outbox.send_reply(tag, Reply::Outcome(Outcome::Final(certified)));
-                spendable.extend(notify_spendable.then_some(tag));
             }
         }
         spendable
@@ -240,8 +239,8 @@ impl<T: Copy> Transfers<T> {
     ) {
         let mut spendable = Vec::new();
         for Submitter { tag, notify_spendable } in submitters {
-            outbox.send_reply(*tag, Reply::Outcome(Outcome::Final(certified.clone())));
-            spendable.extend(notify_spendable.then_some(*tag));
+            outbox.send_reply(tag.clone(), Reply::Outcome(Outcome::Final(certified.clone())));
+            spendable.extend(notify_spendable.then(|| tag.clone()));
         }
         if !spendable.is_empty() {
             self.deliveries.deliver_certificate(now, &certified, Watchers::new(spendable), outbox);

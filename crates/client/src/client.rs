@@ -1,0 +1,143 @@
+//! One async call for each operation, on top of a [`Pipeline`].
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use quorumpay_protocol::{
+    AccountState, Address, Amount, Certificate, Network, SignedTransfer, Slot,
+};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    ClientConfig, Failure, Operation, Outcome, PendingReason, Pipeline, Reply, SlotReport,
+};
+
+/// The pause between signed reads while validators have yet to apply the previous transfer.
+const PROOF_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Clones share the connections, which close when the last clone is dropped. Each call returns
+/// within about [`ClientConfig::timeout`].
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    network: Arc<Network>,
+    timeout: Duration,
+    pipeline: Pipeline,
+    next_tag: AtomicU64,
+    callers: Arc<Mutex<HashMap<u64, oneshot::Sender<Reply>>>>,
+    _dispatch_task: AbortOnDropHandle<()>,
+}
+
+impl Client {
+    /// Starts connecting. Must be called within a Tokio runtime.
+    pub fn connect(network: Arc<Network>, config: ClientConfig) -> Self {
+        let timeout = config.timeout;
+        let (pipeline, mut completions) = Pipeline::connect(network.clone(), config);
+        let callers = Arc::new(Mutex::new(HashMap::<u64, oneshot::Sender<Reply>>::default()));
+        let task_callers = callers.clone();
+        let task = tokio::spawn(async move {
+            while let Some(completions) = completions.recv().await {
+                let mut callers = task_callers.lock();
+                for completion in completions {
+                    if let Some(caller) = callers.remove(&completion.tag) {
+                        caller.send(completion.reply).ok();
+                    }
+                }
+            }
+        });
+        let (next_tag, _dispatch_task) = (AtomicU64::new(0), AbortOnDropHandle::new(task));
+        Self(Arc::new(Shared { network, timeout, pipeline, next_tag, callers, _dispatch_task }))
+    }
+
+    /// Submits `transfer`. Submitting the same transfer again is always safe.
+    pub async fn submit(&self, transfer: SignedTransfer) -> Outcome {
+        let reply = self.execute(Operation::Submit { transfer, notify_spendable: false }).await;
+        match reply.build_certificate() {
+            Reply::Outcome(outcome) => outcome,
+            _ => Outcome::Pending(PendingReason::Unreachable),
+        }
+    }
+
+    /// Returns a quorum read, for display. Its next sequence is at least `min_sequence`.
+    pub async fn read_account(
+        &self,
+        address: Address,
+        min_sequence: u64,
+    ) -> Result<AccountState, Failure> {
+        match self.execute(Operation::Read { address, min_sequence }).await {
+            Reply::Account(state) => Ok(state),
+            reply => Err(get_failure(&reply)),
+        }
+    }
+
+    /// Returns an amount that the transfer at `sequence` can certainly spend: f + 1 validators, and
+    /// so an honest one, have signed a balance at least this high at exactly that sequence.
+    pub async fn prove_balance(&self, address: Address, sequence: u64) -> Result<Amount, Failure> {
+        let max_faulty = self.0.network.get_committee().get_max_faulty();
+        let deadline = Instant::now() + self.0.timeout;
+        loop {
+            let operation = Operation::ReadSigned { address, sequence, nonce: rand::random() };
+            let replies = match self.execute(operation).await {
+                Reply::SignedAccounts(replies) => replies,
+                reply => return Err(get_failure(&reply)),
+            };
+            let states = replies.iter().map(|reply| reply.body.accounts[0]);
+            let matching = states.clone().filter(|state| state.next_sequence == sequence);
+            let mut balances: Vec<_> = matching.map(|state| state.balance).collect();
+            balances.sort_unstable_by(|left, right| right.cmp(left));
+            if let Some(balance) = balances.get(max_faulty) {
+                return Ok(*balance);
+            }
+            let is_used =
+                states.filter(|state| state.next_sequence > sequence).count() > max_faulty;
+            if is_used || Instant::now() >= deadline {
+                return Err(Failure::SequenceNotReached);
+            }
+            sleep(PROOF_RETRY_DELAY).await;
+        }
+    }
+
+    /// Asks every validator about `slot`, and fails without a quorum of replies.
+    pub async fn query_slot(&self, slot: Slot) -> Result<SlotReport, Failure> {
+        match self.execute(Operation::QuerySlot(slot)).await {
+            Reply::Slot(report) => Ok(report),
+            reply => Err(get_failure(&reply)),
+        }
+    }
+
+    /// Hands `certificate` to every validator, and waits until a quorum has stored it.
+    pub async fn submit_certificate(&self, certificate: Certificate) -> Result<(), Failure> {
+        match self.execute(Operation::SubmitCertificate(Box::new(certificate))).await {
+            Reply::Acknowledged => Ok(()),
+            reply => Err(get_failure(&reply)),
+        }
+    }
+
+    async fn execute(&self, operation: Operation) -> Reply {
+        let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
+        let (sender, reply) = oneshot::channel();
+        self.0.callers.lock().insert(tag, sender);
+        self.0.pipeline.send(vec![(tag, operation)]);
+        reply.await.unwrap_or(Reply::Failed(Failure::Unreachable))
+    }
+}
+
+/// The pipeline answers an operation only with its own kind of reply or with a failure.
+fn get_failure(reply: &Reply) -> Failure {
+    match reply {
+        Reply::Failed(failure) => *failure,
+        _ => Failure::Unreachable,
+    }
+}

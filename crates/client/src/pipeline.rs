@@ -1,0 +1,118 @@
+//! The bulk interface: tagged operations in, verified completions out, many per message.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_protocol::{Network, SigningKey};
+use tokio::sync::mpsc;
+
+use crate::{
+    Completion,
+    route::{Backend, DirectBackend, GatewayBackend},
+    stream::TaggedOperation,
+};
+
+/// Calls of [`Pipeline::send`] that the task has not taken yet: a second of one call per payment.
+const MAX_QUEUED_SENDS: usize = 1 << 16;
+/// Operations without a reply: twice the largest window of a gateway, and about 80 MB.
+const MAX_OPEN_OPERATIONS: usize = 1 << 18;
+
+/// How operations reach the validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// Through the gateways of the network file, with failover.
+    Gateways,
+    /// To every validator, without a gateway.
+    Direct,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    pub route: Route,
+    /// How long an operation is resent, unchanged, before its last non-terminal reply is returned.
+    pub timeout: Duration,
+    /// The key that servers see. `None` is anonymous.
+    pub identity: Option<SigningKey>,
+    /// The index of the gateway that gets every operation while it answers. With `None`, each
+    /// account's address selects its gateway, which then has that account's recent certificates.
+    pub home_gateway: Option<usize>,
+    /// With `false`, a gateway's `overloaded` is returned at once, for a caller that has its own
+    /// retry budget.
+    pub resend_overloaded: bool,
+}
+
+impl ClientConfig {
+    pub fn new(route: Route) -> Self {
+        let timeout = Duration::from_secs(10);
+        Self { route, timeout, identity: None, home_gateway: None, resend_overloaded: true }
+    }
+}
+
+/// Sends operations to a background task. The task ends when the completion receiver is dropped, or
+/// when all clones are dropped and no operation is open.
+#[derive(Clone)]
+pub struct Pipeline {
+    operations: mpsc::Sender<Vec<TaggedOperation>>,
+    completions: mpsc::UnboundedSender<Vec<Completion>>,
+}
+
+impl Pipeline {
+    /// Starts connecting. Must be called within a Tokio runtime. The receiver holds at most two
+    /// completions for each operation that the caller has sent.
+    pub fn connect(
+        network: Arc<Network>,
+        config: ClientConfig,
+    ) -> (Self, mpsc::UnboundedReceiver<Vec<Completion>>) {
+        let (operations, input) = mpsc::channel(MAX_QUEUED_SENDS);
+        let (completions, receiver) = mpsc::unbounded_channel();
+        let output = completions.clone();
+        match config.route {
+            Route::Gateways => {
+                tokio::spawn(run(GatewayBackend::new(network, config), input, output))
+            }
+            Route::Direct => tokio::spawn(run(DirectBackend::new(network, &config), input, output)),
+        };
+        (Self { operations, completions }, receiver)
+    }
+
+    /// Queues `operations` without blocking, from any thread. Beyond the pipeline's bounds they
+    /// complete as overloaded.
+    pub fn send(&self, operations: Vec<TaggedOperation>) {
+        if let Err(error) = self.operations.try_send(operations) {
+            self.completions.send(shed_operations(error.into_inner())).ok();
+        }
+    }
+}
+
+fn shed_operations(operations: Vec<TaggedOperation>) -> Vec<Completion> {
+    let shed = |(tag, op): TaggedOperation| Completion { tag, reply: op.to_overloaded_reply() };
+    operations.into_iter().map(shed).collect()
+}
+
+async fn run(
+    mut backend: impl Backend,
+    mut input: mpsc::Receiver<Vec<TaggedOperation>>,
+    output: mpsc::UnboundedSender<Vec<Completion>>,
+) {
+    let mut sends = Vec::new();
+    let mut is_input_open = true;
+    while is_input_open || backend.get_open_count() > 0 {
+        tokio::select! {
+            count = input.recv_many(&mut sends, MAX_QUEUED_SENDS), if is_input_open => {
+                is_input_open = count > 0;
+            }
+            () = backend.wait_for_input() => {}
+            () = output.closed() => return,
+        }
+        let mut shed = Vec::new();
+        for mut operations in sends.drain(..) {
+            let capacity = MAX_OPEN_OPERATIONS.saturating_sub(backend.get_open_count());
+            shed.extend(shed_operations(operations.split_off(capacity.min(operations.len()))));
+            backend.submit_operations(operations);
+        }
+        let mut completions = backend.poll();
+        completions.append(&mut shed);
+        if !completions.is_empty() {
+            output.send(completions).ok();
+        }
+    }
+}

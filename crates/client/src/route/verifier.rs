@@ -1,0 +1,138 @@
+//! Checks everything in a gateway's reply that can be checked. Every terminal outcome can.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use quorumpay_crypto::sha256;
+use quorumpay_protocol::{
+    Certificate, EquivocationProof, Hash, HashedRecord, Network, Record, Signed, SignedTransfer,
+    codec, get_certified_indexes, message::ReadReply, verify_votes,
+};
+
+use crate::{
+    CertifiedTransfer, Failure, Operation, Outcome, Refusal, Reply, driver::ValidatorSet,
+    operation::build_read_request,
+};
+
+/// Remembered batch certificates: a minute of two gateways' batches, in 2 MB.
+const MAX_VERIFIED_CERTIFICATES: usize = 1 << 15;
+
+pub struct Verifier {
+    network: Arc<Network>,
+    /// Hashes of batch ids with their valid votes, so that a resubmission needs no signature check.
+    verified_certificates: HashSet<Hash>,
+}
+
+impl Verifier {
+    pub fn new(network: Arc<Network>) -> Self {
+        Self { network, verified_certificates: HashSet::default() }
+    }
+
+    /// Returns the record if all of its transfers are certified.
+    pub fn verify_record(&mut self, record: Record) -> Option<HashedRecord> {
+        let hashed = record.compute_hashes(self.network.get_id()).ok()?;
+        let (committee, batch_id) = (self.network.get_committee(), hashed.tree.get_batch_id());
+        let Record { leaf_count, indexes, votes, .. } = &hashed.record;
+        let hash = sha256(&[&batch_id.0, &codec::encode(votes)]);
+        let certified = if self.verified_certificates.contains(&hash) {
+            get_certified_indexes(committee, *leaf_count, votes)
+        } else {
+            let certified = verify_votes(committee, &batch_id, *leaf_count, votes).ok()?;
+            if self.verified_certificates.len() == MAX_VERIFIED_CERTIFICATES {
+                self.verified_certificates.clear();
+            }
+            self.verified_certificates.insert(hash);
+            certified
+        };
+        let is_certified = indexes.iter().all(|index| certified.contains(index));
+        is_certified.then_some(hashed)
+    }
+
+    /// Returns `None` if no honest gateway gives `reply` to `operation`.
+    pub fn verify_reply(
+        &self,
+        operation: &Operation,
+        reply: Reply<Box<Certificate>>,
+    ) -> Option<Reply> {
+        let network = &*self.network;
+        let verify = |certificate: Box<_>| CertifiedTransfer::verify(network, &certificate);
+        let mut reply = reply.try_map_certificate(verify).ok()?;
+        let is_valid = match (operation, &mut reply) {
+            (Operation::Submit { transfer, .. }, Reply::Outcome(outcome)) => {
+                self.verify_outcome(transfer, outcome)
+            }
+            (Operation::Submit { notify_spendable, .. }, Reply::Spendable | Reply::Failed(_)) => {
+                *notify_spendable
+            }
+            (Operation::Read { min_sequence, .. }, Reply::Account(state)) => {
+                state.next_sequence >= *min_sequence
+            }
+            (Operation::ReadSigned { address, nonce, .. }, Reply::SignedAccounts(replies)) => {
+                let hash = build_read_request(*address, *nonce).compute_hash();
+                remove_forged_reads(network, &hash, replies);
+                // An honest gateway returns q replies, of which at most f are forged.
+                replies.len() > network.get_committee().get_max_faulty()
+            }
+            (Operation::QuerySlot(slot), Reply::Slot(report)) => {
+                let is_genuine = |signed: &SignedTransfer| {
+                    signed.transfer.get_slot() == slot && signed.verify(network.get_id()).is_some()
+                };
+                match &report.transfers[..] {
+                    [] => true,
+                    [only] => is_genuine(only),
+                    [a, b] => a.transfer != b.transfer && is_genuine(a) && is_genuine(b),
+                    _ => false,
+                }
+            }
+            (Operation::SubmitCertificate(_), Reply::Acknowledged) => true,
+            (operation, Reply::Failed(Failure::InvalidCertificate)) => {
+                matches!(operation, Operation::SubmitCertificate(c) if c.verify(network).is_err())
+            }
+            (_, reply) => matches!(reply, Reply::Failed(_)),
+        };
+        is_valid.then_some(reply)
+    }
+
+    fn verify_outcome(
+        &self,
+        signed: &SignedTransfer,
+        outcome: &Outcome<CertifiedTransfer>,
+    ) -> bool {
+        let network_id = self.network.get_id();
+        match outcome {
+            // A final transfer arrives in a record.
+            Outcome::Final(_) => false,
+            Outcome::Superseded(certified) => {
+                let other = certified.get_transfer();
+                other.get_slot() == signed.transfer.get_slot() && *other != signed.transfer
+            }
+            Outcome::Invalid => signed.verify(network_id).is_none(),
+            Outcome::Refused(Refusal::Equivocation(other)) => {
+                EquivocationProof([signed.clone(), (**other).clone()]).verify(network_id)
+            }
+            Outcome::Refused(Refusal::InsufficientFunds)
+            | Outcome::Pending(_)
+            | Outcome::Overloaded => true,
+        }
+    }
+}
+
+/// Keeps the validly signed, one-account replies of distinct validators.
+pub fn remove_forged_reads(
+    network: &Network,
+    request_hash: &Hash,
+    replies: &mut Vec<Signed<ReadReply>>,
+) {
+    let committee = network.get_committee();
+    let (mut signers, mut signatures) = (ValidatorSet::default(), Vec::new());
+    replies.retain(|reply| {
+        let is_well_formed = reply.body.accounts.len() == 1 && !signers.contains(reply.signer);
+        signers.insert(reply.signer);
+        let signature = reply.prepare_signature(committee, request_hash).filter(|_| is_well_formed);
+        signatures.extend(signature);
+        signature.is_some()
+    });
+    for index in committee.get_prepared_keys().find_invalid(&signatures).into_iter().rev() {
+        replies.remove(index);
+    }
+}

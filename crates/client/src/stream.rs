@@ -1,0 +1,137 @@
+//! The binary protocol between a client and a gateway.
+//!
+//! A frame is a concatenation of messages: [`TaggedOperation`]s from the client, and
+//! [`GatewayMessage`]s from the gateway. Replies come in any order. The final transfers that a
+//! connection has in one batch share one copy of the votes and one Merkle cover.
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use quorumpay_protocol::{
+    Certificate, Hash, IndexSet, Vote,
+    codec::{self, DecodeError, read_list, read_validator_list},
+    limits::MAX_FRAME_BYTES,
+};
+use quorumpay_transport::ConnectionOptions;
+
+use crate::{CertifiedTransfer, Operation, Outcome, Reply};
+
+/// The protocol name and version that the TLS handshake negotiates.
+pub const GATEWAY_PROTOCOL: &str = "quorumpay-gateway/1";
+/// A frame ends with the first message that takes it past this size: about 430 payments.
+const TARGET_FRAME_BYTES: usize = 64 << 10;
+/// A client's frame: the target size plus the largest transfer (440 KB) and its votes.
+const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
+
+/// The client's end of a connection. Keepalives are rare because a gateway has 25,000 clients; a
+/// client detects a stalled gateway by its unanswered operations.
+pub const CLIENT_OPTIONS: ConnectionOptions = ConnectionOptions {
+    keepalive_interval: Duration::from_secs(10),
+    receive_timeout: Duration::from_secs(30),
+    ..ConnectionOptions::new(GATEWAY_PROTOCOL, MAX_FRAME_BYTES)
+};
+/// The gateway's end of a connection.
+pub const GATEWAY_OPTIONS: ConnectionOptions = ConnectionOptions {
+    max_frame_length: MAX_CLIENT_FRAME_BYTES,
+    send_timeout: Duration::from_secs(5),
+    ..CLIENT_OPTIONS
+};
+
+/// An operation and the tag that its replies carry.
+pub type TaggedOperation = (u64, Operation);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GatewayMessage {
+    /// The only form of [`Outcome::Final`].
+    Final(FinalTransfers),
+    Reply {
+        tag: u64,
+        reply: Reply<Box<Certificate>>,
+    },
+}
+
+/// A record without its transfers, which the client has.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalTransfers {
+    /// The tag of the transfer at each of `indexes`.
+    #[borsh(deserialize_with = "read_list")]
+    pub tags: Vec<u64>,
+    pub leaf_count: u16,
+    pub indexes: IndexSet,
+    #[borsh(deserialize_with = "read_list")]
+    pub cover: Vec<Hash>,
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub votes: Arc<[Vote]>,
+}
+
+/// Packs messages into frames.
+#[derive(Default)]
+pub struct FrameBuilder {
+    frames: Vec<Bytes>,
+    buffer: Vec<u8>,
+}
+
+impl FrameBuilder {
+    pub fn push_operation(&mut self, tag: u64, operation: &Operation) {
+        self.push_message(&(tag, operation));
+    }
+
+    /// Appends the replies of one connection, in order. Adjacent final transfers of one record
+    /// become one message.
+    pub fn push_replies(&mut self, replies: impl IntoIterator<Item = (u64, Reply)>) {
+        let mut replies = replies.into_iter().peekable();
+        while let Some((tag, reply)) = replies.next() {
+            let Reply::Outcome(Outcome::Final(CertifiedTransfer { record, index, .. })) = reply
+            else {
+                let reply = reply.map_certificate(|certified| certified.to_certificate().into());
+                self.push_message(&GatewayMessage::Reply { tag, reply });
+                continue;
+            };
+            let (mut tags, mut indexes) = (vec![tag], IndexSet::from_iter([index]));
+            while let Some((tag, Reply::Outcome(Outcome::Final(next)))) = replies.peek()
+                && Arc::ptr_eq(&next.record, &record)
+                && next.index >= indexes.get_end()
+            {
+                tags.push(*tag);
+                indexes.push(next.index);
+                replies.next();
+            }
+            self.push_message(&GatewayMessage::Final(FinalTransfers {
+                tags,
+                leaf_count: record.record.leaf_count,
+                cover: record.tree.get_cover(indexes.iter()),
+                indexes,
+                votes: record.record.votes.clone(),
+            }));
+        }
+    }
+
+    /// Returns the frames, and leaves the builder empty.
+    pub fn take_frames(&mut self) -> Vec<Bytes> {
+        if !self.buffer.is_empty() {
+            self.finish_frame();
+        }
+        std::mem::take(&mut self.frames)
+    }
+
+    fn push_message(&mut self, message: &impl BorshSerialize) {
+        codec::encode_into(message, &mut self.buffer);
+        if self.buffer.len() >= TARGET_FRAME_BYTES {
+            self.finish_frame();
+        }
+    }
+
+    fn finish_frame(&mut self) {
+        self.frames.push(std::mem::take(&mut self.buffer).into());
+    }
+}
+
+/// Decodes the messages of one frame.
+pub fn decode_frame<M: BorshDeserialize>(mut frame: &[u8]) -> Result<Vec<M>, DecodeError> {
+    let mut messages = Vec::new();
+    while !frame.is_empty() {
+        messages.push(M::deserialize(&mut frame)?);
+    }
+    Ok(messages)
+}

@@ -1,0 +1,97 @@
+//! Requests to one validator, for tools that need no quorum.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use quorumpay_protocol::{
+    Network, SigningKey, ValidatorIndex,
+    codec::{self, DecodeError},
+    limits::MAX_FRAME_BYTES,
+    message::{Envelope, Request, Response, VALIDATOR_PROTOCOL},
+};
+use quorumpay_transport::{ConnectionOptions, FrameReceiver, FrameSender, TransportError};
+use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
+
+/// The client's end of a connection to a validator.
+pub const VALIDATOR_OPTIONS: ConnectionOptions =
+    ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ConnectionError {
+    #[error("validator {0} is not in the committee")]
+    UnknownValidator(ValidatorIndex),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("invalid response: {0}")]
+    Malformed(#[from] DecodeError),
+}
+
+type ResponseSender = oneshot::Sender<Result<Response, ConnectionError>>;
+/// The unanswered requests by id, or why the connection ended.
+type OpenRequests = Mutex<Result<HashMap<u64, ResponseSender>, ConnectionError>>;
+
+/// One connection, which does not reconnect. Dropping it closes the connection.
+pub struct ValidatorConnection {
+    sender: FrameSender,
+    requests: Arc<OpenRequests>,
+    next_id: AtomicU64,
+    _receive_task: AbortOnDropHandle<()>,
+}
+
+impl ValidatorConnection {
+    /// Connects to the validator's endpoint in the network file. With an `identity`, the validator
+    /// learns the client's key.
+    pub async fn connect(
+        network: &Network,
+        validator: ValidatorIndex,
+        identity: Option<&SigningKey>,
+    ) -> Result<Self, ConnectionError> {
+        let entry = network.get_file().validators.get(usize::from(validator));
+        let entry = entry.ok_or(ConnectionError::UnknownValidator(validator))?;
+        let (endpoint, key) = (&entry.endpoint, entry.public_key);
+        let (receiver, sender) =
+            quorumpay_transport::connect(endpoint, key, identity, VALIDATOR_OPTIONS).await?;
+        let requests = Arc::new(Mutex::new(Ok(HashMap::default())));
+        let task = AbortOnDropHandle::new(tokio::spawn(run_receiver(receiver, requests.clone())));
+        Ok(Self { sender, requests, next_id: AtomicU64::new(0), _receive_task: task })
+    }
+
+    /// Returns the response to `request`. Calls may be concurrent, and have no timeout.
+    pub async fn send_request(&self, request: Request) -> Result<Response, ConnectionError> {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let (response_sender, response) = oneshot::channel();
+        self.requests.lock().as_mut().map_err(|error| error.clone())?.insert(id, response_sender);
+        // If the connection is closed, the receive task reports why.
+        self.sender.send(codec::encode(&Envelope { id, body: request }).into()).await.ok();
+        response.await.unwrap_or(Err(TransportError::ClosedLocally.into()))
+    }
+}
+
+async fn run_receiver(mut receiver: FrameReceiver, requests: Arc<OpenRequests>) {
+    let error = loop {
+        match receive_response(&mut receiver).await {
+            Ok(Envelope { id, body }) => {
+                let sender = requests.lock().as_mut().ok().and_then(|open| open.remove(&id));
+                if let Some(sender) = sender {
+                    sender.send(Ok(body)).ok();
+                }
+            }
+            Err(error) => break error,
+        }
+    };
+    let unanswered = std::mem::replace(&mut *requests.lock(), Err(error.clone()));
+    for sender in unanswered.unwrap_or_default().into_values() {
+        sender.send(Err(error.clone())).ok();
+    }
+}
+
+async fn receive_response(
+    receiver: &mut FrameReceiver,
+) -> Result<Envelope<Response>, ConnectionError> {
+    Ok(codec::decode(&receiver.receive().await?)?)
+}
