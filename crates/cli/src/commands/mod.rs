@@ -1,11 +1,14 @@
 //! One module for each command, with an `Arguments` type and a `run` function.
 
 mod completions;
+mod relay;
 
 use crate::{console::Console, error::CommandResult};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run the relay that starts one validator and keeps it current.
+    Relay(relay::Arguments),
     /// Print a shell completion script.
     Completions(completions::Arguments),
 }
@@ -13,6 +16,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, console: Console) -> CommandResult {
         match self {
+            Self::Relay(arguments) => relay::run(arguments),
             Self::Completions(arguments) => completions::run(arguments, console),
         }
     }
