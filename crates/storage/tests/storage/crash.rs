@@ -158,3 +158,18 @@ fn loss_stays_visible_until_the_recovery_marker_is_durable() {
         assert!(result.is_ok() || operation_count < 23, "the range must cover every operation");
     }
 }
+
+#[test]
+fn open_syncs_the_names_that_a_killed_process_left_unsynced() {
+    for seed in 0..20 {
+        let fixture = Fixture::new(seed);
+        fixture.create_log(1);
+        for (disk, name) in [(&fixture.data, FIRST_SEGMENT), (&fixture.key, "watermark")] {
+            disk.rename_file(name, "earlier-name").unwrap();
+            disk.sync_directory().unwrap();
+            disk.rename_file("earlier-name", name).unwrap();
+        }
+        commit_payloads(&mut fixture.open_log().unwrap().0, 1..2);
+        assert_eq!(fixture.restart(), (make_payloads(0..2), Integrity::Intact));
+    }
+}
