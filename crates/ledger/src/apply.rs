@@ -64,13 +64,10 @@ impl Ledger {
         leaves: &[Leaf],
         source: RecordSource,
     ) -> ApplyResult {
-        if source == RecordSource::Live {
-            let limit = if self.deferred.is_full() { 0 } else { MAX_BLOCKED_LIVE_TRANSFERS };
-            let is_new = |leaf: &&Leaf| self.is_blocked(leaf) && !self.is_deferred(leaf);
-            if leaves.iter().filter(is_new).count() > limit {
-                return ApplyResult::Declined;
-            }
+        if source == RecordSource::Live && self.decide_to_decline(leaves) {
+            return ApplyResult::Declined;
         }
+        let previous_count = self.applied_count;
         let mut released = Vec::new();
         let blocked = self.apply_step(tree, votes, leaves, &mut released);
         let mut is_kept = true;
@@ -87,10 +84,22 @@ impl Ledger {
         let indexes = leaves.iter().map(|(index, _)| *index).collect();
         let id = tree.get_batch_id().compute_record_id(&indexes);
         match blocked.iter().all(|leaf| self.check_debit(&leaf.1) == Err(RefusalReason::Applied)) {
+            true if self.applied_count == previous_count => ApplyResult::Duplicate(id),
             true => ApplyResult::Applied(id),
             false if is_kept => ApplyResult::Deferred(id),
             false => ApplyResult::Declined,
         }
+    }
+
+    /// Returns whether a live record is left to catch-up. After one such record, nothing more is
+    /// deferred until catch-up has emptied the deferred set.
+    fn decide_to_decline(&mut self, leaves: &[Leaf]) -> bool {
+        let is_new = |leaf: &&Leaf| self.is_blocked(leaf) && !self.is_deferred(leaf);
+        let blocked_count = leaves.iter().filter(is_new).count();
+        self.is_far_behind = blocked_count > MAX_BLOCKED_LIVE_TRANSFERS
+            || self.deferred.is_full()
+            || (self.is_far_behind && !self.deferred.is_empty());
+        self.is_far_behind && blocked_count > 0
     }
 
     #[inline]

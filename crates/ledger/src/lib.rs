@@ -27,7 +27,7 @@ use quorumpay_protocol::{
 
 pub use crate::{
     apply::RecordSource,
-    locks::{Proposal, TransferLocation},
+    locks::{Proposal, RecentLock, TransferLocation},
     log::{ArchiveEntry, Changes, decode_lock_entry},
     query::{Counts, SlotLocation},
     resolve::Resolution,
@@ -64,6 +64,8 @@ pub struct Ledger {
     accounts: AccountTable,
     locks: Locks,
     deferred: DeferredSet,
+    /// Whether live records with blocked transfers are declined. It need not be durable.
+    is_far_behind: bool,
     roster: Roster,
     archive: ArchiveCursor,
     applied_count: u64,
@@ -99,6 +101,7 @@ impl Ledger {
             accounts,
             locks: Locks::default(),
             deferred: DeferredSet::default(),
+            is_far_behind: false,
             roster: Roster::default(),
             archive: ArchiveCursor::default(),
             applied_count: 0,

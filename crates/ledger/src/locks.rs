@@ -41,8 +41,9 @@ impl Proposal {
     }
 }
 
-#[derive(Clone)]
-pub(crate) struct RecentLock {
+/// A lock that points into its batch.
+#[derive(Clone, Debug)]
+pub struct RecentLock {
     proposal: Arc<Proposal>,
     position: usize,
     locked_at: Duration,
@@ -82,7 +83,7 @@ pub(crate) struct ArchivedSlot {
 /// Where a signed transfer is kept.
 #[derive(Clone, Debug)]
 pub enum TransferLocation {
-    Memory(Box<SignedTransfer>),
+    Memory(RecentLock),
     /// An entry number of the lock archive.
     Archive(u64),
 }

@@ -57,8 +57,12 @@ impl Ledger {
             .then(|| account.get_last_record())
     }
 
-    pub fn locate_slot(&self, slot: &Slot) -> SlotLocation {
-        let account = self.accounts.find(&slot.sender);
+    pub fn locate_slots(&self, slots: &[Slot]) -> Vec<SlotLocation> {
+        let accounts = self.accounts.find_many(slots.iter().map(|slot| &slot.sender));
+        slots.iter().zip(accounts).map(|(slot, account)| self.locate_slot(slot, account)).collect()
+    }
+
+    fn locate_slot(&self, slot: &Slot, account: Option<AccountIndex>) -> SlotLocation {
         let next_sequence = account.map_or(0, |account| self.accounts[account].next_sequence);
         if slot.sequence < next_sequence {
             return SlotLocation::Applied;
@@ -71,7 +75,7 @@ impl Ledger {
 
     fn locate_lock(&self, account: AccountIndex) -> Option<TransferLocation> {
         if let Some(lock) = self.get_recent_lock(account) {
-            return Some(TransferLocation::Memory(Box::new(lock.get_transfer().clone())));
+            return Some(TransferLocation::Memory(lock.clone()));
         }
         let archived = self.get_archived_slot(account)?;
         archived
@@ -84,10 +88,15 @@ impl Ledger {
         Some(self.get_archived_slot(account)?.proof?.map(TransferLocation::Archive))
     }
 
-    /// Returns whether `entry` of the lock archive is the lock of `slot`, without a proof.
-    pub fn is_pending_lock(&self, slot: &Slot, entry: u64) -> bool {
-        let archived = self.accounts.find(&slot.sender).and_then(|a| self.get_archived_slot(a));
-        archived.is_some_and(|archived| archived.entry == Some(entry) && archived.proof.is_none())
+    /// Of the `slots` of consecutive entries of the lock archive from `start`, returns those that
+    /// are still locked on their entry and have no proof.
+    pub fn filter_pending_locks(&self, start: u64, slots: &[Slot]) -> Vec<Slot> {
+        let accounts = self.accounts.find_many(slots.iter().map(|slot| &slot.sender));
+        let pending = (start..).zip(slots).zip(accounts).filter_map(|((entry, slot), account)| {
+            let archived = self.get_archived_slot(account?)?;
+            (archived.entry == Some(entry) && archived.proof.is_none()).then_some(*slot)
+        });
+        pending.collect()
     }
 
     /// Lists, for the first `limit` locked accounts from `start`, the locked transfer, or both

@@ -2,6 +2,7 @@
 
 mod completions;
 mod relay;
+mod validator;
 
 use crate::{console::Console, error::CommandResult};
 
@@ -9,6 +10,8 @@ use crate::{console::Console, error::CommandResult};
 pub enum Command {
     /// Run the relay that starts one validator and keeps it current.
     Relay(relay::Arguments),
+    /// Initialize, run, back up or restore a validator.
+    Validator(validator::Arguments),
     /// Print a shell completion script.
     Completions(completions::Arguments),
 }
@@ -17,6 +20,7 @@ impl Command {
     pub fn run(self, console: Console) -> CommandResult {
         match self {
             Self::Relay(arguments) => relay::run(arguments),
+            Self::Validator(arguments) => validator::run(arguments, console),
             Self::Completions(arguments) => completions::run(arguments, console),
         }
     }

@@ -1,0 +1,53 @@
+//! `quorumpay validator`.
+
+use std::path::PathBuf;
+
+use quorumpay_storage::BackupSummary;
+use quorumpay_validator::Config;
+use serde_json::json;
+
+use crate::{console::Console, error::CommandResult};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The validator's configuration file.
+    #[arg(long, global = true, default_value = "validator.toml")]
+    config: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create the log of a validator that has never run.
+    Init,
+    /// Run the validator until SIGINT or SIGTERM.
+    Run,
+    /// Copy the state of a validator, which may be running, into an empty directory.
+    Backup { destination: PathBuf },
+    /// Replace the state of a stopped validator with a backup. Its next start is a recovery.
+    Restore { backup: PathBuf },
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    let config = Config::load(&arguments.config)?;
+    let print_summary = |action: &str, BackupSummary { commit_count, byte_count }| {
+        let result = json!({ "commit_count": commit_count, "byte_count": byte_count });
+        let text = format!("{action} {byte_count} bytes, up to commit {commit_count}.");
+        Ok(console.print_result(&result, &text)?)
+    };
+    match arguments.command {
+        Command::Init => {
+            quorumpay_validator::initialize(&config)?;
+            let text = format!("Created the log in {}.", config.data_directory.display());
+            Ok(console.print_result(&json!({ "data_directory": config.data_directory }), &text)?)
+        }
+        Command::Run => Ok(quorumpay_validator::run(&config)?),
+        Command::Backup { destination } => {
+            print_summary("Copied", quorumpay_validator::create_backup(&config, &destination)?)
+        }
+        Command::Restore { backup } => {
+            print_summary("Restored", quorumpay_validator::restore_backup(&config, &backup)?)
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! The QuorumPay validator. It only listens: it never opens a connection.
+//!
+//! [`Validator`] is the logic, without I/O. [`Store`] makes its commits durable, and
+//! [`Maintenance`] does the slow disk work beside that. [`run`] gives each of them a thread;
+//! [`InlineValidator`] calls them in turn, for tests.
+
+mod admin;
+mod config;
+mod inline;
+mod machine;
+mod maintenance;
+mod server;
+mod store;
+
+pub use admin::{create_backup, initialize, restore_backup};
+pub use config::{Config, PublicKey};
+pub use inline::InlineValidator;
+pub use machine::{
+    Class, Client, Commit, Completion, ConnectionId, Effect, Event, Job, Output, Reply, Role,
+    Settings, Validator,
+};
+pub use maintenance::Maintenance;
+pub use server::run;
+pub use store::{Committed, Disks, OpenError, Opened, SnapshotRequest, Store};

@@ -1,0 +1,160 @@
+//! Admission control. Each class of work has a budget of unanswered requests, which its
+//! connections divide fairly. A request beyond that is refused at once, before it costs anything.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use quorumpay_protocol::{
+    limits::TARGET_LIST_BYTES,
+    message::{Envelope, Rejection, Request},
+    recovery::RecoveryInput,
+};
+
+/// The fixed cost of a request, mostly its signature, in frame bytes that cost as much CPU time.
+const REQUEST_COST: usize = 2 << 10;
+/// How long a connection is refused after it has sent an invalid signature.
+const PENALTY_DURATION: Duration = Duration::from_secs(1);
+
+/// Never reused while the process runs.
+pub type ConnectionId = u64;
+
+/// Who is at the other end of a connection, by its TLS identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A gateway that the operator lists.
+    Gateway,
+    /// This validator's own relay.
+    Relay,
+    Public,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Client {
+    pub connection: ConnectionId,
+    pub role: Role,
+}
+
+/// Classes have separate budgets, queues and workers, so none can exhaust another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Class {
+    /// Votes, certificates and reads of listed gateways.
+    Gateway,
+    /// The same for all unlisted connections.
+    Public,
+    /// Everything from the validator's own relay.
+    Relay,
+    /// Lookups, archive reads, reports and audits for anyone else.
+    Query,
+}
+
+impl Class {
+    pub const COUNT: usize = 4;
+    pub const ALL: [Self; Self::COUNT] = [Self::Gateway, Self::Public, Self::Relay, Self::Query];
+
+    /// Returns the bound on the cost of unanswered requests, which is about their frame bytes.
+    fn get_budget(self) -> usize {
+        match self {
+            // 115,000 transfers: over 100 ms of the highest rate. Gateways limit their own window.
+            Self::Gateway => 16 << 20,
+            // 4,000 single transfers: about 100 ms of one worker.
+            Self::Public => 8 << 20,
+            // A pipeline of full record lists for each worker, or for each lagging peer.
+            Self::Relay | Self::Query => 64 << 20,
+        }
+    }
+}
+
+/// An admitted request. It holds its share of the budget until it is answered.
+#[must_use]
+pub(super) struct Ticket {
+    pub connection: ConnectionId,
+    pub request_id: u64,
+    pub class: Class,
+    pub cost: usize,
+}
+
+#[derive(Default)]
+struct Usage {
+    total: usize,
+    by_connection: HashMap<ConnectionId, usize>,
+}
+
+#[derive(Default)]
+pub(super) struct Admission {
+    usage: [Usage; Class::COUNT],
+    penalties: HashMap<ConnectionId, Duration>,
+}
+
+impl Admission {
+    pub fn admit(
+        &mut self,
+        now: Duration,
+        Client { connection, role }: Client,
+        request: &Envelope<Request>,
+        frame_bytes: usize,
+    ) -> Result<Ticket, Rejection> {
+        let class = classify_request(role, &request.body)?;
+        let cost = REQUEST_COST + frame_bytes + estimate_reply_cost(&request.body);
+        let (usage, budget) = (&mut self.usage[class as usize], class.get_budget());
+        let own_cost = usage.by_connection.get(&connection).copied().unwrap_or(0);
+        // Above half of the budget, the busy connections leave one share for a newcomer.
+        let fair_share = budget / (usage.by_connection.len() + 1);
+        let is_fair = own_cost == 0 || usage.total < budget / 2 || own_cost + cost <= fair_share;
+        let is_penalized = self.penalties.get(&connection).is_some_and(|end| now < *end);
+        if usage.total >= budget || !is_fair || is_penalized {
+            return Err(Rejection::Overloaded);
+        }
+        usage.total += cost;
+        usage.by_connection.insert(connection, own_cost + cost);
+        Ok(Ticket { connection, request_id: request.id, class, cost })
+    }
+
+    pub fn release(&mut self, ticket: &Ticket) {
+        let usage = &mut self.usage[ticket.class as usize];
+        usage.total -= ticket.cost;
+        let own_cost = usage.by_connection.get_mut(&ticket.connection).expect("it has a ticket");
+        *own_cost -= ticket.cost;
+        if *own_cost == 0 {
+            usage.by_connection.remove(&ticket.connection);
+        }
+    }
+
+    pub fn penalize(&mut self, now: Duration, connection: ConnectionId) {
+        self.penalties.insert(connection, now + PENALTY_DURATION);
+    }
+
+    pub fn expire_penalties(&mut self, now: Duration) {
+        self.penalties.retain(|_, end| now < *end);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.usage.iter().all(|usage| usage.total == 0)
+    }
+}
+
+fn classify_request(role: Role, request: &Request) -> Result<Class, Rejection> {
+    use Request::{Apply, Certify, Read, Recover, Vote};
+    match (role, request) {
+        (Role::Relay, _) => Ok(Class::Relay),
+        (_, Recover(_)) => Err(Rejection::Unauthorized),
+        (Role::Gateway, Vote(_) | Certify(_) | Apply(_) | Read(_)) => Ok(Class::Gateway),
+        (Role::Public, Vote(_) | Certify(_) | Apply(_) | Read(_)) => Ok(Class::Public),
+        _ => Ok(Class::Query),
+    }
+}
+
+/// Returns the cost of a request whose work is not proportional to its size.
+fn estimate_reply_cost(request: &Request) -> usize {
+    /// A record of average size, expanded.
+    const RECORD_BYTES: usize = 64 << 10;
+    match request {
+        Request::FetchRecords(positions) => (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES),
+        Request::QuerySlots(slots) => slots.len() * 256,
+        Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
+        Request::GetCertificate(_) | Request::Audit { .. } | Request::ListLocks { .. } => {
+            RECORD_BYTES
+        }
+        Request::Report { .. } | Request::Recover(RecoveryInput::Page(_)) => 4 * RECORD_BYTES,
+        _ => 0,
+    }
+}

@@ -1,0 +1,265 @@
+//! The validator's logic, as a deterministic state machine without I/O.
+//!
+//! Its host feeds it [`Event`]s, calls [`Validator::run_step`] while that returns true, and carries
+//! out each [`Effect`]. Every step is short, so a vote never waits long behind other work. A reply
+//! that reveals state leaves only inside a [`Commit`], which only the log can open.
+
+mod admission;
+mod applying;
+mod effect;
+mod history;
+mod outbox;
+mod queries;
+mod recovery;
+mod reports;
+mod scheduler;
+mod settings;
+mod voting;
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_ledger::Ledger;
+use quorumpay_protocol::{
+    Network, Signed, Statement, ValidatorIndex,
+    message::{Envelope, Rejection, Request, Response, Status},
+    recovery::{Phase, RecoveryInput},
+};
+use quorumpay_storage::ArchiveReader;
+use rand_chacha::ChaCha20Rng;
+
+use self::{
+    admission::{Admission, Ticket},
+    effect::JobResult,
+    outbox::Outbox,
+    recovery::Recovery,
+    scheduler::{Scheduler, Task},
+    voting::VotePipeline,
+};
+pub use self::{
+    admission::{Class, Client, ConnectionId, Role},
+    effect::{Commit, Completion, Effect, Event, Job, Output, Reply},
+    settings::Settings,
+};
+
+/// How often old locks move to disk and expired batches are dropped.
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Readers for jobs. They see an entry once the commit that holds it is durable.
+#[derive(Clone)]
+pub(crate) struct Archives {
+    pub records: ArchiveReader,
+    pub locks: ArchiveReader,
+}
+
+pub struct Validator {
+    network: Arc<Network>,
+    index: ValidatorIndex,
+    settings: Settings,
+    ledger: Ledger,
+    archives: Archives,
+    admission: Admission,
+    scheduler: Scheduler,
+    pipelines: [VotePipeline; Class::COUNT],
+    recovery: Recovery,
+    outbox: Outbox,
+    rng: ChaCha20Rng,
+    is_disk_full: bool,
+    /// The time of the call in progress.
+    now: Duration,
+    next_housekeeping: Duration,
+}
+
+impl Validator {
+    pub(crate) fn new(
+        ledger: Ledger,
+        index: ValidatorIndex,
+        archives: Archives,
+        settings: Settings,
+        log_bytes: u64,
+        rng: ChaCha20Rng,
+    ) -> Self {
+        let mut validator = Self {
+            network: ledger.get_network().clone(),
+            index,
+            settings,
+            ledger,
+            archives,
+            admission: Admission::default(),
+            scheduler: Scheduler::default(),
+            pipelines: Default::default(),
+            recovery: Recovery::default(),
+            outbox: Outbox::new(log_bytes),
+            rng,
+            is_disk_full: false,
+            now: Duration::ZERO,
+            next_housekeeping: Duration::ZERO,
+        };
+        validator.start_attempt();
+        validator
+    }
+
+    pub fn handle_event(&mut self, now: Duration, event: Event) {
+        self.now = now;
+        match event {
+            Event::Request { client, request, frame_bytes } => {
+                self.admit_request(client, request, frame_bytes);
+            }
+            Event::Completed(Completion(class, result)) => match result {
+                JobResult::Votes(serial, batches) => self.finish_votes(class, serial, batches),
+                JobResult::Records(serial, records) => {
+                    self.scheduler.fill_records(class, serial, records)
+                }
+                JobResult::RecordIds(ids) => self.load_settled_records(ids),
+                JobResult::Resume(task) => self.scheduler.push_back(class, task),
+            },
+            Event::Committed => self.outbox.finish_commit(),
+            Event::DiskFull(is_full) => self.is_disk_full = is_full,
+        }
+    }
+
+    fn admit_request(&mut self, client: Client, request: Envelope<Request>, frame_bytes: usize) {
+        match self.admission.admit(self.now, client, &request, frame_bytes) {
+            Err(rejection) => self.outbox.push_rejection(client.connection, request.id, rejection),
+            Ok(ticket) => match request.body {
+                Request::Apply(records) => self.start_records(ticket, records),
+                body => self.scheduler.push_back(ticket.class, Task::Request(ticket, body)),
+            },
+        }
+    }
+
+    /// Does one short piece of work, and returns false if there was none.
+    pub fn run_step(&mut self, now: Duration) -> bool {
+        self.now = now;
+        if self.is_backlogged() {
+            return false;
+        }
+        if Class::ALL.into_iter().any(|class| self.dispatch_votes(class)) {
+            return true;
+        }
+        if now >= self.next_housekeeping {
+            self.run_housekeeping();
+            return true;
+        }
+        let Some(task) = self.scheduler.pop_ready() else { return false };
+        match task {
+            Task::Request(ticket, request) => self.serve_request(ticket, request),
+            Task::Respond(ticket, response) => self.respond(ticket, response),
+            Task::Apply(task) => self.apply_next_record(task),
+            Task::ExpandRecords(task) => self.expand_next_record(task),
+            Task::ExtractCertificate(ticket, slot, payload) => {
+                self.extract_certificate(ticket, &slot, &payload);
+            }
+            Task::FilterLocks(ticket, start, slots) => self.filter_locks(ticket, start, slots),
+            Task::StoreProofs(ticket, proofs) => self.store_proofs(ticket, proofs),
+            Task::SignReport(ticket, challenge, page) => self.sign_report(ticket, &challenge, page),
+            Task::AdoptPage(ticket, page) => self.adopt_page(ticket, page),
+        }
+        true
+    }
+
+    fn serve_request(&mut self, ticket: Ticket, request: Request) {
+        if let Err(rejection) = self.check_available(&request) {
+            return self.reject(ticket, rejection);
+        }
+        match request {
+            Request::Vote(batch) => self.stage_batch(ticket, batch),
+            Request::Certify(certificate) => self.apply_certificate(ticket, certificate),
+            Request::Apply(_) => unreachable!("admit_request queues records as Task::Apply"),
+            Request::Read(request) => self.read_accounts(ticket, &request),
+            Request::QuerySlots(slots) => self.query_slots(ticket, &slots),
+            Request::GetCertificate(slot) => self.find_certificate(ticket, slot),
+            Request::SubmitProofs(proofs) => self.verify_proofs(ticket, proofs),
+            Request::ListRecords { start, limit } => self.list_records(ticket, start, limit),
+            Request::FetchRecords(positions) => self.fetch_records(ticket, positions),
+            Request::ListLocks { cursor } => self.list_locks(ticket, cursor),
+            Request::Announce(announcements) => match self.record_announcements(announcements) {
+                Ok(()) => self.respond(ticket, Response::Done),
+                Err(rejection) => self.reject(ticket, rejection),
+            },
+            Request::Attest(challenge) => self.sign_attestation(ticket, &challenge),
+            Request::Report { challenge, announcements, start } => {
+                self.start_report(ticket, challenge, announcements, start);
+            }
+            Request::Recover(input) => self.handle_recovery_input(ticket, input),
+            Request::GetStatus => self.respond(ticket, Response::Status(self.get_status())),
+            Request::Audit { start, seed, bucket } => {
+                let page = self.ledger.audit_accounts(start, seed, bucket);
+                self.respond(ticket, Response::Audit(page));
+            }
+        }
+    }
+
+    fn check_available(&self, request: &Request) -> Result<(), Rejection> {
+        match request {
+            Request::Vote(_) | Request::Report { .. } => {
+                self.check_active().and(self.check_writable())
+            }
+            // A validator that may have forgotten a lock must not call its slot unlocked.
+            Request::Read(_) | Request::QuerySlots(_) => self.check_active(),
+            Request::Recover(RecoveryInput::Page(_) | RecoveryInput::Chain { .. })
+            | Request::Announce(_)
+            | Request::SubmitProofs(_) => self.check_writable(),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_active(&self) -> Result<(), Rejection> {
+        (self.get_phase() == Phase::Active).then_some(()).ok_or(Rejection::NotActive)
+    }
+
+    fn check_writable(&self) -> Result<(), Rejection> {
+        (!self.is_disk_full).then_some(()).ok_or(Rejection::DiskFull)
+    }
+
+    fn run_housekeeping(&mut self) {
+        self.admission.expire_penalties(self.now);
+        self.pipelines.iter_mut().for_each(|pipeline| pipeline.expire_batches(self.now));
+        let has_more = !self.is_disk_full && self.ledger.archive_old_locks(self.now);
+        // A backlog of old locks is worked off in slices, with time for requests between them.
+        self.next_housekeeping = self.now + HOUSEKEEPING_INTERVAL / if has_more { 25 } else { 1 };
+    }
+
+    /// Returns when [`Self::run_step`] or [`Self::poll_effect`] has work without a further event.
+    pub fn get_next_timeout(&self) -> Duration {
+        if self.is_backlogged() {
+            return self.now + HOUSEKEEPING_INTERVAL;
+        }
+        let dispatches = Class::ALL.into_iter().filter_map(|class| self.get_dispatch_time(class));
+        dispatches.chain(self.get_commit_time()).fold(self.next_housekeeping, Duration::min)
+    }
+
+    /// Performs one step of the snapshot that a commit has started. See [`crate::Maintenance`].
+    pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
+        let chunk = self.ledger.continue_snapshot();
+        self.outbox.is_snapshot_running = chunk.is_some();
+        chunk
+    }
+
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn get_status(&self) -> Status {
+        let counts = self.ledger.get_counts();
+        Status {
+            phase: self.get_phase(),
+            incarnation: self.ledger.get_roster().get_incarnation(self.index),
+            is_disk_full: self.is_disk_full,
+            account_count: counts.accounts,
+            record_count: self.ledger.get_archive_cursor().record_count,
+            applied_count: counts.applied_transfers,
+            deferred_count: counts.deferred_transfers,
+            lock_count: counts.locks,
+            proof_count: counts.proofs,
+        }
+    }
+
+    /// Returns whether every admitted request has been answered.
+    pub fn is_idle(&self) -> bool {
+        self.admission.is_empty() && self.outbox.is_empty()
+    }
+
+    fn sign_statement<T: Statement>(&self, context: &T::Context, body: T) -> Signed<T> {
+        Signed::sign(self.network.get_committee(), self.index, &self.settings.key, context, body)
+    }
+}

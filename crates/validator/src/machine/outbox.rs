@@ -1,0 +1,138 @@
+//! Group commit: collects replies, and decides when they and the ledger's changes go to the log.
+//!
+//! One commit is in flight at a time. A listed gateway's vote starts the next at once. Everything
+//! else rides along with such a commit if one comes soon, because a sync of its own would delay
+//! the next vote.
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use quorumpay_protocol::message::{Envelope, Rejection, Response};
+use quorumpay_storage::Uncommitted;
+use rand::Rng;
+
+use super::{
+    Class, Commit, ConnectionId, Effect, Job, Output, Reply, Validator, admission::Ticket,
+};
+
+/// The longest time from one sync to the next while anything waits.
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
+/// No new work starts while this much waits for a slow disk, so the admission budgets fill up.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+
+pub(super) struct Outbox {
+    immediate: VecDeque<Output>,
+    withheld: Uncommitted<Vec<Output>>,
+    /// The admission cost of the withheld replies.
+    withheld_cost: usize,
+    is_urgent: bool,
+    is_commit_running: bool,
+    last_sync: Option<Duration>,
+    /// Log bytes since the start of the last snapshot.
+    log_bytes: u64,
+    pub is_snapshot_running: bool,
+}
+
+impl Outbox {
+    pub fn new(log_bytes: u64) -> Self {
+        Self {
+            immediate: VecDeque::new(),
+            withheld: Uncommitted::new(Vec::new()),
+            withheld_cost: 0,
+            is_urgent: false,
+            is_commit_running: false,
+            last_sync: None,
+            log_bytes,
+            is_snapshot_running: false,
+        }
+    }
+
+    pub fn push_rejection(&mut self, connection: ConnectionId, id: u64, rejection: Rejection) {
+        let response = Envelope { id, body: Response::Rejected(rejection) };
+        self.immediate.push_back(Output::Reply(Reply { connection, response }));
+    }
+
+    pub fn push_job(&mut self, job: Job) {
+        self.immediate.push_back(Output::Job(job));
+    }
+
+    /// Runs `job` once the archives hold every entry that the ledger refers to now.
+    pub fn push_job_after_commit(&mut self, job: Job) {
+        self.withheld.push(Output::Job(job));
+    }
+
+    pub fn finish_commit(&mut self) {
+        self.is_commit_running = false;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.immediate.is_empty() && self.withheld.is_empty() && !self.is_commit_running
+    }
+}
+
+impl Validator {
+    /// Answers a request once everything that the ledger holds now is durable.
+    pub(super) fn respond(&mut self, ticket: Ticket, body: Response) {
+        self.admission.release(&ticket);
+        self.outbox.withheld_cost += ticket.cost;
+        self.outbox.is_urgent |=
+            ticket.class == Class::Gateway && matches!(body, Response::Vote(_));
+        let response = Envelope { id: ticket.request_id, body };
+        self.outbox.withheld.push(Output::Reply(Reply { connection: ticket.connection, response }));
+    }
+
+    pub(super) fn reject(&mut self, ticket: Ticket, rejection: Rejection) {
+        self.admission.release(&ticket);
+        if rejection == Rejection::InvalidSignature {
+            self.admission.penalize(self.now, ticket.connection);
+        }
+        self.outbox.push_rejection(ticket.connection, ticket.request_id, rejection);
+    }
+
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.outbox.is_commit_running && self.get_backlog_bytes() >= MAX_BACKLOG_BYTES
+    }
+
+    fn get_backlog_bytes(&self) -> usize {
+        self.outbox.withheld_cost + self.ledger.get_changes().log.len()
+    }
+
+    /// Returns when the next commit is due, if one is needed and none is running.
+    pub(super) fn get_commit_time(&self) -> Option<Duration> {
+        let (outbox, changes) = (&self.outbox, self.ledger.get_changes());
+        if outbox.is_commit_running || (outbox.withheld.is_empty() && changes.is_empty()) {
+            return None;
+        }
+        let can_wait = !outbox.is_urgent
+            && !changes.log.is_empty()
+            && self.get_backlog_bytes() < MAX_BACKLOG_BYTES;
+        let last_sync = outbox.last_sync.filter(|_| can_wait);
+        Some(last_sync.map_or(Duration::ZERO, |time| time + MAX_COMMIT_INTERVAL))
+    }
+
+    /// Returns the next thing that the host must do.
+    pub fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
+        if let Some(output) = self.outbox.immediate.pop_front() {
+            return Some(Effect::Output(output));
+        }
+        self.get_commit_time().filter(|time| *time <= now)?;
+        let (outbox, changes) = (&mut self.outbox, self.ledger.take_changes());
+        (outbox.is_commit_running, outbox.is_urgent, outbox.withheld_cost) = (true, false, 0);
+        if !changes.log.is_empty() {
+            outbox.last_sync = Some(now);
+            outbox.log_bytes += changes.log.len() as u64;
+        }
+        let interval = self.settings.snapshot_interval_bytes;
+        let starts_snapshot = !changes.log.is_empty()
+            && outbox.log_bytes >= interval
+            && !outbox.is_snapshot_running
+            && !self.is_disk_full;
+        if starts_snapshot {
+            self.ledger.start_snapshot();
+            outbox.is_snapshot_running = true;
+            // The head start keeps validators from writing their snapshots at the same time.
+            outbox.log_bytes = self.rng.random_range(0..=interval / 4);
+        }
+        let outputs = mem::replace(&mut outbox.withheld, Uncommitted::new(Vec::new()));
+        Some(Effect::Commit(Commit { changes, outputs, starts_snapshot }))
+    }
+}

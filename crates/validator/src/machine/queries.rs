@@ -1,0 +1,119 @@
+//! Serves account reads, slot queries, the list of old locks and equivocation proofs.
+
+use quorumpay_ledger::{SlotLocation, TransferLocation, decode_lock_entry};
+use quorumpay_protocol::{
+    EquivocationProof, SignedTransfer, Slot,
+    codec::get_encoded_length,
+    limits::TARGET_LIST_BYTES,
+    message::{ReadReply, ReadRequest, Response, SlotStatus},
+};
+
+use super::{
+    Archives, Job, Validator, admission::Ticket, effect::JobResult, history::read_payload,
+    scheduler::Task,
+};
+
+/// Entries of the lock archive that one `ListLocks` reads: a few milliseconds of a worker.
+const MAX_LISTED_ENTRIES: u64 = 2048;
+
+impl Archives {
+    pub(super) fn read_transfer(
+        &self,
+        location: TransferLocation,
+    ) -> anyhow::Result<SignedTransfer> {
+        match location {
+            TransferLocation::Memory(lock) => Ok(lock.get_transfer().clone()),
+            TransferLocation::Archive(entry) => {
+                Ok(decode_lock_entry(&read_payload(&self.locks, entry)?)?)
+            }
+        }
+    }
+
+    fn read_slot(&self, location: SlotLocation) -> anyhow::Result<SlotStatus> {
+        Ok(match location {
+            SlotLocation::Applied => SlotStatus::Applied,
+            SlotLocation::SequenceGap => SlotStatus::SequenceGap,
+            SlotLocation::Open { lock, proof } => {
+                let proof = proof.map(|[first, second]| {
+                    anyhow::Ok(EquivocationProof([
+                        self.read_transfer(first)?,
+                        self.read_transfer(second)?,
+                    ]))
+                });
+                let lock = lock.map(|lock| self.read_transfer(lock)).transpose()?;
+                SlotStatus::Open {
+                    lock: lock.map(Box::new),
+                    proof: proof.transpose()?.map(Box::new),
+                }
+            }
+        })
+    }
+}
+
+impl Validator {
+    pub(super) fn read_accounts(&mut self, ticket: Ticket, request: &ReadRequest) {
+        let reply = ReadReply { accounts: self.ledger.read_accounts(&request.addresses) };
+        self.respond(ticket, Response::Read(self.sign_statement(&request.compute_hash(), reply)));
+    }
+
+    pub(super) fn query_slots(&mut self, ticket: Ticket, slots: &[Slot]) {
+        let locations = self.ledger.locate_slots(slots);
+        let read = move |archives: &Archives| {
+            let (mut statuses, mut byte_count) = (Vec::new(), 0);
+            for location in locations {
+                let status = archives.read_slot(location)?;
+                byte_count += get_encoded_length(&status);
+                statuses.push(status);
+                if byte_count >= TARGET_LIST_BYTES {
+                    break;
+                }
+            }
+            Ok(statuses)
+        };
+        let resume = |ticket, statuses| Task::Respond(ticket, Response::Slots(statuses));
+        self.outbox.push_job_after_commit(self.create_read_job(ticket, read, resume));
+    }
+
+    pub(super) fn list_locks(&mut self, ticket: Ticket, cursor: u64) {
+        let length = self.archives.locks.get_length();
+        if cursor >= length {
+            let cursor = if cursor == length { cursor } else { 0 };
+            return self.respond(ticket, Response::Locks { slots: Vec::new(), cursor });
+        }
+        let read = move |archives: &Archives| {
+            let entries =
+                (cursor..length.min(cursor + MAX_LISTED_ENTRIES)).map(TransferLocation::Archive);
+            entries.map(|entry| Ok(*archives.read_transfer(entry)?.transfer.get_slot())).collect()
+        };
+        let resume = move |ticket, slots| Task::FilterLocks(ticket, cursor, slots);
+        self.outbox.push_job(self.create_read_job(ticket, read, resume));
+    }
+
+    pub(super) fn filter_locks(&mut self, ticket: Ticket, start: u64, slots: Vec<Slot>) {
+        let cursor = start + slots.len() as u64;
+        let slots = self.ledger.filter_pending_locks(start, &slots);
+        self.respond(ticket, Response::Locks { slots, cursor });
+    }
+
+    pub(super) fn verify_proofs(&mut self, ticket: Ticket, mut proofs: Vec<EquivocationProof>) {
+        let slots: Vec<Slot> = proofs.iter().map(|proof| *proof.get_slot()).collect();
+        let mut locations = self.ledger.locate_slots(&slots).into_iter();
+        proofs.retain(|_| matches!(locations.next(), Some(SlotLocation::Open { proof: None, .. })));
+        let network_id = *self.network.get_id();
+        self.outbox.push_job(Job::new(ticket.class, move || {
+            let (proofs, pairs): (Vec<_>, Vec<_>) = (proofs.into_iter())
+                .filter_map(|proof| proof.to_signed_digests(&network_id).map(|pair| (proof, pair)))
+                .unzip();
+            let mut proofs: Vec<_> = proofs.into_iter().map(Some).collect();
+            for invalid in quorumpay_crypto::find_invalid(pairs.as_flattened()) {
+                proofs[invalid / 2] = None;
+            }
+            JobResult::Resume(Task::StoreProofs(ticket, proofs.into_iter().flatten().collect()))
+        }));
+    }
+
+    pub(super) fn store_proofs(&mut self, ticket: Ticket, proofs: Vec<EquivocationProof>) {
+        proofs.into_iter().for_each(|proof| self.ledger.store_proof(proof));
+        self.respond(ticket, Response::Done);
+    }
+}

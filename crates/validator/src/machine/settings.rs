@@ -1,0 +1,48 @@
+//! The parameters of one validator.
+
+use quorumpay_protocol::{Network, SigningKey};
+use quorumpay_storage::LogConfig;
+
+use super::Class;
+
+/// Replaying this much log takes about a second.
+const MIN_SNAPSHOT_INTERVAL_BYTES: u64 = 256 << 20;
+/// A snapshot takes at most about this much per account, so it never writes more than the log.
+const SNAPSHOT_INTERVAL_BYTES_PER_ACCOUNT: u64 = 16;
+/// Covers what the admitted requests can still write after the disk is found full, plus a second
+/// of the highest write rate, which is longer than the time between two checks.
+const DEFAULT_MIN_FREE_BYTES: u64 = 256 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub key: SigningKey,
+    /// The threads for [`Class::Gateway`]. The other classes get a fraction.
+    pub worker_count: usize,
+    pub snapshot_interval_bytes: u64,
+    pub min_free_bytes: u64,
+    pub log: LogConfig,
+}
+
+impl Settings {
+    /// Returns the defaults for one worker.
+    pub fn new(network: &Network, key: SigningKey) -> Self {
+        let account_count = network.get_file().genesis.account_count;
+        let interval = account_count.saturating_mul(SNAPSHOT_INTERVAL_BYTES_PER_ACCOUNT);
+        Self {
+            key,
+            worker_count: 1,
+            snapshot_interval_bytes: interval.max(MIN_SNAPSHOT_INTERVAL_BYTES),
+            min_free_bytes: DEFAULT_MIN_FREE_BYTES,
+            log: LogConfig::default(),
+        }
+    }
+
+    /// Returns how many jobs of `class` run at once.
+    pub fn get_worker_count(&self, class: Class) -> usize {
+        match class {
+            Class::Gateway => self.worker_count,
+            Class::Relay => self.worker_count.div_ceil(2),
+            Class::Public | Class::Query => self.worker_count.div_ceil(4),
+        }
+    }
+}

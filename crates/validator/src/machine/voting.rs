@@ -1,0 +1,198 @@
+//! The path of a batch: screened by state, staged, hashed and verified by a job together with the
+//! batches staged beside it, locked, signed, and kept for its certificate.
+
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+
+use foldhash::HashMap;
+use quorumpay_ledger::{Proposal, Resolution, Screening};
+use quorumpay_protocol::{
+    Ballot, Batch, BatchCertificate, BatchId, BatchTree, NetworkId,
+    message::{Rejection, Response, VoteReply},
+};
+
+use super::{Class, Job, Validator, admission::Ticket, effect::JobResult};
+
+/// Beyond this many signatures, a larger job gains little per signature and adds latency.
+const TARGET_JOB_TRANSFERS: usize = 2048;
+/// Unlisted clients send batches of one. Collecting them for this long lets them share one
+/// multi-scalar multiplication, which makes a signature several times cheaper.
+const PUBLIC_DISPATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// A certificate that takes longer than this must bring its transfers along.
+const KEPT_DURATION: Duration = Duration::from_secs(1);
+/// The bound on each class's kept batches, in admission cost: 450,000 transfers.
+const MAX_KEPT_COST: usize = 64 << 20;
+
+struct StagedBatch {
+    ticket: Ticket,
+    batch: Arc<Batch>,
+    screening: Screening,
+}
+
+pub(super) struct VerifiedBatch {
+    ticket: Ticket,
+    proposal: Arc<Proposal>,
+    screening: Screening,
+    tree: BatchTree,
+    is_valid: bool,
+}
+
+pub(super) struct KeptBatch {
+    pub proposal: Arc<Proposal>,
+    pub resolution: Resolution,
+    pub tree: BatchTree,
+    cost: usize,
+    expires_at: Duration,
+}
+
+/// The batches of one class, from their screening to their certificate.
+#[derive(Default)]
+pub(super) struct VotePipeline {
+    staged: Vec<StagedBatch>,
+    staged_transfer_count: usize,
+    /// The serial number that the job for `staged` will have.
+    next_serial: u64,
+    running_jobs: BTreeSet<u64>,
+    next_dispatch: Duration,
+    kept: HashMap<BatchId, KeptBatch>,
+    kept_cost: usize,
+    /// Certificates that may have overtaken their batch, each with the serial number below which
+    /// all jobs must finish before the batch is known to be absent.
+    early_certificates: Vec<(u64, Ticket, BatchCertificate)>,
+}
+
+impl VotePipeline {
+    pub fn get_batch(&self, batch_id: &BatchId) -> Option<&KeptBatch> {
+        self.kept.get(batch_id)
+    }
+
+    pub fn remove_batch(&mut self, batch_id: &BatchId) {
+        self.kept_cost -= self.kept.remove(batch_id).map_or(0, |kept| kept.cost);
+    }
+
+    pub fn expire_batches(&mut self, now: Duration) {
+        self.kept.retain(|_, kept| now < kept.expires_at);
+        self.kept_cost = self.kept.values().map(|kept| kept.cost).sum();
+    }
+
+    fn keep_batch(&mut self, kept: KeptBatch) {
+        let batch_id = kept.tree.get_batch_id();
+        self.remove_batch(&batch_id);
+        if self.kept_cost < MAX_KEPT_COST {
+            self.kept_cost += kept.cost;
+            self.kept.insert(batch_id, kept);
+        }
+    }
+
+    /// Returns the serial number below which all jobs have finished.
+    fn get_finished_serial(&self) -> u64 {
+        self.running_jobs.first().copied().unwrap_or(self.next_serial)
+    }
+}
+
+impl Validator {
+    pub(super) fn stage_batch(&mut self, ticket: Ticket, batch: Arc<Batch>) {
+        let screening = self.ledger.screen_batch(&batch);
+        let pipeline = &mut self.pipelines[ticket.class as usize];
+        pipeline.staged_transfer_count += batch.transfers.len();
+        pipeline.staged.push(StagedBatch { ticket, batch, screening });
+    }
+
+    /// Returns when the staged batches of `class` go to a worker, if they wait for nothing else.
+    pub(super) fn get_dispatch_time(&self, class: Class) -> Option<Duration> {
+        let pipeline = &self.pipelines[class as usize];
+        if pipeline.staged_transfer_count >= TARGET_JOB_TRANSFERS {
+            return Some(Duration::ZERO);
+        }
+        let can_grow = self.scheduler.has_ready_task(class)
+            || pipeline.running_jobs.len() >= self.settings.get_worker_count(class);
+        (!pipeline.staged.is_empty() && !can_grow).then_some(pipeline.next_dispatch)
+    }
+
+    /// Hands the staged batches of `class` to a worker if that is due, and returns whether it was.
+    pub(super) fn dispatch_votes(&mut self, class: Class) -> bool {
+        if self.get_dispatch_time(class).is_none_or(|time| time > self.now) {
+            return false;
+        }
+        let pipeline = &mut self.pipelines[class as usize];
+        let (serial, staged) = (pipeline.next_serial, mem::take(&mut pipeline.staged));
+        (pipeline.next_serial, pipeline.staged_transfer_count) = (serial + 1, 0);
+        pipeline.running_jobs.insert(serial);
+        if class == Class::Public {
+            pipeline.next_dispatch = self.now + PUBLIC_DISPATCH_INTERVAL;
+        }
+        let network_id = *self.network.get_id();
+        let work = move || JobResult::Votes(serial, verify_batches(&network_id, staged));
+        self.outbox.push_job(Job::new(class, work));
+        true
+    }
+
+    pub(super) fn finish_votes(&mut self, class: Class, serial: u64, batches: Vec<VerifiedBatch>) {
+        batches.into_iter().for_each(|batch| self.vote_on_batch(batch));
+        let pipeline = &mut self.pipelines[class as usize];
+        pipeline.running_jobs.remove(&serial);
+        for (barrier, ticket, certificate) in mem::take(&mut pipeline.early_certificates) {
+            self.route_certificate(barrier, ticket, certificate);
+        }
+    }
+
+    fn vote_on_batch(&mut self, verified: VerifiedBatch) {
+        let VerifiedBatch { ticket, proposal, screening, tree, is_valid } = verified;
+        let validity = is_valid.then_some(()).ok_or(Rejection::InvalidSignature);
+        // The phase may have changed while the job ran.
+        if let Err(rejection) = validity.and(self.check_active()).and(self.check_writable()) {
+            return self.reject(ticket, rejection);
+        }
+        let (refused, reasons) = self.ledger.lock_batch(&proposal, &screening, self.now);
+        let roster = self.ledger.get_roster();
+        let ballot = Ballot {
+            refused,
+            timestamp_ms: self.now.as_millis() as u64,
+            log_position: self.ledger.get_log_position(),
+            view: roster.get_view(),
+        };
+        let vote = self.sign_statement(&tree.get_batch_id(), ballot);
+        let reply = VoteReply { vote, reasons, announcements: roster.get_announcements() };
+        let (resolution, expires_at) = (screening.resolution, self.now + KEPT_DURATION);
+        let kept = KeptBatch { proposal, resolution, tree, cost: ticket.cost, expires_at };
+        self.pipelines[ticket.class as usize].keep_batch(kept);
+        self.respond(ticket, Response::Vote(reply));
+    }
+
+    pub(super) fn apply_certificate(&mut self, ticket: Ticket, certificate: BatchCertificate) {
+        let pipeline = &self.pipelines[ticket.class as usize];
+        let barrier = pipeline.next_serial + u64::from(!pipeline.staged.is_empty());
+        self.route_certificate(barrier, ticket, certificate);
+    }
+
+    fn route_certificate(&mut self, barrier: u64, ticket: Ticket, certificate: BatchCertificate) {
+        let pipeline = &mut self.pipelines[ticket.class as usize];
+        if pipeline.get_batch(&certificate.batch_id).is_none()
+            && pipeline.get_finished_serial() < barrier
+        {
+            pipeline.early_certificates.push((barrier, ticket, certificate));
+        } else {
+            self.apply_kept_batch(ticket, &certificate);
+        }
+    }
+}
+
+/// Hashes the batches, and verifies the signatures of all their candidates together.
+fn verify_batches(network_id: &NetworkId, staged: Vec<StagedBatch>) -> Vec<VerifiedBatch> {
+    let transfer_count = staged.iter().map(|staged| staged.batch.transfers.len()).sum();
+    let mut signatures = Vec::with_capacity(transfer_count);
+    let mut ends = Vec::with_capacity(staged.len());
+    let hash_batch = |StagedBatch { ticket, batch, screening }| {
+        let proposal = Proposal::new(batch, network_id);
+        let Proposal { batch, ids } = &*proposal;
+        let candidates = screening.iter_candidates();
+        signatures
+            .extend(candidates.map(|index| batch.transfers[index].to_signed_digest(&ids[index])));
+        ends.push(signatures.len());
+        VerifiedBatch { ticket, tree: BatchTree::build(ids), proposal, screening, is_valid: true }
+    };
+    let mut batches: Vec<VerifiedBatch> = staged.into_iter().map(hash_batch).collect();
+    for invalid in quorumpay_crypto::find_invalid(&signatures) {
+        batches[ends.partition_point(|end| *end <= invalid)].is_valid = false;
+    }
+    batches
+}

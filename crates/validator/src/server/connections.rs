@@ -1,0 +1,102 @@
+//! Accepts connections, decodes their requests, and routes replies back.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use crossbeam_channel::Sender;
+use foldhash::HashMap;
+use parking_lot::RwLock;
+use quorumpay_protocol::{
+    SigningKey, codec,
+    limits::MAX_FRAME_BYTES,
+    message::{Envelope, Rejection, Request, Response, VALIDATOR_PROTOCOL},
+};
+use quorumpay_transport::{
+    AcceptedConnection, ConnectionOptions, FrameReceiver, FrameSender, Listener, ListenerOptions,
+};
+
+use super::{monitoring, threads::Input};
+use crate::{Client, Config, ConnectionId, Event, PublicKey, Reply, Role};
+
+/// A relay keeps several full record lists in flight. A client further behind is disconnected.
+const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub struct Connections {
+    senders: RwLock<HashMap<ConnectionId, FrameSender>>,
+}
+
+impl Connections {
+    /// Accepts connections until it is dropped. It returns only if the address cannot be bound.
+    pub async fn serve(
+        self: &Arc<Self>,
+        config: &Config,
+        key: &SigningKey,
+        inbox: &Sender<Input>,
+    ) -> Result<()> {
+        let mut options =
+            ListenerOptions::new(ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES));
+        options.connection.max_queued_bytes = MAX_QUEUED_REPLY_BYTES;
+        options.listed_keys =
+            config.gateway_keys.iter().chain([&config.relay_key]).map(|key| key.0).collect();
+        let mut listener = Listener::bind(config.listen, key, options)
+            .with_context(|| format!("cannot listen on {}", config.listen))?;
+        tracing::info!(address = %listener.local_address(), "listening");
+        for connection in 0.. {
+            let AcceptedConnection { peer_key, peer_address, receiver, sender } =
+                listener.accept().await;
+            let role = match peer_key.map(PublicKey) {
+                Some(key) if key == config.relay_key => Role::Relay,
+                Some(key) if config.gateway_keys.contains(&key) => Role::Gateway,
+                _ => Role::Public,
+            };
+            self.update_senders(|senders| senders.insert(connection, sender));
+            let (connections, inbox) = (self.clone(), inbox.clone());
+            tokio::spawn(async move {
+                let Err(reason) =
+                    connections.read_requests(Client { connection, role }, receiver, &inbox).await;
+                tracing::debug!(%peer_address, ?role, %reason, "closed a connection");
+                connections.update_senders(|senders| senders.remove(&connection));
+            });
+        }
+        Ok(())
+    }
+
+    fn update_senders<T>(&self, update: impl FnOnce(&mut HashMap<ConnectionId, FrameSender>) -> T) {
+        let mut senders = self.senders.write();
+        update(&mut senders);
+        metrics::gauge!("validator_connections").set(senders.len() as f64);
+    }
+
+    async fn read_requests(
+        &self,
+        client: Client,
+        mut receiver: FrameReceiver,
+        inbox: &Sender<Input>,
+    ) -> Result<std::convert::Infallible> {
+        let received_bytes = metrics::counter!("validator_received_bytes_total");
+        loop {
+            let frame = receiver.receive().await?;
+            received_bytes.increment(frame.len() as u64);
+            let request: Envelope<Request> = codec::decode(&frame)?;
+            let id = request.id;
+            let event = Event::Request { client, request, frame_bytes: frame.len() };
+            if inbox.try_send(Input::Event(event)).is_err() {
+                let response = Envelope { id, body: Response::Rejected(Rejection::Overloaded) };
+                self.send_reply(&Reply { connection: client.connection, response });
+            }
+            // Frames that are already buffered would otherwise keep other connections waiting.
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    /// Queues a reply without blocking. Any thread may call it.
+    pub fn send_reply(&self, reply: &Reply) {
+        let Some(sender) = self.senders.read().get(&reply.connection).cloned() else { return };
+        let frame = codec::encode(&reply.response);
+        monitoring::record_reply(&reply.response.body, frame.len());
+        if sender.try_send(frame.into()).is_err() {
+            sender.close();
+        }
+    }
+}

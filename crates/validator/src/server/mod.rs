@@ -1,0 +1,75 @@
+//! The validator process: the state machine, the store and maintenance on a thread each, a pool of
+//! workers for each class, and one thread for all connections.
+//!
+//! ```text
+//! connections --requests--> state --jobs--> workers --completions--> state
+//!                           state --commit--> store --replies--> connections
+//!                           state --snapshot chunks--> maintenance
+//! ```
+
+mod connections;
+mod monitoring;
+mod threads;
+
+use std::{fs::File, num::NonZero, sync::Arc, thread, time::Instant};
+
+use anyhow::{Context, Result};
+use quorumpay_protocol::Network;
+use quorumpay_service::{
+    AdminServer, Readiness, init_logging, load_key_file, raise_open_file_limit, wait_for_shutdown,
+};
+
+use self::{connections::Connections, threads::Threads};
+use crate::{Config, Settings, Store, admin::LockedDisks};
+
+/// Beyond this many workers, the state machine's thread is the limit.
+const MAX_DEFAULT_WORKERS: usize = 8;
+
+/// Runs the validator until SIGINT or SIGTERM.
+pub fn run(config: &Config) -> Result<()> {
+    init_logging(&config.log)?;
+    raise_open_file_limit()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let network = Arc::new(Network::load(&config.network)?);
+    let settings = build_settings(config, &network)?;
+    let locked = LockedDisks::open(config)?;
+    let readiness = Readiness::new();
+    let _admin = runtime.block_on(AdminServer::start(&config.admin, readiness.clone()))?;
+
+    let started_at = Instant::now();
+    let (disks, genesis, opened_settings) =
+        (locked.disks.clone(), config.genesis.clone(), settings.clone());
+    let open = move || {
+        Store::open(network, || File::open(&genesis), &disks, opened_settings, rand::random())
+    };
+    // The runtime answers health checks meanwhile.
+    let opened = runtime.block_on(runtime.spawn_blocking(open))?.with_context(|| {
+        let (data, genesis) = (config.data_directory.display(), config.genesis.display());
+        format!("cannot load the state from {data} and {genesis}")
+    })?;
+    let status = opened.validator.get_status();
+    tracing::info!(?status, duration = ?started_at.elapsed(), "loaded the state");
+
+    let connections = Arc::new(Connections::default());
+    let threads = Threads::start(opened, &settings, connections.clone(), readiness)?;
+    runtime.block_on(async {
+        tokio::select! {
+            result = connections.serve(config, &settings.key, threads.get_inbox()) => result?,
+            () = wait_for_shutdown() => tracing::info!("shutting down"),
+        }
+        // The connections stay open for the replies to admitted requests.
+        Ok(tokio::task::spawn_blocking(|| threads.stop()).await?)
+    })
+}
+
+fn build_settings(config: &Config, network: &Network) -> Result<Settings> {
+    let mut settings = Settings::new(network, load_key_file(&config.key)?);
+    let core_count = thread::available_parallelism()?.get().min(MAX_DEFAULT_WORKERS);
+    settings.worker_count = config.worker_threads.map_or(core_count, NonZero::get);
+    settings.min_free_bytes = config.min_free_bytes.unwrap_or(settings.min_free_bytes);
+    let interval = config.snapshot_interval_bytes.unwrap_or(settings.snapshot_interval_bytes);
+    settings.snapshot_interval_bytes = interval;
+    // The log also grows while a snapshot is written.
+    settings.log.recycled_segment_limit = interval.div_ceil(settings.log.segment_size) * 2;
+    Ok(settings)
+}

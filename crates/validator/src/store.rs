@@ -1,0 +1,199 @@
+//! Connects the ledger to the disks: rebuilds it at start-up, and makes each commit durable.
+
+use std::{io, sync::Arc};
+
+use quorumpay_ledger::{Changes, Ledger, LoadError};
+use quorumpay_protocol::Network;
+use quorumpay_storage::{
+    Archive, ArchiveReader, Disk, Integrity, Log, LogConfig, LogDisks, LogPosition, StorageError,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::{Commit, Maintenance, Output, Settings, Validator, machine::Archives};
+
+const RECORD_ARCHIVE: &str = "records";
+const LOCK_ARCHIVE: &str = "locks";
+
+/// The directories of one validator. `archive` may be the same as `data`.
+#[derive(Clone, Debug)]
+pub struct Disks {
+    pub data: Arc<dyn Disk>,
+    pub archive: Arc<dyn Disk>,
+    pub watermark: Arc<dyn Disk>,
+}
+
+impl Disks {
+    pub(crate) fn get_log_disks(&self) -> LogDisks {
+        LogDisks { data: self.data.clone(), watermark: self.watermark.clone() }
+    }
+
+    pub(crate) fn get_archives(&self) -> [(&dyn Disk, &'static str); 2] {
+        [(&*self.archive, RECORD_ARCHIVE), (&*self.archive, LOCK_ARCHIVE)]
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the key is not in the committee of the network file")]
+    UnknownKey,
+    #[error("cannot open the genesis file: {0}")]
+    Genesis(io::Error),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Ledger(#[from] LoadError),
+    #[error("the record archive does not belong to the snapshot")]
+    ForeignArchive,
+}
+
+impl OpenError {
+    /// Returns whether the stored state is provably unusable, so that it must be rebuilt.
+    fn is_data_loss(&self) -> bool {
+        match self {
+            Self::Storage(error) => error.is_data_loss(),
+            Self::ForeignArchive => true,
+            _ => false,
+        }
+    }
+}
+
+/// The three parts of a running validator.
+pub struct Opened {
+    pub validator: Validator,
+    pub store: Store,
+    pub maintenance: Maintenance,
+}
+
+/// The writer of the log and the archives.
+pub struct Store {
+    log: Log,
+    records: Archive,
+    locks: Archive,
+}
+
+/// What a durable commit releases.
+pub struct Committed {
+    pub outputs: Vec<Output>,
+    /// For [`Maintenance::start_snapshot`].
+    pub snapshot: Option<SnapshotRequest>,
+}
+
+/// The ledger has started a snapshot of the state with this log position and these archive lengths.
+pub struct SnapshotRequest {
+    pub(crate) position: LogPosition,
+    pub(crate) archives: [(ArchiveReader, u64); 2],
+}
+
+/// A ledger and its store, with the number of log bytes that were replayed.
+type Loaded = (Ledger, Store, u64);
+
+impl Store {
+    /// Creates the empty log of a new validator. `nonce` is random.
+    pub fn create(disks: &Disks, nonce: u64) -> Result<(), StorageError> {
+        Log::create(&disks.get_log_disks(), LogConfig::default(), nonce).map(drop)
+    }
+
+    /// Rebuilds the validator from its disks. If they may lack a vote that it has sent, it starts
+    /// in recovery. `seed` is random, and new for each call.
+    pub fn open<R: io::Read>(
+        network: Arc<Network>,
+        open_genesis: impl Fn() -> io::Result<R>,
+        disks: &Disks,
+        settings: Settings,
+        seed: [u8; 32],
+    ) -> Result<Opened, OpenError> {
+        let index = network.get_committee().find_index(&settings.key.public_key());
+        let index = index.ok_or(OpenError::UnknownKey)?;
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let load_genesis = || -> Result<Ledger, OpenError> {
+            Ok(Ledger::from_genesis(network.clone(), open_genesis().map_err(OpenError::Genesis)?)?)
+        };
+        let (ledger, store, log_bytes) =
+            match Self::load(load_genesis()?, disks, settings.log, rng.random()) {
+                Err(error) if error.is_data_loss() => {
+                    tracing::warn!(%error, "the stored state is unusable; recovering from genesis");
+                    Self::reset(load_genesis()?, disks, settings.log, rng.random())?
+                }
+                result => result?,
+            };
+        let archives =
+            Archives { records: store.records.get_reader(), locks: store.locks.get_reader() };
+        let maintenance = Maintenance::new(store.log.get_allocator(), &archives, disks, &settings);
+        let validator = Validator::new(ledger, index, archives, settings, log_bytes, rng);
+        Ok(Opened { validator, store, maintenance })
+    }
+
+    fn load(
+        mut ledger: Ledger,
+        disks: &Disks,
+        config: LogConfig,
+        nonce: u64,
+    ) -> Result<Loaded, OpenError> {
+        let (snapshot, mut replay) = Log::open(&disks.get_log_disks(), config, nonce)?;
+        if let Some(mut snapshot) = snapshot {
+            while let Some(chunk) = snapshot.read_chunk()? {
+                ledger.load_snapshot_chunk(chunk)?;
+            }
+        }
+        let (cursor, lock_count) = (ledger.get_archive_cursor(), ledger.get_counts().lock_entries);
+        let mut records =
+            Archive::open(disks.archive.clone(), RECORD_ARCHIVE, cursor.record_count)?;
+        let mut locks = Archive::open(disks.archive.clone(), LOCK_ARCHIVE, lock_count)?;
+        let last = records.get_reader().read_index(cursor.record_count.saturating_sub(1), 1)?;
+        if last.first().is_some_and(|(_, chain)| *chain != cursor.chain.0) {
+            return Err(OpenError::ForeignArchive);
+        }
+        let mut log_bytes = 0;
+        while let Some(payload) = replay.read_payload()? {
+            log_bytes += payload.len() as u64;
+            append_entries(&mut records, &mut locks, &ledger.replay(payload)?)?;
+        }
+        let (log, integrity) = replay.finish()?;
+        if let Integrity::Lost(reason) = integrity {
+            tracing::warn!(%reason, "the log may lack votes that were sent; recovering");
+            // This is the first entry of the first commit, which also replaces the watermark.
+            ledger.set_recovering(true);
+        }
+        Ok((ledger, Self { log, records, locks }, log_bytes))
+    }
+
+    fn reset(
+        mut ledger: Ledger,
+        disks: &Disks,
+        config: LogConfig,
+        nonce: u64,
+    ) -> Result<Loaded, OpenError> {
+        let log = Log::reset(&disks.get_log_disks(), config, nonce)?;
+        let records = Archive::reset(disks.archive.clone(), RECORD_ARCHIVE)?;
+        let locks = Archive::reset(disks.archive.clone(), LOCK_ARCHIVE)?;
+        ledger.set_recovering(true);
+        Ok((ledger, Self { log, records, locks }, 0))
+    }
+
+    /// Syncs the log, appends to the archives, and releases the outputs. An error is fatal.
+    pub fn commit(&mut self, commit: Commit) -> Result<Committed, StorageError> {
+        let durable = self.log.commit(&commit.changes.log, commit.outputs)?;
+        append_entries(&mut self.records, &mut self.locks, &commit.changes)?;
+        let snapshot = commit.starts_snapshot.then(|| SnapshotRequest {
+            position: durable.get_position(),
+            archives: [&self.records, &self.locks].map(|a| (a.get_reader(), a.get_length())),
+        });
+        Ok(Committed { outputs: durable.into_inner(), snapshot })
+    }
+}
+
+fn append_entries(
+    records: &mut Archive,
+    locks: &mut Archive,
+    changes: &Changes,
+) -> Result<(), StorageError> {
+    for (archive, entries) in [(records, &changes.records), (locks, &changes.locks)] {
+        for entry in entries {
+            archive.append(entry.id, entry.chain, &entry.payload)?;
+        }
+        // On a full disk the entries stay buffered, and the next commit tries again.
+        archive.flush().or_else(|error| if error.is_disk_full() { Ok(()) } else { Err(error) })?;
+    }
+    Ok(())
+}
