@@ -1,6 +1,7 @@
 //! One module for each command, with an `Arguments` type and a `run` function.
 
 mod completions;
+mod gateway;
 mod relay;
 mod validator;
 
@@ -12,6 +13,8 @@ pub enum Command {
     Relay(relay::Arguments),
     /// Initialize, run, back up or restore a validator.
     Validator(validator::Arguments),
+    /// Run a gateway, which batches clients' transfers and collects their certificates.
+    Gateway(gateway::Arguments),
     /// Print a shell completion script.
     Completions(completions::Arguments),
 }
@@ -21,6 +24,7 @@ impl Command {
         match self {
             Self::Relay(arguments) => relay::run(arguments),
             Self::Validator(arguments) => validator::run(arguments, console),
+            Self::Gateway(arguments) => gateway::run(arguments),
             Self::Completions(arguments) => completions::run(arguments, console),
         }
     }

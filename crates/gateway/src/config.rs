@@ -1,0 +1,89 @@
+//! The gateway's configuration file.
+
+use std::{
+    net::SocketAddr,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use quorumpay_client::driver::{DriverConfig, SpareVotes};
+use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
+use serde::{Deserialize, Serialize};
+
+/// Three threads for connections and three for signatures exceed what the one engine task can use.
+const MAX_DEFAULT_WORKER_THREADS: usize = 3;
+/// Five seconds of the peak rate, in about 280 MB.
+const DEFAULT_CACHED_OUTPUTS: u32 = 1 << 20;
+/// A quarter of a second at 250,000 transfers/s, which covers a wide-area round trip.
+const DEFAULT_MAX_IN_FLIGHT: usize = 1 << 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// The key file. Clients pin the key, and validators reserve CPU for the keys that they list.
+    pub key: PathBuf,
+    /// The address of the binary interface.
+    pub listen: SocketAddr,
+    /// The validators beyond a quorum that are asked to vote on each batch: 3, or `"all"`.
+    pub spare_votes: Option<SpareVotes>,
+    /// The number of threads for connections, and also for signatures: one per core, up to 3.
+    pub worker_threads: Option<NonZeroUsize>,
+    /// The batching delay under load: 5. Give all gateways the same value, to align their batches.
+    pub batch_delay_ms: Option<u8>,
+    /// The upper bound of the adaptive window, in payments: 65,536.
+    pub max_in_flight: Option<NonZeroUsize>,
+    /// The outputs of recent final transfers that are kept for resubmissions: 1,048,576.
+    pub cached_outputs: Option<u32>,
+    #[serde(default)]
+    pub log: LogConfig,
+    #[serde(default)]
+    pub admin: AdminConfig,
+}
+
+impl Config {
+    /// Returns a configuration in which every optional key has its default.
+    pub fn new(network: PathBuf, key: PathBuf, listen: SocketAddr) -> Self {
+        Self {
+            network,
+            key,
+            listen,
+            spare_votes: None,
+            worker_threads: None,
+            batch_delay_ms: None,
+            max_in_flight: None,
+            cached_outputs: None,
+            log: LogConfig::default(),
+            admin: AdminConfig::default(),
+        }
+    }
+
+    /// Reads the file at `path`, and resolves the paths in it against its directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let config: Self = load_config(path)?;
+        let (network, key) = (resolve_path(path, &config.network), resolve_path(path, &config.key));
+        Ok(Self { network, key, ..config })
+    }
+
+    pub(crate) fn get_worker_threads(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        self.worker_threads.map_or(core_count.min(MAX_DEFAULT_WORKER_THREADS), NonZeroUsize::get)
+    }
+
+    pub(crate) fn get_max_in_flight(&self) -> usize {
+        self.max_in_flight.map_or(DEFAULT_MAX_IN_FLIGHT, NonZeroUsize::get)
+    }
+
+    pub(crate) fn to_driver_config(&self) -> DriverConfig {
+        let defaults = DriverConfig::default();
+        let batch_delay = self.batch_delay_ms.map(|delay| Duration::from_millis(delay.into()));
+        DriverConfig {
+            spare_votes: self.spare_votes.unwrap_or_default(),
+            batch_delay: batch_delay.unwrap_or(defaults.batch_delay),
+            cached_outputs: self.cached_outputs.unwrap_or(DEFAULT_CACHED_OUTPUTS) as usize,
+            ..defaults
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The task that owns the quorum driver.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_client::ConnectedDriver;
+use quorumpay_service::Readiness;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    admission::ADJUSTMENT_INTERVAL,
+    session::{Shared, Ticket},
+    verifier::VerifiedJob,
+};
+
+/// Jobs between two polls: up to two full batches.
+const MAX_JOBS_PER_POLL: usize = 16;
+
+pub struct Engine {
+    pub driver: ConnectedDriver<Ticket>,
+    pub jobs: mpsc::UnboundedReceiver<VerifiedJob>,
+    pub shared: Arc<Shared>,
+    pub quorum: usize,
+    pub readiness: Readiness,
+    /// Cancelled when the gateway starts to shut down.
+    pub draining: CancellationToken,
+}
+
+impl Engine {
+    pub async fn run(mut self) {
+        let mut adjustment = tokio::time::interval(ADJUSTMENT_INTERVAL);
+        adjustment.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut jobs = Vec::new();
+        // The latest time that an operation took from its arrival to the driver.
+        let mut local_delay = Duration::ZERO;
+        loop {
+            tokio::select! {
+                1.. = self.jobs.recv_many(&mut jobs, MAX_JOBS_PER_POLL) => {}
+                () = self.driver.wait_for_input() => {}
+                _ = adjustment.tick() => self.update_status(std::mem::take(&mut local_delay)),
+            }
+            for job in jobs.drain(..) {
+                local_delay = job.first().map_or(local_delay, |(t, _)| t.arrival_time.elapsed());
+                self.driver.submit_operations(job);
+            }
+            let output = self.driver.poll();
+            if !output.completions.is_empty() {
+                self.shared.send_completions(output.completions);
+            }
+            output.batches.iter().for_each(|batch| self.shared.telemetry.record_batch(batch));
+        }
+    }
+
+    fn update_status(&self, local_delay: Duration) {
+        let (driver, now) = (self.driver.get_driver(), self.driver.get_time());
+        let Shared { admission, telemetry } = &*self.shared;
+        let queueing_delay = local_delay + driver.estimate_queueing_delay(now);
+        let (connected_count, quorum) = (driver.get_connected().len(), self.quorum);
+        telemetry.window.set(admission.adjust_window(queueing_delay) as f64);
+        telemetry.in_flight.set(admission.get_in_flight() as f64);
+        telemetry.queueing_delay.set(queueing_delay);
+        telemetry.connected_validators.set(connected_count as f64);
+        telemetry.quorum_margin.set(driver.get_healthy(now).len() as f64 - quorum as f64);
+        if self.draining.is_cancelled() {
+            self.readiness.set_not_ready("shutting down");
+        } else if connected_count < quorum {
+            let reason = format!("connected to {connected_count} validators, a quorum is {quorum}");
+            self.readiness.set_not_ready(reason);
+        } else {
+            self.readiness.set_ready();
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Start-up, the binary interface, and shutdown.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use quorumpay_client::{
+    ConnectedDriver,
+    stream::{GATEWAY_OPTIONS, decode_frame},
+};
+use quorumpay_protocol::{Network, SigningKey};
+use quorumpay_service::{
+    AdminServer, Readiness, init_logging, load_key_file, raise_open_file_limit, wait_for_shutdown,
+};
+use quorumpay_transport::{AcceptedConnection, Listener, ListenerOptions};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use crate::{
+    Config, GatewayHandle,
+    admission::Admission,
+    engine::Engine,
+    session::{Shared, Sink},
+    telemetry::Telemetry,
+    verifier::start_verifiers,
+};
+
+/// Longer than the driver's deadline, so that every admitted operation is answered.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// The interval between checks while draining, and the time that the last frames get to leave.
+const FLUSH_DELAY: Duration = Duration::from_millis(50);
+
+/// Runs a gateway until SIGINT or SIGTERM. The paths in `config` must be resolved.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    init_logging(&config.log)?;
+    let network = Arc::new(Network::load(&config.network)?);
+    let key = load_key_file(&config.key)?;
+    let open_file_limit = raise_open_file_limit().context("cannot raise the open file limit")?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(config.get_worker_threads()).enable_all().build()?.block_on(async {
+        let (shutdown, readiness) = (wait_for_shutdown(), Readiness::new());
+        let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
+        let mut gateway = Gateway::start(&config, network, &key, readiness)?;
+        tracing::info!(address = %gateway.get_address(), open_file_limit, "gateway is listening");
+        tokio::select! {
+            () = shutdown => gateway.shut_down().await,
+            result = &mut gateway.engine_task => result.context("the engine task failed")?,
+        }
+        Ok(())
+    })
+}
+
+/// A running gateway. Dropping it stops it at once, as a crash would.
+pub struct Gateway {
+    address: SocketAddr,
+    handle: GatewayHandle,
+    draining: CancellationToken,
+    engine_task: AbortOnDropHandle<()>,
+    _accept_task: AbortOnDropHandle<()>,
+}
+
+impl Gateway {
+    /// Starts a gateway on the current Tokio runtime. It reads none of the files in `config`.
+    pub fn start(
+        config: &Config,
+        network: Arc<Network>,
+        key: &SigningKey,
+        readiness: Readiness,
+    ) -> anyhow::Result<Self> {
+        let listener = Listener::bind(config.listen, key, ListenerOptions::new(GATEWAY_OPTIONS))?;
+        let admission = Admission::new(config.get_max_in_flight());
+        let shared = Arc::new(Shared { admission, telemetry: Telemetry::new() });
+        let (job_sender, jobs) = start_verifiers(config.get_worker_threads(), &network, &shared)
+            .context("cannot start the verifier threads")?;
+        let draining = CancellationToken::new();
+        let engine = Engine {
+            driver: ConnectedDriver::start(network.clone(), config.to_driver_config(), Some(key)),
+            jobs,
+            shared: shared.clone(),
+            quorum: network.get_committee().get_quorum(),
+            readiness,
+            draining: draining.clone(),
+        };
+        let handle = GatewayHandle::new(network, shared, job_sender);
+        let address = listener.local_address();
+        let accept = accept_connections(listener, handle.clone(), draining.clone());
+        Ok(Self {
+            address,
+            handle,
+            draining,
+            engine_task: AbortOnDropHandle::new(tokio::spawn(engine.run())),
+            _accept_task: AbortOnDropHandle::new(tokio::spawn(accept)),
+        })
+    }
+
+    /// Returns the address of the binary interface.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn get_handle(&self) -> &GatewayHandle {
+        &self.handle
+    }
+
+    /// Stops listening, sheds new operations so that clients fail over, and finishes admitted ones.
+    pub async fn shut_down(self) {
+        let admission = &self.handle.shared.admission;
+        admission.close();
+        self.draining.cancel();
+        let deadline = Instant::now() + DRAIN_TIMEOUT;
+        while admission.get_in_flight() > 0 && Instant::now() < deadline {
+            sleep(FLUSH_DELAY).await;
+        }
+        sleep(FLUSH_DELAY).await;
+    }
+}
+
+/// Owns the connection tasks, which end with it.
+async fn accept_connections(
+    mut listener: Listener,
+    handle: GatewayHandle,
+    draining: CancellationToken,
+) {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            connection = listener.accept() => {
+                connections.spawn(serve_connection(connection, handle.create_client()));
+            }
+            Some(_) = connections.join_next() => {}
+            () = draining.cancelled() => break,
+        }
+        handle.shared.telemetry.connections.set(connections.len() as f64);
+    }
+    drop(listener);
+    while connections.join_next().await.is_some() {}
+}
+
+async fn serve_connection(connection: AcceptedConnection, handle: GatewayHandle) {
+    let AcceptedConnection { mut receiver, sender, peer_address, .. } = connection;
+    let session = handle.open_session(Sink::Stream(sender));
+    let error = loop {
+        match receiver.receive().await.map(|frame| decode_frame(&frame)) {
+            Ok(Ok(operations)) => handle.submit_operations(&session, operations),
+            Ok(Err(error)) => break error.to_string(),
+            Err(error) => break error.to_string(),
+        }
+    };
+    tracing::debug!(%peer_address, error, "client disconnected");
+}
