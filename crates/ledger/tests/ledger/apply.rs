@@ -1,0 +1,98 @@
+use quorumpay_ledger::RecordSource;
+use quorumpay_protocol::{message::ApplyResult, testing::TestNetwork};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::support::*;
+
+#[test]
+fn any_delivery_order_with_duplicates_gives_the_same_state_and_supply() {
+    let balances = [1000, 300, 0, 7];
+    let network = TestNetwork::new(4, &balances);
+    for seed in 0..100 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut model = Model::new(&balances, 10);
+        let mut transfers: Vec<_> =
+            (0..60).map(|_| model.generate_transfer(&network, &mut rng)).collect();
+        // Each transfer is certified in two batches, and each batch is delivered twice.
+        transfers.extend(transfers.clone());
+        transfers.shuffle(&mut rng);
+        let mut records: Vec<_> = (transfers.chunks(rng.random_range(1..8)))
+            .map(|batch| certify_batch(&network, batch))
+            .collect();
+        records.extend(records.clone());
+        records.shuffle(&mut rng);
+
+        let mut ledger = create_ledger(&network);
+        for record in &records {
+            let result = ledger.apply_record(record, RecordSource::Live);
+            assert!(!matches!(result, ApplyResult::Declined | ApplyResult::Invalid), "seed {seed}");
+            let supply = ledger.audit_accounts(0, 0, None).balance_sum;
+            assert_eq!(supply.0, balances.iter().sum::<u64>(), "seed {seed}");
+        }
+        assert_eq!(read_states(&ledger, 10), model.states, "seed {seed}");
+        let counts = ledger.get_counts();
+        assert_eq!((counts.applied_transfers, counts.deferred_transfers), (60, 0), "seed {seed}");
+
+        // The archive is in causal order, and each of its records verifies alone.
+        let mut follower = create_ledger(&network);
+        for entry in ledger.take_changes().records {
+            let record =
+                ledger.expand_record(&entry.payload).unwrap().verify(&network.network).unwrap();
+            let result = follower.apply_record(&record, RecordSource::CatchUp);
+            assert_eq!(
+                result,
+                ApplyResult::Applied(quorumpay_protocol::RecordId(entry.id)),
+                "seed {seed}"
+            );
+        }
+        assert_eq!(follower.get_archive_cursor(), ledger.get_archive_cursor(), "seed {seed}");
+    }
+}
+
+#[test]
+fn certificate_waits_for_its_funding() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut ledger = create_ledger(&network);
+    let spend = [network.sign_transfer(1, 0, &[(2, 70)])];
+    let get_balances =
+        |ledger: &_| read_states(ledger, 3).iter().map(|s| s.balance.0).collect::<Vec<_>>();
+    assert!(matches!(apply_batch(&network, &mut ledger, &spend), ApplyResult::Deferred(_)));
+    apply_batch(&network, &mut ledger, &[network.sign_transfer(0, 0, &[(1, 69)])]);
+    assert_eq!(get_balances(&ledger), [31, 69, 0]);
+    apply_batch(&network, &mut ledger, &[network.sign_transfer(0, 1, &[(1, 1)])]);
+    assert_eq!(get_balances(&ledger), [30, 0, 70]);
+    assert!(matches!(apply_batch(&network, &mut ledger, &spend), ApplyResult::Duplicate(_)));
+}
+
+#[test]
+fn validator_that_is_far_behind_declines_live_records_but_not_catch_up() {
+    let network = TestNetwork::new(4, &[100; 30]);
+    let mut ledger = create_ledger(&network);
+    let transfers: Vec<_> =
+        (0..30).map(|i| network.sign_transfer(i, u64::from(i > 0), &[(0, 1)])).collect();
+    let record = certify_batch(&network, &transfers);
+    assert_eq!(ledger.apply_record(&record, RecordSource::Live), ApplyResult::Declined);
+    assert!(ledger.get_changes().is_empty());
+    assert!(matches!(
+        ledger.apply_record(&record, RecordSource::CatchUp),
+        ApplyResult::Deferred(_)
+    ));
+    assert_eq!(
+        (ledger.get_counts().applied_transfers, ledger.get_counts().deferred_transfers),
+        (1, 29)
+    );
+}
+
+#[test]
+fn deferred_set_is_bounded() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut ledger = create_ledger(&network);
+    let mut deliver = |sequence| {
+        let record = certify_batch(&network, &[network.sign_transfer(0, sequence, &[(1, 1)])]);
+        ledger.apply_record(&record, RecordSource::CatchUp)
+    };
+    assert!((1..2000).any(|sequence| deliver(sequence) == ApplyResult::Declined));
+    assert!(matches!(deliver(0), ApplyResult::Applied(_)));
+    assert_eq!(read_states(&ledger, 2)[1].balance.0, 100);
+}

@@ -1,0 +1,97 @@
+use std::time::Duration;
+
+use quorumpay_ledger::{Ledger, LoadError, RecordSource};
+use quorumpay_protocol::{
+    Address, Amount, Network, NetworkFile, SignedTransfer, genesis::write_genesis,
+    testing::TestNetwork,
+};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::support::*;
+
+const ACCOUNT_COUNT: usize = 12;
+
+/// Spreads the funded accounts over a table that takes a snapshot several steps to scan.
+fn create_sparse_network(balances: &[u64]) -> TestNetwork {
+    let mut network = TestNetwork::new(4, balances);
+    let accounts = (0..balances.len() * 9000).map(|index| match index % 9000 {
+        0 => (TestNetwork::derive_address(index / 9000), Amount(balances[index / 9000])),
+        _ => (Address(std::array::from_fn(|byte| index.to_le_bytes()[byte % 8])), Amount::ZERO),
+    });
+    network.genesis.clear();
+    let genesis = write_genesis(accounts, &mut network.genesis).unwrap();
+    network.network =
+        Network::new(NetworkFile { genesis, ..network.network.get_file().clone() }).unwrap().into();
+    network
+}
+
+/// Returns everything that a restart must preserve. It changes the ledger.
+fn describe_state(
+    mut ledger: Ledger,
+    probes: &[SignedTransfer],
+) -> impl PartialEq + std::fmt::Debug + use<> {
+    let counts = quorumpay_ledger::Counts { lock_entries: 0, ..ledger.get_counts() };
+    let positions = (ledger.get_archive_cursor(), ledger.get_log_position());
+    let records: Vec<_> =
+        probes.iter().map(|p| ledger.find_last_record(p.transfer.get_slot())).collect();
+    (read_states(&ledger, ACCOUNT_COUNT), counts, positions, records, vote_on(&mut ledger, probes))
+}
+
+#[test]
+fn snapshot_taken_during_changes_equals_the_log_up_to_its_start() {
+    let balances = [900, 50, 4000, 10, 77, 300];
+    let network = create_sparse_network(&balances);
+    for seed in 0..30 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut model = Model::new(&balances, ACCOUNT_COUNT);
+        let mut transfers: Vec<_> =
+            (0..80).map(|_| model.generate_transfer(&network, &mut rng)).collect();
+        transfers.chunks_mut(4).for_each(|group| group.shuffle(&mut rng));
+        let rivals =
+            (0..ACCOUNT_COUNT).flat_map(|sender| (0..14).map(move |sequence| (sender, sequence)));
+        let mut probes: Vec<_> = rivals
+            .map(|(sender, sequence)| network.sign_transfer(sender, sequence, &[(99, 1)]))
+            .collect();
+        probes.extend(transfers.clone());
+
+        let mut ledger = create_ledger(&network);
+        let (mut log, mut chunks, start) = (Vec::new(), Vec::new(), rng.random_range(1..60));
+        for (step, transfer) in transfers.into_iter().enumerate() {
+            if step == start {
+                ledger.start_snapshot();
+            } else if step % 4 == 0 {
+                chunks.extend(ledger.continue_snapshot());
+            }
+            probes.shuffle(&mut rng);
+            vote_on(&mut ledger, &probes[..20]);
+            ledger.archive_old_locks(Duration::from_secs(rng.random_range(0..2)));
+            ledger.apply_record(&certify_batch(&network, &[transfer]), RecordSource::Live);
+            log.push(ledger.take_changes().log);
+        }
+        chunks.extend(std::iter::from_fn(|| ledger.continue_snapshot()));
+        assert!(chunks.len() > 3);
+
+        let rebuild = |chunks: &[Vec<u8>], log: &[Vec<u8>]| {
+            let mut ledger = create_ledger(&network);
+            chunks.iter().for_each(|chunk| ledger.load_snapshot_chunk(chunk).unwrap());
+            log.iter()
+                .filter(|payload| !payload.is_empty())
+                .for_each(|payload| drop(ledger.replay(payload).unwrap()));
+            describe_state(ledger, &probes)
+        };
+        assert_eq!(rebuild(&chunks, &[]), rebuild(&[], &log[..start]), "seed {seed}");
+        assert_eq!(rebuild(&chunks, &log[start..]), describe_state(ledger, &probes), "seed {seed}");
+    }
+}
+
+#[test]
+fn foreign_genesis_and_unknown_version_are_errors() {
+    let (network, other) = (TestNetwork::new(4, &[100]), TestNetwork::new(4, &[101]));
+    let result = Ledger::from_genesis(network.network.clone(), &other.genesis[..]);
+    assert!(matches!(result, Err(LoadError::Genesis(_))));
+    assert!(matches!(
+        create_ledger(&network).replay(&[2, 0]),
+        Err(LoadError::UnsupportedVersion(2))
+    ));
+}

@@ -1,0 +1,6 @@
+//! The ledger's rules, and its reconstruction from a snapshot and a log.
+
+mod apply;
+mod durability;
+mod support;
+mod vote;

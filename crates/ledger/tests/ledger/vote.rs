@@ -1,0 +1,86 @@
+use std::time::Duration;
+
+use quorumpay_ledger::SlotLocation;
+use quorumpay_protocol::{message::RefusalReason::*, testing::TestNetwork};
+
+use crate::support::*;
+
+#[test]
+fn refusals_name_their_rule_and_never_lock() {
+    let network = TestNetwork::new(4, &[100, 100]);
+    let mut ledger = create_ledger(&network);
+    let settled = network.sign_transfer(1, 0, &[(2, 1)]);
+    apply_batch(&network, &mut ledger, std::slice::from_ref(&settled));
+    let gap = network.sign_transfer(0, 1, &[(1, 1)]);
+    let overdraft = network.sign_transfer(0, 0, &[(1, 60), (2, 41)]);
+    let unknown_sender = network.sign_transfer(9, 0, &[(1, 1)]);
+    assert_eq!(
+        vote_on(&mut ledger, &[settled, gap, overdraft, unknown_sender]),
+        [Applied, SequenceGap, InsufficientFunds, InsufficientFunds].map(Some)
+    );
+    assert_eq!((ledger.get_counts().locks, ledger.get_log_position()), (0, 0));
+    assert_eq!(vote_on(&mut ledger, &[network.sign_transfer(0, 0, &[(1, 100)])]), [None]);
+}
+
+#[test]
+fn lock_admits_only_its_transfer_in_memory_and_on_disk() {
+    for is_archived in [false, true] {
+        let network = TestNetwork::new(4, &[100]);
+        let mut ledger = create_ledger(&network);
+        let [first, second] =
+            [1, 2].map(|recipient| network.sign_transfer(0, 0, &[(recipient, 5)]));
+        assert_eq!(vote_on(&mut ledger, std::slice::from_ref(&first)), [None]);
+        if is_archived {
+            ledger.archive_old_locks(Duration::from_secs(2));
+            assert_eq!(ledger.get_changes().locks.len(), 1);
+        }
+        let slot = *first.transfer.get_slot();
+        assert_eq!(vote_on(&mut ledger, &[second, first]), [Some(Conflict), None]);
+        let location = &ledger.locate_slots(&[slot])[0];
+        assert!(matches!(location, SlotLocation::Open { lock: Some(_), proof: Some(_) }));
+    }
+}
+
+#[test]
+fn conflict_inside_one_batch_locks_the_first() {
+    let network = TestNetwork::new(4, &[100]);
+    let transfers = [1, 2, 1].map(|recipient| network.sign_transfer(0, 0, &[(recipient, 5)]));
+    assert_eq!(vote_on(&mut create_ledger(&network), &transfers), [None, Some(Conflict), None]);
+}
+
+#[test]
+fn transfer_that_screening_skipped_is_refused_even_if_it_became_valid() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut ledger = create_ledger(&network);
+    let proposal = create_proposal(&ledger, &[network.sign_transfer(1, 0, &[(2, 5)])]);
+    let screening = ledger.screen_batch(&proposal.batch);
+    assert_eq!(screening.iter_candidates().count(), 0);
+    apply_batch(&network, &mut ledger, &[network.sign_transfer(0, 0, &[(1, 5)])]);
+    assert_eq!(ledger.lock_batch(&proposal, &screening, Duration::ZERO).1, [InsufficientFunds]);
+}
+
+#[test]
+fn certificate_overrides_the_lock_and_releases_it() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut ledger = create_ledger(&network);
+    let [first, second] = [1, 2].map(|recipient| network.sign_transfer(0, 0, &[(recipient, 5)]));
+    vote_on(&mut ledger, &[first, second.clone()]);
+    apply_batch(&network, &mut ledger, &[second]);
+    assert_eq!((ledger.get_counts().locks, ledger.get_counts().proofs), (0, 0));
+    assert_eq!(read_states(&ledger, 3)[2].balance.0, 5);
+    assert_eq!(vote_on(&mut ledger, &[network.sign_transfer(0, 1, &[(1, 95)])]), [None]);
+}
+
+#[test]
+fn conflicting_reports_make_the_validator_abstain() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut ledger = create_ledger(&network);
+    let transfers = [1, 2].map(|recipient| network.sign_transfer(0, 0, &[(recipient, 5)]));
+    let unfunded = network.sign_transfer(7, 0, &[(1, 5)]);
+    let reported =
+        create_proposal(&ledger, &[transfers[0].clone(), transfers[1].clone(), unfunded.clone()]);
+    assert_eq!(ledger.adopt_locks(&reported, Duration::ZERO), [unfunded]);
+    assert_eq!(vote_on(&mut ledger, &transfers), [Some(Conflict); 2]);
+    let (locks, _) = ledger.list_locks(quorumpay_ledger::AccountIndex(0), 10);
+    assert_eq!(locks.iter().map(|(_, transfers)| transfers.len()).collect::<Vec<_>>(), [2]);
+}

@@ -1,0 +1,4 @@
+//! Certificate verification, and the encodings that it rests on.
+
+mod certificates;
+mod encodings;
