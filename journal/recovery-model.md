@@ -66,8 +66,8 @@ completes below an abandoned announcement.
 
 ## Counterexamples
 
-Each list removes one rule (`--without NAME`) and ends with certificates for both A and B. They are the checker's
-traces, with independent steps reordered so that each recovery reads as a unit. Validators v0, v1, ... are honest. The f
+Each list removes one rule (`--without NAME`) and ends with certificates for both A and B. Except for 3b, they are
+the checker's traces, with independent steps reordered so that each recovery reads as a unit. Validators v0, v1, ... are honest. The f
 Byzantine validators are left out: they sign both transfers, and give every status and report with no locks and an empty
 view. So n = 4 needs 2 honest votes, 1 honest status and 2 honest reports, and n = 7 needs 3, 2 and 3. "Wiped" means that
 the validator restarts with an empty disk. **Expected** is what a regression test of the implementation asserts.
@@ -97,6 +97,20 @@ Expected: v1 starts recovery in step 3.
 4. v0 finishes without v2's archive. v0 and v1 vote for B.
 
 Expected: v0 does not finish before it has applied A, and then refuses B.
+
+### 3b. Catching up only to the last page (n = 4, one loss)
+
+The model takes the maximum archive position over a report's pages. The first implementation took the last page's, but
+the relay chooses the order in which pages are signed. We found this variant of 3 by comparing the code with the model;
+it is not a checker trace.
+
+1. v0 and v2 vote for A. v2 has enough other locks for two pages, and the slot is on the first.
+2. v0 is wiped and announces 1. v1 reports to v0.
+3. v2 signs its last page, applies A's certificate, and then signs its first page, with no lock on the slot.
+4. v0 receives the pages in account order, catches up to the last page's position, and finishes.
+5. v0 and v1 vote for B.
+
+Expected: v0 does not finish before it has applied A.
 
 ### 4. `adopt-views` (n = 4, two losses)
 
