@@ -29,6 +29,8 @@ pub(super) struct Report {
     incarnation: Option<Incarnation>,
     /// The start of the next page, or `None` after the last.
     next_page: Option<u32>,
+    /// The length of the reporter's archive on the previous page.
+    reported_length: u64,
     /// The end of the prefix of the reporter's archive that is applied here.
     settled: ArchiveCursor,
     catch_up: Option<CatchUp>,
@@ -44,7 +46,13 @@ struct CatchUp {
 
 impl Default for Report {
     fn default() -> Self {
-        Self { incarnation: None, next_page: Some(0), settled: Default::default(), catch_up: None }
+        Self {
+            incarnation: None,
+            next_page: Some(0),
+            reported_length: 0,
+            settled: Default::default(),
+            catch_up: None,
+        }
     }
 }
 
@@ -153,7 +161,12 @@ impl Validator {
             return;
         }
         let incarnation = view.get_incarnation(reporter);
-        if *report.incarnation.get_or_insert(incarnation) != incarnation {
+        // The relay chooses the order in which pages are signed. The last page's archive position
+        // must follow every page's locks, or a slot that was applied in between would be missed.
+        let previous_length = mem::replace(&mut report.reported_length, page.archive.record_count);
+        if *report.incarnation.get_or_insert(incarnation) != incarnation
+            || page.archive.record_count < previous_length
+        {
             *report = Report::default();
             return;
         }
