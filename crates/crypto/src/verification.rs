@@ -22,8 +22,8 @@ pub fn verify_batch(batch: &[SignedDigest]) -> bool {
 
 /// Returns the indices of the invalid signatures, in ascending order.
 ///
-/// A valid batch costs one [`verify_batch`]. Any other costs about four times as much, however
-/// many of its signatures are invalid.
+/// A valid batch costs one [`verify_batch`]. Any other costs three to five times as much,
+/// however many of its signatures are invalid.
 pub fn find_invalid(batch: &[SignedDigest]) -> Vec<usize> {
     Backend::get_selected().find_invalid(batch)
 }

@@ -255,6 +255,37 @@ fn many_signatures_by_few_keys_verify() {
     assert_invalid_indices(&batch, &[4]);
 }
 
+/// Set `QUORUMPAY_FUZZ_SEEDS` to run more than 64 seeds.
+#[test]
+fn randomly_mutated_batches_match_the_reference() {
+    let seed_count = std::env::var("QUORUMPAY_FUZZ_SEEDS").map_or(64, |text| text.parse().unwrap());
+    let encodings = [list_boundary_encodings(), list_small_order_encodings()].concat();
+    for seed in 0..seed_count {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mutation_probability = [0.0, 0.02, 0.5][rng.random_range(0..3)];
+        let mut batch = Vec::new();
+        for _ in 0..rng.random_range(1..80) {
+            let mut signed = sign_random_digest(&SigningKey::from_seed(&rng.random()), &mut rng);
+            let is_mutated = rng.random_bool(mutation_probability);
+            let [commitment, response] = signed.signature.as_chunks_mut().0 else { unreachable!() };
+            for field in [&mut signed.public_key, commitment, response] {
+                match rng.random_range(0..5) {
+                    0 if is_mutated => *field = [0; 32],
+                    1 if is_mutated => *field = rng.random(),
+                    2 | 3 if is_mutated => *field = encodings[rng.random_range(0..encodings.len())],
+                    _ => {}
+                }
+            }
+            batch.push(signed);
+        }
+        let expected: Vec<_> =
+            (0..batch.len()).filter(|&index| !verify_with_reference(&batch[index])).collect();
+        assert_invalid_indices(&batch, &expected);
+        batch.retain(verify_with_reference);
+        assert_invalid_indices(&batch, &[]);
+    }
+}
+
 /// `y = 2` is not on the curve.
 const UNDECODABLE_KEY: [u8; 32] = {
     let mut encoding = [0; 32];

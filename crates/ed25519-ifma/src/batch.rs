@@ -14,7 +14,7 @@ use crate::challenge::compute_challenges;
 use crate::decompress::{NEGATED_BASE_POINT, append_points, decompress_points};
 use crate::msm::{self, Buckets, MultipleTable, WindowSums};
 use crate::point::AffinePoint;
-use crate::scalar::{Multiplier, ScalarSum, split_scalar};
+use crate::scalar::{Multiplier, ScalarSum, reduce_wide, split_scalar};
 use crate::simd::{LANE_COUNT, Row, Vector, load_words, transpose_columns};
 use crate::{PreparedSignature, SignedDigest};
 
@@ -115,13 +115,13 @@ impl KeyTable {
         }
 
         let mut sums = vec![ScalarSum::default(); self.multiples.len()];
-        let mut key_indices = vec![self.public_keys.len()];
-        sums[self.public_keys.len()] =
-            compute_coefficients(&resolved, |index, randomizer, key_scalar| {
-                sums[batch[index].key_index].add(key_scalar);
-                scalars.push(randomizer);
-            });
-        key_indices.extend(batch.iter().map(|prepared| prepared.key_index));
+        let base_index = self.public_keys.len();
+        sums[base_index] = compute_coefficients(&resolved, |index, randomizer, key_scalar| {
+            sums[batch[index].key_index].add(key_scalar);
+            scalars.push(randomizer);
+        });
+        let mut key_indices: Vec<_> = batch.iter().map(|prepared| prepared.key_index).collect();
+        key_indices.push(base_index);
         key_indices.sort_unstable();
         key_indices.dedup();
 
@@ -137,9 +137,8 @@ impl KeyTable {
                 key_terms.add_term(high_table, high);
             }
         }
-        msm::is_small_order(&[
-            msm::multiply(points, scalars, buckets).add(&key_terms.combine_windows())
-        ])
+        let commitment_terms = msm::multiply(points, scalars, buckets);
+        msm::is_small_order(&[commitment_terms.add(&key_terms.combine_windows())])
     }
 }
 
@@ -174,5 +173,5 @@ fn compute_coefficients(
 fn reduce_sums(sums: &[ScalarSum]) -> [Row; LANE_COUNT] {
     let words: [Vector; 8] =
         bytemuck::cast([load_words(sums, |sum| &sum.0[0]), load_words(sums, |sum| &sum.0[1])]);
-    transpose_columns(Multiplier::new([Vector::splat(1), Vector::ZERO]).multiply(&words))
+    transpose_columns(reduce_wide(&words))
 }

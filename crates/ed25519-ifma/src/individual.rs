@@ -8,7 +8,7 @@ use crate::challenge::compute_challenges;
 use crate::decompress::{NEGATED_BASE_POINT, append_points, decompress_points};
 use crate::msm::{MultipleTable, WINDOW_BITS};
 use crate::point::{Addend, Point};
-use crate::scalar::{Digits, Multiplier};
+use crate::scalar::{Digits, reduce_wide};
 use crate::simd::{LANE_COUNT, Mask, Vector, extract_bits, load_words};
 
 /// Returns the indices of the invalid signatures, in ascending order.
@@ -42,8 +42,7 @@ fn check_equations(group: &[SignedDigest], base_multiples: &MultipleTable) -> Ma
     let ((keys, decoded_keys), (commitments, decoded_commitments)) = (&points[0], &points[1]);
 
     let key_multiples = keys.to_extended().compute_multiples();
-    let challenges =
-        Multiplier::new([Vector::splat(1), Vector::ZERO]).multiply(&compute_challenges(group));
+    let challenges = reduce_wide(&compute_challenges(group));
     let responses = load_words(group, SignedDigest::get_response);
     let mut sum = Point::IDENTITY;
     for offset in (0..256).step_by(WINDOW_BITS as usize).rev() {
@@ -55,7 +54,8 @@ fn check_equations(group: &[SignedDigest], base_multiples: &MultipleTable) -> Ma
     sum.add_affine(commitments, 0).test_small_order() & decoded_keys & decoded_commitments
 }
 
-/// Recodes the window at bit `offset` of scalars below `2^255`.
+/// Recodes the window at bit `offset` of 256-bit two's complement scalars. An `s` that reads as
+/// negative is not canonical, and is rejected separately.
 #[inline(always)]
 fn extract_digits(words: &[Vector; 4], offset: usize) -> Digits {
     let bits = match offset {

@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use crate::batch::{self, KeyTable, Scratch};
 use crate::{PreparedSignature, SignedDigest, individual};
 
-/// The most signatures in one multi-scalar multiplication. It bounds a thread's scratch memory to
+/// The most signatures in one multi-scalar multiplication. It bounds the scratch memory in use to
 /// 866 KiB, which fits a 1 MiB L2 cache; the cost per signature is nearly flat beyond it.
 const MAX_CHUNK_SIZE: usize = 2048;
 

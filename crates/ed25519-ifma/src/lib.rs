@@ -11,7 +11,7 @@
 //! | `kernel` | CPU detection and the entry points |
 //! | `batch` | one random linear combination of many verification equations |
 //! | `individual` | eight independent verification equations |
-//! | `msm` | multi-scalar multiplication |
+//! | `msm` | multi-scalar multiplication: Pippenger's and Straus's methods |
 //! | `point`, `decompress` | curve arithmetic and decoding |
 //! | `field`, `scalar` | arithmetic modulo `2^255 - 19` and modulo `L` |
 //! | `challenge`, `sha512` | the scalars `k` and `s` of eight signatures |

@@ -53,6 +53,12 @@ impl Multiplier {
     }
 }
 
+/// Reduces 512-bit little-endian integers modulo `L`.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn reduce_wide(words: &[Vector; 8]) -> [Vector; 4] {
+    Multiplier::new([Vector::splat(1), Vector::ZERO]).multiply(words)
+}
+
 /// Returns `a * b / M` modulo `L`, below `2^254`, for `a` and `b` below `2^254`.
 #[inline(always)]
 fn multiply_limbs(a: Limbs, b: Limbs) -> Limbs {
