@@ -80,7 +80,6 @@ struct Query<T> {
     tag: T,
     round: Round,
     answers: Answers,
-    deadline: Duration,
 }
 
 pub struct Queries<T> {
@@ -143,7 +142,7 @@ impl<T: Clone> Queries<T> {
             .extract_if(.., |_, query| {
                 let reply_count = query.round.get_counted().len();
                 query.round.advance(now, reply_count, &mut self.health, outbox);
-                now >= query.deadline
+                query.round.is_expired(now)
                     || (reply_count >= quorum
                         && (query.round.is_overdue() || query.answers.is_complete(&self.network)))
             })
@@ -159,7 +158,7 @@ impl<T: Clone> Queries<T> {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.queries.values().map(|query| query.round.get_next_timeout(query.deadline)).min()
+        self.queries.values().map(|query| query.round.get_next_timeout()).min()
     }
 
     fn start_query(
@@ -178,8 +177,8 @@ impl<T: Clone> Queries<T> {
             Answers::Slot { .. } => SLOT_QUERY_WAIT,
         };
         let request = outbox.encode_request(Component::Queries, request);
-        let round = Round::start(now, request, Scope::All { extra_wait }, &mut self.health, outbox);
-        let query = Query { tag, round, answers, deadline: now + self.timeout };
-        self.queries.insert(query.round.get_id(), query);
+        let (scope, deadline) = (Scope::All { extra_wait }, now + self.timeout);
+        let round = Round::start(now, request, scope, deadline, &mut self.health, outbox);
+        self.queries.insert(round.get_id(), Query { tag, round, answers });
     }
 }

@@ -37,7 +37,6 @@ struct OpenBatch<T> {
     evaluated_count: usize,
     /// The most replies that an unanswered read lacked at the last evaluation.
     stale_count: usize,
-    deadline: Duration,
 }
 
 impl<T: Clone> OpenBatch<T> {
@@ -134,7 +133,9 @@ impl<T: Clone> Reads<T> {
             let usable_count = batch.replies.len() - batch.stale_count;
             batch.round.advance(now, usable_count, &mut self.health, outbox);
             let has_quorum = batch.replies.len() >= quorum;
-            if now < batch.deadline && !(has_quorum && batch.round.is_exhausted()) {
+            let is_finished =
+                batch.round.is_expired(now) || (has_quorum && batch.round.is_exhausted());
+            if !is_finished {
                 return true;
             }
             for (_, mut read) in batch.reads.drain(..) {
@@ -142,7 +143,7 @@ impl<T: Clone> Reads<T> {
                     let retry_count = read.retry_count.saturating_add(1);
                     read.retry_count = retry_count;
                     self.batcher.push_item(now, read, 1, retry_count);
-                } else if read.min_sequence > 0 && (has_quorum || read.retry_count > 1) {
+                } else if has_quorum {
                     outbox.send_reply(read.tag, Reply::Failed(Failure::SequenceNotReached));
                 } else {
                     outbox.send_reply(read.tag, Reply::Failed(Failure::NoQuorum));
@@ -156,7 +157,7 @@ impl<T: Clone> Reads<T> {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        let timeouts = self.batches.iter().map(|b| b.round.get_next_timeout(b.deadline));
+        let timeouts = self.batches.iter().map(|b| b.round.get_next_timeout());
         timeouts.chain(self.batcher.get_next_timeout()).min()
     }
 
@@ -166,10 +167,10 @@ impl<T: Clone> Reads<T> {
         // The nonce only protects signatures, which these reads do not use.
         let request = Request::Read(ReadRequest { nonce: [0; 16], addresses });
         let request = outbox.encode_request(Component::Reads, request);
+        let deadline = items.iter().map(|read| read.deadline).fold(Duration::MAX, Duration::min);
         self.batches.push(OpenBatch {
-            round: Round::start(now, request, scope, &mut self.health, outbox),
+            round: Round::start(now, request, scope, deadline, &mut self.health, outbox),
             address_count: items.len(),
-            deadline: items.iter().map(|read| read.deadline).fold(Duration::MAX, Duration::min),
             reads: items.into_iter().enumerate().collect(),
             replies: Vec::new(),
             evaluated_count: 0,

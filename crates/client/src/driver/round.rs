@@ -18,6 +18,10 @@ use super::{
 const INITIAL_RESEND_DELAY: Duration = Duration::from_millis(5);
 const MAX_RESEND_DELAY: Duration = Duration::from_millis(200);
 
+/// A round lasts at least this long, so that a retry near its deadline does not end the round for
+/// the other items of its batch.
+const MIN_DURATION: Duration = Duration::from_millis(500);
+
 /// The validators that a round starts with.
 #[derive(Clone, Copy)]
 pub enum Scope {
@@ -41,6 +45,7 @@ pub struct Round {
     wait_duration: Duration,
     /// The hedge time, then the end of the wait after widening, then `None`.
     wait_end: Option<Duration>,
+    deadline: Duration,
 }
 
 impl Round {
@@ -48,6 +53,7 @@ impl Round {
         now: Duration,
         request: EncodedRequest,
         scope: Scope,
+        deadline: Duration,
         health: &mut Health,
         outbox: &mut Outbox<T>,
     ) -> Self {
@@ -68,6 +74,7 @@ impl Round {
             is_widened,
             wait_duration,
             wait_end: Some(now + wait_duration),
+            deadline: deadline.max(now + MIN_DURATION),
         };
         let thrifty = selection.selected | selection.probed;
         let validators = if is_widened { health.get_connected() } else { thrifty };
@@ -97,6 +104,10 @@ impl Round {
     /// Returns how many selected validators have yet to reply.
     pub fn get_expected_count(&self) -> usize {
         (self.outstanding & self.selected).len()
+    }
+
+    pub fn is_expired(&self, now: Duration) -> bool {
+        now >= self.deadline
     }
 
     /// Returns whether the wait after widening is over.
@@ -162,9 +173,8 @@ impl Round {
         }
     }
 
-    /// Returns the time of the next timer, or `deadline` if that is earlier.
-    pub fn get_next_timeout(&self, deadline: Duration) -> Duration {
-        self.wait_end.into_iter().chain(self.resend_time).fold(deadline, Duration::min)
+    pub fn get_next_timeout(&self) -> Duration {
+        self.wait_end.into_iter().chain(self.resend_time).fold(self.deadline, Duration::min)
     }
 
     fn send_request<T>(

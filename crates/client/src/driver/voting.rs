@@ -49,8 +49,6 @@ struct OpenBatch {
     deadlines: Vec<Duration>,
     tree: BatchTree,
     start_time: Duration,
-    /// The earliest of `deadlines`.
-    deadline: Duration,
 }
 
 impl OpenBatch {
@@ -71,7 +69,7 @@ impl OpenBatch {
         let Progress { vote_count, is_certifiable, .. } = self.progress;
         let is_hopeless = !is_certifiable && self.round.get_expected_count() == 0;
         self.tally.get_open_count() == 0
-            || now >= self.deadline
+            || self.round.is_expired(now)
             || (vote_count >= quorum && (is_hopeless || self.round.is_exhausted()))
     }
 }
@@ -107,12 +105,12 @@ impl Voting {
             items.into_iter().map(|item| (item.id, item.deadline, item.transfer)).collect();
         let (tree, batch) = (BatchTree::build(&ids), Arc::new(Batch { transfers }));
         let request = outbox.encode_request(Component::Voting, Request::Vote(batch.clone()));
+        let deadline = deadlines.iter().copied().fold(Duration::MAX, Duration::min);
         self.batches.push(OpenBatch {
-            round: Round::start(now, request, scope, &mut self.health, outbox),
+            round: Round::start(now, request, scope, deadline, &mut self.health, outbox),
             tally: Tally::new(tree.get_batch_id(), ids.len()),
             progress: Progress::default(),
             is_changed: false,
-            deadline: deadlines.iter().copied().fold(Duration::MAX, Duration::min),
             start_time: now,
             batch,
             ids,
@@ -181,7 +179,7 @@ impl Voting {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.batches.iter().map(|batch| batch.round.get_next_timeout(batch.deadline)).min()
+        self.batches.iter().map(|batch| batch.round.get_next_timeout()).min()
     }
 
     fn add_vote(

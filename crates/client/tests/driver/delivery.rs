@@ -1,0 +1,77 @@
+//! Certificates on their way to the validators.
+
+use quorumpay_client::{Failure, Operation, Outcome, Reply};
+use quorumpay_protocol::message::{Rejection, Request};
+
+use crate::{scripted::Behavior, simulation::Simulation};
+
+#[test]
+fn record_follows_an_unknown_batch() {
+    let mut simulation = Simulation::new(4);
+    simulation.validators[1].is_keeping_batches = false;
+    simulation.submit_payment();
+    simulation.run_for(4);
+    assert!(simulation.validators.iter().all(|validator| validator.certificates.len() == 1));
+    assert_eq!(simulation.count_requests(|request| matches!(request, Request::Apply(_))), 1);
+}
+
+#[test]
+fn certificate_is_resent_after_a_short_outage_but_not_after_a_long_one() {
+    for (outage_ms, expected_count) in [(500, 1), (1500, 0)] {
+        let mut simulation = Simulation::new(7);
+        simulation.disconnect_validators(0..1);
+        simulation.set_behavior(1..2, Behavior::Reject(Rejection::Overloaded));
+        simulation.submit_payment();
+        simulation.run_for(outage_ms);
+        simulation.connect_validators(0..1);
+        simulation.set_behavior(1..2, Behavior::Honest);
+        simulation.run_until_idle();
+        assert_eq!(simulation.validators[0].certificates.len(), expected_count);
+        assert_eq!(simulation.validators[1].certificates.len(), expected_count);
+        assert!(simulation.count_requests(|request| matches!(request, Request::Apply(_))) < 8);
+    }
+}
+
+#[test]
+fn spendable_follows_final_for_new_and_cached_transfers() {
+    let mut simulation = Simulation::new(4);
+    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    for _ in 0..2 {
+        let operation = Operation::Submit { transfer: transfer.clone(), notify_spendable: true };
+        let tag = simulation.submit_operation(operation);
+        simulation.run_until_idle();
+        let replies = simulation.get_replies(tag);
+        assert!(matches!(replies[..], [Reply::Outcome(Outcome::Final(_)), Reply::Spendable]));
+    }
+}
+
+#[test]
+fn deferred_transfer_is_not_spendable_until_a_quorum_applies_it() {
+    let mut simulation = Simulation::new(4);
+    let [first, second] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+    simulation.apply_transfer(0..2, &first);
+    simulation.set_behavior(2..3, Behavior::AcceptEverything);
+    let operation = Operation::Submit { transfer: second, notify_spendable: true };
+    let tag = simulation.submit_operation(operation);
+    simulation.run_for(100);
+    assert_eq!(simulation.get_replies(tag).len(), 1);
+    simulation.apply_transfer(3..4, &first);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_replies(tag)[1], Reply::Spendable);
+}
+
+#[test]
+fn submitted_certificate_is_acknowledged_by_a_quorum_only() {
+    for (silent_count, expected) in
+        [(1, Reply::Acknowledged), (2, Reply::Failed(Failure::NoQuorum))]
+    {
+        let mut simulation = Simulation::new(4);
+        simulation.set_behavior(0..silent_count, Behavior::Silent);
+        let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+        let certificate = Box::new(simulation.test.certify_transfer(&transfer));
+        let tag = simulation.submit_operation(Operation::SubmitCertificate(certificate));
+        simulation.run_until_idle();
+        assert_eq!(simulation.get_reply(tag), expected);
+        assert_eq!(simulation.validators[3].certificates.len(), 1);
+    }
+}

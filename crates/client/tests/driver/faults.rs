@@ -1,0 +1,156 @@
+//! Validators that crash, stall, shed load or lie.
+
+use quorumpay_client::{Outcome, PendingReason, Reply};
+use quorumpay_protocol::{
+    Announcement, Incarnation, ValidatorIndex,
+    message::{RefusalReason, Rejection, Request},
+};
+
+use crate::{
+    scripted::Behavior,
+    simulation::{Simulation, to_duration},
+};
+
+/// A fault costs a few batches one hedge and one round trip, and later batches nothing. The faulty
+/// validators are the fastest, so their latency does not exclude them.
+fn check_latency_with_thirteen_faulty(inject_fault: impl Fn(&mut Simulation)) {
+    let mut simulation = Simulation::new(40);
+    simulation.set_round_trip(0..13, 1);
+    simulation.run_load(20);
+    inject_fault(&mut simulation);
+    let transition = simulation.run_load(150);
+    let steady = simulation.run_load(250);
+    simulation.run_until_idle();
+    assert!(simulation.get_final_latencies(transition).last() <= Some(&to_duration(15)));
+    assert_eq!(simulation.get_final_latencies(steady).last(), Some(&to_duration(5 + 2)));
+}
+
+macro_rules! test_faulty_behaviors {
+    ($($name:ident: $behavior:expr,)*) => {$(
+        #[test]
+        fn $name() {
+            check_latency_with_thirteen_faulty(|simulation| simulation.set_behavior(0..13, $behavior));
+        }
+    )*};
+}
+
+test_faulty_behaviors! {
+    thirteen_are_silent: Behavior::Silent,
+    thirteen_reject: Behavior::Reject(Rejection::NotActive),
+    thirteen_refuse: Behavior::RefuseEverything(RefusalReason::Applied),
+    thirteen_refuse_randomly: Behavior::RefuseRandomly,
+    thirteen_forge_signatures: Behavior::ForgeSignatures,
+    thirteen_invent_views: Behavior::InventView,
+    thirteen_refuse_out_of_range: Behavior::RefuseOutOfRange,
+}
+
+#[test]
+fn thirteen_are_slow() {
+    check_latency_with_thirteen_faulty(|simulation| simulation.set_round_trip(0..13, 80));
+}
+
+#[test]
+fn thirteen_disconnect() {
+    check_latency_with_thirteen_faulty(|simulation| simulation.disconnect_validators(0..13));
+}
+
+#[test]
+fn liar_stays_avoided_while_it_lies_and_returns_when_it_stops() {
+    let refuser = Behavior::RefuseEverything(RefusalReason::SequenceGap);
+    for behavior in [Behavior::ForgeSignatures, refuser, Behavior::Silent] {
+        let mut simulation = Simulation::new(4);
+        let is_healthy = |simulation: &mut Simulation| {
+            simulation.submit_payment();
+            simulation.run_for(200);
+            simulation.driver.get_healthy(simulation.now).contains(ValidatorIndex(0))
+        };
+        simulation.set_behavior(0..1, behavior);
+        assert!((0..60).all(|_| !is_healthy(&mut simulation)), "{behavior:?}");
+        simulation.set_behavior(0..1, Behavior::Honest);
+        assert!((0..30).any(|_| is_healthy(&mut simulation)), "{behavior:?}");
+    }
+}
+
+#[test]
+fn distant_honest_validators_are_awaited_when_near_ones_refuse() {
+    let mut simulation = Simulation::new(40);
+    simulation.set_behavior(0..13, Behavior::RefuseEverything(RefusalReason::SequenceGap));
+    simulation.set_round_trip(27..40, 300);
+    let tag = simulation.submit_payment();
+    simulation.run_until_idle();
+    simulation.get_certificate(tag);
+}
+
+#[test]
+fn same_batch_is_resent_after_load_shedding_and_reconnection() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_behavior(0..1, Behavior::Reject(Rejection::Overloaded));
+    simulation.set_behavior(1..3, Behavior::Silent);
+    let tag = simulation.submit_payment();
+    simulation.run_for(100);
+    simulation.set_behavior(0..2, Behavior::Honest);
+    simulation.disconnect_validators(1..2);
+    simulation.connect_validators(1..2);
+    simulation.run_until_idle();
+    simulation.get_certificate(tag);
+    assert_eq!(simulation.batches.len(), 1);
+    assert!(simulation.count_requests(|request| matches!(request, Request::Vote(_))) <= 10);
+}
+
+#[test]
+fn transfer_is_pending_at_the_deadline_without_a_quorum() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_behavior(0..1, Behavior::Silent);
+    simulation.set_behavior(1..2, Behavior::ForgeSignatures);
+    let tag = simulation.submit_payment();
+    simulation.run_until_idle();
+    assert_eq!(
+        simulation.get_reply(tag),
+        Reply::Outcome(Outcome::Pending(PendingReason::NoQuorum))
+    );
+    assert_eq!(simulation.get_latency(tag), to_duration(2000));
+}
+
+#[test]
+fn lagging_validator_delays_only_the_transfer_that_it_refuses() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_behavior(0..1, Behavior::Silent);
+    let [first, second] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+    simulation.apply_transfer(2..4, &first);
+    let (blocked, neighbor) = (simulation.submit_transfer(&second), simulation.submit_payment());
+    simulation.run_for(100);
+    assert_eq!(simulation.get_latency(neighbor), to_duration(2));
+    assert!(simulation.get_replies(blocked).is_empty());
+    simulation.apply_transfer(1..2, &first);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_certificate(blocked).transfer, second.transfer);
+}
+
+#[test]
+fn superseded_vote_is_dropped_and_its_signer_is_told() {
+    let mut simulation = Simulation::new(4);
+    let (committee, key) =
+        (simulation.test.network.get_committee(), &simulation.test.validator_keys[0]);
+    let announcement = Announcement::sign(committee, ValidatorIndex(0), key, &(), Incarnation(1));
+    simulation.validators[2].announcements.push(announcement.clone());
+    let tag = simulation.submit_payment();
+    simulation.run_until_idle();
+    let votes = simulation.get_certificate(tag).proof.votes;
+    assert_eq!(votes.iter().map(|vote| vote.signer.0).collect::<Vec<_>>(), [1, 2, 3]);
+    let expected =
+        ([ValidatorIndex(0)].into_iter().collect(), Request::Announce(vec![announcement]));
+    assert!(simulation.requests.contains(&expected));
+}
+
+#[test]
+fn forged_announcement_excludes_nobody() {
+    let mut simulation = Simulation::new(4);
+    let (committee, key) =
+        (simulation.test.network.get_committee(), &simulation.test.validator_keys[0]);
+    let forged = Announcement::sign(committee, ValidatorIndex(3), key, &(), Incarnation(1));
+    simulation.validators[0].announcements.push(forged);
+    let tag = simulation.submit_payment();
+    simulation.run_until_idle();
+    let votes = simulation.get_certificate(tag).proof.votes;
+    assert_eq!(votes.iter().map(|vote| vote.signer.0).collect::<Vec<_>>(), [1, 2, 3]);
+}

@@ -1,0 +1,155 @@
+//! Transfers that validators refuse, truthfully or not.
+
+use quorumpay_client::{Outcome, PendingReason, Refusal, Reply};
+use quorumpay_protocol::message::{RefusalReason, Request};
+
+use crate::{
+    scripted::{Behavior, INITIAL_BALANCE},
+    simulation::{Simulation, to_duration},
+};
+
+fn is_lookup(request: &Request) -> bool {
+    matches!(request, Request::GetCertificate(_) | Request::QuerySlots(_))
+}
+
+#[test]
+fn overdraft_is_refused_without_widening_its_batch() {
+    let mut simulation = Simulation::new(40);
+    let overdraft = simulation.test.sign_transfer(0, 0, &[(1, INITIAL_BALANCE + 1)]);
+    let (tag, neighbor) = (simulation.submit_transfer(&overdraft), simulation.submit_payment());
+    simulation.run_until_idle();
+    let refused = Reply::Outcome(Outcome::Refused(Refusal::InsufficientFunds));
+    assert_eq!(simulation.get_reply(tag), refused);
+    simulation.get_certificate(neighbor);
+    assert_eq!(simulation.count_requests(|request| matches!(request, Request::Vote(_))), 30);
+}
+
+#[test]
+fn overdraft_is_refused_although_thirteen_accept_it() {
+    let mut simulation = Simulation::new(40);
+    simulation.set_behavior(0..13, Behavior::AcceptEverything);
+    let tag = simulation.submit_transfer(&simulation.test.sign_transfer(0, 0, &[(1, 5000)]));
+    simulation.run_until_idle();
+    let refused = Reply::Outcome(Outcome::Refused(Refusal::InsufficientFunds));
+    assert_eq!(simulation.get_reply(tag), refused);
+}
+
+#[test]
+fn insufficient_funds_needs_a_quorum() {
+    let mut simulation = Simulation::new(4);
+    simulation.apply_transfer(0..2, &simulation.test.sign_transfer(1, 0, &[(0, 500)]));
+    let tag = simulation.submit_transfer(&simulation.test.sign_transfer(0, 0, &[(2, 1500)]));
+    simulation.run_until_idle();
+    assert_eq!(
+        simulation.get_reply(tag),
+        Reply::Outcome(Outcome::Pending(PendingReason::NoQuorum))
+    );
+}
+
+#[test]
+fn future_sequence_is_retried_with_backoff_and_then_pending() {
+    let mut simulation = Simulation::new(4);
+    let tag = simulation.submit_transfer(&simulation.test.sign_transfer(0, 7, &[(1, 1)]));
+    simulation.run_until_idle();
+    let pending = Reply::Outcome(Outcome::Pending(PendingReason::SequenceGap));
+    assert_eq!(simulation.get_reply(tag), pending);
+    assert!((5..15).contains(&simulation.batches.len()));
+}
+
+#[test]
+fn applied_slot_is_final_or_superseded_and_reaches_lagging_validators() {
+    for is_same_transfer in [true, false] {
+        let mut simulation = Simulation::new(4);
+        let [applied, other] = [1, 2].map(|n| simulation.test.sign_transfer(0, 0, &[(1, n)]));
+        simulation.apply_transfer(0..2, &applied);
+        let tag = simulation.submit_transfer(if is_same_transfer { &applied } else { &other });
+        simulation.run_until_idle();
+        let certificate = simulation.test.certify_transfer(&applied);
+        let create_outcome = if is_same_transfer { Outcome::Final } else { Outcome::Superseded };
+        assert_eq!(simulation.get_reply(tag), Reply::Outcome(create_outcome(certificate)));
+        assert_eq!(simulation.count_requests(is_lookup), 1);
+        assert!(simulation.validators.iter().all(|validator| validator.certificates.len() == 1));
+    }
+}
+
+#[test]
+fn certificate_held_by_one_needed_validator_is_fetched() {
+    let mut simulation = Simulation::new(4);
+    simulation.disconnect_validators(0..1);
+    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    simulation.apply_transfer(1..2, &transfer);
+    let tag = simulation.submit_transfer(&transfer);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_certificate(tag).transfer, transfer.transfer);
+}
+
+#[test]
+fn lookup_passes_over_forged_certificates() {
+    let mut simulation = Simulation::new(10);
+    let [applied, other] = [1, 2].map(|n| simulation.test.sign_transfer(0, 0, &[(1, n)]));
+    simulation.apply_transfer(0..10, &applied);
+    for validator in &mut simulation.validators[0..3] {
+        validator.certificates.values_mut().for_each(|c| c.transfer = other.transfer.clone());
+    }
+    let tag = simulation.submit_transfer(&applied);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_certificate(tag).transfer, applied.transfer);
+    assert!(simulation.count_requests(is_lookup) > 1);
+}
+
+#[test]
+fn old_slot_is_pending_after_f_plus_one_lookups() {
+    let mut simulation = Simulation::new(40);
+    let [old, new] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+    simulation.apply_transfer(0..40, &old);
+    simulation.apply_transfer(0..40, &new);
+    let tag = simulation.submit_transfer(&old);
+    simulation.run_until_idle();
+    let pending = Reply::Outcome(Outcome::Pending(PendingReason::AlreadyApplied));
+    assert_eq!(simulation.get_reply(tag), pending);
+    assert_eq!(simulation.count_requests(is_lookup), 14);
+    assert_eq!(simulation.get_latency(tag), to_duration(2 + 14 * 2));
+}
+
+#[test]
+fn equivocations_are_refused_with_the_other_transfer_in_one_query() {
+    let mut simulation = Simulation::new(10);
+    let attacks: Vec<_> = (0..20)
+        .map(|sender| {
+            let [locked, other] =
+                [1, 2].map(|n| simulation.test.sign_transfer(sender, 0, &[(1, n)]));
+            simulation.lock_transfer(0..5, &locked);
+            (simulation.submit_transfer(&other), locked)
+        })
+        .collect();
+    simulation.run_until_idle();
+    for (tag, locked) in attacks {
+        let refused = Outcome::Refused(Refusal::Equivocation(Box::new(locked)));
+        assert_eq!(simulation.get_reply(tag), Reply::Outcome(refused));
+    }
+    assert_eq!(simulation.count_requests(is_lookup), 1);
+}
+
+#[test]
+fn false_hints_neither_delay_nor_refuse_an_honest_transfer() {
+    // With a second validator lagging, the liar's hint is part of every failed tally.
+    let run_scenario = |reason| {
+        let mut simulation = Simulation::new(4);
+        simulation.set_behavior(0..1, Behavior::RefuseEverything(reason));
+        let [first, second] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+        simulation.apply_transfer(0..3, &first);
+        let mut forged = simulation.test.sign_transfer(0, 1, &[(2, 2)]);
+        forged.signature[3] ^= 1;
+        simulation.lock_transfer(0..1, &forged);
+        let tag = simulation.submit_transfer(&second);
+        simulation.run_for(100);
+        simulation.apply_transfer(3..4, &first);
+        simulation.run_until_idle();
+        assert_eq!(simulation.get_certificate(tag).transfer, second.transfer);
+        assert!(simulation.count_requests(is_lookup) < simulation.batches.len());
+        simulation.get_latency(tag)
+    };
+    let latency_without_lookups = run_scenario(RefusalReason::SequenceGap);
+    assert_eq!(run_scenario(RefusalReason::Applied), latency_without_lookups);
+    assert_eq!(run_scenario(RefusalReason::Conflict), latency_without_lookups);
+}

@@ -1,0 +1,81 @@
+//! Quorum reads and wallet queries.
+
+use quorumpay_client::{Failure, Operation, Reply, SlotReport};
+use quorumpay_protocol::{AccountState, Amount, message::Request, testing::TestNetwork};
+
+use crate::{scripted::Behavior, simulation::Simulation};
+
+fn submit_read(simulation: &mut Simulation, account: usize, min_sequence: u64) -> usize {
+    let address = TestNetwork::derive_address(account);
+    simulation.submit_operation(Operation::Read { address, min_sequence })
+}
+
+fn create_state(balance: u64, next_sequence: u64) -> AccountState {
+    AccountState { balance: Amount(balance), next_sequence, credit_count: 0 }
+}
+
+#[test]
+fn reads_share_a_request_and_thirteen_faulty_validators_change_nothing() {
+    for behavior in [Behavior::FalseReads(0), Behavior::FalseReads(u64::MAX), Behavior::Silent] {
+        let mut simulation = Simulation::new(40);
+        simulation.apply_transfer(0..40, &simulation.test.sign_transfer(0, 0, &[(1, 10)]));
+        simulation.set_behavior(0..13, behavior);
+        let tags = [(0, 0), (0, 1), (1, 0)].map(|(a, min)| submit_read(&mut simulation, a, min));
+        simulation.run_until_idle();
+        let expected =
+            [(990, 1), (990, 1), (1010, 0)].map(|(b, s)| Reply::Account(create_state(b, s)));
+        assert_eq!(tags.map(|tag| simulation.get_reply(tag)), expected, "{behavior:?}");
+        assert!(simulation.count_requests(|request| matches!(request, Request::Read(_))) <= 40);
+    }
+}
+
+#[test]
+fn read_waits_for_its_minimum_sequence() {
+    let mut simulation = Simulation::new(4);
+    let (reached, unreached) =
+        (submit_read(&mut simulation, 0, 1), submit_read(&mut simulation, 0, 2));
+    simulation.run_for(100);
+    simulation.apply_transfer(0..3, &simulation.test.sign_transfer(0, 0, &[(1, 10)]));
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_reply(reached), Reply::Account(create_state(990, 1)));
+    assert_eq!(simulation.get_reply(unreached), Reply::Failed(Failure::SequenceNotReached));
+}
+
+#[test]
+fn read_fails_without_a_quorum() {
+    let mut simulation = Simulation::new(4);
+    simulation.disconnect_validators(0..2);
+    let tag = submit_read(&mut simulation, 0, 0);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_reply(tag), Reply::Failed(Failure::NoQuorum));
+}
+
+#[test]
+fn signed_read_waits_for_a_quorum_at_its_sequence() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_behavior(0..1, Behavior::FalseReads(5));
+    simulation.set_round_trip(3..4, 30);
+    let address = TestNetwork::derive_address(0);
+    let tag =
+        simulation.submit_operation(Operation::ReadSigned { address, sequence: 0, nonce: [7; 16] });
+    simulation.run_until_idle();
+    let Reply::SignedAccounts(replies) = simulation.get_reply(tag) else { panic!("no replies") };
+    let sequences: Vec<_> =
+        replies.iter().map(|reply| reply.body.accounts[0].next_sequence).collect();
+    assert_eq!(sequences, [5, 0, 0, 0]);
+}
+
+#[test]
+fn slot_query_counts_replies_and_returns_only_genuine_transfers() {
+    let mut simulation = Simulation::new(7);
+    let [locked, mut forged] = [1, 2].map(|n| simulation.test.sign_transfer(0, 0, &[(1, n)]));
+    forged.signature[0] ^= 1;
+    simulation.lock_transfer(0..1, &forged);
+    simulation.set_behavior(1..2, Behavior::Silent);
+    simulation.lock_transfer(5..7, &locked);
+    simulation.set_round_trip(5..7, 400);
+    let tag = simulation.submit_operation(Operation::QuerySlot(*locked.transfer.get_slot()));
+    simulation.run_until_idle();
+    let expected = SlotReport { reply_count: 6, transfers: vec![locked], ..SlotReport::default() };
+    assert_eq!(simulation.get_reply(tag), Reply::Slot(expected));
+}

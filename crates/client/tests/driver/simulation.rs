@@ -1,0 +1,208 @@
+//! One driver and its scripted validators, in virtual time.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use quorumpay_client::{
+    Operation, Outcome, Reply,
+    driver::{BatchStatistics, Driver, DriverConfig, ValidatorSet},
+    verify_operations,
+};
+use quorumpay_protocol::{
+    Certificate, SignedTransfer, ValidatorIndex, codec,
+    message::{Envelope, Request, Response},
+    testing::TestNetwork,
+};
+
+use crate::scripted::{Behavior, ScriptedValidator};
+
+pub const fn to_duration(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+pub struct Simulation {
+    pub test: TestNetwork,
+    pub driver: Driver<usize>,
+    pub validators: Vec<ScriptedValidator>,
+    pub now: Duration,
+    /// Every request that the driver has sent.
+    pub requests: Vec<(ValidatorSet, Request)>,
+    pub batches: Vec<BatchStatistics>,
+    /// For each tag, its submission time and its replies with their latencies.
+    operations: Vec<(Duration, Vec<(Duration, Reply)>)>,
+    /// By arrival time and then by send order.
+    responses: BTreeMap<(Duration, usize, ValidatorIndex), Envelope<Response>>,
+}
+
+impl Simulation {
+    pub fn new(validator_count: usize) -> Self {
+        Self::with_config(validator_count, DriverConfig::default())
+    }
+
+    pub fn with_config(validator_count: usize, config: DriverConfig) -> Self {
+        let test = TestNetwork::new(validator_count, &[1]);
+        let mut simulation = Self {
+            driver: Driver::new(test.network.clone(), config, 0),
+            test,
+            validators: (0..validator_count).map(ScriptedValidator::new).collect(),
+            now: Duration::from_secs(1_800_000_000),
+            requests: Vec::new(),
+            batches: Vec::new(),
+            operations: Vec::new(),
+            responses: BTreeMap::new(),
+        };
+        simulation.connect_validators(0..validator_count);
+        simulation
+    }
+
+    pub fn set_behavior(&mut self, validators: Range<usize>, behavior: Behavior) {
+        self.validators[validators].iter_mut().for_each(|validator| validator.behavior = behavior);
+    }
+
+    pub fn set_round_trip(&mut self, validators: Range<usize>, milliseconds: u64) {
+        let validators = self.validators[validators].iter_mut();
+        validators.for_each(|validator| validator.round_trip = to_duration(milliseconds));
+    }
+
+    pub fn connect_validators(&mut self, validators: Range<usize>) {
+        validators.for_each(|i| self.driver.handle_connected(self.now, ValidatorIndex(i as u8)));
+    }
+
+    /// Also loses the responses that are under way.
+    pub fn disconnect_validators(&mut self, validators: Range<usize>) {
+        self.responses
+            .retain(|(_, _, validator), _| !validators.contains(&usize::from(*validator)));
+        validators.for_each(|i| self.driver.handle_disconnected(self.now, ValidatorIndex(i as u8)));
+    }
+
+    /// Applies a transfer at some validators, without the driver.
+    pub fn apply_transfer(&mut self, validators: Range<usize>, transfer: &SignedTransfer) {
+        let record = self.test.certify_batch(std::slice::from_ref(transfer));
+        let record = record.verify(&self.test.network).unwrap();
+        for validator in &mut self.validators[validators] {
+            validator.apply_record(&record);
+        }
+    }
+
+    pub fn lock_transfer(&mut self, validators: Range<usize>, transfer: &SignedTransfer) {
+        for validator in &mut self.validators[validators] {
+            validator.locks.insert(*transfer.transfer.get_slot(), transfer.clone());
+        }
+    }
+
+    /// Returns the operation's tag.
+    pub fn submit_operation(&mut self, operation: Operation) -> usize {
+        let tag = self.operations.len();
+        self.operations.push((self.now, Vec::new()));
+        let (mut valid, _) = verify_operations(&self.test.network, vec![(tag, operation)]);
+        self.driver.submit(self.now, tag, valid.pop().expect("the operation is valid").1);
+        tag
+    }
+
+    pub fn submit_transfer(&mut self, transfer: &SignedTransfer) -> usize {
+        let transfer = transfer.clone();
+        self.submit_operation(Operation::Submit { transfer, notify_spendable: false })
+    }
+
+    /// Submits a payment from an unused account.
+    pub fn submit_payment(&mut self) -> usize {
+        self.submit_transfer(&self.test.sign_transfer(100 + self.operations.len(), 0, &[(1, 1)]))
+    }
+
+    /// Submits one payment per millisecond, and returns their tags.
+    pub fn run_load(&mut self, duration_ms: usize) -> Range<usize> {
+        let first_tag = self.operations.len();
+        for _ in 0..duration_ms {
+            self.submit_payment();
+            self.run_for(1);
+        }
+        first_tag..self.operations.len()
+    }
+
+    pub fn run_for(&mut self, milliseconds: u64) {
+        let end = self.now + to_duration(milliseconds);
+        loop {
+            self.poll_driver();
+            let timeout = self.driver.get_next_timeout();
+            assert!(timeout.is_none_or(|time| time > self.now), "a poll left a timer due");
+            let arrival = self.responses.first_key_value().map(|((time, ..), _)| *time);
+            let Some(next) = timeout.into_iter().chain(arrival).min().filter(|t| *t <= end) else {
+                self.now = end;
+                return;
+            };
+            self.now = next;
+            if arrival == Some(next) {
+                let ((.., validator), response) = self.responses.pop_first().unwrap();
+                self.driver.handle_response(next, validator, response);
+            }
+        }
+    }
+
+    /// Runs past every timeout, and checks that the driver retains no work.
+    pub fn run_until_idle(&mut self) {
+        self.run_for(20_000);
+        assert_eq!(self.driver.get_next_timeout(), None);
+    }
+
+    pub fn get_replies(&self, tag: usize) -> Vec<Reply<Certificate>> {
+        self.operations[tag].1.iter().map(|(_, reply)| reply.clone().build_certificate()).collect()
+    }
+
+    /// Returns the only reply of `tag`.
+    pub fn get_reply(&self, tag: usize) -> Reply<Certificate> {
+        let [reply] = self.get_replies(tag).try_into().expect("the operation has one reply");
+        reply
+    }
+
+    /// Returns the verified certificate of a final transfer.
+    pub fn get_certificate(&self, tag: usize) -> Certificate {
+        match self.get_reply(tag) {
+            Reply::Outcome(Outcome::Final(certificate)) => {
+                certificate.verify(&self.test.network).unwrap();
+                certificate
+            }
+            reply => panic!("operation {tag} is not final: {reply:?}"),
+        }
+    }
+
+    /// Returns the time until the first reply.
+    pub fn get_latency(&self, tag: usize) -> Duration {
+        self.operations[tag].1[0].0
+    }
+
+    /// Checks that all `tags` are final, and returns their sorted latencies.
+    pub fn get_final_latencies(&self, tags: Range<usize>) -> Vec<Duration> {
+        for tag in tags.clone() {
+            assert!(matches!(self.get_reply(tag), Reply::Outcome(Outcome::Final(_))), "tag {tag}");
+        }
+        let mut latencies: Vec<_> = tags.map(|tag| self.get_latency(tag)).collect();
+        latencies.sort();
+        latencies
+    }
+
+    /// Counts the matching requests, once for each recipient.
+    pub fn count_requests(&self, is_counted: impl Fn(&Request) -> bool) -> usize {
+        let counted = self.requests.iter().filter(|(_, request)| is_counted(request));
+        counted.map(|(validators, _)| validators.len()).sum()
+    }
+
+    fn poll_driver(&mut self) {
+        let output = self.driver.poll(self.now);
+        self.batches.extend(output.batches);
+        for completion in output.completions {
+            let (submission_time, replies) = &mut self.operations[completion.tag];
+            replies.push((self.now - *submission_time, completion.reply));
+        }
+        for frame in output.frames {
+            assert!((frame.validators - self.driver.get_connected()).is_empty());
+            let Envelope::<Request> { id, body: request } = codec::decode(&frame.bytes).unwrap();
+            for index in frame.validators.iter() {
+                let validator = &mut self.validators[usize::from(index)];
+                if let Some(body) = validator.handle_request(&self.test, request.clone()) {
+                    let key = (self.now + validator.round_trip, self.requests.len(), index);
+                    self.responses.insert(key, Envelope { id, body });
+                }
+            }
+            self.requests.push((frame.validators, request));
+        }
+    }
+}
