@@ -1,0 +1,86 @@
+//! The crate's error type.
+
+use std::{io, path::PathBuf, sync::Arc};
+
+use quorumpay_protocol::{Amount, CertificateError, NetworkId};
+
+use crate::{
+    IdempotencyKey, MAX_QUEUED_PAYMENTS, machine::MAX_RECEIVED_CERTIFICATES, payment::MAX_KEY_BYTES,
+};
+
+/// A failed wallet operation. A network failure is none of these: the wallet retries, and reports
+/// an [`Obstacle`](crate::Obstacle) meanwhile.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum WalletError {
+    #[error("idempotency key has {0} bytes, expected 1 to {MAX_KEY_BYTES}")]
+    InvalidKeyLength(usize),
+    #[error("idempotency key {0:?} belongs to a payment with another recipient, amount or memo")]
+    KeyConflict(IdempotencyKey),
+    #[error("the amount of a payment must be greater than zero")]
+    ZeroAmount,
+    #[error("the wallet would hold {0} unfinished payments, the limit is {MAX_QUEUED_PAYMENTS}")]
+    QueueFull(usize),
+    /// The wallet has forgotten the payment, so its idempotency key can be used again.
+    #[error(
+        "insufficient funds: {amount} is needed and the balance is {balance}; nothing was signed"
+    )]
+    InsufficientFunds { amount: Amount, balance: Amount },
+    #[error(
+        "another copy of this wallet has signed a transfer, and may have made payment {0:?}; this \
+         copy will not make it. Restore the wallet, and check the account's history before paying \
+         under a new idempotency key"
+    )]
+    Indeterminate(IdempotencyKey),
+    #[error("the wallet is an outdated copy or an imported key; restore it before it signs")]
+    NeedsRestore,
+    #[error(
+        "only {reply_count} of {validator_count} validators answered; one of the others may hold \
+         a pending transfer of this account, which a new transfer would conflict with"
+    )]
+    RestoreUnconfirmed { reply_count: usize, validator_count: usize },
+    #[error("invalid certificate: {0}")]
+    InvalidCertificate(#[from] CertificateError),
+    #[error("the certified transfer has no output for this wallet's address")]
+    NotRecipient,
+    #[error("{MAX_RECEIVED_CERTIFICATES} received certificates already await acknowledgment")]
+    TooManyCertificates,
+    #[error("the wallet belongs to network {expected}, but the network file has the id {actual}")]
+    WrongNetwork { expected: NetworkId, actual: NetworkId },
+    #[error("{0} is not a wallet: it has no wallet.toml")]
+    NotFound(PathBuf),
+    #[error("{0} already exists, and a key is never overwritten")]
+    AlreadyExists(PathBuf),
+    #[error("wallet {0} is in use by another process")]
+    InUse(PathBuf),
+    #[error("key file {0} is encrypted and needs a passphrase")]
+    PassphraseRequired(PathBuf),
+    #[error("the passphrase does not decrypt key file {0}")]
+    WrongPassphrase(PathBuf),
+    #[error("key file {path} has mode {mode:04o}, which lets other users access it: run chmod 600")]
+    InsecureMode { path: PathBuf, mode: u32 },
+    #[error("{0} is not an Ed25519 private key in PKCS #8 PEM format")]
+    MalformedKey(PathBuf),
+    #[error("the wallet has format version {actual}, expected {expected}")]
+    UnsupportedVersion { expected: u32, actual: u32 },
+    #[error("the wallet is corrupt: {0}; restore its key into a new directory")]
+    Corrupt(String),
+    #[error("{0}")]
+    Io(Arc<io::Error>),
+    #[error("the wallet has stopped; open it again")]
+    Stopped,
+}
+
+impl From<io::Error> for WalletError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::InvalidData => Self::Corrupt(error.to_string()),
+            _ => Self::Io(Arc::new(error)),
+        }
+    }
+}
+
+impl WalletError {
+    pub(crate) fn check_version(expected: u32, actual: u32) -> Result<(), Self> {
+        (actual == expected).then_some(()).ok_or(Self::UnsupportedVersion { expected, actual })
+    }
+}

@@ -1,0 +1,50 @@
+//! A wallet that pays exactly once and never signs two transfers for one slot.
+//!
+//! [`Wallet`] is the async SDK. It runs a [`WalletMachine`], which holds every rule and has no
+//! network I/O, over a durable [`Store`]. A [`WalletDirectory`] keeps the key and the store in files.
+//!
+//! ```no_run
+//! use std::sync::Arc;
+//!
+//! use quorumpay_client::{Client, ClientConfig, Route};
+//! use quorumpay_protocol::{Memo, Network, Output};
+//! use quorumpay_wallet::{Payment, Wallet, WalletDirectory};
+//!
+//! # async fn pay_order(merchant: &str) -> Result<(), Box<dyn std::error::Error>> {
+//! let network = Arc::new(Network::load("network.toml".as_ref())?);
+//! let client = Client::connect(network.clone(), ClientConfig::new(Route::Gateways));
+//! let machine = WalletDirectory::open("alice")?.open_machine(network.clone(), None)?;
+//! let wallet = Wallet::start(machine, client);
+//!
+//! let recipient = network.parse_address(merchant)?;
+//! let output = Output { recipient, amount: "12.50".parse()?, memo: Memo::new(b"order 1047")? };
+//! // After a crash or a timeout, the same call returns the same receipt and pays nothing more.
+//! let receipt = wallet.pay(Payment { key: "order-1047".parse()?, output }).await?;
+//! println!("final in transfer {}", receipt.transfer_id);
+//!
+//! wallet.deliver_certificates().await?;
+//! wallet.close().await;
+//! # Ok(())
+//! # }
+//! ```
+
+mod directory;
+mod error;
+mod key_file;
+mod machine;
+mod payment;
+mod store;
+mod surveyor;
+mod wallet;
+mod worker;
+
+pub use directory::WalletDirectory;
+pub use error::WalletError;
+pub use key_file::{KeyFile, generate_key};
+pub use machine::{
+    Action, ActionResult, Effects, KeyOrigin, MAX_QUEUED_PAYMENTS, Obstacle, Progress,
+    RestorePolicy, RestoreState, Survey, SurveyReply, WalletMachine, initialize_store,
+};
+pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt};
+pub use store::{FileStore, MemoryStore, Store, WriteBatch};
+pub use wallet::{PendingPayment, Wallet};

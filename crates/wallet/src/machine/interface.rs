@@ -1,0 +1,90 @@
+//! What a [`WalletMachine`](super::WalletMachine) exchanges with its caller.
+
+use std::collections::BTreeMap;
+
+use quorumpay_client::{Failure, Outcome, PendingReason, Refusal};
+use quorumpay_protocol::{Amount, Certificate, SignedTransfer, ValidatorIndex};
+
+use super::{Survey, SurveyReply};
+use crate::{IdempotencyKey, Receipt, WalletError};
+
+/// Network I/O for the caller to perform. At most one action is in flight, and each gets one
+/// [`ActionResult`] of the same name, after a timeout if necessary.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    Submit(SignedTransfer),
+    Survey(Survey),
+    /// Hand each certificate to the validators.
+    Deliver(Vec<Certificate>),
+}
+
+#[derive(Clone, Debug)]
+pub enum ActionResult {
+    Submit(Outcome),
+    /// The replies of the validators that answered.
+    Survey(BTreeMap<ValidatorIndex, SurveyReply>),
+    /// For each certificate, whether a quorum acknowledged it.
+    Deliver(Vec<Result<(), Failure>>),
+}
+
+/// The outputs of one poll. The state that they depend on is durable.
+#[derive(Debug)]
+pub struct Effects {
+    pub action: Option<Action>,
+    /// The payments that finished since the last poll.
+    pub results: Vec<(IdempotencyKey, Result<Receipt, WalletError>)>,
+}
+
+/// How many validators a restore must hear from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestorePolicy {
+    /// All of them, so that no honest validator's lock stays hidden.
+    AllValidators,
+    /// A quorum. That finds every final transfer, but may miss a pending one that few validators
+    /// have locked, so it needs the user's explicit confirmation.
+    Quorum,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestoreState {
+    NotNeeded,
+    /// The key is imported, or another copy of the wallet has signed a transfer.
+    Needed,
+    Running(RestorePolicy),
+    /// [`RestorePolicy::AllValidators`] got only `reply_count` replies.
+    Unconfirmed {
+        reply_count: usize,
+    },
+}
+
+/// Why the last action achieved nothing. The wallet retries.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    #[error("{reply_count} validators answered at the account's sequence, a quorum is {quorum}")]
+    TooFewReplies { reply_count: usize, quorum: usize },
+    #[error(transparent)]
+    Pending(PendingReason),
+    #[error(transparent)]
+    Refused(Refusal),
+    #[error("the network is overloaded")]
+    Overloaded,
+    #[error("the gateway rejected a valid transfer or returned an invalid certificate")]
+    InvalidReply,
+    #[error("a certificate is not acknowledged: {0}")]
+    Undelivered(Failure),
+}
+
+/// A summary of a wallet's state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub next_sequence: u64,
+    /// A lower bound of the balance, before the unfinished payments.
+    pub proven_balance: Amount,
+    pub unfinished_count: usize,
+    /// Certificates that a quorum has not acknowledged yet.
+    pub undelivered_count: usize,
+    /// Whether a survey that began after the last request for one has succeeded.
+    pub is_surveyed: bool,
+    pub restore: RestoreState,
+    pub obstacle: Option<Obstacle>,
+}

@@ -1,0 +1,299 @@
+//! The wallet's rules, as a state machine without network I/O, clock or randomness of its own.
+//!
+//! Two signed transfers for one slot can lock an account for good. These rules prevent that:
+//!
+//! - Nothing leaves except from [`WalletMachine::poll`], after its commit. So a transfer is durable
+//!   before anyone sees it, and it stays the pending transfer until a certificate closes its slot.
+//! - A transfer is signed only if a proven lower bound of the balance covers it, so the wallet never
+//!   has a reason to replace it.
+//! - After opening, the wallet signs nothing until a [`Survey`] of a quorum shows no transfer that
+//!   it does not know. Such a transfer proves that this is an outdated copy, which signs nothing
+//!   more until it is restored.
+
+mod interface;
+mod results;
+mod state;
+mod survey;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub use interface::{
+    Action, ActionResult, Effects, Obstacle, Progress, RestorePolicy, RestoreState,
+};
+use quorumpay_protocol::{
+    Address, Amount, Certificate, Network, Outputs, SigningKey, Slot, Transfer,
+    limits::MAX_OUTPUTS, message::ReadRequest,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use state::State;
+pub use state::{KeyOrigin, initialize_store};
+pub use survey::{Survey, SurveyReply};
+
+use crate::{IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError};
+
+/// Ten times a large payroll. The queue is in memory, at up to 300 bytes per payment.
+pub const MAX_QUEUED_PAYMENTS: usize = 1_000_000;
+/// Received certificates share one stored value, which this keeps to 28 MB at most.
+pub(crate) const MAX_RECEIVED_CERTIFICATES: usize = 64;
+/// The first grace period of a survey. It doubles after each failure, so that fast liars cannot
+/// keep slow honest validators from being heard.
+const MIN_GRACE_PERIOD: Duration = Duration::from_millis(100);
+
+/// The action that awaits its result.
+enum InFlight {
+    Submit,
+    /// `queue_end` is the number of the first payment that arrived after the survey began.
+    Survey {
+        survey: Survey,
+        queue_end: u64,
+    },
+    /// The first `received_count` received certificates, and then the last own one if undelivered.
+    Deliver {
+        received_count: usize,
+    },
+}
+
+/// One account's wallet. Call [`Self::poll`] after any input and at [`Self::get_next_timeout`].
+pub struct WalletMachine<S> {
+    network: Arc<Network>,
+    key: SigningKey,
+    state: State<S>,
+    nonce_generator: ChaCha20Rng,
+    restore: RestoreState,
+    in_flight: Option<InFlight>,
+    needs_survey: bool,
+    /// While a transfer stays pending, submissions alternate with surveys, which find the cause.
+    is_submission_due: bool,
+    /// Consecutive failed submissions and surveys.
+    failure_count: u32,
+    retry_time: Duration,
+    delivery_time: Duration,
+    obstacle: Option<Obstacle>,
+    results: Vec<(IdempotencyKey, Result<Receipt, WalletError>)>,
+}
+
+impl<S: Store> WalletMachine<S> {
+    /// Opens a store that [`initialize_store`] has prepared. `seed` is random for each opening.
+    pub fn open(
+        network: Arc<Network>,
+        key: SigningKey,
+        store: S,
+        seed: [u8; 32],
+    ) -> Result<Self, WalletError> {
+        let mut state = State::load(store)?;
+        if state.header.address != Address::from(&key) {
+            return Err(WalletError::Corrupt("its state belongs to another key".into()));
+        }
+        let actual = *network.get_id();
+        let expected = *state.header.network_id.get_or_insert(actual);
+        if expected != actual {
+            return Err(WalletError::WrongNetwork { expected, actual });
+        }
+        let needs_restore = state.header.needs_restore;
+        Ok(Self {
+            network,
+            key,
+            state,
+            nonce_generator: ChaCha20Rng::from_seed(seed),
+            restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
+            in_flight: None,
+            needs_survey: true,
+            is_submission_due: true,
+            failure_count: 0,
+            retry_time: Duration::ZERO,
+            delivery_time: Duration::ZERO,
+            obstacle: None,
+            results: Vec::new(),
+        })
+    }
+
+    pub fn get_network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    pub fn get_address(&self) -> Address {
+        self.state.header.address
+    }
+
+    /// Returns the unfinished payments in the order in which they will be made.
+    pub fn iter_unfinished(&self) -> impl ExactSizeIterator<Item = &Payment> {
+        self.state.get_queue().iter()
+    }
+
+    /// Returns the status of each payment, or an error if its key was used for another output.
+    pub fn read_statuses(&self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
+        self.state.read_statuses(payments)
+    }
+
+    /// Returns the certificate of the account's last final transfer.
+    pub fn read_last_certificate(&self) -> Result<Option<Arc<Certificate>>, WalletError> {
+        self.state.read_last_certificate()
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        let header = &self.state.header;
+        let is_surveying = matches!(self.in_flight, Some(InFlight::Survey { .. }));
+        Progress {
+            next_sequence: header.next_sequence,
+            proven_balance: header.proven_balance,
+            unfinished_count: self.state.get_queue().len(),
+            undelivered_count: self.get_undelivered_count(),
+            is_surveyed: !self.needs_survey && !is_surveying,
+            restore: self.restore,
+            obstacle: self.obstacle.clone(),
+        }
+    }
+
+    /// Queues all of the payments whose keys are unused or, on an error, none of them. Returns each
+    /// payment's earlier status. The next poll makes them durable in one commit.
+    pub fn enqueue(&mut self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
+        let statuses = self.read_statuses(payments)?;
+        let mut outputs_by_key = BTreeMap::new();
+        let mut new_payments = Vec::new();
+        for (payment, status) in payments.iter().zip(&statuses) {
+            match outputs_by_key.insert(&payment.key, &payment.output) {
+                _ if payment.output.amount == Amount::ZERO => return Err(WalletError::ZeroAmount),
+                Some(output) if *output != payment.output => {
+                    return Err(WalletError::KeyConflict(payment.key.clone()));
+                }
+                None if *status == PaymentStatus::Absent => new_payments.push(payment),
+                _ => {}
+            }
+        }
+        if self.state.header.needs_restore && !new_payments.is_empty() {
+            return Err(WalletError::NeedsRestore);
+        }
+        let queue_length = self.state.get_queue().len() + new_payments.len();
+        if queue_length > MAX_QUEUED_PAYMENTS {
+            return Err(WalletError::QueueFull(queue_length));
+        }
+        new_payments.into_iter().for_each(|payment| self.state.push_payment(payment.clone()));
+        Ok(statuses)
+    }
+
+    /// Keeps the certificate of a payment to this account, and hands it to the validators until a
+    /// quorum acknowledges it. That makes the credit spendable even if the payer has vanished.
+    pub fn receive_certificate(&mut self, certificate: Certificate) -> Result<(), WalletError> {
+        certificate.verify(&self.network)?;
+        let (transfer, received) = (&certificate.transfer, self.state.get_received());
+        if transfer.get_outputs().iter().all(|output| output.recipient != self.get_address()) {
+            return Err(WalletError::NotRecipient);
+        }
+        if received.iter().all(|other| other.transfer != *transfer) {
+            if received.len() == MAX_RECEIVED_CERTIFICATES {
+                return Err(WalletError::TooManyCertificates);
+            }
+            self.state.update_received(|received| received.push(certificate));
+        }
+        self.request_delivery();
+        Ok(())
+    }
+
+    /// Refreshes the proven balance, and checks again that the wallet is not an outdated copy.
+    pub fn request_survey(&mut self) {
+        self.needs_survey = true;
+    }
+
+    /// Delivers the unacknowledged certificates without the usual delay.
+    pub fn request_delivery(&mut self) {
+        self.delivery_time = Duration::ZERO;
+    }
+
+    /// If the wallet needs a restore, finds the account's sequence and completes its pending
+    /// transfer.
+    pub fn request_restore(&mut self, policy: RestorePolicy) {
+        if self.restore != RestoreState::NotNeeded {
+            self.restore = RestoreState::Running(policy);
+        }
+        self.request_survey();
+    }
+
+    /// Chooses the next action, commits all changes, and only then returns the outputs. After an
+    /// error, the caller drops the machine and opens the store again.
+    pub fn poll(&mut self, now: Duration) -> Result<Effects, WalletError> {
+        let is_due = self.get_next_timeout().is_some_and(|time| time <= now);
+        let action = is_due.then(|| self.start_action(now)).transpose()?;
+        self.state.commit()?;
+        Ok(Effects { action, results: std::mem::take(&mut self.results) })
+    }
+
+    /// Returns the time at which [`Self::poll`] will return an action without further input.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let has_work = match self.restore {
+            RestoreState::NotNeeded => self.needs_survey || !self.state.get_queue().is_empty(),
+            RestoreState::Running(_) => true,
+            RestoreState::Needed | RestoreState::Unconfirmed { .. } => false,
+        };
+        let delivery_time = (self.get_undelivered_count() > 0).then_some(self.delivery_time);
+        let times = has_work.then_some(self.retry_time).into_iter().chain(delivery_time);
+        times.min().filter(|_| self.in_flight.is_none())
+    }
+
+    fn get_undelivered_count(&self) -> usize {
+        self.state.get_received().len() + usize::from(self.state.header.is_last_undelivered)
+    }
+
+    fn get_next_slot(&self) -> Slot {
+        Slot { sender: self.get_address(), sequence: self.state.header.next_sequence }
+    }
+
+    fn start_action(&mut self, now: Duration) -> Result<Action, WalletError> {
+        if self.get_undelivered_count() > 0 && self.delivery_time <= now {
+            return self.start_delivery();
+        }
+        if self.state.get_pending().is_none() && !self.needs_survey {
+            self.sign_funded_payments();
+        }
+        Ok(match self.state.get_pending().filter(|_| self.is_submission_due) {
+            Some(transfer) => {
+                self.in_flight = Some(InFlight::Submit);
+                Action::Submit(transfer.clone())
+            }
+            None => self.start_survey(),
+        })
+    }
+
+    /// Signs the longest prefix of the queue that the proven balance covers, unless it is empty.
+    /// This is the only use of the key.
+    fn sign_funded_payments(&mut self) {
+        let mut balance = self.state.header.proven_balance;
+        let outputs: Outputs = (self.iter_unfinished().take(MAX_OUTPUTS))
+            .map_while(|payment| {
+                balance = balance.checked_sub(payment.output.amount)?;
+                Some(payment.output.clone())
+            })
+            .collect();
+        if !outputs.is_empty() {
+            let transfer = Transfer::new(self.get_next_slot(), outputs)
+                .expect("queued amounts are positive, and their sum is at most the balance");
+            self.state.set_pending(transfer.sign(self.network.get_id(), &self.key));
+            self.is_submission_due = true;
+        }
+    }
+
+    fn start_survey(&mut self) -> Action {
+        let grace_period = match self.restore {
+            RestoreState::Running(_) => Duration::MAX,
+            _ => MIN_GRACE_PERIOD.saturating_mul(2u32.saturating_pow(self.failure_count)),
+        };
+        let slot = self.get_next_slot();
+        let read =
+            ReadRequest { nonce: self.nonce_generator.random(), addresses: vec![slot.sender] };
+        let survey = Survey { read, slot, grace_period };
+        let queue_end = self.state.get_queue_numbers().end;
+        self.in_flight = Some(InFlight::Survey { survey: survey.clone(), queue_end });
+        self.needs_survey = false;
+        Action::Survey(survey)
+    }
+
+    fn start_delivery(&mut self) -> Result<Action, WalletError> {
+        let mut certificates = self.state.get_received().to_vec();
+        let received_count = certificates.len();
+        if self.state.header.is_last_undelivered {
+            certificates.extend(self.read_last_certificate()?.map(Arc::unwrap_or_clone));
+        }
+        self.in_flight = Some(InFlight::Deliver { received_count });
+        Ok(Action::Deliver(certificates))
+    }
+}

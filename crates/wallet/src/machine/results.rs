@@ -1,0 +1,190 @@
+//! How the results of actions change a wallet. Every certificate and signature is verified here, so
+//! the caller and the gateway need no trust.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_client::{Failure, Outcome};
+use quorumpay_protocol::{Amount, Certificate, SignedTransfer, TransferId};
+
+use super::{
+    ActionResult, InFlight, Obstacle, RestorePolicy, RestoreState, WalletMachine,
+    state::StoredStatus, survey::Findings,
+};
+use crate::{Receipt, Store, WalletError};
+
+/// The delay after one failure: about the time that validators need to apply a certificate. It
+/// doubles after each further failure.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The gateway distributes each certificate with its batch, and the certificate of the next transfer
+/// implies the acknowledgment. So a busy wallet, which pays again within this time, delivers none.
+const DELIVERY_DELAY: Duration = Duration::from_secs(1);
+
+impl<S: Store> WalletMachine<S> {
+    /// Takes the result of the action in flight.
+    ///
+    /// # Panics
+    /// If no action of that kind is in flight.
+    pub fn handle_result(&mut self, now: Duration, result: ActionResult) {
+        let result = match (self.in_flight.take(), result) {
+            (Some(InFlight::Submit), ActionResult::Submit(outcome)) => {
+                self.is_submission_due = false;
+                self.handle_outcome(now, outcome)
+            }
+            (Some(InFlight::Survey { survey, queue_end }), ActionResult::Survey(replies)) => {
+                self.is_submission_due = true;
+                self.handle_findings(now, survey.verify_replies(&self.network, replies), queue_end)
+            }
+            (Some(InFlight::Deliver { received_count }), ActionResult::Deliver(results)) => {
+                return self.handle_acknowledgments(now, received_count, &results);
+            }
+            _ => panic!("the result does not match the action in flight"),
+        };
+        if let Err(obstacle) = result {
+            let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(self.failure_count));
+            self.retry_time = now + delay.min(MAX_RETRY_DELAY);
+            self.failure_count = self.failure_count.saturating_add(1);
+            self.obstacle = Some(obstacle);
+            // The validators may lack the last certificate.
+            self.request_delivery();
+        }
+    }
+
+    fn handle_outcome(&mut self, now: Duration, outcome: Outcome) -> Result<(), Obstacle> {
+        let certificate = match outcome {
+            Outcome::Final(certificate) | Outcome::Superseded(certificate) => certificate,
+            Outcome::Invalid => return Err(Obstacle::InvalidReply),
+            Outcome::Refused(refusal) => return Err(Obstacle::Refused(refusal)),
+            Outcome::Pending(reason) => return Err(Obstacle::Pending(reason)),
+            Outcome::Overloaded => return Err(Obstacle::Overloaded),
+        };
+        let is_for_slot = *certificate.transfer.get_slot() == self.get_next_slot();
+        let id = certificate.verify(&self.network).ok().filter(|_| is_for_slot);
+        self.close_slot(now, id.ok_or(Obstacle::InvalidReply)?, certificate);
+        Ok(())
+    }
+
+    fn handle_findings(
+        &mut self,
+        now: Duration,
+        findings: Findings,
+        queue_end: u64,
+    ) -> Result<(), Obstacle> {
+        let Findings { certificates, transfers, reply_count, balances } = findings;
+        if !certificates.is_empty() {
+            certificates.into_values().for_each(|(id, proof)| self.close_slot(now, id, proof));
+            self.needs_survey = true;
+            return Ok(());
+        }
+        self.adopt_unknown_transfer(transfers);
+        let committee = self.network.get_committee();
+        let (quorum, validator_count) = (committee.get_quorum(), committee.get_size());
+        if balances.len() < quorum {
+            self.needs_survey = true;
+            return Err(Obstacle::TooFewReplies { reply_count: balances.len(), quorum });
+        }
+        if self.state.get_pending().is_some() {
+            return Ok(());
+        }
+        // At least one of the f + 1 highest replies is honest, and only credits can follow it.
+        let balance = balances[committee.get_max_faulty()].max(self.state.header.proven_balance);
+        self.state.header.proven_balance = balance;
+        self.refuse_unfunded_payments(balance, queue_end);
+        (self.failure_count, self.obstacle) = (0, None);
+        match self.restore {
+            RestoreState::Running(RestorePolicy::AllValidators)
+                if reply_count < validator_count =>
+            {
+                self.restore = RestoreState::Unconfirmed { reply_count };
+            }
+            RestoreState::Running(_) => {
+                self.restore = RestoreState::NotNeeded;
+                self.state.header.needs_restore = false;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// If another copy has signed for the slot, makes the transfer with the most locks the pending
+    /// one: it is the likeliest to reach a quorum.
+    fn adopt_unknown_transfer(&mut self, mut transfers: Vec<SignedTransfer>) {
+        let pending = self.state.get_pending().map(|pending| &pending.transfer);
+        if transfers.iter().any(|signed| Some(&signed.transfer) != pending) {
+            self.mark_outdated();
+            self.state.set_pending(transfers.swap_remove(0));
+        }
+    }
+
+    /// Refuses the leading payments that exceed `balance`. A payment that arrived during the survey
+    /// may rely on a later credit, so it waits for the next one.
+    fn refuse_unfunded_payments(&mut self, balance: Amount, queue_end: u64) {
+        while self.state.get_queue_numbers().start < queue_end
+            && self.state.get_queue().front().is_some_and(|first| first.output.amount > balance)
+            && let Some(payment) = self.state.pop_payment(None)
+        {
+            let error = WalletError::InsufficientFunds { amount: payment.output.amount, balance };
+            self.results.push((payment.key, Err(error)));
+        }
+    }
+
+    /// Takes a verified certificate of this account for the next slot or a later one.
+    fn close_slot(&mut self, now: Duration, transfer_id: TransferId, certificate: Certificate) {
+        let transfer = &certificate.transfer;
+        if self.state.get_pending().is_none_or(|pending| pending.transfer != *transfer) {
+            self.mark_outdated();
+        }
+        let balance = &mut self.state.header.proven_balance;
+        *balance = balance.checked_sub(transfer.get_total()).unwrap_or_default();
+        self.state.record_certificate(transfer_id, &certificate);
+        (self.failure_count, self.obstacle) = (0, None);
+        if self.state.get_received().is_empty() {
+            self.delivery_time = now + DELIVERY_DELAY;
+        }
+
+        let (sequence, output_count) = (transfer.get_slot().sequence, transfer.get_outputs().len());
+        let certificate = Arc::new(certificate);
+        for output_index in 0..output_count {
+            let status = StoredStatus::Final { sequence, output_index: output_index as u16 };
+            // The queue is empty if the transfer is another copy's.
+            let Some(payment) = self.state.pop_payment(Some(status)) else { break };
+            let receipt = Receipt { transfer_id, output_index, certificate: certificate.clone() };
+            self.results.push((payment.key, Ok(receipt)));
+        }
+    }
+
+    /// Another copy has signed. It may have spent the proven balance and made the queued payments.
+    fn mark_outdated(&mut self) {
+        self.state.header.needs_restore = true;
+        self.state.header.proven_balance = Amount::ZERO;
+        if self.restore == RestoreState::NotNeeded {
+            self.restore = RestoreState::Needed;
+        }
+        while let Some(payment) = self.state.pop_payment(Some(StoredStatus::Indeterminate)) {
+            self.results.push((payment.key.clone(), Err(WalletError::Indeterminate(payment.key))));
+        }
+    }
+
+    fn handle_acknowledgments(
+        &mut self,
+        now: Duration,
+        received_count: usize,
+        results: &[Result<(), Failure>],
+    ) {
+        if results.get(received_count).is_some_and(Result::is_ok) {
+            self.state.header.is_last_undelivered = false;
+        }
+        // Certificates that were received during the delivery follow those that it covered.
+        let mut received_results = results.iter().take(received_count);
+        self.state.update_received(|received| {
+            received.retain(|_| received_results.next().is_none_or(Result::is_err));
+        });
+        match results.iter().find_map(|result| result.err()) {
+            Some(failure) => {
+                self.obstacle = Some(Obstacle::Undelivered(failure));
+                self.delivery_time = now + DELIVERY_DELAY;
+            }
+            None => drop(self.obstacle.take_if(|last| matches!(last, Obstacle::Undelivered(_)))),
+        }
+    }
+}

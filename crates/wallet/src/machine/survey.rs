@@ -1,0 +1,109 @@
+//! Surveys: what the validators know about the account's next slot, reduced to what is proven.
+//!
+//! A liar can withhold evidence but cannot invent it. A later sequence counts only with its
+//! certificate, a lock only with the account's own signature, and a balance only if f + 1 signed
+//! replies reach it.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use quorumpay_protocol::{
+    Amount, Certificate, Network, Signed, SignedTransfer, Slot, TransferId, ValidatorIndex,
+    message::{ReadReply, ReadRequest, SlotStatus},
+};
+
+/// Queries to send to every validator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Survey {
+    /// The body of `Request::Read`.
+    pub read: ReadRequest,
+    /// The slot for `Request::QuerySlots`.
+    pub slot: Slot,
+    /// How long to wait for the remaining validators after a quorum has replied.
+    pub grace_period: Duration,
+}
+
+/// One validator's unverified answers to a [`Survey`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SurveyReply {
+    pub read: Signed<ReadReply>,
+    pub status: SlotStatus,
+    /// The answer to `Request::GetCertificate` for [`Survey::get_certificate_slot`].
+    pub certificate: Option<Box<Certificate>>,
+}
+
+/// What a survey proves.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// Verified certificates of the account for the slot or a later one, by sequence.
+    pub certificates: BTreeMap<u64, (TransferId, Certificate)>,
+    /// The distinct, validly signed transfers for the slot, the one with the most locks first.
+    pub transfers: Vec<SignedTransfer>,
+    /// Validators that are at the slot or before it.
+    pub reply_count: usize,
+    /// The signed balance of each validator that is exactly at the slot, descending.
+    pub balances: Vec<Amount>,
+}
+
+impl Survey {
+    /// Returns the slot whose certificate a validator must show, if `read` is past the survey's.
+    pub fn get_certificate_slot(&self, read: &ReadReply) -> Option<Slot> {
+        let sequence = read.accounts.first()?.next_sequence.checked_sub(1)?;
+        (sequence >= self.slot.sequence).then_some(Slot { sequence, ..self.slot })
+    }
+
+    pub(super) fn verify_replies(
+        &self,
+        network: &Network,
+        replies: BTreeMap<ValidatorIndex, SurveyReply>,
+    ) -> Findings {
+        let mut findings = Findings::default();
+        let mut locks = BTreeMap::<TransferId, (usize, SignedTransfer)>::new();
+        let read_hash = self.read.compute_hash();
+        for (validator, SurveyReply { read, status, certificate }) in replies {
+            if let Some(certificate) = certificate {
+                self.add_certificate(network, *certificate, &mut findings);
+            }
+            if let [account] = read.body.accounts[..]
+                && account.next_sequence <= self.slot.sequence
+                && status != SlotStatus::Applied
+                && read.signer == validator
+                && read.verify(network.get_committee(), &read_hash)
+            {
+                findings.reply_count += 1;
+                if account.next_sequence == self.slot.sequence {
+                    findings.balances.push(account.balance);
+                }
+            }
+            let SlotStatus::Open { lock, proof } = status else { continue };
+            let conflicting = proof.into_iter().flat_map(|proof| proof.0);
+            for signed in lock.map(|lock| *lock).into_iter().chain(conflicting) {
+                if *signed.transfer.get_slot() == self.slot
+                    && let Some(id) = signed.verify(network.get_id())
+                {
+                    locks.entry(id).or_insert((0, signed)).0 += 1;
+                }
+            }
+        }
+        let mut locks: Vec<_> = locks.into_values().collect();
+        locks.sort_by_key(|(lock_count, _)| Reverse(*lock_count));
+        findings.transfers = locks.into_iter().map(|(_, signed)| signed).collect();
+        findings.balances.sort_by_key(|balance| Reverse(*balance));
+        findings
+    }
+
+    fn add_certificate(
+        &self,
+        network: &Network,
+        certificate: Certificate,
+        findings: &mut Findings,
+    ) {
+        let Slot { sender, sequence } = *certificate.transfer.get_slot();
+        if sender == self.slot.sender
+            && sequence >= self.slot.sequence
+            && !findings.certificates.contains_key(&sequence)
+            && let Ok(id) = certificate.verify(network)
+        {
+            findings.certificates.insert(sequence, (id, certificate));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Payments, their idempotency keys and their receipts.
+
+use std::{fmt, str::FromStr, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{Certificate, Output, TransferId};
+use serde::Serialize;
+
+use crate::WalletError;
+
+/// Enough for a prefix and a hash in hexadecimal.
+pub(crate) const MAX_KEY_BYTES: usize = 128;
+
+/// The caller's name for one payment, such as an order number. A wallet pays each key at most once,
+/// and remembers it for good.
+#[derive(
+    Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize,
+)]
+pub struct IdempotencyKey(String);
+
+impl IdempotencyKey {
+    /// Returns a key of 128 random bits, for a payment that has no name of its own.
+    pub fn generate() -> Self {
+        Self(hex::encode(rand::random::<[u8; 16]>()))
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for IdempotencyKey {
+    type Err = WalletError;
+
+    fn from_str(text: &str) -> Result<Self, WalletError> {
+        match text.len() {
+            1..=MAX_KEY_BYTES => Ok(Self(text.into())),
+            length => Err(WalletError::InvalidKeyLength(length)),
+        }
+    }
+}
+
+impl fmt::Debug for IdempotencyKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// A request to credit one output.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    pub key: IdempotencyKey,
+    pub output: Output,
+}
+
+/// The proof that a payment is final.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    pub transfer_id: TransferId,
+    /// The payment's index among the outputs of the certified transfer.
+    pub output_index: usize,
+    /// Discloses every payment of the transfer. [`Certificate::iter_payments`] separates them.
+    pub certificate: Arc<Certificate>,
+}
+
+/// What a wallet knows about a payment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PaymentStatus {
+    /// The key is unused, or its payment was refused before signing.
+    Absent,
+    /// The payment is queued, or signed and not yet final.
+    Unfinished,
+    Final(Receipt),
+    /// The payment was unfinished when the wallet proved to be an outdated copy. The other copy may
+    /// have made it.
+    Indeterminate,
+}

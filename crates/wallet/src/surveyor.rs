@@ -1,0 +1,59 @@
+//! Sends a [`Survey`] to every validator directly, because a gateway could hide a lock.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use quorumpay_client::ValidatorConnection;
+use quorumpay_protocol::{
+    Network, ValidatorIndex,
+    message::{Request, Response},
+};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Survey, SurveyReply};
+
+/// Covers a TLS handshake and two requests to the farthest validator, with retransmissions.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns the replies that arrive within the survey's grace period after the first quorum.
+///
+/// Surveys are rare, so each opens its own connections, and an idle wallet holds none.
+pub(crate) async fn collect_replies(
+    network: Arc<Network>,
+    survey: Survey,
+) -> BTreeMap<ValidatorIndex, SurveyReply> {
+    let committee = network.get_committee();
+    let mut queries: FuturesUnordered<_> =
+        committee.iter_indexes().map(|index| query_validator(&network, index, &survey)).collect();
+    let mut replies = BTreeMap::new();
+    let mut deadline = Instant::now() + SURVEY_TIMEOUT;
+    while let Ok(Some(reply)) = timeout_at(deadline, queries.next()).await {
+        replies.extend(reply);
+        if replies.len() >= committee.get_quorum() {
+            deadline = deadline.min(Instant::now() + survey.grace_period.min(SURVEY_TIMEOUT));
+        }
+    }
+    replies
+}
+
+async fn query_validator(
+    network: &Network,
+    validator: ValidatorIndex,
+    survey: &Survey,
+) -> Option<(ValidatorIndex, SurveyReply)> {
+    let connection = ValidatorConnection::connect(network, validator, None).await.ok()?;
+    let responses = tokio::try_join!(
+        connection.send_request(Request::Read(survey.read.clone())),
+        connection.send_request(Request::QuerySlots(vec![survey.slot])),
+    );
+    let (Response::Read(read), Response::Slots(mut statuses)) = responses.ok()? else {
+        return None;
+    };
+    let mut certificate = None;
+    if let Some(slot) = survey.get_certificate_slot(&read.body) {
+        let response = connection.send_request(Request::GetCertificate(slot)).await.ok()?;
+        let Response::Certificate(Some(last)) = response else { return None };
+        certificate = Some(last);
+    }
+    Some((validator, SurveyReply { read, status: statuses.pop()?, certificate }))
+}
