@@ -2,7 +2,10 @@
 
 use std::{fmt::Display, process::ExitCode};
 
-use quorumpay_protocol::{AddressError, AmountError, CertificateError, NetworkError};
+use quorumpay_protocol::{
+    AddressError, AmountError, CertificateError, NetworkError, TransferError,
+};
+use quorumpay_wallet::WalletError;
 use serde::Serialize;
 use serde_json::json;
 
@@ -20,6 +23,22 @@ pub enum ErrorKind {
     InvalidInput = 3,
     /// A certificate, an audit or another check failed.
     VerificationFailed = 4,
+    /// The balance does not cover the payment. Nothing was signed.
+    InsufficientFunds = 5,
+    /// The wallet holds a payment that is not final yet, and makes it when it is resumed.
+    Unfinished = 6,
+    /// Too few validators answered, and no payment is unfinished.
+    Unavailable = 7,
+    /// Another process has the wallet open.
+    WalletInUse = 8,
+    /// The wallet is an outdated copy or an imported key.
+    NeedsRestore = 9,
+    /// An idempotency key or a payroll's run id was used for other contents.
+    IdempotencyConflict = 10,
+    /// The user declined, or `--yes` is missing.
+    NotConfirmed = 11,
+    /// The passphrase is missing or wrong.
+    Passphrase = 12,
 }
 
 /// The result of a command. `?` converts any error, and infers its kind from its type.
@@ -57,9 +76,40 @@ impl<E: Into<anyhow::Error>> From<E> for CommandError {
 }
 
 fn infer_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
-    if error.is::<AddressError>() || error.is::<AmountError>() || error.is::<NetworkError>() {
+    if let Some(error) = error.downcast_ref() {
+        Some(classify_wallet_error(error))
+    } else if error.is::<TransferError>()
+        || error.is::<AddressError>()
+        || error.is::<AmountError>()
+        || error.is::<NetworkError>()
+    {
         Some(ErrorKind::InvalidInput)
     } else {
         error.is::<CertificateError>().then_some(ErrorKind::VerificationFailed)
+    }
+}
+
+fn classify_wallet_error(error: &WalletError) -> ErrorKind {
+    use WalletError::*;
+    match error {
+        InvalidKeyLength(_)
+        | ZeroAmount
+        | WrongNetwork { .. }
+        | NotFound(_)
+        | AlreadyExists(_)
+        | InsecureMode { .. }
+        | MalformedKey(_) => ErrorKind::InvalidInput,
+        InvalidCertificate(_) | NotRecipient => ErrorKind::VerificationFailed,
+        InsufficientFunds { .. } => ErrorKind::InsufficientFunds,
+        InUse(_) => ErrorKind::WalletInUse,
+        Indeterminate(_) | NeedsRestore | RestoreUnconfirmed { .. } => ErrorKind::NeedsRestore,
+        KeyConflict(_) => ErrorKind::IdempotencyConflict,
+        PassphraseRequired(_) | WrongPassphrase(_) => ErrorKind::Passphrase,
+        QueueFull(_)
+        | TooManyCertificates
+        | UnsupportedVersion { .. }
+        | Corrupt(_)
+        | Io(_)
+        | Stopped => ErrorKind::Other,
     }
 }

@@ -7,6 +7,9 @@
 mod commands;
 mod console;
 mod error;
+mod prompt;
+mod table;
+mod text;
 
 use std::process::ExitCode;
 

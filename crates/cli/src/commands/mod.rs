@@ -1,9 +1,12 @@
 //! One module for each command, with an `Arguments` type and a `run` function.
 
+mod certificate;
 mod completions;
 mod gateway;
+mod genesis;
 mod relay;
 mod validator;
+mod wallet;
 
 use crate::{console::Console, error::CommandResult};
 
@@ -15,6 +18,15 @@ pub enum Command {
     Validator(validator::Arguments),
     /// Run a gateway, which batches clients' transfers and collects their certificates.
     Gateway(gateway::Arguments),
+    /// Create a wallet, pay, and run a payroll.
+    #[command(subcommand)]
+    Wallet(wallet::Arguments),
+    /// Verify the certificate of a payment.
+    #[command(subcommand)]
+    Certificate(certificate::Arguments),
+    /// Create a network from its operators' descriptors and the initial balances.
+    #[command(subcommand)]
+    Genesis(genesis::Arguments),
     /// Print a shell completion script.
     Completions(completions::Arguments),
 }
@@ -25,6 +37,9 @@ impl Command {
             Self::Relay(arguments) => relay::run(arguments),
             Self::Validator(arguments) => validator::run(arguments, console),
             Self::Gateway(arguments) => gateway::run(arguments),
+            Self::Wallet(arguments) => wallet::run(arguments, console),
+            Self::Certificate(arguments) => certificate::run(arguments, console),
+            Self::Genesis(arguments) => genesis::run(arguments, console),
             Self::Completions(arguments) => completions::run(arguments, console),
         }
     }

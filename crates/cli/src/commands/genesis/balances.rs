@@ -1,0 +1,42 @@
+//! The genesis balances, in an order that does not depend on the file's.
+
+use std::path::Path;
+
+use quorumpay_protocol::{Address, AddressPrefix, Amount, genesis::GenesisAccount};
+use rayon::slice::ParallelSliceMut;
+
+use crate::{
+    error::{CommandError, CommandResult, ErrorKind},
+    table::TableOptions,
+};
+
+/// Reads a CSV file, and returns its accounts by ascending address, without those of zero balance.
+/// It holds 48 bytes for each row: 1.9 GB for 40 million.
+pub fn read_balances(
+    path: &Path,
+    options: TableOptions,
+    prefix: AddressPrefix,
+) -> CommandResult<impl Iterator<Item = GenesisAccount> + use<>> {
+    let mut rows: Vec<(Address, u64, Amount)> = Vec::new();
+    options.read_rows(path, prefix, |row_number, output| {
+        rows.push((output.recipient, row_number, output.amount));
+        Ok(())
+    })?;
+    rows.par_sort_unstable();
+
+    let repeated = rows.array_windows().find(|[first, second]| first.0 == second.0);
+    let supply = rows.iter().try_fold(Amount::ZERO, |sum, row| sum.checked_add(row.2));
+    let problem = match (repeated, supply) {
+        (Some([(address, first_row, _), (_, second_row, _)]), _) => {
+            let address = prefix.format_address(address);
+            format!("rows {first_row} and {second_row} both have the address {address}")
+        }
+        (_, None) => format!("the supply exceeds the maximum of {}", Amount(u64::MAX)),
+        (_, Some(Amount::ZERO)) => "the supply is zero, and can never grow".into(),
+        (None, Some(_)) => {
+            let accounts = rows.into_iter().map(|(address, _, balance)| (address, balance));
+            return Ok(accounts.filter(|(_, balance)| *balance != Amount::ZERO));
+        }
+    };
+    Err(CommandError::new(ErrorKind::InvalidInput, format_args!("{}: {problem}", path.display())))
+}

@@ -1,0 +1,125 @@
+//! An operator's public descriptor: its keys and endpoints, with proof of possession.
+//!
+//! Each key in a descriptor signs all of it, including the network's name. So nobody can list
+//! another operator's key, change its endpoint, or reuse its descriptor for another network.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use quorumpay_crypto::{SignedDigest, verify_signature};
+use quorumpay_protocol::{
+    Domain, GatewayEntry, Hash, Signature, SigningKey, ValidatorEntry, codec,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{CommandError, CommandResult, ErrorKind};
+
+const FORMAT_VERSION: u32 = 1;
+/// Names and endpoints: the longest DNS name, with a scheme and a port.
+const MAX_TEXT_BYTES: usize = 300;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Descriptor {
+    version: u32,
+    pub network_name: String,
+    /// By the validator key and then, if there is a gateway, by its key.
+    signatures: Vec<Proof>,
+    pub validator: ValidatorEntry,
+    pub gateway: Option<GatewayEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Proof(#[serde(with = "hex")] Signature);
+
+impl Descriptor {
+    /// Signs a descriptor. `keys` are those of `validator` and, if there is one, of `gateway`.
+    pub fn sign(
+        network_name: String,
+        validator: ValidatorEntry,
+        gateway: Option<GatewayEntry>,
+        keys: &[SigningKey],
+    ) -> anyhow::Result<Self> {
+        let mut descriptor = Self {
+            version: FORMAT_VERSION,
+            network_name,
+            signatures: Vec::new(),
+            validator,
+            gateway,
+        };
+        descriptor.check_text()?;
+        let digest = descriptor.compute_digest();
+        descriptor.signatures = keys.iter().map(|key| Proof(key.sign(&digest))).collect();
+        Ok(descriptor)
+    }
+
+    /// Reads the file at `path`, and verifies that it is a signed descriptor for `network_name`.
+    pub fn load(path: &Path, network_name: &str) -> CommandResult<Self> {
+        let fail = |kind, error| {
+            CommandError::new(kind, format_args!("descriptor {}: {error:#}", path.display()))
+        };
+        let descriptor =
+            Self::parse_file(path).map_err(|error| fail(ErrorKind::InvalidInput, error))?;
+        descriptor
+            .verify(network_name)
+            .map_err(|error| fail(ErrorKind::VerificationFailed, error))?;
+        Ok(descriptor)
+    }
+
+    fn parse_file(path: &Path) -> anyhow::Result<Self> {
+        let descriptor: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+        let version = descriptor.version;
+        ensure!(version == FORMAT_VERSION, "it has version {version}, expected {FORMAT_VERSION}");
+        descriptor.check_text()?;
+        Ok(descriptor)
+    }
+
+    fn verify(&self, network_name: &str) -> anyhow::Result<()> {
+        let digest = self.compute_digest();
+        let gateway_key = self.gateway.as_ref().map(|gateway| gateway.public_key);
+        for (index, public_key) in
+            [self.validator.public_key].into_iter().chain(gateway_key).enumerate()
+        {
+            let is_valid = self.signatures.get(index).is_some_and(|Proof(signature)| {
+                verify_signature(&SignedDigest { public_key, digest, signature: *signature })
+            });
+            ensure!(is_valid, "key {} has not signed these contents", hex::encode(public_key));
+        }
+        let actual = &self.network_name;
+        ensure!(actual == network_name, "it is for network {actual:?}, expected {network_name:?}");
+        Ok(())
+    }
+
+    fn compute_digest(&self) -> Hash {
+        let ValidatorEntry { name, public_key, endpoint } = &self.validator;
+        let gateway =
+            self.gateway.as_ref().map(|entry| (entry.public_key, &entry.endpoint, &entry.http_url));
+        let body = (self.version, &self.network_name, name, public_key, endpoint, gateway);
+        Domain::Descriptor.hash(&[&codec::encode(&body)])
+    }
+
+    /// Other operators' tools print these values and connect to them.
+    fn check_text(&self) -> anyhow::Result<()> {
+        let gateway = self.gateway.as_ref();
+        let endpoints = [Some(&self.validator.endpoint), gateway.map(|entry| &entry.endpoint)];
+        let http_url = gateway.and_then(|entry| entry.http_url.as_ref());
+        let names = [Some(&self.network_name), Some(&self.validator.name), http_url];
+        for text in names.iter().chain(&endpoints).flatten() {
+            let is_valid =
+                (1..=MAX_TEXT_BYTES).contains(&text.len()) && !text.contains(char::is_control);
+            ensure!(is_valid, "{text:?} is not 1 to {MAX_TEXT_BYTES} bytes of printable text");
+        }
+        for endpoint in endpoints.into_iter().flatten() {
+            let parts = endpoint.rsplit_once(':').filter(|(host, port)| {
+                !host.is_empty() && !host.contains([' ', '/']) && port.parse::<u16>().is_ok()
+            });
+            parts.with_context(|| format!("endpoint {endpoint:?} is not host:port"))?;
+        }
+        let is_url = |url: &String| url.starts_with("https://") || url.starts_with("http://");
+        ensure!(
+            http_url.is_none_or(is_url),
+            "the gateway's URL does not start with https:// or http://"
+        );
+        Ok(())
+    }
+}

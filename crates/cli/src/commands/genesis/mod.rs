@@ -1,0 +1,32 @@
+//! `quorumpay genesis`: the ceremony that creates a network. No private key leaves its machine.
+
+mod balances;
+mod descriptor;
+mod network;
+mod operator;
+
+use crate::{console::Console, error::CommandResult};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Generate an operator's validator, relay and gateway keys, and print the public keys.
+    Keygen(operator::KeygenArguments),
+    /// Write an operator's signed, public descriptor.
+    Describe(operator::DescribeArguments),
+    /// Build the network file and the genesis file, and print the network id.
+    Build(network::BuildArguments),
+    /// Check a network file against its genesis file, a network id and descriptors.
+    Verify(network::VerifyArguments),
+    /// Put an operator's new endpoints into a network file. The network id stays the same.
+    Update(network::UpdateArguments),
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    match arguments {
+        Arguments::Keygen(arguments) => operator::generate_keys(arguments, console),
+        Arguments::Describe(arguments) => operator::write_descriptor(arguments, console),
+        Arguments::Build(arguments) => network::build_network(arguments, console),
+        Arguments::Verify(arguments) => network::verify_network(arguments, console),
+        Arguments::Update(arguments) => network::update_network(arguments, console),
+    }
+}

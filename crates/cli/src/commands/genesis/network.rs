@@ -1,0 +1,212 @@
+//! The steps that anyone can repeat from public files: `genesis build`, `verify` and `update`.
+
+use std::{
+    fs::{self, File},
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use quorumpay_protocol::{
+    AddressPrefix, Network, NetworkFile, NetworkId,
+    genesis::{read_genesis, write_genesis},
+};
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use super::{balances::read_balances, descriptor::Descriptor};
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+    table::TableOptions,
+};
+
+const NETWORK_FILE_NAME: &str = "network.toml";
+const GENESIS_FILE_NAME: &str = "genesis.bin";
+
+#[derive(clap::Args)]
+pub struct BuildArguments {
+    /// Every operator's descriptor, in any order.
+    #[arg(required = true, value_name = "DESCRIPTOR")]
+    descriptors: Vec<PathBuf>,
+    /// The name that the descriptors were signed for.
+    #[arg(long, value_name = "NAME")]
+    network_name: String,
+    /// The lowercase letters that begin every address.
+    #[arg(long, value_name = "PREFIX", value_parser = AddressPrefix::new)]
+    address_prefix: AddressPrefix,
+    /// A CSV file with the columns address and amount.
+    #[arg(long, value_name = "FILE.csv")]
+    balances: PathBuf,
+    /// The base URL of an indexer. It can be repeated.
+    #[arg(long = "indexer", value_name = "URL")]
+    indexers: Vec<String>,
+    /// Receives network.toml and genesis.bin.
+    #[arg(long, value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    table: TableOptions,
+}
+
+#[derive(clap::Args)]
+pub struct VerifyArguments {
+    /// Descriptors that the network file must contain unchanged, such as the operator's own.
+    #[arg(value_name = "DESCRIPTOR")]
+    descriptors: Vec<PathBuf>,
+    /// The network file.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// The genesis file. The default is genesis.bin beside the network file.
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// The id that the other operators have published.
+    #[arg(long, value_name = "ID")]
+    network_id: Option<NetworkId>,
+}
+
+#[derive(clap::Args)]
+pub struct UpdateArguments {
+    /// The new descriptor of one of the network's validators.
+    descriptor: PathBuf,
+    /// The network file to rewrite.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+}
+
+pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResult {
+    let descriptors = load_committee(&arguments.descriptors, &arguments.network_name)?;
+    let mut file = NetworkFile {
+        version: NetworkFile::VERSION,
+        name: arguments.network_name,
+        address_prefix: arguments.address_prefix,
+        epoch: 0,
+        indexers: arguments.indexers,
+        genesis: Default::default(),
+        validators: descriptors.iter().map(|descriptor| descriptor.validator.clone()).collect(),
+        gateways: descriptors.into_iter().filter_map(|descriptor| descriptor.gateway).collect(),
+    };
+    // The committee is checked first, because the balances can take minutes.
+    Network::new(file.clone())?;
+    let accounts = read_balances(&arguments.balances, arguments.table, arguments.address_prefix)?;
+
+    let directory = &arguments.output_directory;
+    fs::create_dir_all(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    let network_path = directory.join(NETWORK_FILE_NAME);
+    let genesis_file = create_temporary_file(&network_path)?;
+    file.genesis = write_genesis(accounts, BufWriter::new(&genesis_file))?;
+    let network = Network::new(file)?;
+    if network_path.exists() && Network::load(&network_path)?.get_id() != network.get_id() {
+        let message = format!(
+            "{} describes another network, and is never overwritten",
+            network_path.display()
+        );
+        return Err(CommandError::new(ErrorKind::InvalidInput, message));
+    }
+    persist_file(genesis_file, &directory.join(GENESIS_FILE_NAME))?;
+    write_network_file(&network_path, &network)?;
+    print_network(&network, console)
+}
+
+/// Returns the verified descriptors by ascending validator key, which is the committee's order.
+fn load_committee(paths: &[PathBuf], network_name: &str) -> CommandResult<Vec<Descriptor>> {
+    let mut descriptors: Vec<Descriptor> = Vec::new();
+    for path in paths {
+        let descriptor = Descriptor::load(path, network_name)?;
+        let validator = &descriptor.validator;
+        let repeated = descriptors.iter().map(|other| &other.validator).position(|other| {
+            other.public_key == validator.public_key
+                || other.name == validator.name
+                || other.endpoint == validator.endpoint
+        });
+        if let Some(index) = repeated {
+            let (first, second) = (paths[index].display(), path.display());
+            let message =
+                format!("descriptors {first} and {second} have the same key, name or endpoint");
+            return Err(CommandError::new(ErrorKind::InvalidInput, message));
+        }
+        descriptors.push(descriptor);
+    }
+    descriptors.sort_by_key(|descriptor| descriptor.validator.public_key);
+    Ok(descriptors)
+}
+
+pub fn verify_network(arguments: VerifyArguments, console: Console) -> CommandResult {
+    let fail = |message: String| Err(CommandError::new(ErrorKind::VerificationFailed, message));
+    let network = Network::load(&arguments.network)?;
+    let (file, id) = (network.get_file(), network.get_id());
+    if let Some(expected) = arguments.network_id.filter(|expected| expected != id) {
+        return fail(format!("the network id is {id}, expected {expected}"));
+    }
+    for path in &arguments.descriptors {
+        let Descriptor { validator, gateway, .. } = Descriptor::load(path, &file.name)?;
+        if !file.validators.contains(&validator)
+            || gateway.is_some_and(|entry| !file.gateways.contains(&entry))
+        {
+            return fail(format!("the network file lacks or alters descriptor {}", path.display()));
+        }
+    }
+    let path =
+        arguments.genesis.unwrap_or_else(|| arguments.network.with_file_name(GENESIS_FILE_NAME));
+    let genesis = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    match read_genesis(genesis, &file.genesis, |_| ()) {
+        Ok(()) => print_network(&network, console),
+        Err(error) => fail(format!("{}: {error}", path.display())),
+    }
+}
+
+pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandResult {
+    let network = Network::load(&arguments.network)?;
+    let mut file = network.get_file().clone();
+    let Descriptor { validator, gateway, .. } =
+        Descriptor::load(&arguments.descriptor, &file.name)?;
+    let index = network.get_committee().find_index(&validator.public_key).ok_or_else(|| {
+        let message =
+            format!("the key of {} is not in the committee", arguments.descriptor.display());
+        CommandError::new(ErrorKind::VerificationFailed, message)
+    })?;
+    file.validators[usize::from(index)] = validator;
+    if let Some(gateway) = gateway {
+        match file.gateways.iter_mut().find(|entry| entry.public_key == gateway.public_key) {
+            Some(entry) => *entry = gateway,
+            None => file.gateways.push(gateway),
+        }
+    }
+    let network = Network::new(file)?;
+    write_network_file(&arguments.network, &network)?;
+    print_network(&network, console)
+}
+
+fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
+    let mut file = create_temporary_file(path)?;
+    file.write_all(network.get_file().to_toml().as_bytes())?;
+    persist_file(file, path)
+}
+
+/// Creates a file beside `path` with the usual permissions: the processes that read these public
+/// files run as other users.
+fn create_temporary_file(path: &Path) -> anyhow::Result<NamedTempFile> {
+    let directory = std::path::absolute(path)?.with_file_name("");
+    Ok(tempfile::Builder::new().make_in(directory, |path| File::create_new(path))?)
+}
+
+fn persist_file(file: NamedTempFile, path: &Path) -> anyhow::Result<()> {
+    file.as_file().sync_all()?;
+    file.persist(path).map(drop).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn print_network(network: &Network, console: Console) -> CommandResult {
+    let (id, file) = (network.get_id(), network.get_file());
+    let (account_count, supply) = (file.genesis.account_count, file.genesis.supply);
+    let mut text = format!("network id {id}\n{account_count} account(s), supply {supply}");
+    for (index, entry) in file.validators.iter().enumerate() {
+        text += &format!("\nvalidator {index}: {:?} at {:?}", entry.name, entry.endpoint);
+    }
+    let document = json!({
+        "network_id": id,
+        "account_count": account_count,
+        "supply": supply,
+        "validators": file.validators,
+    });
+    Ok(console.print_result(&document, text)?)
+}

@@ -1,0 +1,48 @@
+//! `quorumpay wallet`.
+
+mod balance;
+mod keys;
+mod pay;
+mod payroll;
+mod receive;
+mod restore;
+mod resume;
+mod session;
+
+use crate::{console::Console, error::CommandResult};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Create a wallet with a new key.
+    New(keys::NewArguments),
+    /// Print the wallet's address.
+    Address(keys::AddressArguments),
+    /// Print the balance, as the median of a quorum of validators.
+    Balance(session::SessionArguments),
+    /// Make one payment and wait until it is final.
+    Pay(pay::Arguments),
+    /// Pay every row of a CSV file exactly once.
+    Payroll(payroll::Arguments),
+    /// Complete the payments that a crash or a timeout left unfinished.
+    Resume(session::SessionArguments),
+    /// Hand the certificate of an incoming transfer to the validators.
+    Receive(receive::Arguments),
+    /// Copy the private key to a file.
+    Export(keys::ExportArguments),
+    /// Rebuild a wallet from its key, or bring an outdated copy up to date.
+    Restore(restore::Arguments),
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    match arguments {
+        Arguments::New(arguments) => keys::create_wallet(arguments, console),
+        Arguments::Address(arguments) => keys::print_address(arguments, console),
+        Arguments::Balance(arguments) => balance::run(arguments, console),
+        Arguments::Pay(arguments) => pay::run(arguments, console),
+        Arguments::Payroll(arguments) => payroll::run(arguments, console),
+        Arguments::Resume(arguments) => resume::run(arguments, console),
+        Arguments::Receive(arguments) => receive::run(arguments, console),
+        Arguments::Export(arguments) => keys::export_key(arguments, console),
+        Arguments::Restore(arguments) => restore::run(arguments, console),
+    }
+}

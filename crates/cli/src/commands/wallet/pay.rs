@@ -1,0 +1,110 @@
+//! `quorumpay wallet pay`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use quorumpay_protocol::{Amount, CertificateFile, Memo, Output};
+use quorumpay_wallet::{IdempotencyKey, Payment, PaymentStatus, Receipt};
+use serde::Serialize;
+
+use super::{
+    resume::{PaymentView, complete_payments, describe_resumed_payments},
+    session::{Session, SessionArguments},
+};
+use crate::{
+    commands::certificate::write_certificate_file, console::Console, error::CommandResult,
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    session: SessionArguments,
+    /// The recipient's address.
+    #[arg(long, value_name = "ADDRESS")]
+    to: String,
+    /// A decimal amount with up to 6 decimal places, such as 12.50.
+    #[arg(long, allow_negative_numbers = true)]
+    amount: String,
+    /// Up to 64 bytes for the recipient. Validators and indexers can read them.
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    #[arg(allow_hyphen_values = true)]
+    memo: String,
+    /// A name for this payment, such as an order number. Repeating the command with it prints the
+    /// same result and pays nothing more.
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<IdempotencyKey>,
+    /// Write the payment's certificate to this file.
+    #[arg(long, value_name = "OUT")]
+    certificate: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    payment: PaymentView,
+    /// Whether an earlier command requested this payment.
+    is_repeat: bool,
+    /// Other payments that an earlier command left unfinished.
+    resumed: Vec<PaymentView>,
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    let session = Session::open(&arguments.session)?;
+    let output = Output {
+        recipient: session.network.parse_address(&arguments.to)?,
+        amount: arguments.amount.parse::<Amount>()?,
+        memo: Memo::new(arguments.memo.as_bytes())?,
+    };
+    arguments.certificate.as_deref().map(check_writable).transpose()?;
+    let machine = session.open_machine()?;
+
+    // Without a key, a command that equals an interrupted one is its retry, not a second payment.
+    let interrupted = machine.iter_unfinished().find(|payment| payment.output == output);
+    let key = arguments.idempotency_key.or_else(|| interrupted.map(|payment| payment.key.clone()));
+    let payment = Payment { key: key.unwrap_or_else(IdempotencyKey::generate), output };
+    let is_repeat =
+        machine.read_statuses(std::slice::from_ref(&payment))? != [PaymentStatus::Absent];
+    let others = machine.iter_unfinished().filter(|other| other.key != payment.key);
+    let payments: Vec<Payment> = std::iter::once(&payment).chain(others).cloned().collect();
+    let results = session.run_wallet(machine, async |wallet| {
+        let results = complete_payments(&session, wallet, &payments).await?;
+        session.deliver_certificates(wallet, console).await;
+        Ok(results)
+    })?;
+
+    let (resumed, notice) =
+        describe_resumed_payments(&session.network, &payments[1..], &results[1..]);
+    if !resumed.is_empty() {
+        console.print_notice(notice);
+    }
+    let receipt = results[0].clone()?;
+    if is_repeat {
+        console.print_notice("an earlier command requested this payment; it was made only once");
+    }
+    if let Some(path) = &arguments.certificate {
+        write_certificate_file(path, &build_certificate_file(&receipt)).with_context(|| {
+            format!("the payment is final; repeat it with --idempotency-key {:?} to get its certificate", payment.key)
+        })?;
+    }
+    let payment = PaymentView::new(&session.network, &payment, &results[0]);
+    let report = Report { payment, is_repeat, resumed };
+    Ok(console.print_result(&report, &report.payment)?)
+}
+
+/// Fails, before anything is paid, if the directory of `path` does not accept a new file.
+pub fn check_writable(path: &Path) -> anyhow::Result<()> {
+    anyhow::ensure!(!path.is_dir(), "cannot write {}: it is a directory", path.display());
+    let directory = std::path::absolute(path)?.with_file_name("");
+    let probe = tempfile::tempfile_in(directory);
+    probe.map(drop).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Returns the whole certificate, which the payee can hand to validators, unless it would disclose
+/// other payments.
+fn build_certificate_file(receipt: &Receipt) -> CertificateFile {
+    let certificate = &*receipt.certificate;
+    match certificate.iter_payments().nth(receipt.output_index) {
+        Some(payment) if payment.header.output_count > 1 => CertificateFile::Payment(payment),
+        _ => CertificateFile::Transfer(certificate.clone()),
+    }
+}

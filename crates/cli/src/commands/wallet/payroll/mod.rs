@@ -1,0 +1,294 @@
+//! `quorumpay wallet payroll`.
+//!
+//! All new rows enter the wallet in one commit, after validation, the proof of funds and the
+//! confirmation. A crash therefore leaves either none of a file's rows in the wallet or all of them,
+//! and a file of which the wallet knows only some rows is a different file.
+
+mod results;
+mod rows;
+
+use std::{fmt, fs, path::PathBuf};
+
+use anyhow::Context;
+use indicatif::{ProgressBar, ProgressStyle};
+use quorumpay_protocol::Amount;
+use quorumpay_wallet::{PaymentStatus, Wallet, WalletError};
+use results::{RowResult, RowStatus, write_certificates, write_results};
+use rows::Payroll;
+use serde::Serialize;
+
+use super::{
+    pay::check_writable,
+    session::{Session, SessionArguments},
+};
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+    prompt::require_confirmation,
+    table::TableOptions,
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A CSV file with the columns address, amount and, optionally, memo.
+    #[arg(value_name = "FILE.csv")]
+    file: PathBuf,
+    #[command(flatten)]
+    session: SessionArguments,
+    /// Pay without asking for confirmation.
+    #[arg(long)]
+    yes: bool,
+    /// Validate the file and the balance and print the summary, but pay nothing.
+    #[arg(long)]
+    dry_run: bool,
+    /// A name for this run, such as 2027-01. Within one run id, equal rows of any file are paid once.
+    #[arg(long, value_name = "ID", default_value = "default")]
+    run_id: String,
+    /// Accept a file that adds rows to one that was paid under this run id, and pay only those.
+    #[arg(long)]
+    only_new_rows: bool,
+    /// Write the result of each row to this file.
+    #[arg(long, value_name = "OUT.csv")]
+    results: Option<PathBuf>,
+    /// Write a certificate for each row, which discloses no other row, to this directory.
+    #[arg(long, value_name = "DIRECTORY")]
+    certificates: Option<PathBuf>,
+    #[command(flatten)]
+    table: TableOptions,
+}
+
+/// The rows with one status.
+#[derive(Clone, Copy, Default, Serialize)]
+struct Subtotal {
+    row_count: usize,
+    amount: Amount,
+}
+
+#[derive(Serialize)]
+struct Summary<'a> {
+    run_id: &'a str,
+    row_count: usize,
+    total: Amount,
+    largest_amount: Amount,
+    repeated_row_count: usize,
+    unpaid: Subtotal,
+    unfinished: Subtotal,
+    paid: Subtotal,
+    already_paid: Subtotal,
+    indeterminate: Subtotal,
+}
+
+/// One command's payroll with the current result of each row.
+struct Run<'a> {
+    arguments: &'a Arguments,
+    session: &'a Session,
+    payroll: Payroll,
+    results: Vec<RowResult>,
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    let session = Session::open(&arguments.session)?;
+    let prefix = session.network.get_file().address_prefix;
+    let payroll = Payroll::read(&arguments.file, arguments.table, prefix, &arguments.run_id)?;
+    arguments.check_output_paths()?;
+    let machine = session.open_machine()?;
+    let results =
+        machine.read_statuses(&payroll.payments)?.into_iter().map(|status| match status {
+            PaymentStatus::Absent => RowResult { status: RowStatus::Unpaid, receipt: None },
+            PaymentStatus::Unfinished => RowResult { status: RowStatus::Unfinished, receipt: None },
+            PaymentStatus::Indeterminate => {
+                RowResult { status: RowStatus::Indeterminate, receipt: None }
+            }
+            PaymentStatus::Final(receipt) => {
+                RowResult { status: RowStatus::AlreadyPaid, receipt: Some(receipt) }
+            }
+        });
+    let mut run =
+        Run { arguments: &arguments, session: &session, results: results.collect(), payroll };
+    run.check_overlap()?;
+
+    let outcome = if arguments.dry_run {
+        session.read_account().and_then(|account| run.check_funds(account.balance))
+    } else {
+        session.run_wallet(machine, async |wallet| run.pay_rows(wallet, console).await)
+    };
+    // A run that queued nothing leaves an earlier results file in place.
+    if outcome.is_err() && run.results.iter().all(|result| result.status == RowStatus::Unpaid) {
+        return outcome;
+    }
+    let written =
+        run.write_files().context("the same command writes the files again and pays nobody twice");
+    outcome?;
+    written?;
+    let summary = run.summarize();
+    if summary.already_paid.row_count == summary.row_count {
+        console
+            .print_notice("every row was paid earlier; to pay the file again, pass a new --run-id");
+    }
+    Ok(console.print_result(&summary, &summary)?)
+}
+
+impl Arguments {
+    fn check_output_paths(&self) -> CommandResult {
+        if let Some(path) = &self.results {
+            if fs::canonicalize(path).ok() == Some(fs::canonicalize(&self.file)?) {
+                return Err(CommandError::new(
+                    ErrorKind::Usage,
+                    "--results would overwrite the payroll file",
+                ));
+            }
+            check_writable(path)?;
+        }
+        if let Some(directory) = &self.certificates {
+            fs::create_dir_all(directory)
+                .with_context(|| format!("cannot create {}", directory.display()))?;
+        }
+        Ok(())
+    }
+}
+
+impl Run<'_> {
+    /// A file with both known and new rows is either a correction or the next period's payroll, and
+    /// only the user knows which.
+    fn check_overlap(&self) -> CommandResult {
+        let Summary { run_id, row_count, unpaid, .. } = self.summarize();
+        let first_known = self.results.iter().position(|result| result.status != RowStatus::Unpaid);
+        match first_known {
+            Some(index) if unpaid.row_count > 0 && !self.arguments.only_new_rows => {
+                let message = format!(
+                    "{} of the {row_count} rows, starting with row {}, equal rows of an earlier \
+                     file with the run id {run_id:?}. To pay every row, pass a new --run-id; to \
+                     pay only the other {}, pass --only-new-rows",
+                    row_count - unpaid.row_count,
+                    self.payroll.row_numbers[index],
+                    unpaid.row_count,
+                );
+                Err(CommandError::new(ErrorKind::IdempotencyConflict, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_funds(&self, balance: Amount) -> CommandResult {
+        match self.summarize().unpaid.amount {
+            amount if amount > balance => {
+                Err(WalletError::InsufficientFunds { amount, balance }.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn pay_rows(&mut self, wallet: &Wallet, console: Console) -> CommandResult {
+        let summary = self.summarize();
+        if summary.unpaid.row_count > 0 {
+            let unfinished_count = wallet.get_progress()?.unfinished_count;
+            if unfinished_count > 0 {
+                console.print_notice(format_args!(
+                    "resuming {unfinished_count} payment(s) that an earlier command left unfinished"
+                ));
+            }
+            let balance =
+                self.session.wait_for(wallet, wallet.synchronize()).await??.proven_balance;
+            self.check_funds(balance)?;
+            if !self.arguments.yes {
+                console.print_notice(format_args!("{summary}\nbalance: {balance}"));
+                let Subtotal { row_count, amount } = summary.unpaid;
+                require_confirmation(&format!("Pay {amount} in {row_count} row(s)?"))?;
+            }
+        }
+
+        let handles = wallet.enqueue(self.payroll.payments.clone()).await?;
+        for result in self.results.iter_mut().filter(|result| result.status == RowStatus::Unpaid) {
+            result.status = RowStatus::Unfinished;
+        }
+        let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} rows final")?;
+        let progress_bar = ProgressBar::new(handles.len() as u64).with_style(style);
+        let mut first_error = None;
+        for (handle, result) in handles.into_iter().zip(&mut self.results) {
+            match self.session.wait_for(wallet, handle.wait_for_receipt()).await? {
+                Ok(_) if result.status == RowStatus::AlreadyPaid => {}
+                Ok(receipt) => {
+                    *result = RowResult { status: RowStatus::Paid, receipt: Some(receipt) }
+                }
+                Err(error) => {
+                    match error {
+                        WalletError::Indeterminate(_) => result.status = RowStatus::Indeterminate,
+                        WalletError::InsufficientFunds { .. } => result.status = RowStatus::Unpaid,
+                        _ => {}
+                    }
+                    first_error.get_or_insert(error);
+                }
+            }
+            progress_bar.inc(1);
+        }
+        progress_bar.finish_and_clear();
+        first_error.map_or(Ok(()), Err)?;
+        self.session.deliver_certificates(wallet, console).await;
+        Ok(())
+    }
+
+    fn write_files(&self) -> anyhow::Result<()> {
+        let Self { arguments, session, payroll, results } = self;
+        if let Some(path) = &arguments.results {
+            write_results(path, &session.network, payroll, results)?;
+        }
+        if let Some(directory) = &arguments.certificates {
+            write_certificates(directory, &session.network, payroll, results)?;
+        }
+        Ok(())
+    }
+
+    fn summarize(&self) -> Summary<'_> {
+        let amounts = self.payroll.payments.iter().map(|payment| payment.output.amount);
+        let compute_subtotal = |status| {
+            let rows =
+                amounts.clone().zip(&self.results).filter(|(_, result)| result.status == status);
+            rows.fold(Subtotal::default(), |sum, (amount, _)| Subtotal {
+                row_count: sum.row_count + 1,
+                amount: sum.amount.checked_add(amount).expect("the file's total fits"),
+            })
+        };
+        Summary {
+            run_id: &self.arguments.run_id,
+            row_count: self.results.len(),
+            total: self.payroll.total,
+            largest_amount: amounts.clone().max().unwrap_or_default(),
+            repeated_row_count: self.payroll.repeated_count,
+            unpaid: compute_subtotal(RowStatus::Unpaid),
+            unfinished: compute_subtotal(RowStatus::Unfinished),
+            paid: compute_subtotal(RowStatus::Paid),
+            already_paid: compute_subtotal(RowStatus::AlreadyPaid),
+            indeterminate: compute_subtotal(RowStatus::Indeterminate),
+        }
+    }
+}
+
+impl fmt::Display for Summary<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { run_id, row_count, total, largest_amount, .. } = self;
+        write!(
+            formatter,
+            "run {run_id:?}: {row_count} row(s), total {total}, largest {largest_amount}"
+        )?;
+        if self.repeated_row_count > 0 {
+            write!(
+                formatter,
+                "\nidentical to an earlier row, and paid as well: {} row(s)",
+                self.repeated_row_count
+            )?;
+        }
+        let subtotals = [
+            ("to pay", self.unpaid),
+            ("unfinished", self.unfinished),
+            ("paid", self.paid),
+            ("paid earlier", self.already_paid),
+            ("indeterminate", self.indeterminate),
+        ];
+        for (name, Subtotal { row_count, amount }) in subtotals {
+            if row_count > 0 {
+                write!(formatter, "\n{name}: {row_count} row(s), {amount}")?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! The files that a payroll run writes: the result of each row, and the employees' certificates.
+
+use std::{collections::BTreeMap, path::Path};
+
+use anyhow::Context;
+use quorumpay_protocol::{Amount, CertificateFile, Network, TransferId};
+use quorumpay_wallet::Receipt;
+use serde::Serialize;
+
+use super::rows::Payroll;
+use crate::{commands::certificate::write_certificate_file, text::escape_memo_cell};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RowStatus {
+    /// The wallet does not hold the row: this is a dry run, or the funds did not cover it.
+    Unpaid,
+    /// The wallet holds the row, and pays it when it is resumed.
+    Unfinished,
+    /// It became final during this command.
+    Paid,
+    /// It was final before this command.
+    AlreadyPaid,
+    /// Another copy of the wallet may have paid it.
+    Indeterminate,
+}
+
+pub struct RowResult {
+    pub status: RowStatus,
+    pub receipt: Option<Receipt>,
+}
+
+#[derive(Serialize)]
+struct ResultRecord {
+    row: u64,
+    address: String,
+    amount: Amount,
+    memo: String,
+    status: RowStatus,
+    transfer_id: Option<TransferId>,
+    output_index: Option<usize>,
+}
+
+/// Writes one CSV record for each row.
+pub fn write_results(
+    path: &Path,
+    network: &Network,
+    payroll: &Payroll,
+    results: &[RowResult],
+) -> anyhow::Result<()> {
+    let write_records = || -> csv::Result<()> {
+        // Quotes keep a memo in one cell where the spreadsheet's delimiter is the semicolon.
+        let mut builder = csv::WriterBuilder::new();
+        let mut writer = builder.quote_style(csv::QuoteStyle::NonNumeric).from_path(path)?;
+        for ((row, payment), result) in
+            payroll.row_numbers.iter().zip(&payroll.payments).zip(results)
+        {
+            writer.serialize(ResultRecord {
+                row: *row,
+                address: network.format_address(&payment.output.recipient),
+                amount: payment.output.amount,
+                memo: escape_memo_cell(&payment.output.memo),
+                status: result.status,
+                transfer_id: result.receipt.as_ref().map(|receipt| receipt.transfer_id),
+                output_index: result.receipt.as_ref().map(|receipt| receipt.output_index),
+            })?;
+        }
+        Ok(writer.flush()?)
+    };
+    write_records().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes `row-NUMBER-ADDRESS.certificate` for each final row. Each discloses that row alone.
+pub fn write_certificates(
+    directory: &Path,
+    network: &Network,
+    payroll: &Payroll,
+    results: &[RowResult],
+) -> anyhow::Result<()> {
+    // Grouped by transfer, so that each Merkle tree is built once.
+    let mut transfers = BTreeMap::new();
+    for (row_number, result) in payroll.row_numbers.iter().zip(results) {
+        if let Some(Receipt { transfer_id, output_index, certificate }) = &result.receipt {
+            let (_, rows) = transfers.entry(transfer_id).or_insert((certificate, BTreeMap::new()));
+            rows.insert(*output_index, row_number);
+        }
+    }
+    for (certificate, rows) in transfers.into_values() {
+        for (output_index, payment) in certificate.iter_payments().enumerate() {
+            if let Some(row_number) = rows.get(&output_index) {
+                let address = network.format_address(&payment.output.recipient);
+                let path = directory.join(format!("row-{row_number}-{address}.certificate"));
+                write_certificate_file(&path, &CertificateFile::Payment(payment))?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,126 @@
+//! `quorumpay wallet resume`, and the results of payments.
+
+use std::fmt;
+
+use quorumpay_protocol::{Network, TransferId};
+use quorumpay_wallet::{IdempotencyKey, Payment, Receipt, RestoreState, Wallet, WalletError};
+use serde::Serialize;
+use serde_json::json;
+
+use super::session::{Session, SessionArguments};
+use crate::{console::Console, error::CommandResult, text::OutputView};
+
+/// An interrupted payroll leaves many payments; its own results file lists them all.
+const MAX_LISTED_PAYMENTS: usize = 20;
+
+pub type PaymentResult = Result<Receipt, WalletError>;
+
+/// A finished payment as commands print it.
+#[derive(Serialize)]
+pub struct PaymentView {
+    idempotency_key: IdempotencyKey,
+    #[serde(flatten)]
+    output: OutputView,
+    #[serde(flatten)]
+    status: Status,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+enum Status {
+    Final { transfer_id: TransferId, sequence: u64, output_index: usize },
+    Failed { reason: String },
+}
+
+impl PaymentView {
+    pub fn new(network: &Network, payment: &Payment, result: &PaymentResult) -> Self {
+        let status = match result {
+            Ok(Receipt { transfer_id, output_index, certificate }) => Status::Final {
+                transfer_id: *transfer_id,
+                sequence: certificate.transfer.get_slot().sequence,
+                output_index: *output_index,
+            },
+            Err(error) => Status::Failed { reason: error.to_string() },
+        };
+        let output = OutputView::new(network, &payment.output);
+        Self { idempotency_key: payment.key.clone(), output, status }
+    }
+}
+
+impl fmt::Display for PaymentView {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.status {
+            Status::Final { transfer_id, sequence, output_index } => write!(
+                formatter,
+                "final: {}\n  transfer {transfer_id}, sequence {sequence}, output {output_index}",
+                self.output
+            ),
+            Status::Failed { reason } => write!(formatter, "failed: {}\n  {reason}", self.output),
+        }
+    }
+}
+
+/// Queues `payments` and returns their results in order.
+pub async fn complete_payments(
+    session: &Session,
+    wallet: &Wallet,
+    payments: &[Payment],
+) -> CommandResult<Vec<PaymentResult>> {
+    let mut results = Vec::with_capacity(payments.len());
+    for pending in wallet.enqueue(payments.to_vec()).await? {
+        results.push(session.wait_for(wallet, pending.wait_for_receipt()).await?);
+    }
+    Ok(results)
+}
+
+/// Returns the views of payments that an earlier command left unfinished, and their summary as text.
+pub fn describe_resumed_payments(
+    network: &Network,
+    payments: &[Payment],
+    results: &[PaymentResult],
+) -> (Vec<PaymentView>, String) {
+    let pairs = payments.iter().zip(results);
+    let views: Vec<_> =
+        pairs.map(|(payment, result)| PaymentView::new(network, payment, result)).collect();
+    let mut text =
+        format!("resumed {} payment(s) that an earlier command left unfinished", views.len());
+    for view in views.iter().take(MAX_LISTED_PAYMENTS) {
+        text += &format!("\n{view}");
+    }
+    if views.len() > MAX_LISTED_PAYMENTS {
+        text += &format!("\nand {} more", views.len() - MAX_LISTED_PAYMENTS);
+    }
+    (views, text)
+}
+
+pub fn run(arguments: SessionArguments, console: Console) -> CommandResult {
+    let session = Session::open(&arguments)?;
+    let machine = session.open_machine()?;
+    if machine.get_progress().restore != RestoreState::NotNeeded {
+        return Err(WalletError::NeedsRestore.into());
+    }
+    let payments: Vec<Payment> = machine.iter_unfinished().cloned().collect();
+    let last_certificate = machine.read_last_certificate()?;
+    let (results, progress) = session.run_wallet(machine, async |wallet| {
+        let results = complete_payments(&session, wallet, &payments).await?;
+        session.deliver_certificates(wallet, console).await;
+        Ok((results, wallet.get_progress()?))
+    })?;
+
+    let (views, mut text) = describe_resumed_payments(&session.network, &payments, &results);
+    if let Some(error) = results.into_iter().find_map(Result::err) {
+        console.print_notice(text);
+        return Err(error.into());
+    }
+    if payments.is_empty() {
+        // A command that was killed just before it printed its result has left no other trace.
+        text = "no payment is unfinished".into();
+        if let Some(last) =
+            last_certificate.as_ref().and_then(|last| last.transfer.get_outputs().last())
+        {
+            text += &format!("; the last final one is {}", OutputView::new(&session.network, last));
+        }
+    }
+    let document = json!({ "resumed": views, "next_sequence": progress.next_sequence });
+    Ok(console.print_result(&document, text)?)
+}

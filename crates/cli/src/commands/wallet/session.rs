@@ -1,0 +1,134 @@
+//! What the wallet commands that use the network share: their options, client and timeout.
+
+use std::{fmt::Display, path::PathBuf, sync::Arc, time::Duration};
+
+use quorumpay_client::{Client, ClientConfig, Route};
+use quorumpay_protocol::{AccountState, Network};
+use quorumpay_wallet::{FileStore, Wallet, WalletDirectory, WalletMachine};
+use tokio::runtime::Runtime;
+
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+    prompt::read_passphrase,
+};
+
+/// The wallet resubmits a transfer and surveys the validators when the client gives up, so that
+/// happens several times within the default `--timeout`.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct SessionArguments {
+    /// The wallet directory.
+    #[arg(long, env = "QUORUMPAY_WALLET", value_name = "DIRECTORY")]
+    pub wallet: PathBuf,
+    /// The network file.
+    #[arg(long, env = "QUORUMPAY_NETWORK", value_name = "FILE")]
+    pub network: PathBuf,
+    /// Collect the quorum from the validators, without a gateway.
+    #[arg(long)]
+    direct: bool,
+    /// Give up after this many seconds without progress. Nothing is lost: see `wallet resume`.
+    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    timeout: u32,
+}
+
+/// A network with a client.
+pub struct Session {
+    pub network: Arc<Network>,
+    pub directory: WalletDirectory,
+    client: Client,
+    timeout: Duration,
+    runtime: Runtime,
+}
+
+impl Session {
+    pub fn open(arguments: &SessionArguments) -> CommandResult<Self> {
+        let network = Arc::new(Network::load(&arguments.network)?);
+        let directory = WalletDirectory::open(&arguments.wallet)?;
+        let is_direct = arguments.direct || network.get_file().gateways.is_empty();
+        let route = if is_direct { Route::Direct } else { Route::Gateways };
+        let config = ClientConfig { timeout: CLIENT_TIMEOUT, ..ClientConfig::new(route) };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let client = runtime.block_on(async { Client::connect(network.clone(), config) });
+        let timeout = Duration::from_secs(arguments.timeout.into());
+        Ok(Self { network, directory, client, timeout, runtime })
+    }
+
+    /// Locks and opens the wallet. It sends nothing until [`Self::run_wallet`].
+    pub fn open_machine(&self) -> CommandResult<WalletMachine<FileStore>> {
+        let passphrase = read_passphrase(&self.directory.read_key_file()?)?;
+        let passphrase = passphrase.as_ref().map(|text| text.as_str());
+        Ok(self.directory.open_machine(self.network.clone(), passphrase)?)
+    }
+
+    /// Runs `machine` for the duration of `operation`, and closes it.
+    pub fn run_wallet<T>(
+        &self,
+        machine: WalletMachine<FileStore>,
+        operation: impl AsyncFnOnce(&Wallet) -> CommandResult<T>,
+    ) -> CommandResult<T> {
+        self.runtime.block_on(async {
+            let wallet = Wallet::start(machine, self.client.clone());
+            let result = operation(&wallet).await;
+            wallet.close().await;
+            result
+        })
+    }
+
+    /// Waits for an operation of `wallet`. On a timeout, the error says what the wallet still holds.
+    pub async fn wait_for<T>(
+        &self,
+        wallet: &Wallet,
+        operation: impl Future<Output = T>,
+    ) -> CommandResult<T> {
+        if let Ok(value) = tokio::time::timeout(self.timeout, operation).await {
+            return Ok(value);
+        }
+        let progress = wallet.get_progress()?;
+        let cause = progress.obstacle.map(|obstacle| obstacle.to_string());
+        let cause = cause.unwrap_or_else(|| "the network has not answered".into());
+        Err(match progress.unfinished_count {
+            0 => self.report_unavailable(cause),
+            count => CommandError::new(
+                ErrorKind::Unfinished,
+                format_args!(
+                    "no result after {:?}: {cause}. The wallet keeps {count} unfinished \
+                     payment(s), and `quorumpay wallet resume` makes each exactly once",
+                    self.timeout
+                ),
+            ),
+        })
+    }
+
+    /// Waits for a quorum to acknowledge the wallet's certificates, so that the payees can spend at
+    /// once. The payments are final in any case, so a failure is only a warning.
+    pub async fn deliver_certificates(&self, wallet: &Wallet, console: Console) {
+        let delivery = tokio::time::timeout(CLIENT_TIMEOUT, wallet.deliver_certificates()).await;
+        if !matches!(delivery, Ok(Ok(()))) {
+            console.print_notice(
+                "warning: fewer than a quorum of validators acknowledged a certificate; \
+                 `quorumpay wallet resume` sends it again",
+            );
+        }
+    }
+
+    /// Returns the median state of the wallet's account. It is for display, never for signing.
+    pub fn read_account(&self) -> CommandResult<AccountState> {
+        let deadline = std::time::Instant::now() + self.timeout;
+        loop {
+            match self.runtime.block_on(self.client.read_account(self.directory.get_address(), 0)) {
+                Ok(account) => return Ok(account),
+                Err(failure) if std::time::Instant::now() >= deadline => {
+                    return Err(self.report_unavailable(failure));
+                }
+                Err(_) => std::thread::sleep(CLIENT_TIMEOUT / 10),
+            }
+        }
+    }
+
+    fn report_unavailable(&self, cause: impl Display) -> CommandError {
+        let message = format!("no result after {:?}: {cause}", self.timeout);
+        CommandError::new(ErrorKind::Unavailable, message)
+    }
+}

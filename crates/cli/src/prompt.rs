@@ -1,0 +1,50 @@
+//! Questions to the user. Without a terminal there is no prompt, and so no script hangs on one.
+
+use std::io::{self, IsTerminal};
+
+use dialoguer::{Confirm, Password};
+use quorumpay_wallet::KeyFile;
+use zeroize::Zeroizing;
+
+use crate::error::{CommandError, CommandResult, ErrorKind};
+
+const PASSPHRASE_VARIABLE: &str = "QUORUMPAY_PASSPHRASE";
+
+pub type Passphrase = Zeroizing<String>;
+
+fn is_interactive() -> bool {
+    io::stdin().is_terminal() && io::stderr().is_terminal()
+}
+
+/// Succeeds if the user answers yes to `question`.
+pub fn require_confirmation(question: &str) -> CommandResult {
+    let reason = match is_interactive() {
+        true if Confirm::new().with_prompt(question).default(false).interact()? => return Ok(()),
+        true => "not confirmed",
+        false => "confirmation is required and there is no terminal; pass --yes to confirm",
+    };
+    Err(CommandError::new(ErrorKind::NotConfirmed, reason))
+}
+
+/// Returns the passphrase of `key_file` if it is encrypted.
+pub fn read_passphrase(key_file: &KeyFile) -> CommandResult<Option<Passphrase>> {
+    let prompt = Password::new().with_prompt("Passphrase");
+    key_file.is_encrypted().then(|| read_secret(prompt)).transpose()
+}
+
+/// Returns a passphrase to encrypt a key with.
+pub fn read_new_passphrase() -> CommandResult<Passphrase> {
+    let prompt = Password::new().with_prompt("New passphrase");
+    read_secret(prompt.with_confirmation("Repeat it", "The passphrases differ"))
+}
+
+fn read_secret(prompt: Password) -> CommandResult<Passphrase> {
+    match std::env::var(PASSPHRASE_VARIABLE) {
+        Ok(passphrase) if !passphrase.is_empty() => Ok(passphrase.into()),
+        _ if is_interactive() => Ok(prompt.interact()?.into()),
+        _ => Err(CommandError::new(
+            ErrorKind::Passphrase,
+            format_args!("a passphrase is required: set {PASSPHRASE_VARIABLE}, or use a terminal"),
+        )),
+    }
+}

@@ -1,0 +1,84 @@
+//! Text from other people, made safe for terminals, spreadsheets and JSON.
+
+use std::fmt::{self, Write};
+
+use quorumpay_protocol::{Amount, Memo, Network, Output};
+use serde::Serialize;
+
+/// Returns `memo` with backslashes, control and format characters and invalid UTF-8 escaped, so
+/// that it cannot move the cursor, reorder a line or start a new one.
+pub fn escape_memo(memo: &Memo) -> String {
+    let mut text = String::new();
+    for chunk in memo.as_bytes().utf8_chunks() {
+        // Quotes are harmless, and `escape_debug` would put a backslash before each.
+        for part in chunk.valid().split_inclusive(['"', '\'']) {
+            let unquoted = part.trim_end_matches(['"', '\'']);
+            text.extend(unquoted.escape_debug());
+            text.push_str(&part[unquoted.len()..]);
+        }
+        write!(text, "{}", chunk.invalid().escape_ascii()).expect("a string accepts any text");
+    }
+    text
+}
+
+/// Returns `memo` for a CSV cell. A leading apostrophe keeps a spreadsheet from running a formula.
+pub fn escape_memo_cell(memo: &Memo) -> String {
+    let text = escape_memo(memo);
+    if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text }
+}
+
+/// An output as commands print it.
+#[derive(Serialize)]
+pub struct OutputView {
+    to: String,
+    amount: Amount,
+    /// Invalid UTF-8 becomes U+FFFD; `memo_hex` has the exact bytes.
+    memo: String,
+    memo_hex: String,
+    #[serde(skip)]
+    escaped_memo: String,
+}
+
+impl OutputView {
+    pub fn new(network: &Network, output: &Output) -> Self {
+        Self {
+            to: network.format_address(&output.recipient),
+            amount: output.amount,
+            memo: String::from_utf8_lossy(output.memo.as_bytes()).into(),
+            memo_hex: hex::encode(output.memo.as_bytes()),
+            escaped_memo: escape_memo(&output.memo),
+        }
+    }
+}
+
+impl fmt::Display for OutputView {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} to {}", self.amount, self.to)?;
+        match self.escaped_memo.as_str() {
+            "" => Ok(()),
+            memo => write!(formatter, ", memo: {memo}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memos_stay_text() {
+        let cases: [(&[u8], &str, &str); 6] = [
+            ("José's \"bonus\" 給与".as_bytes(), "José's \"bonus\" 給与", "José's \"bonus\" 給与"),
+            (b"\x1b[2Jpaid\r\n", r"\u{1b}[2Jpaid\r\n", r"\u{1b}[2Jpaid\r\n"),
+            ("a\u{202e}b\u{9b}".as_bytes(), r"a\u{202e}b\u{9b}", r"a\u{202e}b\u{9b}"),
+            (b"\xff\\xff", r"\xff\\xff", r"\xff\\xff"),
+            (b"=1+2", "=1+2", "'=1+2"),
+            (b" @SUM(A1)", " @SUM(A1)", "' @SUM(A1)"),
+        ];
+        for (bytes, expected_text, expected_cell) in cases {
+            let memo = Memo::new(bytes).unwrap();
+            assert_eq!(escape_memo(&memo), expected_text);
+            assert_eq!(escape_memo_cell(&memo), expected_cell);
+        }
+    }
+}
