@@ -1,0 +1,119 @@
+//! The client's API, which behaves alike on both routes.
+
+use std::collections::BTreeMap;
+
+use quorumpay_client::{
+    Client, ConnectionError, Failure, Operation, Outcome, PendingReason, Pipeline, Refusal, Reply,
+    Route, ValidatorConnection,
+};
+use quorumpay_protocol::{
+    Amount, ValidatorIndex,
+    message::{Request, Response},
+    recovery::Phase,
+    testing::TestNetwork,
+};
+
+use crate::cluster::{Cluster, INITIAL_BALANCE, create_client_config};
+
+async fn check_every_operation(cluster: &Cluster, client: &Client) {
+    let (test, sender) = (&cluster.test, TestNetwork::derive_address(0));
+    assert_eq!(client.prove_balance(sender, 0).await, Ok(Amount(INITIAL_BALANCE)));
+
+    let [payment, rival] = [10, 20].map(|amount| test.sign_transfer(0, 0, &[(1, amount)]));
+    let Outcome::Final(certificate) = client.submit(payment.clone()).await else { panic!() };
+    assert_eq!(certificate.verify(&test.network).ok(), payment.verify(test.network.get_id()));
+    assert_eq!(client.submit_certificate(certificate.clone()).await, Ok(()));
+    assert_eq!(client.submit(payment.clone()).await, Outcome::Final(certificate.clone()));
+    assert_eq!(client.submit(rival.clone()).await, Outcome::Superseded(certificate.clone()));
+
+    let remainder = Amount(INITIAL_BALANCE - 10);
+    assert_eq!(client.read_account(sender, 1).await.map(|state| state.balance), Ok(remainder));
+    assert_eq!(client.prove_balance(sender, 1).await, Ok(remainder));
+    assert_eq!(client.prove_balance(sender, 0).await, Err(Failure::SequenceNotReached));
+    let report = client.query_slot(*payment.transfer.get_slot()).await.unwrap();
+    assert!(report.applied_count >= 3 && report.applied_count <= report.reply_count);
+
+    let overdraft = test.sign_transfer(0, 1, &[(1, INITIAL_BALANCE)]);
+    assert_eq!(client.submit(overdraft).await, Outcome::Refused(Refusal::InsufficientFunds));
+    let mut forged = test.sign_transfer(0, 1, &[(1, 1)]);
+    forged.signature[0] ^= 1;
+    assert_eq!(client.submit(forged).await, Outcome::Invalid);
+    let mut altered = certificate;
+    altered.transfer = rival.transfer.clone();
+    assert_eq!(client.submit_certificate(altered).await, Err(Failure::InvalidCertificate));
+
+    let payroll = test.sign_transfer(0, 1, &(1..500).map(|n| (n, 1)).collect::<Vec<_>>());
+    assert!(matches!(client.submit(payroll).await, Outcome::Final(_)));
+    assert_eq!(client.submit(rival).await, Outcome::Pending(PendingReason::AlreadyApplied));
+}
+
+#[tokio::test]
+async fn every_operation_works_through_a_gateway() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    check_every_operation(&cluster, &cluster.connect_client(&[gateway.get_address()])).await;
+}
+
+#[tokio::test]
+async fn every_operation_works_directly_with_one_validator_down() {
+    let mut cluster = Cluster::start();
+    cluster.validators.pop();
+    check_every_operation(&cluster, &cluster.connect_client(&[])).await;
+}
+
+#[tokio::test]
+async fn pipeline_completes_each_tag_and_ends_after_the_last_reply() {
+    for route in [Route::Gateways, Route::Direct] {
+        let cluster = Cluster::start();
+        let gateways = [cluster.start_gateway(), cluster.start_gateway()];
+        let network = cluster.build_network(&gateways.each_ref().map(|g| g.get_address()));
+        let mut config = create_client_config(route);
+        config.home_gateway = None;
+        let (pipeline, mut completions) = Pipeline::connect(network.clone(), config);
+        let transfers: Vec<_> =
+            (0..200).map(|n| cluster.test.sign_transfer(n, 0, &[(0, 1)])).collect();
+        let operations = transfers.iter().cloned().zip(0..).map(|(transfer, tag)| {
+            (tag, Operation::Submit { transfer, notify_spendable: tag % 10 == 0 })
+        });
+        pipeline.send(operations.collect());
+        drop(pipeline);
+
+        let mut replies = BTreeMap::<_, Vec<_>>::new();
+        while let Some(completions) = completions.recv().await {
+            for completion in completions {
+                replies.entry(completion.tag as usize).or_default().push(completion.reply);
+            }
+        }
+        assert_eq!(replies.len(), transfers.len());
+        for (tag, replies) in replies {
+            let certified = match (tag % 10, &replies[..]) {
+                (0, [Reply::Outcome(Outcome::Final(certified)), Reply::Spendable])
+                | (1.., [Reply::Outcome(Outcome::Final(certified))]) => certified,
+                _ => panic!("tag {tag} got {replies:?}"),
+            };
+            assert_eq!(*certified.get_transfer(), transfers[tag].transfer);
+            assert_eq!(certified.to_certificate().verify(&network), Ok(certified.get_id()));
+        }
+    }
+}
+
+#[tokio::test]
+async fn validator_connection_matches_responses_and_reports_its_end() {
+    let mut cluster = Cluster::start();
+    let network = cluster.test.network.clone();
+    let unknown = ValidatorConnection::connect(&network, ValidatorIndex(4), None).await;
+    assert!(matches!(unknown, Err(ConnectionError::UnknownValidator(ValidatorIndex(4)))));
+
+    let connection = ValidatorConnection::connect(&network, ValidatorIndex(3), None).await.unwrap();
+    let (status, done) = tokio::join!(
+        connection.send_request(Request::GetStatus),
+        connection.send_request(Request::Announce(Vec::new())),
+    );
+    assert!(matches!(status, Ok(Response::Status(status)) if status.phase == Phase::Active));
+    assert_eq!(done.unwrap(), Response::Done);
+
+    cluster.validators.pop();
+    while connection.send_request(Request::GetStatus).await.is_ok() {}
+    let result = connection.send_request(Request::GetStatus).await;
+    assert!(matches!(result, Err(ConnectionError::Transport(_))));
+}

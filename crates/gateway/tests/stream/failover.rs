@@ -1,0 +1,155 @@
+//! A client whose first gateway is dead, silent, overloaded or dishonest.
+
+use std::{net::SocketAddr, time::Duration};
+
+use quorumpay_client::{
+    Client, Failure, Operation, Outcome, PendingReason, Refusal, Reply, Route,
+    stream::{FinalTransfers, GatewayMessage, TaggedOperation, decode_frame},
+};
+use quorumpay_protocol::{
+    AccountState, Amount, Certificate, Record, Signed, ValidatorIndex, codec,
+    message::{ReadReply, ReadRequest},
+    testing::TestNetwork,
+};
+use tokio::task::JoinHandle;
+
+use crate::cluster::{Cluster, INITIAL_BALANCE, bind_mock_gateway, create_client_config};
+
+/// Starts a gateway that serves one connection with `answer`. The task returns what it received.
+fn start_mock_gateway(
+    answer: impl Fn(u64, &Operation) -> Option<GatewayMessage> + Send + 'static,
+) -> (SocketAddr, JoinHandle<Vec<Operation>>) {
+    let mut listener = bind_mock_gateway();
+    let address = listener.local_address();
+    let task = tokio::spawn(async move {
+        let mut connection = listener.accept().await;
+        let mut received = Vec::new();
+        while let Ok(frame) = connection.receiver.receive().await {
+            for (tag, operation) in decode_frame::<TaggedOperation>(&frame).unwrap() {
+                if let Some(message) = answer(tag, &operation) {
+                    connection.sender.try_send(codec::encode(&message).into()).ok();
+                }
+                received.push(operation);
+            }
+        }
+        received
+    });
+    (address, task)
+}
+
+fn to_final_message(tag: u64, record: &Record) -> GatewayMessage {
+    let Record { leaf_count, indexes, cover, votes, .. } = record.clone();
+    GatewayMessage::Final(FinalTransfers { tags: vec![tag], leaf_count, indexes, cover, votes })
+}
+
+#[tokio::test]
+async fn no_reply_of_the_first_gateway_prevents_or_fakes_finality() {
+    let cluster = Cluster::start();
+    let (test, gateway) = (&cluster.test, cluster.start_gateway());
+    let transfer = test.sign_transfer(0, 0, &[(1, 1)]);
+    let unrelated = test.sign_transfer(2, 0, &[(1, 1)]);
+    let mut forged_rival = test.sign_transfer(0, 0, &[(1, 2)]);
+    forged_rival.signature[0] ^= 1;
+    let mut forged_certificate = test.certify_transfer(&unrelated);
+    forged_certificate.transfer = forged_rival.transfer.clone();
+    let mut too_few_votes = test.certify_batch(std::slice::from_ref(&transfer));
+    too_few_votes.votes = too_few_votes.votes[1..].into();
+
+    let outcomes: [Outcome<Box<Certificate>>; _] = [
+        Outcome::Overloaded,
+        Outcome::Pending(PendingReason::NoQuorum),
+        Outcome::Invalid,
+        Outcome::Final(test.certify_transfer(&unrelated).into()),
+        Outcome::Superseded(test.certify_transfer(&unrelated).into()),
+        Outcome::Superseded(test.certify_transfer(&transfer).into()),
+        Outcome::Superseded(forged_certificate.into()),
+        Outcome::Refused(Refusal::Equivocation(forged_rival.into())),
+        Outcome::Refused(Refusal::Equivocation(transfer.clone().into())),
+    ];
+    let replies = outcomes.into_iter().map(Reply::Outcome).chain([Reply::Spendable]);
+    let records = [too_few_votes, test.certify_batch(&[unrelated])];
+    let messages = (replies.map(|reply| Some(GatewayMessage::Reply { tag: 0, reply })))
+        .chain(records.iter().map(|record| Some(to_final_message(0, record))))
+        .chain([None]);
+    for message in messages {
+        let description = format!("{message:?}");
+        let (address, mock) = start_mock_gateway(move |_, _| message.clone());
+        let client = cluster.connect_client(&[address, gateway.get_address()]);
+        let outcome = client.submit(transfer.clone()).await;
+        let Outcome::Final(certificate) = outcome else { panic!("{description}: {outcome:?}") };
+        assert_eq!(certificate.verify(&test.network).ok(), transfer.verify(test.network.get_id()));
+        drop(client);
+        let expected = Operation::Submit { transfer: transfer.clone(), notify_spendable: false };
+        assert_eq!(mock.await.unwrap().first(), Some(&expected));
+    }
+}
+
+#[tokio::test]
+async fn gateway_with_f_validators_cannot_inflate_a_proven_balance() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (network, key) = (cluster.test.network.clone(), cluster.test.validator_keys[0].clone());
+    let (address, _mock) = start_mock_gateway(move |tag, operation| {
+        let Operation::ReadSigned { address, nonce, .. } = *operation else { return None };
+        let hash = ReadRequest { nonce, addresses: vec![address] }.compute_hash();
+        let state = AccountState { balance: Amount(u64::MAX), ..AccountState::default() };
+        // The liar's reply twice, and two replies in other validators' names.
+        let replies = [0, 0, 1, 2].map(|signer| {
+            let body = ReadReply { accounts: vec![state] };
+            Signed::sign(network.get_committee(), ValidatorIndex(signer), &key, &hash, body)
+        });
+        Some(GatewayMessage::Reply { tag, reply: Reply::SignedAccounts(replies.into()) })
+    });
+    let client = cluster.connect_client(&[address, gateway.get_address()]);
+    let balance = client.prove_balance(TestNetwork::derive_address(0), 0).await;
+    assert_eq!(balance, Ok(Amount(INITIAL_BALANCE)));
+}
+
+#[tokio::test]
+async fn payments_finish_when_their_gateway_crashes_or_shuts_down() {
+    for is_graceful in [false, true] {
+        let cluster = Cluster::start();
+        let [first, second] = [cluster.start_gateway(), cluster.start_gateway()];
+        let client = cluster.connect_client(&[first.get_address(), second.get_address()]);
+        let pay_repeatedly = async |sender| {
+            for sequence in 0..10 {
+                let transfer = cluster.test.sign_transfer(sender, sequence, &[(100, 1)]);
+                assert!(matches!(client.submit(transfer).await, Outcome::Final(_)));
+            }
+        };
+        let stop_gateway = async {
+            client.read_account(TestNetwork::derive_address(0), 2).await.unwrap();
+            if is_graceful { first.shut_down().await } else { drop(first) }
+        };
+        tokio::join!(futures::future::join_all((0..20).map(pay_repeatedly)), stop_gateway);
+        let Outcome::Final(_) =
+            client.submit(cluster.test.sign_transfer(100, 0, &[(0, INITIAL_BALANCE + 200)])).await
+        else {
+            panic!("the recipient cannot spend its 200 credits")
+        };
+    }
+}
+
+#[tokio::test]
+async fn timeout_returns_the_last_reply_or_unreachable() {
+    let cluster = Cluster::start();
+    let transfer = cluster.test.sign_transfer(0, 0, &[(1, 1)]);
+    let connect_client = |gateways: &[SocketAddr], timeout| {
+        let mut config = create_client_config(Route::Gateways);
+        config.timeout = timeout;
+        Client::connect(cluster.build_network(gateways), config)
+    };
+    let (silent, _mock) = start_mock_gateway(|_, _| None);
+    for gateways in [&[][..], &[silent]] {
+        let client = connect_client(gateways, Duration::from_millis(100));
+        let outcome = client.submit(transfer.clone()).await;
+        assert_eq!(outcome, Outcome::Pending(PendingReason::Unreachable));
+        let state = client.read_account(TestNetwork::derive_address(0), 0).await;
+        assert_eq!(state, Err(Failure::Unreachable));
+    }
+    let (overloaded, _mock) = start_mock_gateway(|tag, _| {
+        Some(GatewayMessage::Reply { tag, reply: Reply::Outcome(Outcome::Overloaded) })
+    });
+    let client = connect_client(&[overloaded], Duration::from_secs(3));
+    assert_eq!(client.submit(transfer).await, Outcome::Overloaded);
+}

@@ -1,0 +1,152 @@
+//! The gateway, as its binary interface shows it.
+
+use std::{collections::BTreeMap, num::NonZeroUsize};
+
+use quorumpay_client::{
+    Operation, Outcome, Reply,
+    stream::{FrameBuilder, GatewayMessage, decode_frame},
+};
+use quorumpay_gateway::{Config, SpareVotes};
+use quorumpay_protocol::SignedTransfer;
+use quorumpay_transport::{FrameReceiver, FrameSender};
+
+use crate::cluster::{Cluster, TIMEOUT, connect_stream};
+
+/// Tags the transfers with their indexes.
+async fn send_transfers(sender: &FrameSender, transfers: &[SignedTransfer]) -> bool {
+    let mut builder = FrameBuilder::default();
+    for (transfer, tag) in transfers.iter().cloned().zip(0..) {
+        builder.push_operation(tag, &Operation::Submit { transfer, notify_spendable: false });
+    }
+    for frame in builder.take_frames() {
+        if sender.send(frame).await.is_err() {
+            return false;
+        }
+    }
+    true
+}
+
+/// Returns the outcomes in tag order, a final one with the index of the message that carried it.
+async fn receive_outcomes(receiver: &mut FrameReceiver, count: usize) -> Vec<Outcome<usize>> {
+    let (mut outcomes, mut message_count) = (BTreeMap::new(), 0);
+    while outcomes.len() < count {
+        for message in decode_frame(&receiver.receive().await.unwrap()).unwrap() {
+            match message {
+                GatewayMessage::Final(finals) => {
+                    outcomes
+                        .extend(finals.tags.iter().map(|t| (*t, Outcome::Final(message_count))));
+                }
+                GatewayMessage::Reply { tag, reply } => match reply.map_certificate(|_| 0) {
+                    Reply::Outcome(outcome) => assert_eq!(outcomes.insert(tag, outcome), None),
+                    reply => panic!("tag {tag} got {reply:?}"),
+                },
+            }
+            message_count += 1;
+        }
+    }
+    outcomes.into_values().collect()
+}
+
+fn sign_payments(cluster: &Cluster, count: usize) -> Vec<SignedTransfer> {
+    (0..count).map(|sender| cluster.test.sign_transfer(sender, 0, &[(0, 1)])).collect()
+}
+
+#[tokio::test]
+async fn transfers_of_one_batch_share_one_message() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut receiver, sender) = connect_stream(&gateway).await;
+    send_transfers(&sender, &sign_payments(&cluster, 100)).await;
+    assert_eq!(receive_outcomes(&mut receiver, 100).await, vec![Outcome::Final(0); 100]);
+}
+
+#[tokio::test]
+async fn forgery_never_shares_the_outcome_of_the_transfer_with_its_id() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut receiver, sender) = connect_stream(&gateway).await;
+    let honest = cluster.test.sign_transfer(0, 0, &[(1, 1)]);
+    let mut forged = honest.clone();
+    forged.signature[5] ^= 1;
+    // The second time, the honest transfer is in the cache.
+    for _ in 0..2 {
+        send_transfers(&sender, &[forged.clone(), honest.clone(), forged.clone()]).await;
+        let outcomes = receive_outcomes(&mut receiver, 3).await;
+        assert!(matches!(outcomes[..], [Outcome::Invalid, Outcome::Final(_), Outcome::Invalid]));
+    }
+}
+
+#[tokio::test]
+async fn excess_is_shed_before_its_signature_is_checked() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway_with(|config| config.max_in_flight = NonZeroUsize::new(40));
+    let (mut receiver, sender) = connect_stream(&gateway).await;
+    let mut transfers = sign_payments(&cluster, 100);
+    transfers[99].signature[0] ^= 1;
+    send_transfers(&sender, &transfers).await;
+    let outcomes = receive_outcomes(&mut receiver, 100).await;
+    assert!(outcomes[..30].iter().all(|outcome| matches!(outcome, Outcome::Final(_))));
+    assert_eq!(outcomes[30..], vec![Outcome::Overloaded; 70]);
+
+    // A client that resends gets everything through the same window.
+    let client = cluster.connect_client(&[gateway.get_address()]);
+    let submissions = transfers[..99].iter().map(|transfer| client.submit(transfer.clone()));
+    let outcomes = futures::future::join_all(submissions).await;
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Final(_))));
+}
+
+#[tokio::test]
+async fn malformed_frame_closes_only_its_connection() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut receiver, sender) = connect_stream(&gateway).await;
+    sender.try_send(vec![0xff; 40].into()).unwrap();
+    assert!(receiver.receive().await.is_err());
+    let transfer = cluster.test.sign_transfer(0, 0, &[(1, 1)]);
+    let operation = Operation::Submit { transfer, notify_spendable: false };
+    let reply = gateway.get_handle().execute(operation).await;
+    assert!(matches!(reply, Reply::Outcome(Outcome::Final(_))));
+}
+
+#[tokio::test]
+async fn client_that_does_not_read_is_disconnected() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (_unread_receiver, sender) = connect_stream(&gateway).await;
+    let replays = vec![cluster.test.sign_transfer(0, 0, &[(1, 1)]); 2000];
+    let flood = async { while send_transfers(&sender, &replays).await {} };
+    tokio::time::timeout(TIMEOUT, flood).await.expect("the gateway closes the connection");
+    let client = cluster.connect_client(&[gateway.get_address()]);
+    let outcome = client.submit(cluster.test.sign_transfer(1, 0, &[(0, 1)])).await;
+    assert!(matches!(outcome, Outcome::Final(_)));
+}
+
+#[tokio::test]
+async fn shutdown_answers_the_admitted_operations() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let handle = gateway.get_handle().clone();
+    let [admitted, late] = [0, 1].map(|sender| {
+        let transfer = cluster.test.sign_transfer(sender, 0, &[(2, 1)]);
+        handle.execute(Operation::Submit { transfer, notify_spendable: false })
+    });
+    let (admitted, (), late) = tokio::join!(biased; admitted, gateway.shut_down(), late);
+    assert!(matches!(admitted, Reply::Outcome(Outcome::Final(_))));
+    assert!(matches!(late, Reply::Outcome(Outcome::Overloaded)));
+}
+
+#[test]
+fn spare_votes_is_a_number_or_all() {
+    let parse_value = |value: &str| {
+        let text =
+            format!("network = 'n'\nkey = 'k'\nlisten = '127.0.0.1:0'\nspare_votes = {value}");
+        toml::from_str::<Config>(&text)
+    };
+    for (value, expected) in [("5", SpareVotes::Count(5)), ("'all'", SpareVotes::All)] {
+        let config = parse_value(value).unwrap();
+        assert_eq!(config.spare_votes, Some(expected));
+        assert_eq!(toml::from_str(&toml::to_string(&config).unwrap()), Ok(config));
+    }
+    let message = parse_value("'some'").unwrap_err().to_string();
+    assert!(message.contains("a number from 0 to 255, or \"all\""), "{message}");
+}
