@@ -7,8 +7,10 @@ use quorumpay_protocol::{
     Network, ValidatorIndex, codec,
     message::{Envelope, Request, Response},
 };
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
-use crate::recovery;
+use crate::{Statistics, abandoned, catch_up, recovery};
 
 /// The quorum driver shares the relay's connections, and uses the request ids below this one.
 pub(crate) const FIRST_REQUEST_ID: u64 = 1 << 63;
@@ -17,6 +19,23 @@ pub(crate) const FIRST_REQUEST_ID: u64 = 1 << 63;
 const OWN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A peer's largest response, 6 MiB, takes this long at 2 MiB/s.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The parameters of a [`crate::Relay`].
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub own_validator: ValidatorIndex,
+    /// Secret from the peers, and new for each start.
+    pub seed: u64,
+    /// The relay remembers between one and two times this many of its validator's record ids.
+    pub id_window_length: usize,
+}
+
+impl Options {
+    pub fn new(own_validator: ValidatorIndex, seed: u64) -> Self {
+        // Over nine minutes at 1,600 records/s, in two hash tables of 2^20 buckets: 19 MB.
+        Self { own_validator, seed, id_window_length: 900_000 }
+    }
+}
 
 /// An encoded `Envelope<Request>` for a validator. If it cannot be sent, close the connection.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +47,8 @@ pub struct Frame {
 /// The component that sent a request, and what that component needs to handle the reply.
 pub(crate) enum Purpose {
     Recovery(recovery::Purpose),
+    CatchUp(catch_up::Purpose),
+    Abandoned(abandoned::Purpose),
 }
 
 /// The end of a request. Every request has exactly one.
@@ -54,9 +75,11 @@ impl PendingRequest {
 pub(crate) struct Context {
     pub(crate) network: Arc<Network>,
     pub(crate) own_validator: ValidatorIndex,
+    pub(crate) id_window_length: usize,
+    pub(crate) random: ChaCha8Rng,
+    pub(crate) statistics: Statistics,
     pub(crate) now: Duration,
     pub(crate) frames: Vec<Frame>,
-    /// The earliest future time that [`Context::is_due`] was asked about.
     pub(crate) next_timeout: Option<Duration>,
     is_connected: Vec<bool>,
     next_request_id: u64,
@@ -65,11 +88,16 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub(crate) fn new(network: Arc<Network>, own_validator: ValidatorIndex) -> Self {
+    pub(crate) fn new(network: Arc<Network>, options: Options) -> Self {
+        let validator_count = network.get_committee().get_size();
+        let peer_failure_counts = vec![0; validator_count];
         Self {
-            is_connected: vec![false; network.get_committee().get_size()],
+            is_connected: vec![false; validator_count],
             network,
-            own_validator,
+            own_validator: options.own_validator,
+            id_window_length: options.id_window_length,
+            random: ChaCha8Rng::seed_from_u64(options.seed),
+            statistics: Statistics { peer_failure_counts, ..Statistics::default() },
             now: Duration::ZERO,
             frames: Vec::new(),
             next_timeout: None,
@@ -80,10 +108,19 @@ impl Context {
 
     /// Returns whether `time` has come. If it has not, the relay is polled again at `time`.
     pub(crate) fn is_due(&mut self, time: Duration) -> bool {
-        if time > self.now && self.next_timeout.is_none_or(|timeout| time < timeout) {
-            self.next_timeout = Some(time);
+        if time > self.now {
+            self.wake_at(time);
         }
         time <= self.now
+    }
+
+    /// Has the relay polled again at `time` at the latest. Each poll starts without a timeout.
+    pub(crate) fn wake_at(&mut self, time: Duration) {
+        self.next_timeout = Some(self.next_timeout.map_or(time, |timeout| timeout.min(time)));
+    }
+
+    pub(crate) fn record_peer_failure(&mut self, peer: ValidatorIndex) {
+        self.statistics.peer_failure_counts[usize::from(peer)] += 1;
     }
 
     pub(crate) fn is_connected(&self, validator: ValidatorIndex) -> bool {
@@ -149,5 +186,17 @@ impl Context {
 impl From<recovery::Purpose> for Purpose {
     fn from(purpose: recovery::Purpose) -> Self {
         Self::Recovery(purpose)
+    }
+}
+
+impl From<catch_up::Purpose> for Purpose {
+    fn from(purpose: catch_up::Purpose) -> Self {
+        Self::CatchUp(purpose)
+    }
+}
+
+impl From<abandoned::Purpose> for Purpose {
+    fn from(purpose: abandoned::Purpose) -> Self {
+        Self::Abandoned(purpose)
     }
 }

@@ -1,13 +1,28 @@
 //! The relay: the client that each operator runs beside its validator, which opens no connection.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `recovery` | carries the messages of the validator's start-up check and of its recovery |
+//! | `catch_up` | hands it the records of other validators' archives that it lacks |
+//! | `abandoned` | completes its old locks, or proves that their sender equivocated |
+//!
+//! [`Relay`] is the deterministic state machine, and [`run`] the process around it. No safety
+//! property depends on a relay: the validator verifies everything that it is handed.
 
+mod abandoned;
 mod backoff;
+mod catch_up;
+mod checkpoint;
 mod config;
 mod context;
 mod recovery;
 mod relay;
 mod server;
+mod statistics;
 
+pub use checkpoint::Checkpoint;
 pub use config::Config;
-pub use context::Frame;
+pub use context::{Frame, Options};
 pub use relay::Relay;
 pub use server::{ServerError, run, serve};
+pub use statistics::Statistics;

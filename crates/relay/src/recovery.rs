@@ -95,11 +95,11 @@ pub(crate) struct Courier {
 }
 
 impl Courier {
-    pub(crate) fn new(validator_count: usize) -> Self {
+    pub(crate) fn new(context: &Context) -> Self {
         Self {
             task: None,
             poll_time: Some(Duration::ZERO),
-            jobs: (0..validator_count).map(|_| Job::IDLE).collect(),
+            jobs: context.network.get_committee().iter_indexes().map(|_| Job::IDLE).collect(),
             deliveries: BTreeMap::new(),
         }
     }
@@ -176,15 +176,16 @@ impl Courier {
     /// false if none is left.
     fn fetch_missing_records(&mut self, context: &mut Context, peer: ValidatorIndex) -> bool {
         let job = &mut self.jobs[usize::from(peer)];
-        job.missing.retain(|(_, id)| {
-            !matches!(self.deliveries.get(id), Some(Delivery::Applied(time)) if *time >= job.report_time)
+        job.missing.retain(|(_, id)| match self.deliveries.get(id) {
+            Some(Delivery::Applied(time)) => *time < job.report_time,
+            _ => true,
         });
         let mut positions = Vec::new();
         for (position, id) in job.missing.iter().take(MAX_FETCH_RECORDS) {
             if let Some(Delivery::Started(time)) = self.deliveries.get(id)
                 && context.now < *time + CLAIM_TIMEOUT
             {
-                context.is_due(context.now + CLAIM_POLL_INTERVAL);
+                context.wake_at(context.now + CLAIM_POLL_INTERVAL);
                 break;
             }
             self.deliveries.insert(*id, Delivery::Started(context.now));

@@ -1,6 +1,6 @@
 //! The process around the state machine: one thread, with a link to each validator.
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Network, NetworkError, ValidatorIndex, codec, limits::MAX_FRAME_BYTES,
@@ -10,12 +10,26 @@ use quorumpay_service::{
     AdminError, AdminServer, Clock, KeyFileError, LogError, Readiness, init_logging, load_key_file,
     wait_for_shutdown,
 };
+use quorumpay_storage::OsDisk;
 use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer};
+use tokio::sync::watch;
 
-use crate::{Config, Relay};
+use crate::{Checkpoint, Config, Frame, Options, Relay};
 
 /// Events between two polls. It bounds how long a flooding peer can delay a poll.
 const MAX_EVENTS_PER_POLL: usize = 64;
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// After a crash, the relay lists this much of each peer's history again.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
+/// Requests to peers are small, except for lists of proofs and batches of about 1 MiB.
+const MAX_PEER_QUEUE_BYTES: usize = 8 << 20;
+
+const LINK_OPTIONS: ConnectionOptions = ConnectionOptions {
+    // During a recovery, the own validator can be sent a report page from every peer at once.
+    max_queued_bytes: 256 << 20,
+    // A peer's response must still fit in a frame when it is forwarded inside a request.
+    ..ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES - 64)
+};
 
 /// A relay that cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +44,8 @@ pub enum ServerError {
     Admin(#[from] AdminError),
     #[error("`validator` is {index}, expected an index below {validator_count}")]
     UnknownValidator { index: ValidatorIndex, validator_count: usize },
+    #[error("cannot open `state_directory` {path}: {error}")]
+    StateDirectory { path: PathBuf, error: io::Error },
     #[error("cannot start the runtime: {0}")]
     Runtime(io::Error),
 }
@@ -48,33 +64,67 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
     let network = Arc::new(Network::load(&config.network)?);
     let key = load_key_file(&config.key)?;
     let peers = list_peers(&network, &config)?;
+    let directory = &config.state_directory;
+    let disk = OsDisk::open(directory)
+        .map_err(|error| ServerError::StateDirectory { path: directory.clone(), error })?;
     let readiness = Readiness::new();
     let _admin_server = AdminServer::start(&config.admin, readiness.clone()).await?;
-    let options = ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES);
-    let (links, mut events) = Links::start(peers, Some(&key), options);
-    let mut relay = Relay::new(network, config.validator);
+    let (links, mut events) = Links::start(peers, Some(&key), LINK_OPTIONS);
+    let checkpoint = Checkpoint::load(&disk);
+    let mut relay =
+        Relay::new(network, Options::new(config.validator, rand::random()), &checkpoint);
+    let (checkpoint_sender, checkpoints) = watch::channel(checkpoint);
+    let checkpoint_task = tokio::spawn(save_checkpoints(Arc::new(disk), checkpoints));
     let clock = Clock::new();
+    let (mut report_time, mut checkpoint_time) = (clock.now(), clock.now() + CHECKPOINT_INTERVAL);
     let mut shutdown = pin!(shutdown);
     tracing::info!(validator = %config.validator, "relay started");
     loop {
-        let timeout = clock.to_instant(relay.get_next_timeout().unwrap_or(Duration::MAX));
+        let timeout = relay.get_next_timeout().unwrap_or(report_time);
         let first_event = tokio::select! {
-            () = &mut shutdown => return Ok(()),
-            () = tokio::time::sleep_until(timeout) => None,
+            () = &mut shutdown => break,
+            () = tokio::time::sleep_until(clock.to_instant(timeout)) => None,
             event = events.receive() => event,
         };
         let queued_events = std::iter::from_fn(|| events.try_receive());
         for event in first_event.into_iter().chain(queued_events).take(MAX_EVENTS_PER_POLL) {
             handle_event(&mut relay, &links, clock.now(), event);
         }
-        for frame in relay.poll(clock.now()) {
-            if links.try_send(frame.validator.into(), frame.bytes).is_err() {
-                close_link(&links, frame.validator.into());
-            }
+        let now = clock.now();
+        for frame in relay.poll(now) {
+            send_frame(&links, config.validator, frame);
         }
-        if relay.is_validator_active() {
-            readiness.set_ready();
+        update_readiness(&readiness, &relay);
+        if now >= report_time {
+            report_time = now + REPORT_INTERVAL;
+            relay.get_statistics().export_metrics();
         }
+        if now >= checkpoint_time {
+            checkpoint_time = now + CHECKPOINT_INTERVAL;
+            checkpoint_sender.send_replace(relay.get_checkpoint());
+        }
+    }
+    checkpoint_sender.send_replace(relay.get_checkpoint());
+    drop(checkpoint_sender);
+    checkpoint_task.await.expect("the checkpoint task does not panic");
+    Ok(())
+}
+
+/// Saves the latest checkpoint off the relay's thread, until the sender is dropped.
+async fn save_checkpoints(disk: Arc<OsDisk>, mut checkpoints: watch::Receiver<Checkpoint>) {
+    while checkpoints.changed().await.is_ok() {
+        let (disk, checkpoint) = (disk.clone(), checkpoints.borrow_and_update().clone());
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || checkpoint.save(&*disk)).await {
+            tracing::warn!(%error, "cannot save the cursors in `state_directory`");
+        }
+    }
+}
+
+fn update_readiness(readiness: &Readiness, relay: &Relay) {
+    if relay.is_validator_active() {
+        readiness.set_ready();
+    } else {
+        readiness.set_not_ready("the validator is unreachable, starting or recovering");
     }
 }
 
@@ -106,6 +156,14 @@ fn handle_event(relay: &mut Relay, links: &Links, now: Duration, event: LinkEven
                 close_link(links, index);
             }
         },
+    }
+}
+
+fn send_frame(links: &Links, own_validator: ValidatorIndex, Frame { validator, bytes }: Frame) {
+    let Some(sender) = links.get_sender(validator.into()) else { return };
+    let is_stalled = validator != own_validator && sender.get_queued_bytes() > MAX_PEER_QUEUE_BYTES;
+    if is_stalled || sender.try_send(bytes).is_err() {
+        sender.close();
     }
 }
 

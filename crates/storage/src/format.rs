@@ -14,7 +14,7 @@ pub const MAX_PAYLOAD_SIZE: usize = 512 << 20;
 const FORMAT_VERSION: u32 = 1;
 
 /// Identifies the type of an envelope's body.
-pub(crate) type Magic = [u8; 4];
+pub type Magic = [u8; 4];
 
 /// Returns the XXH3-64 hash of `bytes`. Passing the previous checksum as `seed` forms a chain.
 pub(crate) fn compute_checksum(seed: u64, bytes: &[u8]) -> u64 {
@@ -34,7 +34,8 @@ pub(crate) fn append_encoded(output: &mut Vec<u8>, value: &impl BorshSerialize) 
     value.serialize(output).expect("writing to a vector cannot fail");
 }
 
-pub(crate) fn encode_envelope(magic: Magic, body: &impl BorshSerialize) -> Vec<u8> {
+/// Returns the contents of a small file that holds `body`, with a version and a checksum.
+pub fn encode_envelope(magic: Magic, body: &impl BorshSerialize) -> Vec<u8> {
     let (mut body_bytes, mut bytes) = (Vec::new(), Vec::new());
     append_encoded(&mut body_bytes, body);
     append_encoded(&mut bytes, &(magic, FORMAT_VERSION, body_bytes));
@@ -43,7 +44,7 @@ pub(crate) fn encode_envelope(magic: Magic, body: &impl BorshSerialize) -> Vec<u
 }
 
 /// Decodes the envelope at the start of `bytes`, which were read from `file`.
-pub(crate) fn decode_envelope<T: BorshDeserialize>(
+pub fn decode_envelope<T: BorshDeserialize>(
     magic: Magic,
     file: &str,
     bytes: &[u8],

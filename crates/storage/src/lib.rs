@@ -44,7 +44,7 @@ pub use disk::{
     read_file, replace_file,
 };
 pub use error::{Result, StorageError};
-pub use format::MAX_PAYLOAD_SIZE;
+pub use format::{MAX_PAYLOAD_SIZE, Magic, decode_envelope, encode_envelope};
 pub use log::{
     Durable, Integrity, Log, LogConfig, LogDisks, LogPosition, LossReason, Replay,
     SegmentAllocator, Uncommitted,

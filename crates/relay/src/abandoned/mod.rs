@@ -1,0 +1,237 @@
+//! Ends the own validator's old locks: with a certificate if the sender has abandoned its transfer,
+//! and with a proof if it has equivocated.
+//!
+//! A transfer is offered for votes only after a quorum has shown no conflicting one, so a relay
+//! never helps either half of an equivocation.
+
+mod query;
+mod schedule;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use quorumpay_client::{
+    Operation, Outcome,
+    driver::{Driver, DriverConfig},
+    verify_operations,
+};
+use quorumpay_protocol::{
+    EquivocationProof, SignedTransfer, Slot, ValidatorIndex, codec,
+    limits::{MAX_BATCH_OUTPUTS, MAX_LIST_LENGTH, TARGET_LIST_BYTES},
+    message::{Request, Response},
+};
+use rand::Rng;
+
+use self::{
+    query::Query,
+    schedule::{DueSlot, Page, Schedule},
+};
+use crate::context::{Context, Frame, Reply};
+
+/// Slots wait this long for others to share the query's 2n requests with.
+const QUERY_INTERVAL: Duration = Duration::from_millis(250);
+/// Replies of about 150 KB, and at most 1 MiB of the own validator's locks for each query.
+const MAX_QUERY_SLOTS: usize = 1024;
+/// Enough for queries that all wait for a silent peer.
+const MAX_QUERIES: usize = 4;
+/// Four seconds of full queries. A slot beyond the bound waits for its next round.
+const MAX_DUE_SLOTS: usize = 4 * MAX_LIST_LENGTH;
+/// Outputs of the transfers in the driver. A transfer beyond the bound waits for its next round.
+const MAX_COMPLETING_OUTPUTS: usize = 4 * MAX_BATCH_OUTPUTS;
+
+pub(crate) enum Purpose {
+    ListLocks { is_rescan: bool },
+    RelistLocks(Page),
+    QueryOwn(Vec<DueSlot>),
+    QueryPeer { query_id: u64, offset: usize },
+    SubmitProofs,
+}
+
+pub(crate) struct Completer {
+    /// It outlives the own validator's connection, like the requests that it has sent to peers.
+    pub(crate) driver: Driver<Slot>,
+    /// The output count of each transfer in the driver.
+    completing: BTreeMap<Slot, usize>,
+    schedule: Schedule,
+    due_slots: VecDeque<DueSlot>,
+    /// `None` while the own validator is being queried.
+    query_time: Option<Duration>,
+    queries: BTreeMap<u64, Query>,
+    next_query_id: u64,
+}
+
+impl Completer {
+    pub(crate) fn new(context: &mut Context) -> Self {
+        let config = DriverConfig { cached_outputs: 0, ..DriverConfig::default() };
+        Self {
+            driver: Driver::new(context.network.clone(), config, context.random.random()),
+            completing: BTreeMap::new(),
+            schedule: Schedule::new(&context.network, context.own_validator, context.now),
+            due_slots: VecDeque::new(),
+            query_time: Some(Duration::ZERO),
+            queries: BTreeMap::new(),
+            next_query_id: 0,
+        }
+    }
+
+    /// Starts over with a validator whose locks and lock cursors may have changed.
+    pub(crate) fn restart(&mut self, context: &Context) {
+        self.schedule = Schedule::new(&context.network, context.own_validator, context.now);
+        self.query_time = Some(context.now);
+        self.due_slots.clear();
+        self.queries.clear();
+    }
+
+    /// Finds and queries old locks. It needs an active own validator.
+    pub(crate) fn poll_locks(&mut self, context: &mut Context) {
+        self.schedule.poll(context);
+        let network = context.network.clone();
+        let committee = network.get_committee();
+        let is_finished = |_: &u64, query: &mut Query| {
+            query.get_end_time(committee).is_some_and(|time| context.is_due(time))
+        };
+        let finished: Vec<_> = self.queries.extract_if(.., is_finished).collect();
+        for (_, mut query) in finished {
+            submit_proofs(context, query.take_proofs());
+            self.complete_transfers(context, query.into_abandoned(committee));
+        }
+        if !self.due_slots.is_empty()
+            && self.queries.len() < MAX_QUERIES
+            && self.driver.get_connected().len() >= committee.get_quorum()
+            && self.query_time.take_if(|time| context.is_due(*time)).is_some()
+        {
+            let count = self.due_slots.len().min(MAX_QUERY_SLOTS);
+            let due: Vec<_> = self.due_slots.drain(..count).collect();
+            let request = Request::QuerySlots(due.iter().map(|due| due.slot).collect());
+            context.send_own_request(&request, Purpose::QueryOwn(due));
+        }
+    }
+
+    pub(crate) fn poll_driver(&mut self, context: &mut Context) {
+        let output = self.driver.poll(context.now);
+        for frame in output.frames {
+            let copy_frame = |validator| Frame { validator, bytes: frame.bytes.clone() };
+            context.frames.extend(frame.validators.iter().map(copy_frame));
+        }
+        for completion in output.completions {
+            self.completing.remove(&completion.tag);
+            if let quorumpay_client::Reply::Outcome(Outcome::Final(_)) = completion.reply {
+                context.statistics.completed_transfer_count += 1;
+            }
+        }
+        if let Some(timeout) = self.driver.get_next_timeout() {
+            context.wake_at(timeout);
+        }
+    }
+
+    fn complete_transfers(&mut self, context: &Context, transfers: Vec<SignedTransfer>) {
+        let mut output_count: usize = self.completing.values().sum();
+        let operations = transfers.into_iter().filter_map(|transfer| {
+            let tag = (*transfer.transfer.get_slot(), transfer.transfer.get_outputs().len());
+            output_count += tag.1;
+            (output_count <= MAX_COMPLETING_OUTPUTS)
+                .then_some((tag, Operation::Submit { transfer, notify_spendable: false }))
+        });
+        let (valid, _) = verify_operations(&context.network, operations.collect());
+        for ((slot, output_count), operation) in valid {
+            if self.completing.insert(slot, output_count).is_none() {
+                self.driver.submit(context.now, slot, operation);
+            }
+        }
+    }
+
+    pub(crate) fn handle_reply(&mut self, context: &mut Context, purpose: Purpose, reply: Reply) {
+        let due = match purpose {
+            Purpose::ListLocks { is_rescan } => {
+                self.schedule.handle_list(is_rescan, reply.response, context.now)
+            }
+            Purpose::RelistLocks(page) => {
+                self.schedule.handle_relist(page, reply.response, context.now)
+            }
+            Purpose::QueryOwn(due) => self.start_query(context, due, reply.response),
+            Purpose::QueryPeer { query_id, offset } => {
+                return self.handle_peer_statuses(context, query_id, offset, reply);
+            }
+            // A validator that missed a proof still lists the slot to its own relay.
+            Purpose::SubmitProofs => return,
+        };
+        self.due_slots.extend(due);
+        self.due_slots.truncate(MAX_DUE_SLOTS);
+    }
+
+    /// Queries the peers about the slots that the own validator has answered for, and returns the
+    /// other slots.
+    fn start_query(
+        &mut self,
+        context: &mut Context,
+        mut due: Vec<DueSlot>,
+        response: Option<Response>,
+    ) -> Vec<DueSlot> {
+        self.query_time = Some(context.now + QUERY_INTERVAL);
+        let Some(Response::Slots(statuses)) = response else { return due };
+        let unanswered = due.split_off(statuses.len().min(due.len()));
+        let own_validator = context.own_validator;
+        let peers = context.network.get_committee().iter_indexes();
+        let peers: Vec<ValidatorIndex> = peers.filter(|index| *index != own_validator).collect();
+        let query = Query::new(&due, statuses, peers.len(), context.now);
+        let slots = query.get_slots(0);
+        if !slots.is_empty() {
+            context.statistics.queried_slot_count += slots.len() as u64;
+            let (query_id, request) = (self.next_query_id, Request::QuerySlots(slots));
+            self.next_query_id += 1;
+            self.queries.insert(query_id, query);
+            for peer in peers {
+                context.send_request(peer, &request, Purpose::QueryPeer { query_id, offset: 0 });
+            }
+        }
+        unanswered
+    }
+
+    fn handle_peer_statuses(
+        &mut self,
+        context: &mut Context,
+        query_id: u64,
+        offset: usize,
+        reply: Reply,
+    ) {
+        let Some(query) = self.queries.get_mut(&query_id) else { return };
+        let statuses = match reply.response {
+            Some(Response::Slots(statuses)) if !statuses.is_empty() => statuses,
+            _ => return query.finish_peer(false),
+        };
+        let end = offset + statuses.len();
+        let result = query.record_statuses(context.network.get_id(), offset, statuses);
+        if query.has_full_proof_list() {
+            submit_proofs(context, query.take_proofs());
+        }
+        let remaining = query.get_slots(end);
+        if result.is_err() {
+            context.record_peer_failure(reply.validator);
+            query.finish_peer(false);
+        } else if remaining.is_empty() {
+            query.finish_peer(true);
+        } else {
+            let purpose = Purpose::QueryPeer { query_id, offset: end };
+            context.send_request(reply.validator, &Request::QuerySlots(remaining), purpose);
+        }
+    }
+}
+
+/// Hands `proofs` to every validator, which ends the other relays' interest in their slots.
+fn submit_proofs(context: &mut Context, proofs: Vec<EquivocationProof>) {
+    context.statistics.proof_count += proofs.len() as u64;
+    let mut proofs = proofs.into_iter().peekable();
+    while proofs.peek().is_some() {
+        let (mut list, mut byte_count) = (Vec::new(), 0);
+        while let Some(proof) = proofs.next_if(|_| byte_count < TARGET_LIST_BYTES) {
+            byte_count += codec::get_encoded_length(&proof);
+            list.push(proof);
+        }
+        let request = Request::SubmitProofs(list);
+        for validator in context.network.get_committee().iter_indexes() {
+            context.send_request(validator, &request, Purpose::SubmitProofs);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Decides when this relay looks at each old lock of its own validator.
+//!
+//! Every slot ranks the relays. A page of listed slots passes through rounds, and round `r` takes
+//! the slots for which this relay's rank is below `2^r`. So one relay acts first, and a lock that a
+//! single validator holds is reached within `log2(n)` rounds. Before each later round the page is
+//! listed again from its cursor, which drops the slots that were applied or proven meanwhile.
+
+use std::{collections::VecDeque, time::Duration};
+
+use foldhash::HashSet;
+use quorumpay_protocol::{
+    Network, Slot, ValidatorIndex,
+    message::{Request, Response},
+};
+
+use super::Purpose;
+use crate::context::Context;
+
+const LIST_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval between pages of the scan that starts over at the end, for slots that failed.
+const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
+/// A cursor that advances this far suggests that the validator truncated the list.
+const MIN_BACKLOG_ENTRIES: u64 = 1024;
+/// The interval while there is a backlog: ten times the rate of 5,000 equivocations/s.
+const BACKLOG_INTERVAL: Duration = Duration::from_millis(20);
+/// Covers the first relay's list interval, its query and the delivery of its result.
+const ROUND_INTERVAL: Duration = Duration::from_millis(1500);
+/// The first round that may complete a transfer which less than a quorum has locked. The wait lets
+/// the late second transfer of an equivocating sender arrive.
+const FIRST_MINORITY_ROUND: u32 = 2;
+/// Pages of at most 164 KB. Ten seconds of rounds at 5,000 equivocations/s need about 60. Beyond
+/// the bound, slots wait in the validator's list.
+const MAX_PAGES: usize = 128;
+
+/// A slot to query now.
+#[derive(Clone, Copy)]
+pub(crate) struct DueSlot {
+    pub(super) slot: Slot,
+    pub(super) needs_quorum_of_locks: bool,
+}
+
+pub(crate) struct Page {
+    cursor: u64,
+    slots: Vec<Slot>,
+    round: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Scan {
+    cursor: u64,
+    /// `None` while a request is in flight.
+    list_time: Option<Duration>,
+}
+
+pub(super) struct Schedule {
+    /// The own validator's position among the sorted keys. Validators with adjacent indexes tend to
+    /// fail together, so ranks do not follow indexes.
+    position: u64,
+    validator_count: u64,
+    /// The scan of new locks, and the rescan.
+    scans: [Scan; 2],
+    /// Ascending by the time of the next round.
+    pages: VecDeque<(Duration, Page)>,
+    relisting_count: usize,
+}
+
+impl Schedule {
+    pub(super) fn new(network: &Network, own_validator: ValidatorIndex, now: Duration) -> Self {
+        let validators = &network.get_file().validators;
+        let own_key = validators[usize::from(own_validator)].public_key;
+        Self {
+            position: validators.iter().filter(|entry| entry.public_key < own_key).count() as u64,
+            validator_count: validators.len() as u64,
+            scans: [now, now + RESCAN_INTERVAL]
+                .map(|time| Scan { cursor: 0, list_time: Some(time) }),
+            pages: VecDeque::new(),
+            relisting_count: 0,
+        }
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        while let Some((_, page)) = self.pages.pop_front_if(|(time, _)| context.is_due(*time)) {
+            self.relisting_count += 1;
+            let request = Request::ListLocks { cursor: page.cursor };
+            context.send_own_request(&request, Purpose::RelistLocks(page));
+        }
+        if self.pages.len() + self.relisting_count >= MAX_PAGES {
+            return;
+        }
+        for (scan, is_rescan) in self.scans.iter_mut().zip([false, true]) {
+            if scan.list_time.take_if(|time| context.is_due(*time)).is_some() {
+                let request = Request::ListLocks { cursor: scan.cursor };
+                context.send_own_request(&request, Purpose::ListLocks { is_rescan });
+            }
+        }
+    }
+
+    pub(super) fn handle_list(
+        &mut self,
+        is_rescan: bool,
+        response: Option<Response>,
+        now: Duration,
+    ) -> Vec<DueSlot> {
+        let scan = &mut self.scans[usize::from(is_rescan)];
+        scan.list_time = Some(now + if is_rescan { RESCAN_INTERVAL } else { LIST_INTERVAL });
+        let Some(Response::Locks { slots, cursor }) = response else { return Vec::new() };
+        let page = Page { cursor: scan.cursor, slots, round: 0 };
+        let has_backlog = cursor.saturating_sub(scan.cursor) >= MIN_BACKLOG_ENTRIES;
+        scan.cursor = if is_rescan && !has_backlog { 0 } else { cursor };
+        if has_backlog && !is_rescan {
+            scan.list_time = Some(now + BACKLOG_INTERVAL);
+        }
+        self.run_round(page, now)
+    }
+
+    pub(super) fn handle_relist(
+        &mut self,
+        mut page: Page,
+        response: Option<Response>,
+        now: Duration,
+    ) -> Vec<DueSlot> {
+        self.relisting_count -= 1;
+        let Some(Response::Locks { slots, .. }) = response else {
+            self.pages.push_back((now + ROUND_INTERVAL, page));
+            return Vec::new();
+        };
+        let pending: HashSet<Slot> = slots.into_iter().collect();
+        page.slots.retain(|slot| pending.contains(slot));
+        self.run_round(page, now)
+    }
+
+    fn run_round(&mut self, mut page: Page, now: Duration) -> Vec<DueSlot> {
+        let rank_limit = 1 << page.round;
+        let needs_quorum_of_locks = page.round < FIRST_MINORITY_ROUND;
+        let due = page.slots.iter().filter(|slot| self.compute_rank(slot) < rank_limit);
+        let due = due.map(|slot| DueSlot { slot: *slot, needs_quorum_of_locks }).collect();
+        // A committee has at least four members, so the last round is a minority round.
+        if !page.slots.is_empty() && rank_limit < self.validator_count {
+            page.round += 1;
+            self.pages.push_back((now + ROUND_INTERVAL, page));
+        }
+        due
+    }
+
+    /// A sender is a public key, so its bytes serve as the slot's hash.
+    fn compute_rank(&self, slot: &Slot) -> u64 {
+        let [a, b, c, d, ..] = slot.sender.0;
+        let hash =
+            u64::from(u32::from_le_bytes([a, b, c, d])) + slot.sequence % self.validator_count;
+        (hash + self.position) % self.validator_count
+    }
+}

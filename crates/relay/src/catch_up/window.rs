@@ -1,0 +1,61 @@
+//! A bounded set of the record ids that the own validator has applied most recently.
+
+use std::{hash::BuildHasher, mem};
+
+use foldhash::{HashSet, quality::FixedState};
+use quorumpay_protocol::RecordId;
+
+/// Holds the last `capacity` to `2 * capacity` ids, in two generations.
+///
+/// It stores 64-bit fingerprints under a secret seed, so a peer cannot aim for a collision, and an
+/// absent id is mistaken for one of two million with a probability of 10^-13.
+pub(super) struct IdWindow {
+    capacity: usize,
+    hasher: FixedState,
+    current: Generation,
+    previous: Generation,
+}
+
+#[derive(Default)]
+struct Generation {
+    fingerprints: HashSet<u64>,
+    /// The length of the own archive when the generation began.
+    start_position: u64,
+}
+
+impl IdWindow {
+    pub(super) fn new(capacity: usize, seed: u64) -> Self {
+        let hasher = FixedState::with_seed(seed);
+        Self { capacity, hasher, current: Generation::default(), previous: Generation::default() }
+    }
+
+    /// Empties the window, and returns the position from which to fill it from an archive of
+    /// `record_count` records.
+    pub(super) fn restart(&mut self, record_count: u64) -> u64 {
+        let start_position = record_count.saturating_sub(self.capacity as u64);
+        for generation in [&mut self.current, &mut self.previous] {
+            *generation = Generation { start_position, ..Generation::default() };
+        }
+        start_position
+    }
+
+    /// Adds `id`, once every id below `position` of the own archive has been added.
+    pub(super) fn insert(&mut self, id: &RecordId, position: u64) {
+        if self.current.fingerprints.len() >= self.capacity {
+            mem::swap(&mut self.current, &mut self.previous);
+            self.current.fingerprints.clear();
+            self.current.start_position = position;
+        }
+        self.current.fingerprints.insert(self.hasher.hash_one(id));
+    }
+
+    pub(super) fn contains(&self, id: &RecordId) -> bool {
+        let fingerprint = self.hasher.hash_one(id);
+        [&self.current, &self.previous].iter().any(|set| set.fingerprints.contains(&fingerprint))
+    }
+
+    /// Returns the position from which the window holds every id of the own archive.
+    pub(super) fn get_start_position(&self) -> u64 {
+        self.previous.start_position
+    }
+}

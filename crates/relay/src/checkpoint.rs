@@ -1,0 +1,42 @@
+//! The catch-up cursors, which save a restarted relay from listing every archive again.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{ValidatorIndex, recovery::ArchiveCursor};
+use quorumpay_storage::{Disk, decode_envelope, encode_envelope, read_file, replace_file};
+
+const FILE_NAME: &str = "cursors";
+const MAGIC: [u8; 4] = *b"QPRC";
+
+/// States that an archive with the prefix `own_cursor` covers these prefixes of the peers' archives.
+///
+/// Chain hashes identify all the prefixes, so a checkpoint that is stale, or from another validator
+/// or network, is detected and costs only time. The default one states nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub(crate) own_cursor: ArchiveCursor,
+    pub(crate) peer_cursors: Vec<ArchiveCursor>,
+}
+
+impl Checkpoint {
+    /// Returns the saved checkpoint, or the default one if the file is absent or unusable.
+    pub fn load(disk: &dyn Disk) -> Self {
+        let contents = read_file(disk, FILE_NAME).transpose();
+        let result = contents.map(|contents| decode_envelope(MAGIC, FILE_NAME, &contents?));
+        result.unwrap_or_else(|| Ok(Self::default())).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot load the cursors; listing every archive from the start");
+            Self::default()
+        })
+    }
+
+    /// Replaces the saved checkpoint atomically.
+    pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        replace_file(disk, FILE_NAME, &encode_envelope(MAGIC, self))
+    }
+
+    /// Returns the prefix of `peer`'s archive of which the own validator has applied every record.
+    pub fn get_peer_cursor(&self, peer: ValidatorIndex) -> ArchiveCursor {
+        self.peer_cursors.get(usize::from(peer)).copied().unwrap_or_default()
+    }
+}
