@@ -1,11 +1,12 @@
 //! Each layer against an independent implementation: big integers, `sha2` or `curve25519-dalek`.
-//! The tests pass trivially on a CPU that cannot run the kernel.
+//! On a CPU that cannot run the kernel, the tests that need it print a notice and are skipped.
 #![allow(unsafe_code)]
 
 use std::array::from_fn;
 
 use bytemuck::{bytes_of, cast};
 use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use num_bigint::BigUint;
 use rand::rngs::StdRng;
@@ -13,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use sha2::{Digest, Sha512};
 
 use crate::Kernel;
-use crate::decompress::append_points;
+use crate::decompress::{append_points, decompress_points};
 use crate::field::{Element, Unreduced};
 use crate::msm::{self, Buckets};
 use crate::scalar::{Multiplier, is_canonical};
@@ -31,6 +32,8 @@ macro_rules! kernel_test {
             if Kernel::detect().is_some() {
                 // SAFETY: the CPU has the target features.
                 unsafe { run_test(&mut StdRng::seed_from_u64(215)) }
+            } else {
+                eprintln!("{} skipped: this CPU lacks AVX-512 IFMA", stringify!($name));
             }
         }
     };
@@ -139,6 +142,23 @@ kernel_test! {
             let message = words.map(|word| word.as_lanes()[lane]);
             let digest = digests.map(|word| word.as_lanes()[lane]);
             assert_eq!(bytes_of(&digest), Sha512::digest(bytes_of(&message)).as_slice());
+        }
+    }
+}
+
+kernel_test! {
+    fn decompression_accepts_the_same_encodings_as_the_library(rng) {
+        for count in 1..=70 {
+            let encodings: Vec<[u8; 32]> = rng.random_iter().take(count).collect();
+            let mut masks = Vec::new();
+            decompress_points(&encodings, &mut |_, decoded| masks.push(decoded));
+            let expected: Vec<_> = encodings
+                .iter()
+                .map(|encoding| CompressedEdwardsY(*encoding).decompress().is_some())
+                .collect();
+            let actual: Vec<_> = (0..count).map(|i| masks[i / 8] >> (i % 8) & 1 == 1).collect();
+            assert_eq!(actual, expected);
+            assert_eq!(append_points(&encodings, &mut Vec::new()), !expected.contains(&false));
         }
     }
 }
