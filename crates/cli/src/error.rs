@@ -48,17 +48,25 @@ pub type CommandResult<T = ()> = Result<T, CommandError>;
 #[derive(Debug)]
 pub struct CommandError {
     kind: ErrorKind,
-    error: anyhow::Error,
+    /// `None` if the command's printed result already explains the failure.
+    error: Option<anyhow::Error>,
 }
 
 impl CommandError {
     pub fn new(kind: ErrorKind, message: impl Display) -> Self {
-        Self { kind, error: anyhow::anyhow!("{message:#}") }
+        Self { kind, error: Some(anyhow::anyhow!("{message:#}")) }
+    }
+
+    /// Sets the exit code and prints nothing, so that `--json` still prints one document.
+    pub fn from_printed_result(kind: ErrorKind) -> Self {
+        Self { kind, error: None }
     }
 
     /// Prints the error and returns its exit code.
     pub fn report(&self, console: Console) -> ExitCode {
-        let (code, message) = (self.kind as u8, format!("{:#}", self.error));
+        let code = self.kind as u8;
+        let Some(error) = &self.error else { return ExitCode::from(code) };
+        let message = format!("{error:#}");
         let document = json!({"error": {"kind": self.kind, "exit_code": code, "message": message}});
         if !console.is_json || console.print_line(document).is_err() {
             console.print_notice(format_args!("error: {message}"));
@@ -71,7 +79,7 @@ impl<E: Into<anyhow::Error>> From<E> for CommandError {
     fn from(error: E) -> Self {
         let error = error.into();
         let kind = error.chain().find_map(infer_kind).unwrap_or(ErrorKind::Other);
-        Self { kind, error }
+        Self { kind, error: Some(error) }
     }
 }
 

@@ -39,7 +39,8 @@ fn main() -> ExitCode {
     let (console, result) = match Arguments::try_parse() {
         Ok(Arguments { json, command }) => {
             let console = Console { is_json: json };
-            (console, command.run(console))
+            let binding = quorumpay_harness::cluster::bind_to_parent().map_err(CommandError::from);
+            (console, binding.and_then(|()| command.run(console)))
         }
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
             let message = error.to_string();

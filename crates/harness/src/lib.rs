@@ -1,5 +1,10 @@
 //! Tools that test and measure a network of real processes.
 
 pub mod accounts;
+pub mod audit;
+pub mod cluster;
+pub mod deployment;
 pub mod expectation;
+pub mod process_id;
+pub mod status;
 pub mod workload;

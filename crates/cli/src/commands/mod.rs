@@ -1,10 +1,12 @@
 //! One module for each command, with an `Arguments` type and a `run` function.
 
 mod certificate;
+mod audit;
 mod completions;
 mod gateway;
 mod genesis;
 mod relay;
+mod status;
 mod validator;
 mod wallet;
 
@@ -27,6 +29,10 @@ pub enum Command {
     /// Create a network from its operators' descriptors and the initial balances.
     #[command(subcommand)]
     Genesis(genesis::Arguments),
+    /// Show each validator's state and lag, and how many more failures the network can take.
+    Status(status::Arguments),
+    /// Compare the validators' accounts with each other and with the supply.
+    Audit(audit::Arguments),
     /// Print a shell completion script.
     Completions(completions::Arguments),
 }
@@ -40,6 +46,8 @@ impl Command {
             Self::Wallet(arguments) => wallet::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),
+            Self::Status(arguments) => status::run(arguments, console),
+            Self::Audit(arguments) => audit::run(arguments, console),
             Self::Completions(arguments) => completions::run(arguments, console),
         }
     }

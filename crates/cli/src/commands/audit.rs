@@ -1,0 +1,73 @@
+//! `quorumpay audit`.
+
+use std::{path::PathBuf, time::Duration};
+
+use quorumpay_harness::audit::{AuditReport, Verdict, audit_network};
+use quorumpay_protocol::Network;
+use serde::Serialize;
+use tokio::runtime::Runtime;
+
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network file.
+    #[arg(long, value_name = "FILE", env = "QUORUMPAY_NETWORK")]
+    network: PathBuf,
+    /// How long to wait for the validators to converge.
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    timeout: u32,
+}
+
+#[derive(Serialize)]
+struct Document<'a> {
+    /// The verdict is `passed`, and it covers a quorum.
+    passed: bool,
+    #[serde(flatten)]
+    report: &'a AuditReport,
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    let network = Network::load(&arguments.network)?;
+    let validators: Vec<_> = network.get_committee().iter_indexes().collect();
+    let timeout = Duration::from_secs(arguments.timeout.into());
+    let report = Runtime::new()?.block_on(audit_network(&network, &validators, timeout));
+
+    let (matching_count, quorum) = (report.matching.len(), network.get_committee().get_quorum());
+    let (summary, error_kind) = match report.verdict {
+        Verdict::Passed if matching_count >= quorum => {
+            let summary = format!(
+                "passed: {matching_count} of {} validators have identical accounts after {} \
+                 transfers, and the supply is {}",
+                validators.len(),
+                report.applied_count,
+                report.balance_sum
+            );
+            (summary, None)
+        }
+        Verdict::Passed => (
+            format!("inconclusive: {matching_count} validators answered, a quorum is {quorum}"),
+            Some(ErrorKind::Other),
+        ),
+        Verdict::Moving => (
+            "inconclusive: the validators are still applying transfers, and their accounts can be \
+             compared only at rest"
+                .into(),
+            Some(ErrorKind::Other),
+        ),
+        Verdict::Failed => (
+            format!("FAILED: {} violations", report.violations.len()),
+            Some(ErrorKind::VerificationFailed),
+        ),
+    };
+    let unreachable = report.unreachable.iter();
+    let lines = unreachable.map(|(index, error)| format!("validator {index} not audited: {error}"));
+    let lines = lines.chain(report.violations.iter().cloned());
+    let lines = lines.chain(report.differences.iter().map(ToString::to_string));
+    let text = lines.chain([summary]).collect::<Vec<_>>().join("\n");
+    console.print_result(&Document { passed: error_kind.is_none(), report: &report }, text)?;
+    error_kind.map_or(Ok(()), |kind| Err(CommandError::from_printed_result(kind)))
+}

@@ -1,0 +1,80 @@
+//! `quorumpay status`.
+
+use std::path::PathBuf;
+
+use quorumpay_harness::status::{NetworkStatus, ValidatorStatus, fetch_network_status};
+use quorumpay_protocol::{Network, recovery::Phase};
+use tokio::runtime::Runtime;
+
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network file.
+    #[arg(long, value_name = "FILE", env = "QUORUMPAY_NETWORK")]
+    network: PathBuf,
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    let network = Network::load(&arguments.network)?;
+    let status = Runtime::new()?.block_on(fetch_network_status(&network));
+    console
+        .print_result(&status, format_args!("{}\n{}", format_table(&status), summarize(&status)))?;
+    match status.tolerated_failures {
+        0.. => Ok(()),
+        _ => Err(CommandError::from_printed_result(ErrorKind::VerificationFailed)),
+    }
+}
+
+fn format_table(status: &NetworkStatus) -> String {
+    let name_lengths = status.validators.iter().map(|validator| validator.name.chars().count());
+    let width = name_lengths.max().unwrap_or(0).max("VALIDATOR".len());
+    let format_row = |name: &str, state: &str, rest: &str| {
+        format!("{:width$}  {state:11}  {rest}\n", name.escape_debug().to_string())
+    };
+    let header = ["APPLIED", "LAG", "DEFERRED", "LOCKS", "PROOFS", "INCARNATION"];
+    let mut table = format_row("VALIDATOR", "STATE", &format_cells(header));
+    for ValidatorStatus { name, status, error, lag, .. } in &status.validators {
+        table += &match status {
+            None => format_row(name, "unreachable", error.as_deref().unwrap_or_default()),
+            Some(status) => {
+                let state = match status.phase {
+                    _ if status.is_disk_full => "disk full",
+                    Phase::Checking => "checking",
+                    Phase::Recovering => "recovering",
+                    Phase::Active => "active",
+                };
+                let cells = format_cells([
+                    status.applied_count,
+                    lag.unwrap_or(0),
+                    status.deferred_count,
+                    status.lock_count,
+                    status.proof_count,
+                    status.incarnation.0.into(),
+                ]);
+                format_row(name, state, &cells)
+            }
+        };
+    }
+    table
+}
+
+fn format_cells(cells: [impl std::fmt::Display; 6]) -> String {
+    cells.map(|cell| format!("{cell:>11}")).join(" ")
+}
+
+/// Describes the distance from the quorum in one line.
+pub(super) fn summarize(status: &NetworkStatus) -> String {
+    let NetworkStatus { voting_count, quorum, .. } = status;
+    let margin = match status.tolerated_failures {
+        ..0 => "payments have stopped".into(),
+        0 => "the network cannot take another failure".into(),
+        1 => "the network can take 1 more failure".into(),
+        count => format!("the network can take {count} more failures"),
+    };
+    let validator_count = status.validators.len();
+    format!("{voting_count} of {validator_count} validators vote, {quorum} are a quorum: {margin}")
+}

@@ -1,0 +1,206 @@
+//! One supervised process, across its restarts.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::sleep;
+
+use super::{
+    Usage,
+    admin::{fetch_page, sum_metric},
+    parent::spawn_child,
+};
+use crate::{deployment::ProcessSetup, process_id::ProcessId, workload::Role};
+
+const LOG_TAIL_LINES: usize = 15;
+const FAILURE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// A process of a [`LocalCluster`](super::LocalCluster). Dropping it kills the process.
+pub struct Process {
+    id: ProcessId,
+    executable: PathBuf,
+    setup: ProcessSetup,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Reaped only under the lock, so its process id never names another process.
+    child: Option<Child>,
+    is_exit_expected: bool,
+    unexpected_exit: Option<ExitStatus>,
+    is_paused: bool,
+    current_usage: Usage,
+    earlier_usage: Usage,
+}
+
+impl State {
+    fn update_usage(&mut self) {
+        if let Some(child) = &self.child {
+            // The counters of a process that is exiting are unreadable; the last values stay.
+            self.current_usage.update_from_kernel(child.id() as i32).ok();
+        }
+    }
+}
+
+impl Process {
+    pub(super) fn new(id: ProcessId, executable: &Path, setup: ProcessSetup) -> Self {
+        Self { id, executable: executable.into(), setup, state: Mutex::default() }
+    }
+
+    pub fn get_id(&self) -> ProcessId {
+        self.id
+    }
+
+    pub fn get_setup(&self) -> &ProcessSetup {
+        &self.setup
+    }
+
+    /// Returns the file that receives the standard output and error of every run.
+    pub fn get_log_path(&self) -> PathBuf {
+        self.setup.directory.join("output.log")
+    }
+
+    /// Returns the operating system's id of the process, unless it is down.
+    pub fn get_pid(&self) -> Option<u32> {
+        self.state.lock().child.as_ref().map(Child::id)
+    }
+
+    /// Starts the process, which must be down. It does not wait for readiness.
+    pub fn start(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        ensure!(state.child.is_none(), "{} is already running", self.id);
+        let log = File::options().create(true).append(true).open(self.get_log_path())?;
+        let mut command = Command::new(&self.executable);
+        command.arg(self.id.get_role_name());
+        command.args((self.id.role == Role::Validator).then_some("run"));
+        command.arg("--config").arg(self.setup.get_config_path());
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = spawn_child(&mut command).with_context(|| {
+            format!("cannot start {} from {}", self.id, self.executable.display())
+        })?;
+        let earlier_usage = state.earlier_usage.combine(state.current_usage);
+        *state = State { child: Some(child), earlier_usage, ..State::default() };
+        Ok(())
+    }
+
+    /// Sends SIGKILL, and waits until the process has released its files and sockets.
+    pub async fn kill(&self) -> Result<()> {
+        self.end_with_signal(Signal::KILL).await
+    }
+
+    /// Sends SIGTERM, and waits for the graceful shutdown.
+    pub async fn terminate(&self) -> Result<()> {
+        self.end_with_signal(Signal::TERM).await
+    }
+
+    /// Sends SIGSTOP or SIGCONT.
+    pub fn set_paused(&self, is_paused: bool) -> Result<()> {
+        self.state.lock().is_paused = is_paused;
+        self.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    /// Fails, with the end of the log, if the process has exited without being told to.
+    pub fn check_exit(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        if let Some(child) = &mut state.child
+            && let Some(status) = child.try_wait()?
+        {
+            state.child = None;
+            state.unexpected_exit = (!state.is_exit_expected).then_some(status);
+        }
+        match state.unexpected_exit {
+            Some(status) => {
+                bail!("{} exited unexpectedly ({status}); {}", self.id, self.describe_log())
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Completes when [`Process::check_exit`] fails.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        loop {
+            if let Err(error) = self.check_exit() {
+                return error;
+            }
+            sleep(FAILURE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Fails with the process's own reason unless it is ready for traffic.
+    pub async fn check_ready(&self) -> Result<()> {
+        fetch_page(self.setup.admin, "/ready").await.map(drop)
+    }
+
+    /// Returns the current value of a Prometheus metric, summed over its labels.
+    pub async fn fetch_metric(&self, name: &str) -> Result<f64> {
+        Ok(sum_metric(&fetch_page(self.setup.admin, "/metrics").await?, name))
+    }
+
+    /// Returns the usage since the first start. A validator that cannot answer keeps the network
+    /// bytes of its last sample.
+    pub async fn sample_usage(&self) -> Usage {
+        self.state.lock().update_usage();
+        let pid = self.get_pid();
+        let is_readable = pid.is_some() && !self.state.lock().is_paused;
+        if self.id.role == Role::Validator
+            && is_readable
+            && let Ok(page) = fetch_page(self.setup.admin, "/metrics").await
+            && self.get_pid() == pid
+        {
+            let names = ["validator_received_bytes_total", "validator_sent_bytes_total"];
+            let byte_count: f64 = names.iter().map(|name| sum_metric(&page, name)).sum();
+            self.state.lock().current_usage.network_bytes = byte_count as u64;
+        }
+        let state = self.state.lock();
+        state.earlier_usage.combine(state.current_usage)
+    }
+
+    /// Returns the path and the last lines of the log, for an error message.
+    pub fn describe_log(&self) -> String {
+        let path = self.get_log_path();
+        let bytes = fs::read(&path).unwrap_or_default();
+        let text = String::from_utf8_lossy(&bytes);
+        let lines: Vec<&str> = text.lines().collect();
+        let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n    ");
+        format!("{} ends with:\n    {tail}", path.display())
+    }
+
+    async fn end_with_signal(&self, signal: Signal) -> Result<()> {
+        self.check_exit()?;
+        {
+            let mut state = self.state.lock();
+            state.update_usage();
+            state.is_exit_expected = true;
+        }
+        self.send_signal(signal)?;
+        self.set_paused(false)?;
+        while self.get_pid().is_some() {
+            sleep(EXIT_POLL_INTERVAL).await;
+            self.check_exit()?;
+        }
+        Ok(())
+    }
+
+    fn send_signal(&self, signal: Signal) -> Result<()> {
+        let Some(child) = &self.state.lock().child else { return Ok(()) };
+        kill_process(Pid::from_child(child), signal)
+            .with_context(|| format!("cannot send {signal:?} to {}", self.id))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        if let Some(child) = &mut self.state.get_mut().child {
+            child.kill().and_then(|()| child.wait()).ok();
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Writes the keys and configuration files of a test network, for one machine or for many.
+//!
+//! Each process has one directory. Writing to it again replaces the configuration and keeps the key.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf, absolute},
+};
+
+use anyhow::{Context, Result, ensure};
+use quorumpay_protocol::{
+    AddressPrefix, GatewayEntry, NetworkFile, SigningKey, ValidatorEntry, genesis::GenesisSummary,
+};
+use quorumpay_service::{generate_key_file, load_key_file, write_key_file};
+use toml::{Table, Value, toml};
+
+use crate::{
+    accounts::{derive_key, derive_secret},
+    process_id::ProcessId,
+};
+
+const CONFIG_NAME: &str = "config.toml";
+const KEY_DIRECTORY_NAME: &str = "key";
+const KEY_NAME: &str = "key.toml";
+
+/// Where the keys of validators, relays and gateways come from.
+#[derive(Clone, Copy, Debug)]
+pub enum KeySource {
+    /// The operating system's random source.
+    Random,
+    /// A public seed, so that separate hosts agree on all keys without exchanging any.
+    Seed(u64),
+}
+
+impl KeySource {
+    /// Returns the key of `process` in `key_directory`, and creates it first unless it exists.
+    pub fn load_or_create_key(
+        self,
+        process: ProcessId,
+        key_directory: &Path,
+    ) -> Result<SigningKey> {
+        create_directory(key_directory)?;
+        let path = key_directory.join(KEY_NAME);
+        match self {
+            Self::Random if path.exists() => Ok(load_key_file(&path)?),
+            Self::Random => Ok(generate_key_file(&path)?),
+            Self::Seed(seed) => {
+                let secret = derive_secret(seed, process.get_role_name(), process.index as u64);
+                if !path.exists() {
+                    write_key_file(&path, &secret)?;
+                }
+                let key = load_key_file(&path)?;
+                let is_matching = key.public_key() == derive_public_key(seed, process);
+                ensure!(is_matching, "{} is not the key of {process}, seed {seed}", path.display());
+                Ok(key)
+            }
+        }
+    }
+}
+
+/// Returns the public key that [`KeySource::Seed`] gives to `process`.
+pub fn derive_public_key(seed: u64, process: ProcessId) -> [u8; 32] {
+    derive_key(seed, process.get_role_name(), process.index as u64).public_key()
+}
+
+/// Builds the network file of a test network from each process's public key and `host:port`.
+pub fn build_network_file(
+    genesis: GenesisSummary,
+    validators: impl IntoIterator<Item = ([u8; 32], String)>,
+    gateways: impl IntoIterator<Item = ([u8; 32], String)>,
+) -> NetworkFile {
+    let validators = validators.into_iter().enumerate().map(|(index, (public_key, endpoint))| {
+        ValidatorEntry { name: ProcessId::validator(index).to_string(), public_key, endpoint }
+    });
+    let gateways = gateways.into_iter().map(|(public_key, endpoint)| GatewayEntry {
+        public_key,
+        endpoint,
+        http_url: None,
+    });
+    NetworkFile {
+        version: NetworkFile::VERSION,
+        name: "devnet".into(),
+        address_prefix: AddressPrefix::new("qpt").expect("the prefix is three lowercase letters"),
+        epoch: 0,
+        indexers: Vec::new(),
+        genesis,
+        validators: validators.collect(),
+        gateways: gateways.collect(),
+    }
+}
+
+/// What the configuration of every role has.
+#[derive(Clone, Debug)]
+pub struct ProcessSetup {
+    /// Receives the configuration file.
+    pub directory: PathBuf,
+    /// Holds the key of [`KeySource::load_or_create_key`], and a validator's watermark.
+    pub key_directory: PathBuf,
+    /// The network file.
+    pub network: PathBuf,
+    pub admin: SocketAddr,
+}
+
+/// What only a validator's configuration has.
+#[derive(Clone, Debug)]
+pub struct ValidatorSetup {
+    pub genesis: PathBuf,
+    pub data_directory: PathBuf,
+    pub archive_directory: Option<PathBuf>,
+    pub listen: SocketAddr,
+    pub relay_key: [u8; 32],
+    pub gateway_keys: Vec<[u8; 32]>,
+}
+
+impl ProcessSetup {
+    /// Keeps the key in a subdirectory of `directory`.
+    pub fn new(directory: PathBuf, network: PathBuf, admin: SocketAddr) -> Self {
+        Self { key_directory: directory.join(KEY_DIRECTORY_NAME), directory, network, admin }
+    }
+
+    pub fn get_config_path(&self) -> PathBuf {
+        self.directory.join(CONFIG_NAME)
+    }
+
+    pub fn write_validator_config(&self, setup: &ValidatorSetup) -> Result<()> {
+        let gateway_keys: Vec<String> = setup.gateway_keys.iter().map(hex::encode).collect();
+        let mut config = toml! {
+            genesis = (encode_path(&setup.genesis)?)
+            data_directory = (encode_path(&setup.data_directory)?)
+            listen = (setup.listen.to_string())
+            relay_key = (hex::encode(setup.relay_key))
+            gateway_keys = (gateway_keys)
+        };
+        if let Some(directory) = &setup.archive_directory {
+            config.insert("archive_directory".into(), encode_path(directory)?);
+        }
+        self.write_config(config)
+    }
+
+    /// Does what `validator init` does. It is only for a key that has never voted.
+    pub fn initialize_validator(&self) -> Result<()> {
+        let config = quorumpay_validator::Config::load(&self.get_config_path())?;
+        quorumpay_validator::initialize(&config)
+    }
+
+    /// Configures the relay of the validator at `index`, which it reaches at `validator_endpoint`.
+    pub fn write_relay_config(&self, index: usize, validator_endpoint: SocketAddr) -> Result<()> {
+        self.write_config(toml! {
+            validator = (i64::try_from(index)?)
+            validator_endpoint = (validator_endpoint.to_string())
+            state_directory = "state"
+        })
+    }
+
+    pub fn write_gateway_config(&self, listen: SocketAddr) -> Result<()> {
+        self.write_config(toml! { listen = (listen.to_string()) })
+    }
+
+    fn write_config(&self, mut config: Table) -> Result<()> {
+        config.extend(toml! {
+            network = (encode_path(&self.network)?)
+            key = (encode_path(&self.key_directory.join(KEY_NAME))?)
+            admin.listen = (self.admin.to_string())
+        });
+        create_directory(&self.directory)?;
+        write_file(&self.get_config_path(), &config.to_string())
+    }
+}
+
+/// A relative path in a configuration file would start at that file, not at the working directory.
+fn encode_path(path: &Path) -> Result<Value> {
+    Value::try_from(absolute(path)?).with_context(|| format!("path {}", path.display()))
+}
+
+pub(crate) fn create_directory(path: &Path) -> Result<()> {
+    fs::create_dir_all(path).with_context(|| format!("cannot create directory {}", path.display()))
+}
+
+pub(crate) fn write_file(path: &Path, text: &str) -> Result<()> {
+    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,128 @@
+//! What each validator says about itself, and what that means for the network.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use quorumpay_client::ValidatorConnection;
+use quorumpay_protocol::{
+    Network, ValidatorIndex,
+    message::{Rejection, Request, Response, Status},
+    recovery::Phase,
+};
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+/// Covers an intercontinental round trip and a slow commit many times over.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const OVERLOAD_BACKOFF: Duration = Duration::from_millis(20);
+
+/// Returns the response to `request`, which is resent while the validator sheds load.
+pub(crate) async fn query_validator(
+    connection: &ValidatorConnection,
+    request: Request,
+) -> Result<Response> {
+    let exchange = async {
+        loop {
+            match connection.send_request(request.clone()).await? {
+                Response::Rejected(Rejection::Overloaded) => sleep(OVERLOAD_BACKOFF).await,
+                Response::Rejected(rejection) => bail!(rejection),
+                response => return Ok(response),
+            }
+        }
+    };
+    let result = timeout(REQUEST_TIMEOUT, exchange).await.ok();
+    result.with_context(|| format!("no response within {REQUEST_TIMEOUT:?}"))?
+}
+
+/// Asks a validator for its status over an open connection.
+pub async fn request_status(connection: &ValidatorConnection) -> Result<Status> {
+    match query_validator(connection, Request::GetStatus).await? {
+        Response::Status(status) => Ok(status),
+        _ => bail!("the response to a status request is not a status"),
+    }
+}
+
+/// Asks a validator for its status over a new connection.
+pub async fn fetch_status(network: &Network, validator: ValidatorIndex) -> Result<Status> {
+    request_status(&ValidatorConnection::connect(network, validator, None).await?).await
+}
+
+/// Returns whether a validator with this status signs votes.
+pub fn is_voting(status: &Status) -> bool {
+    status.phase == Phase::Active && !status.is_disk_full
+}
+
+/// Returns the highest count that at least one honest validator has reached: the `max_faulty`
+/// highest may be lies. With too few counts for that, it returns the lowest.
+pub(crate) fn find_honest_maximum(mut counts: Vec<u64>, max_faulty: usize) -> u64 {
+    counts.sort_unstable();
+    counts.get(counts.len().saturating_sub(max_faulty + 1)).copied().unwrap_or(0)
+}
+
+/// The result of `quorumpay status`.
+#[derive(Clone, Debug, Serialize)]
+pub struct NetworkStatus {
+    pub quorum: usize,
+    pub voting_count: usize,
+    /// How many more validators may stop voting before payments stop. Negative if they have.
+    pub tolerated_failures: i64,
+    /// The number of transfers that more than f validators have applied.
+    pub applied_count: u64,
+    pub validators: Vec<ValidatorStatus>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ValidatorStatus {
+    pub index: ValidatorIndex,
+    pub name: String,
+    pub endpoint: String,
+    /// `None` if the validator did not answer; `error` then says why.
+    pub status: Option<Status>,
+    pub error: Option<String>,
+    /// Transfers behind [`NetworkStatus::applied_count`].
+    pub lag: Option<u64>,
+}
+
+/// Asks all validators at once.
+pub async fn fetch_network_status(network: &Network) -> NetworkStatus {
+    let committee = network.get_committee();
+    // Connecting first keeps the handshakes' different durations out of the lag.
+    let connect = |validator| ValidatorConnection::connect(network, validator, None);
+    let connections = join_all(committee.iter_indexes().map(connect)).await;
+    let requests =
+        connections.into_iter().map(async |connection| request_status(&connection?).await);
+    let results: Vec<Result<Status>> = join_all(requests).await;
+
+    let counts = results.iter().flatten().map(|status| status.applied_count).collect();
+    let applied_count = find_honest_maximum(counts, committee.get_max_faulty());
+    let voting_count = results.iter().flatten().filter(|status| is_voting(status)).count();
+    let entries = committee.iter_indexes().zip(&network.get_file().validators);
+    let validators = entries.zip(results).map(|((index, entry), result)| ValidatorStatus {
+        index,
+        name: entry.name.clone(),
+        endpoint: entry.endpoint.clone(),
+        error: result.as_ref().err().map(|error| format!("{error:#}")),
+        lag: result.as_ref().ok().map(|status| applied_count.saturating_sub(status.applied_count)),
+        status: result.ok(),
+    });
+    NetworkStatus {
+        quorum: committee.get_quorum(),
+        voting_count,
+        tolerated_failures: voting_count as i64 - committee.get_quorum() as i64,
+        applied_count,
+        validators: validators.collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faulty_validators_cannot_raise_the_maximum() {
+        assert_eq!(find_honest_maximum(vec![5, u64::MAX, 7, 0], 1), 7);
+        assert_eq!(find_honest_maximum(vec![9, 3], 2), 3);
+        assert_eq!(find_honest_maximum(Vec::new(), 2), 0);
+    }
+}
