@@ -1,8 +1,9 @@
 //! One module for each command, with an `Arguments` type and a `run` function.
 
-mod certificate;
 mod audit;
+mod certificate;
 mod completions;
+mod devnet;
 mod gateway;
 mod genesis;
 mod relay;
@@ -29,6 +30,8 @@ pub enum Command {
     /// Create a network from its operators' descriptors and the initial balances.
     #[command(subcommand)]
     Genesis(genesis::Arguments),
+    /// Run a local network with a funded treasury wallet, until Ctrl-C.
+    Devnet(devnet::Arguments),
     /// Show each validator's state and lag, and how many more failures the network can take.
     Status(status::Arguments),
     /// Compare the validators' accounts with each other and with the supply.
@@ -46,6 +49,7 @@ impl Command {
             Self::Wallet(arguments) => wallet::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),
+            Self::Devnet(arguments) => devnet::run(arguments, console),
             Self::Status(arguments) => status::run(arguments, console),
             Self::Audit(arguments) => audit::run(arguments, console),
             Self::Completions(arguments) => completions::run(arguments, console),

@@ -1,0 +1,135 @@
+//! `quorumpay devnet`.
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use quorumpay_harness::cluster::{ClusterOptions, LocalCluster, NETWORK_FILE_NAME};
+use quorumpay_protocol::{
+    Amount, Network,
+    genesis::{GenesisSummary, write_genesis},
+    limits::{MAX_VALIDATORS, MIN_VALIDATORS},
+};
+use quorumpay_service::wait_for_shutdown;
+use quorumpay_wallet::{KeyOrigin, WalletDirectory, generate_key};
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+use crate::{console::Console, error::CommandResult};
+
+const DEFAULT_VALIDATOR_COUNT: usize = 4;
+/// One billion coins.
+const TREASURY_BALANCE: Amount = Amount(1_000_000_000_000_000);
+const GENESIS_NAME: &str = "genesis.bin";
+/// The wallet that holds the supply, relative to the network's directory.
+pub(super) const TREASURY_PATH: &str = "wallets/treasury";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Holds the network's keys, data and logs. A directory from an earlier run resumes its network.
+    #[arg(long, value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// The number of validators of a new network [default: 4].
+    #[arg(long, value_name = "N", value_parser = build_validator_count_parser())]
+    validators: Option<usize>,
+    /// Listen on consecutive loopback ports from this one, not on free ports.
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+}
+
+pub(super) fn build_validator_count_parser() -> clap::builder::RangedU64ValueParser<usize> {
+    (MIN_VALIDATORS as u64..=MAX_VALIDATORS as u64).into()
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    let options = prepare_network(&arguments.directory, arguments.validators)?;
+    let options = ClusterOptions { base_port: arguments.base_port, ..options };
+    let treasury = arguments.directory.join(TREASURY_PATH);
+    Runtime::new()?.block_on(async {
+        let mut shutdown = std::pin::pin!(wait_for_shutdown());
+        let cluster = tokio::select! {
+            cluster = LocalCluster::start(options) => cluster?,
+            () = &mut shutdown => return Ok(()),
+        };
+        print_ready(&cluster, &treasury, console)?;
+        tokio::select! {
+            () = report_exits(&cluster, console) => Err(anyhow::anyhow!("every process has exited"))?,
+            () = shutdown => Ok(cluster.stop().await?),
+        }
+    })
+}
+
+/// Returns the options that start the network in `directory`. If there is none, it first creates
+/// the treasury wallet and a genesis file that funds it.
+pub(super) fn prepare_network(
+    directory: &Path,
+    validator_count: Option<usize>,
+) -> Result<ClusterOptions> {
+    let network_path = directory.join(NETWORK_FILE_NAME);
+    let (validator_count, genesis) = if network_path.exists() {
+        let network = Network::load(&network_path)?;
+        let size = network.get_committee().get_size();
+        ensure!(
+            validator_count.is_none_or(|count| count == size),
+            "{} holds a network of {size} validators: omit --validators, or use another directory",
+            directory.display()
+        );
+        (size, network.get_file().genesis)
+    } else {
+        (validator_count.unwrap_or(DEFAULT_VALIDATOR_COUNT), create_genesis(directory)?)
+    };
+    let (executable, genesis_path) = (std::env::current_exe()?, directory.join(GENESIS_NAME));
+    Ok(ClusterOptions::new(executable, directory, validator_count, genesis_path, genesis))
+}
+
+fn create_genesis(directory: &Path) -> Result<GenesisSummary> {
+    let path = directory.join(TREASURY_PATH);
+    // An interrupted first start may have left the wallet.
+    let treasury = match WalletDirectory::open(&path) {
+        Ok(treasury) => treasury,
+        Err(_) => WalletDirectory::create(&path, &generate_key()?, KeyOrigin::Generated, None)?,
+    };
+    let path = directory.join(GENESIS_NAME);
+    let file = File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    let genesis = write_genesis([(treasury.get_address(), TREASURY_BALANCE)], &file)?;
+    file.sync_all()?;
+    Ok(genesis)
+}
+
+fn print_ready(cluster: &LocalCluster, treasury: &Path, console: Console) -> std::io::Result<()> {
+    let (file, network_path) = (cluster.get_network().get_file(), cluster.get_network_path());
+    let processes = cluster.get_processes().iter().map(|process| {
+        json!({
+            "name": process.get_id().to_string(),
+            "pid": process.get_pid(),
+            "admin": process.get_setup().admin,
+            "log": process.get_log_path(),
+        })
+    });
+    let document = json!({
+        "status": "ready",
+        "network": network_path,
+        "treasury": treasury,
+        "processes": processes.collect::<Vec<_>>(),
+    });
+    let text = format!(
+        "ready: {} validators with their relays and {} gateways; Ctrl-C stops them\n  \
+         network file     {}\n  treasury wallet  {}",
+        file.validators.len(),
+        file.gateways.len(),
+        network_path.display(),
+        treasury.display()
+    );
+    console.print_result(&document, text)
+}
+
+/// Reports each process that exits, until none is left. The others keep running, so that a user can
+/// kill some and watch the network carry on.
+async fn report_exits(cluster: &LocalCluster, console: Console) {
+    let reports = cluster.get_processes().iter().map(async |process| {
+        console.print_notice(format_args!("error: {:#}", process.wait_for_failure().await));
+    });
+    futures::future::join_all(reports).await;
+}
