@@ -27,8 +27,10 @@ use crate::{
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// How long a request may block the head of a queue before that queue's peer serves the records.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
-/// Below the size at which a peer truncates its response, with room for an error of the estimate.
-const CHUNK_BYTES: usize = TARGET_LIST_BYTES * 7 / 8;
+/// The bounds of a chunk's size. A truncated response leaves a gap that blocks all later chunks for
+/// a round trip, so the size stays an eighth below that of the peer's last truncated response.
+const MIN_CHUNK_BYTES: usize = TARGET_LIST_BYTES / 8;
+const MAX_CHUNK_BYTES: usize = TARGET_LIST_BYTES * 7 / 8;
 /// The chunk length before the size of the peer's records is known: 1 MB of 400-transfer records.
 const INITIAL_CHUNK_LENGTH: usize = 32;
 /// The pause after a fetch that yields nothing, plus twice the time that the fetch took.
@@ -44,6 +46,7 @@ pub(super) struct Fetcher {
     /// No record below this position of the peer's archive is in [`Stage::Listed`].
     pub(super) position: u64,
     is_fetching: bool,
+    chunk_bytes: usize,
     chunk_length: usize,
     pause_end_time: Duration,
     lie_backoff: Backoff,
@@ -56,6 +59,7 @@ impl Fetcher {
         Self {
             position: 0,
             is_fetching: false,
+            chunk_bytes: MAX_CHUNK_BYTES,
             chunk_length: INITIAL_CHUNK_LENGTH,
             pause_end_time: Duration::ZERO,
             lie_backoff: LIE_BACKOFF,
@@ -159,7 +163,11 @@ impl Fetcher {
         let byte_count: usize = records.iter().map(|record| record.0.len()).sum();
         context.statistics.fetched_record_count += records.len() as u64;
         context.statistics.fetched_byte_count += byte_count as u64;
-        if let Some(length) = (CHUNK_BYTES * records.len()).checked_div(byte_count) {
+        if let Some(record_bytes) = byte_count.checked_div(records.len()) {
+            let is_truncated = records.len() < ids.len();
+            let size = if is_truncated { byte_count * 7 / 8 } else { self.chunk_bytes * 65 / 64 };
+            self.chunk_bytes = size.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+            let length = self.chunk_bytes / record_bytes.max(1);
             self.chunk_length = length.clamp(1, MAX_LIST_LENGTH);
         }
         let (mut is_useful, mut has_released) = (false, false);

@@ -1,0 +1,134 @@
+//! Abandoned transfers and equivocations.
+
+use std::{ops::Range, time::Duration};
+
+use quorumpay_protocol::{
+    SignedTransfer,
+    message::{Rejection, Request, Response, SlotStatus},
+};
+
+use crate::cluster::{Behavior, Cluster};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn sign_transfers(cluster: &Cluster, senders: Range<usize>, amount: u64) -> Vec<SignedTransfer> {
+    senders.map(|sender| cluster.network.sign_transfer(sender, 0, &[(0, amount)])).collect()
+}
+
+fn rewrite_statuses(rewrite: impl Fn(&mut Vec<SlotStatus>) + 'static) -> Option<Behavior> {
+    Some(Box::new(move |_, mut response| {
+        if let Response::Slots(statuses) = &mut response {
+            rewrite(statuses);
+        }
+        Some(response)
+    }))
+}
+
+#[track_caller]
+fn wait_until_proven(cluster: &mut Cluster, timeout: Duration, proof_count: u64) {
+    cluster.wait_until(timeout, |cluster| {
+        (0..cluster.nodes.len()).all(|index| cluster.get_status(index).proof_count == proof_count)
+    });
+    cluster.run_for(15 * SECOND);
+    assert!(!cluster.requests.iter().any(|sent| matches!(sent.request, Request::Vote(_))));
+}
+
+#[test]
+fn transfer_locked_at_a_quorum_is_completed_by_one_relay() {
+    let mut cluster = Cluster::start(10);
+    cluster.lock_transfers(0..10, &sign_transfers(&cluster, 0..50, 1));
+    cluster.wait_until_applied(3 * SECOND, 0..10, 50);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.sum_statistics(|statistics| statistics.queried_slot_count), 50);
+    assert_eq!(cluster.sum_statistics(|statistics| statistics.completed_transfer_count), 50);
+}
+
+#[test]
+fn transfer_locked_at_one_validator_is_completed() {
+    let mut cluster = Cluster::start(10);
+    cluster.lock_transfers(4..5, &sign_transfers(&cluster, 0..50, 1));
+    cluster.wait_until_applied(10 * SECOND, 0..10, 50);
+}
+
+#[test]
+fn fallbacks_replace_relays_that_are_down_or_silent() {
+    let mut cluster = Cluster::start(10);
+    cluster.lock_transfers(0..10, &sign_transfers(&cluster, 0..50, 1));
+    for index in 7..10 {
+        cluster.stop_relay(index);
+        cluster.nodes[index].behavior = Some(Box::new(|_, _| None));
+    }
+    cluster.wait_until_applied(8 * SECOND, 0..7, 50);
+}
+
+#[test]
+fn slot_is_retried_after_a_long_loss_of_quorum() {
+    let mut cluster = Cluster::start(4);
+    cluster.lock_transfers(0..2, &sign_transfers(&cluster, 0..5, 1));
+    for index in 2..4 {
+        cluster.nodes[index].behavior =
+            Some(Box::new(|_, _| Some(Response::Rejected(Rejection::Overloaded))));
+        cluster.stop_relay(index);
+    }
+    cluster.run_for(30 * SECOND);
+    assert!(!cluster.requests.iter().any(|sent| matches!(sent.request, Request::Vote(_))));
+    cluster.nodes[2].behavior = None;
+    cluster.wait_until_applied(20 * SECOND, 0..3, 5);
+}
+
+#[test]
+fn equivocation_is_proven_by_one_relay_and_never_offered() {
+    let mut cluster = Cluster::start(10);
+    cluster.lock_transfers(0..5, &sign_transfers(&cluster, 0..200, 1));
+    cluster.lock_transfers(5..10, &sign_transfers(&cluster, 0..200, 2));
+    wait_until_proven(&mut cluster, 3 * SECOND, 200);
+    assert_eq!(cluster.sum_statistics(|statistics| statistics.queried_slot_count), 200);
+}
+
+#[test]
+fn conflicting_lock_at_one_validator_prevents_completion() {
+    let mut cluster = Cluster::start(10);
+    cluster.lock_transfers(0..8, &sign_transfers(&cluster, 0..20, 1));
+    cluster.lock_transfers(9..10, &sign_transfers(&cluster, 0..20, 2));
+    wait_until_proven(&mut cluster, 6 * SECOND, 20);
+}
+
+#[test]
+fn late_second_transfer_is_awaited() {
+    let mut cluster = Cluster::start(10);
+    cluster.lock_transfers(0..5, &sign_transfers(&cluster, 0..20, 1));
+    cluster.run_for(3 * SECOND);
+    cluster.lock_transfers(5..10, &sign_transfers(&cluster, 0..20, 2));
+    wait_until_proven(&mut cluster, 4 * SECOND, 20);
+}
+
+#[test]
+fn truncated_replies_are_continued() {
+    let mut cluster = Cluster::start(4);
+    for node in &mut cluster.nodes {
+        node.behavior = rewrite_statuses(|statuses| statuses.truncate(2));
+        node.own_behavior = rewrite_statuses(|statuses| statuses.truncate(7));
+    }
+    cluster.lock_transfers(0..2, &sign_transfers(&cluster, 0..40, 1));
+    cluster.lock_transfers(2..4, &sign_transfers(&cluster, 0..40, 2));
+    wait_until_proven(&mut cluster, 4 * SECOND, 40);
+}
+
+#[test]
+fn liars_cannot_prevent_completion() {
+    let mut cluster = Cluster::start(10);
+    let transfers = sign_transfers(&cluster, 0..1, 1);
+    cluster.lock_transfers(0..10, &transfers);
+    let forged =
+        SignedTransfer { signature: [1; 64], ..sign_transfers(&cluster, 0..1, 2).remove(0) };
+    let for_another_slot = cluster.network.sign_transfer(0, 1, &[(0, 2)]);
+    let show = |lock| SlotStatus::Open { lock: Some(Box::new(lock)), proof: None };
+    for (index, lie) in (7..10).zip([SlotStatus::Applied, show(forged), show(for_another_slot)]) {
+        cluster.stop_relay(index);
+        cluster.nodes[index].behavior =
+            rewrite_statuses(move |statuses| statuses.fill(lie.clone()));
+    }
+    cluster.wait_until_applied(8 * SECOND, 0..7, 1);
+    assert_eq!(cluster.sum_statistics(|statistics| statistics.proof_count), 0);
+    assert_eq!(cluster.get_slot_status(0, transfers[0].transfer.get_slot()), SlotStatus::Applied);
+}

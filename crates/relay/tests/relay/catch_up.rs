@@ -1,0 +1,179 @@
+//! Catch-up among honest validators.
+
+use std::time::Duration;
+
+use quorumpay_protocol::{
+    ValidatorIndex,
+    message::{Rejection, Request, Response},
+};
+use quorumpay_relay::Checkpoint;
+use quorumpay_storage::MemoryMachine;
+
+use crate::cluster::Cluster;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn missed_certificate_arrives_within_300_ms() {
+    let mut cluster = Cluster::start(10);
+    for (count, record) in (1..).zip(cluster.build_records(1, 0..20, 1)) {
+        cluster.run_for(Duration::from_millis(37 * count));
+        cluster.apply_records(1..10, &[record]);
+        cluster.wait_until_applied(Duration::from_millis(300), 0..1, count);
+    }
+    assert_eq!(cluster.sum_statistics(|statistics| statistics.fetched_record_count), 20);
+}
+
+#[test]
+fn certificate_of_one_validator_reaches_all() {
+    let mut cluster = Cluster::start(10);
+    cluster.apply_records(3..4, &cluster.build_records(1, 0..1, 1));
+    cluster.wait_until_applied(SECOND, 0..10, 1);
+}
+
+#[test]
+fn relay_does_not_race_a_gateway() {
+    let mut cluster = Cluster::start(4);
+    for record in cluster.build_records(1, 0..30, 1) {
+        cluster.apply_records(1..4, std::slice::from_ref(&record));
+        cluster.run_for(Duration::from_millis(80));
+        cluster.apply_records(0..1, &[record]);
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.sum_statistics(|statistics| statistics.fetched_record_count), 0);
+}
+
+#[test]
+fn backlog_is_fetched_once_evenly_and_in_causal_order() {
+    let mut cluster = Cluster::start(7);
+    cluster.stop_validator(0);
+    cluster.apply_records(1..7, &cluster.build_records(1, 0..1200, 400));
+    cluster.start_validator(0);
+    cluster.wait_until(5 * SECOND, |cluster| {
+        let status = cluster.get_status(0);
+        assert_eq!(status.deferred_count, 0);
+        status.applied_count == 1200
+    });
+    assert_eq!(cluster.get_statistics(0).fetched_record_count, 1200);
+    for peer in 1..7 {
+        let count = cluster.served_counts[&(0, peer)];
+        assert!((120..=280).contains(&count), "peer {peer} served {count} of 1200 records");
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_statistics(0).lag_record_count, 0);
+}
+
+#[test]
+fn peers_with_different_orders_and_positions_share_the_backlog() {
+    let mut cluster = Cluster::start(4);
+    cluster.stop_validator(0);
+    let chains: Vec<_> = (1..4).map(|sender| cluster.build_records(sender, 0..100, 1)).collect();
+    for peer in 1..4 {
+        for offset in 0..3 {
+            cluster.apply_records(peer..peer + 1, &chains[(peer + offset) % 3]);
+        }
+    }
+    cluster.start_validator(0);
+    cluster.wait_until_applied(SECOND, 0..1, 300);
+    let statistics = cluster.get_statistics(0);
+    assert_eq!((statistics.fetched_record_count, statistics.duplicate_record_count), (300, 0));
+    assert_eq!(statistics.peer_failure_counts, [0; 4]);
+}
+
+#[test]
+fn shed_requests_are_resent_without_a_new_fetch() {
+    let mut cluster = Cluster::start(4);
+    let mut apply_count = 0;
+    cluster.nodes[0].own_behavior = Some(Box::new(move |request, response| {
+        apply_count += usize::from(matches!(request, Request::Apply(_)));
+        let is_shed = matches!(request, Request::Apply(_)) && apply_count % 3 == 1;
+        Some(if is_shed { Response::Rejected(Rejection::Overloaded) } else { response })
+    }));
+    cluster.apply_records(1..4, &cluster.build_records(1, 0..300, 1));
+    cluster.wait_until_applied(2 * SECOND, 0..1, 300);
+    let statistics = cluster.get_statistics(0);
+    assert_eq!(statistics.fetched_record_count, 300);
+    assert_eq!(statistics.peer_failure_counts, [0; 4]);
+}
+
+#[test]
+fn restarted_relay_continues_from_its_checkpoint() {
+    let mut cluster = Cluster::start(4);
+    cluster.apply_records(0..4, &cluster.build_records(1, 0..50, 1));
+    cluster.run_for(SECOND);
+    let disk = MemoryMachine::new(0).create_disk();
+    cluster.stop_relay(0).save(&disk).unwrap();
+    cluster.apply_records(1..4, &cluster.build_records(1, 50..60, 1));
+    cluster.requests.clear();
+    cluster.start_relay(0, &Checkpoint::load(&disk));
+    cluster.wait_until_applied(SECOND, 0..1, 60);
+    let to_peers = cluster.requests.iter().filter(|sent| sent.relay == 0 && sent.validator != 0);
+    let starts = to_peers.filter_map(|sent| match sent.request {
+        Request::ListRecords { start, .. } => Some(start),
+        _ => None,
+    });
+    assert_eq!(starts.min(), Some(50));
+
+    disk.corrupt_byte("cursors", 20);
+    assert_eq!(Checkpoint::load(&disk), Checkpoint::default());
+}
+
+#[test]
+fn cursors_are_reset_when_the_own_archive_is_rolled_back() {
+    let mut cluster = Cluster::start(4);
+    let old_image = cluster.nodes[0].data_disk.save_image();
+    cluster.apply_records(0..4, &cluster.build_records(1, 0..50, 1));
+    cluster.run_for(SECOND);
+    let checkpoint = cluster.nodes[0].relay.as_ref().unwrap().get_checkpoint();
+    assert_eq!(checkpoint.get_peer_cursor(ValidatorIndex(1)).record_count, 50);
+    cluster.stop_validator(0);
+    cluster.nodes[0].data_disk.load_image(&old_image);
+    // Without attestations there is no recovery, so only catch-up can restore the records.
+    for node in &mut cluster.nodes {
+        node.behavior = Some(Box::new(|request, response| {
+            (!matches!(request, Request::Attest(_))).then_some(response)
+        }));
+    }
+    cluster.start_validator(0);
+    assert_eq!(cluster.get_status(0).applied_count, 0);
+    cluster.wait_until_applied(SECOND, 0..1, 50);
+}
+
+#[test]
+fn history_beyond_the_id_window_is_listed_but_not_fetched() {
+    const RECORD_COUNT: u64 = 20_000;
+    let mut cluster = Cluster::start(4);
+    for index in 0..4 {
+        cluster.stop_relay(index);
+    }
+    cluster.stop_validator(2);
+    cluster.stop_validator(3);
+    cluster.apply_records(0..2, &cluster.build_records(1, 0..RECORD_COUNT, 40));
+    cluster.apply_records(1..2, &cluster.build_records(2, 0..1, 1));
+    cluster.id_window_length = Some(500);
+    cluster.start_relay(0, &Checkpoint::default());
+    cluster.wait_until_applied(20 * SECOND, 0..1, RECORD_COUNT + 1);
+    let duplicate_count = cluster.get_statistics(0).duplicate_record_count;
+    assert!((1..RECORD_COUNT / 5).contains(&duplicate_count), "{duplicate_count} duplicates");
+}
+
+#[test]
+fn idle_relay_sends_under_50_requests_per_second() {
+    let mut cluster = Cluster::start(10);
+    cluster.run_for(10 * SECOND);
+    let count = cluster.requests.iter().filter(|sent| sent.relay == 0).count();
+    assert!(count < 500, "{count} requests in 10 s");
+}
+
+#[test]
+fn equal_inputs_give_equal_requests() {
+    let run_scenario = || {
+        let mut cluster = Cluster::start(4);
+        cluster.apply_records(2..4, &cluster.build_records(1, 0..200, 1));
+        cluster.lock_transfers(0..3, &[cluster.network.sign_transfer(2, 0, &[(0, 1)])]);
+        cluster.wait_until_applied(10 * SECOND, 0..4, 201);
+        let requests = cluster.requests.into_iter();
+        requests.map(|sent| (sent.relay, sent.validator, sent.request)).collect::<Vec<_>>()
+    };
+    assert!(run_scenario() == run_scenario());
+}

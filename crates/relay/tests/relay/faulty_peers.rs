@@ -1,0 +1,216 @@
+//! Catch-up from peers that stall, omit, flood or lie.
+
+use std::time::Duration;
+
+use quorumpay_protocol::{
+    EncodedRecord, Record, RecordId,
+    message::{RecordIds, Request, Response},
+    recovery::ArchiveCursor,
+};
+
+use crate::cluster::{Behavior, Cluster};
+
+const SECOND: Duration = Duration::from_secs(1);
+const RECORD_COUNT: u64 = 400;
+
+/// Has validator 0 of 10 catch up while validators 1 to 3 behave as `create_behavior` says, and
+/// then miss single certificates.
+fn check_catch_up(create_behavior: impl Fn(&Cluster, &[Record]) -> Behavior) -> Cluster {
+    let mut cluster = Cluster::start(10);
+    for index in 1..10 {
+        cluster.stop_relay(index);
+    }
+    cluster.stop_validator(0);
+    let records = cluster.build_records(1, 0..RECORD_COUNT, 1);
+    cluster.apply_records(1..10, &records);
+    for index in 1..4 {
+        cluster.nodes[index].behavior = Some(create_behavior(&cluster, &records));
+    }
+    cluster.start_validator(0);
+    cluster.wait_until_applied(SECOND, 0..1, RECORD_COUNT);
+    for (count, record) in (1..).zip(cluster.build_records(2, 0..10, 1)) {
+        cluster.run_for(SECOND);
+        cluster.apply_records(1..10, &[record]);
+        cluster.wait_until_applied(SECOND, 0..1, RECORD_COUNT + count);
+    }
+    assert_eq!(cluster.get_statistics(0).peer_failure_counts[4..], [0; 6], "honest peers");
+    cluster
+}
+
+fn compute_id(cluster: &Cluster, record: &Record) -> RecordId {
+    record.clone().compute_hashes(cluster.network.network.get_id()).unwrap().compute_id()
+}
+
+/// Serves a well-formed archive of `record_count` entries, with any ids and bytes.
+fn serve_archive(
+    record_count: u64,
+    get_entry: impl Fn(u64) -> (RecordId, EncodedRecord) + 'static,
+) -> Behavior {
+    let mut cursor = ArchiveCursor::default();
+    Box::new(move |request, response| {
+        Some(match request {
+            Request::ListRecords { start, limit } => {
+                if *start < cursor.record_count {
+                    cursor = ArchiveCursor::default();
+                }
+                while cursor.record_count < *start {
+                    cursor.advance(&get_entry(cursor.record_count).0);
+                }
+                let positions = *start..record_count.min(start + u64::from(*limit));
+                let ids = positions.map(|position| get_entry(position).0).collect();
+                Response::RecordIds(RecordIds { start: cursor, ids, record_count })
+            }
+            Request::FetchRecords(positions) => {
+                Response::Records(positions.iter().map(|position| get_entry(*position).1).collect())
+            }
+            _ => response,
+        })
+    })
+}
+
+fn serve_records(cluster: &Cluster, records: impl Iterator<Item = Record>) -> Behavior {
+    let entries: Vec<_> =
+        records.map(|record| (compute_id(cluster, &record), record.encode())).collect();
+    serve_archive(entries.len() as u64, move |position| entries[position as usize].clone())
+}
+
+fn rewrite_records(
+    rewrite: impl Fn(Vec<EncodedRecord>) -> Vec<EncodedRecord> + 'static,
+) -> Behavior {
+    Box::new(move |_, response| match response {
+        Response::Records(records) => Some(Response::Records(rewrite(records))),
+        response => Some(response),
+    })
+}
+
+fn count_lists(cluster: &Cluster, validator: usize) -> usize {
+    let requests = cluster.requests.iter().filter(|sent| sent.validator == validator);
+    requests.filter(|sent| matches!(sent.request, Request::ListRecords { .. })).count()
+}
+
+#[track_caller]
+fn assert_failures_are_counted(cluster: &Cluster) {
+    let counts = cluster.get_statistics(0).peer_failure_counts;
+    assert!(counts[1..4].iter().sum::<u64>() > 0, "{counts:?}");
+}
+
+#[test]
+fn peers_that_never_answer() {
+    assert_failures_are_counted(&check_catch_up(|_, _| Box::new(|_, _| None)));
+}
+
+#[test]
+fn peers_that_list_and_then_stall() {
+    assert_failures_are_counted(&check_catch_up(|_, _| {
+        Box::new(|_, response| (!matches!(response, Response::Records(_))).then_some(response))
+    }));
+}
+
+#[test]
+fn peers_that_serve_one_record_at_a_time() {
+    check_catch_up(|_, _| rewrite_records(|records| records[..1].to_vec()));
+}
+
+#[test]
+fn peers_that_serve_nothing() {
+    assert_failures_are_counted(&check_catch_up(|_, _| rewrite_records(|_| Vec::new())));
+}
+
+#[test]
+fn peers_that_serve_garbage() {
+    assert_failures_are_counted(&check_catch_up(|_, _| {
+        rewrite_records(|records| vec![EncodedRecord(vec![7; 100]); records.len()])
+    }));
+}
+
+#[test]
+fn peers_that_serve_another_valid_record() {
+    assert_failures_are_counted(&check_catch_up(|_, records| {
+        let last = records.last().unwrap().encode();
+        rewrite_records(move |records| vec![last.clone(); records.len()])
+    }));
+}
+
+#[test]
+fn peers_that_omit_records() {
+    check_catch_up(|cluster, records| serve_records(cluster, records.iter().step_by(2).cloned()));
+}
+
+#[test]
+fn peers_that_list_in_reverse_order() {
+    assert_failures_are_counted(&check_catch_up(|cluster, records| {
+        serve_records(cluster, records.iter().rev().cloned())
+    }));
+}
+
+#[test]
+fn endless_unknown_ids_take_bounded_memory() {
+    let cluster = check_catch_up(|_, _| {
+        serve_archive(u64::MAX, |position| {
+            let mut id = RecordId::default();
+            id.0[..8].copy_from_slice(&position.to_le_bytes());
+            (id, EncodedRecord(vec![0; 10]))
+        })
+    });
+    let statistics = cluster.get_statistics(0);
+    assert!((4096..=8200).contains(&statistics.missing_record_count), "{statistics:?}");
+    assert!(statistics.lag_record_count <= 1, "{statistics:?}");
+}
+
+#[test]
+fn endless_known_ids_earn_no_extra_requests() {
+    let cluster = check_catch_up(|cluster, records| {
+        let entry = (compute_id(cluster, &records[0]), records[0].encode());
+        serve_archive(u64::MAX, move |_| entry.clone())
+    });
+    assert!(count_lists(&cluster, 1) <= count_lists(&cluster, 4) + 3);
+}
+
+#[test]
+fn endless_resets_back_off() {
+    let cluster = check_catch_up(|_, _| {
+        Box::new(|_, mut response| {
+            if let Response::RecordIds(list) = &mut response {
+                list.start.chain.0[0] ^= 1;
+            }
+            Some(response)
+        })
+    });
+    assert!(count_lists(&cluster, 1) <= 5);
+}
+
+#[test]
+fn valid_duplicates_are_throttled_and_the_archive_is_still_covered() {
+    let mut cluster = Cluster::start(4);
+    for index in 1..4 {
+        cluster.stop_relay(index);
+    }
+    // The same transfers in other batches: 6.7 MB of records with unknown ids.
+    let records = cluster.build_records(1, 0..200, 400);
+    cluster.apply_records(0..1, &records);
+    let sign = |record: &Record| quorumpay_protocol::SignedTransfer {
+        transfer: record.transfers[0].clone(),
+        signature: [0; 64],
+    };
+    let duplicates = records.array_windows().map(|[first, second]| [sign(first), sign(second)]);
+    let duplicates = duplicates.map(|transfers| cluster.network.certify_batch(&transfers));
+    let archive = duplicates.chain(cluster.build_records(2, 0..1, 1));
+    cluster.nodes[1].behavior = Some(serve_records(&cluster, archive));
+    cluster.run_for(5 * SECOND);
+    let byte_count = cluster.get_statistics(0).fetched_byte_count;
+    assert!((2 << 20..4 << 20).contains(&byte_count), "{byte_count} bytes in 5 s");
+    cluster.wait_until_applied(60 * SECOND, 0..1, 201);
+}
+
+#[test]
+fn rebuilt_archive_of_the_same_length_is_followed_from_the_start() {
+    let mut cluster = Cluster::start(4);
+    let [first, second] = [1, 2].map(|sender| cluster.build_records(sender, 0..5, 1));
+    cluster.nodes[1].behavior = Some(serve_records(&cluster, first.into_iter()));
+    for index in 1..4 {
+        cluster.stop_relay(index);
+    }
+    cluster.wait_until_applied(SECOND, 0..1, 5);
+    cluster.nodes[1].behavior = Some(serve_records(&cluster, second.into_iter()));
+    cluster.wait_until_applied(2 * SECOND, 0..1, 10);
+}

@@ -1,0 +1,9 @@
+//! Relays and real validators in virtual time. A faulty validator is a real one whose responses to
+//! other validators' relays are rewritten.
+
+mod abandoned;
+mod catch_up;
+mod cluster;
+mod faulty_peers;
+mod recovery;
+mod server;

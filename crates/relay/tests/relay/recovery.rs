@@ -1,0 +1,110 @@
+//! The start-up check, and recovery from an empty disk.
+
+use std::time::Duration;
+
+use quorumpay_protocol::{
+    Incarnation,
+    message::{Request, Response, SlotStatus},
+    recovery::Phase,
+};
+
+use crate::cluster::Cluster;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn wipe_validator(cluster: &mut Cluster, index: usize) {
+    cluster.stop_validator(index);
+    cluster.nodes[index].data_disk.wipe();
+    cluster.start_validator(index);
+    assert_eq!(cluster.get_status(index).phase, Phase::Recovering);
+}
+
+#[track_caller]
+fn wait_until_active(cluster: &mut Cluster, timeout: Duration, index: usize) {
+    cluster.wait_until(timeout, |cluster| cluster.get_status(index).phase == Phase::Active);
+}
+
+#[test]
+fn forty_validators_become_active() {
+    let mut cluster = Cluster::start(40);
+    cluster.wait_until(SECOND, |cluster| {
+        cluster.nodes.iter().all(|node| node.relay.as_ref().unwrap().is_validator_active())
+    });
+}
+
+#[test]
+fn start_up_check_waits_for_enough_peers() {
+    let mut cluster = Cluster::start(4);
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    cluster.start_validator(0);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_status(0).phase, Phase::Checking);
+    assert!(!cluster.nodes[0].relay.as_ref().unwrap().is_validator_active());
+    cluster.start_validator(1);
+    wait_until_active(&mut cluster, SECOND / 10, 0);
+}
+
+#[test]
+fn wiped_validator_recovers_records_and_locks_with_one_fetch_of_each_record() {
+    let mut cluster = Cluster::start(7);
+    cluster.apply_records(0..7, &cluster.build_records(1, 0..5000, 1));
+    let transfer = cluster.network.sign_transfer(2, 0, &[(0, 1)]);
+    cluster.lock_transfers(0..7, std::slice::from_ref(&transfer));
+    wipe_validator(&mut cluster, 0);
+    wait_until_active(&mut cluster, SECOND, 0);
+    let status = cluster.get_status(0);
+    assert_eq!((status.applied_count, status.incarnation), (5000, Incarnation(1)));
+    let slot = *transfer.transfer.get_slot();
+    let expected = SlotStatus::Open { lock: Some(Box::new(transfer)), proof: None };
+    assert_eq!(cluster.get_slot_status(0, &slot), expected);
+    assert_eq!(cluster.served_counts.values().sum::<usize>(), 5000);
+}
+
+#[test]
+fn courier_fetches_each_record_once_when_catch_up_is_stuck() {
+    let mut cluster = Cluster::start(7);
+    cluster.apply_records(0..7, &cluster.build_records(1, 0..600, 1));
+    cluster.nodes[0].own_behavior = Some(Box::new(|request, response| {
+        (!matches!(request, Request::ListRecords { .. })).then_some(response)
+    }));
+    wipe_validator(&mut cluster, 0);
+    wait_until_active(&mut cluster, 3 * SECOND, 0);
+    assert_eq!(
+        (cluster.get_status(0).applied_count, cluster.served_counts.values().sum::<usize>()),
+        (600, 600)
+    );
+}
+
+#[test]
+fn recovery_completes_despite_stalling_and_lying_reporters() {
+    let mut cluster = Cluster::start(13);
+    cluster.apply_records(0..13, &cluster.build_records(1, 0..100, 1));
+    cluster.nodes[1].behavior = Some(Box::new(|_, _| None));
+    cluster.nodes[2].behavior = Some(Box::new(|_, mut response| {
+        if let Response::Report(page) = &mut response {
+            page.signature[0] ^= 1;
+        }
+        Some(response)
+    }));
+    cluster.nodes[3].behavior = Some(Box::new(|_, mut response| {
+        if let Response::RecordIds(list) = &mut response {
+            list.ids.iter_mut().for_each(|id| id.0[0] ^= 1);
+        }
+        Some(response)
+    }));
+    wipe_validator(&mut cluster, 0);
+    wait_until_active(&mut cluster, 3 * SECOND, 0);
+    assert_eq!(cluster.get_status(0).applied_count, 100);
+}
+
+#[test]
+fn every_validator_is_wiped_in_turn() {
+    let mut cluster = Cluster::start(4);
+    for index in 0..4 {
+        let sequences = 10 * index as u64..10 * (index as u64 + 1);
+        cluster.apply_records(0..4, &cluster.build_records(1, sequences, 1));
+        wipe_validator(&mut cluster, index);
+        wait_until_active(&mut cluster, 3 * SECOND, index);
+    }
+    cluster.wait_until_applied(SECOND, 0..4, 40);
+}
