@@ -245,6 +245,7 @@ fn is_blank(cell: &[u8]) -> bool {
 struct RowReader<R> {
     reader: csv::Reader<R>,
     cells: ByteRecord,
+    row_number: u64,
     /// Line feeds inside quoted cells, which start a line but not a row.
     quoted_line_count: u64,
 }
@@ -254,7 +255,7 @@ impl<R: Read> RowReader<R> {
         let mut builder = csv::ReaderBuilder::new();
         let reader =
             builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text);
-        Self { reader, cells: ByteRecord::new(), quoted_line_count: 0 }
+        Self { reader, cells: ByteRecord::new(), row_number: 0, quoted_line_count: 0 }
     }
 
     /// Reads the next non-empty line into `cells`, and returns its row number.
@@ -266,7 +267,8 @@ impl<R: Read> RowReader<R> {
         self.quoted_line_count += line_feeds.count() as u64;
         // The reader is on the line after the row, unless the file ended inside a quoted cell.
         let next_row_number = self.reader.position().line() - self.quoted_line_count;
-        Ok(Some(next_row_number - u64::from(!self.reader.is_done())))
+        self.row_number = (next_row_number - 1).max(self.row_number + 1);
+        Ok(Some(self.row_number))
     }
 }
 

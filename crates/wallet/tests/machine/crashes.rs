@@ -1,0 +1,93 @@
+//! The file store and the rules together, under power losses and corruption.
+
+use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_storage::{MemoryDisk, MemoryMachine};
+use quorumpay_wallet::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::model::*;
+
+fn create_disk(computer: &MemoryMachine) -> MemoryDisk {
+    let disk = computer.create_disk();
+    let mut store = FileStore::create(&disk).unwrap();
+    initialize_store(&mut store, TestNetwork::derive_address(0), KeyOrigin::Generated).unwrap();
+    disk
+}
+
+/// The model asserts that no slot gets two transfers.
+#[test]
+fn power_losses_and_outages_never_repeat_or_lose_a_payment() {
+    for seed in 0..40 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (computer, mut model) = (MemoryMachine::new(seed), Model::new(1000));
+        let disk = create_disk(&computer);
+        let payments: Vec<_> = (0..30).map(|index| build_payment(&index.to_string(), 1)).collect();
+        for requested_count in 1..=payments.len() {
+            model.set_down_count(random.random_range(0..4));
+            model.distributes_certificates = random.random();
+            computer.lose_power_after(random.random_range(0..80));
+            let mut run_session = || {
+                let mut machine = model.open_machine(FileStore::open(&disk)?)?;
+                machine.enqueue(&payments[..requested_count])?;
+                model.run_actions(&mut machine, random.random_range(1..6))?;
+                // The power fails before the store is closed.
+                computer.lose_power_after(0);
+                Ok::<_, WalletError>(())
+            };
+            let result = run_session();
+            assert!(result.is_ok() || !computer.is_powered(), "seed {seed}: {result:?}");
+            computer.power_cycle();
+        }
+
+        model.set_down_count(0);
+        model.apply_certificates();
+        let mut machine = model.open_machine(FileStore::open(&disk).unwrap()).unwrap();
+        machine.enqueue(&payments).unwrap();
+        model.run_machine(&mut machine);
+        let expected: Vec<_> = payments.iter().map(|payment| payment.key.as_str()).collect();
+        assert_eq!(model.get_paid_memos(), expected, "seed {seed}");
+        let statuses = machine.read_statuses(&payments).unwrap();
+        assert!(
+            statuses.iter().all(|status| matches!(status, PaymentStatus::Final(_))),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn failed_commit_releases_no_transfer() {
+    let (computer, mut model) = (MemoryMachine::new(0), Model::new(100));
+    let disk = create_disk(&computer);
+    let mut machine = model.open_machine(FileStore::open(&disk).unwrap()).unwrap();
+    model.run_machine(&mut machine);
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    disk.fail_next_sync();
+    assert!(matches!(machine.poll(model.now), Err(WalletError::Io(_))));
+    assert!(matches!(machine.poll(model.now), Err(WalletError::Stopped)));
+}
+
+#[test]
+fn corruption_is_reported_or_harmless() {
+    let (computer, mut model) = (MemoryMachine::new(0), Model::new(1000));
+    let disk = create_disk(&computer);
+    let payments: Vec<_> = (0..500).map(|index| build_payment(&index.to_string(), 1)).collect();
+    let mut machine = model.open_machine(FileStore::open(&disk).unwrap()).unwrap();
+    machine.enqueue(&payments).unwrap();
+    model.run_machine(&mut machine);
+    let expected = machine.read_statuses(&payments).unwrap();
+    drop(machine);
+
+    let (image, mut error_count) = (disk.save_image(), 0);
+    for _ in 0..500 {
+        disk.load_image(&image);
+        let position = disk.corrupt_random_byte();
+        let read_statuses =
+            || model.open_machine(FileStore::open(&disk)?)?.read_statuses(&payments);
+        match read_statuses() {
+            Ok(statuses) => assert!(statuses == expected, "{position:?}"),
+            Err(_) => error_count += 1,
+        }
+    }
+    assert!(error_count > 0);
+}

@@ -1,0 +1,6 @@
+//! The wallet's rules, against a model of the validators.
+
+mod crashes;
+mod model;
+mod payments;
+mod restore;

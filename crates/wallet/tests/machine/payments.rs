@@ -1,0 +1,190 @@
+//! Queueing, idempotency, the proof of funds and the delivery of certificates.
+
+use quorumpay_client::Outcome;
+use quorumpay_protocol::{Amount, ValidatorIndex, limits::MAX_OUTPUTS, testing::TestNetwork};
+use quorumpay_wallet::*;
+
+use crate::model::*;
+
+fn open_wallet(balance: u64) -> (Model, MemoryStore, WalletMachine<MemoryStore>) {
+    let (model, store) = (Model::new(balance), create_store(KeyOrigin::Generated));
+    let machine = model.open_machine(store.clone()).unwrap();
+    (model, store, machine)
+}
+
+#[test]
+fn payments_behind_a_pending_transfer_leave_together() {
+    let (mut model, _, mut machine) = open_wallet(10_000);
+    model.run_machine(&mut machine);
+    machine.enqueue(&[build_payment("first", 1)]).unwrap();
+    let submission = machine.poll(model.now).unwrap().action.unwrap();
+    for index in 0..=MAX_OUTPUTS {
+        machine.enqueue(&[build_payment(&index.to_string(), 1)]).unwrap();
+        assert_eq!(machine.poll(model.now).unwrap().action, None);
+    }
+    machine.handle_result(model.now, model.perform_action(submission));
+
+    let results = model.run_machine(&mut machine);
+    let output_counts: Vec<_> = model.sent.values().map(|sent| sent.get_outputs().len()).collect();
+    assert_eq!((output_counts, results.len()), (vec![1, MAX_OUTPUTS, 1], MAX_OUTPUTS + 2));
+    for (key, result) in results {
+        let Receipt { certificate, output_index, .. } = result.unwrap();
+        let memo = &certificate.transfer.get_outputs()[output_index].memo;
+        assert_eq!(memo.as_bytes(), key.as_str().as_bytes());
+    }
+}
+
+#[test]
+fn used_key_returns_the_same_receipt_and_refuses_other_contents() {
+    let (mut model, store, mut machine) = open_wallet(100);
+    machine.enqueue(&[build_payment("a", 10), build_payment("a", 10)]).unwrap();
+    let receipt = model.run_machine(&mut machine).remove(0).1.unwrap();
+
+    let mut machine = model.open_machine(store).unwrap();
+    assert_eq!(
+        machine.enqueue(&[build_payment("a", 10)]).unwrap(),
+        [PaymentStatus::Final(receipt)]
+    );
+    for conflicting in [build_payment("a", 11), build_payment("b", 2)] {
+        let result = machine.enqueue(&[build_payment("b", 1), conflicting]);
+        assert!(matches!(result, Err(WalletError::KeyConflict(_))));
+    }
+    let result = machine.enqueue(&[build_payment("b", 1), build_payment("c", 0)]);
+    assert!(matches!(result, Err(WalletError::ZeroAmount)));
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["a"]);
+}
+
+#[test]
+fn liars_cannot_make_the_wallet_sign_an_unfunded_transfer() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    model.validators[..2].iter_mut().for_each(|liar| liar.account.balance = Amount(u64::MAX));
+    machine.enqueue(&[build_payment("large", 101), build_payment("small", 100)]).unwrap();
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(
+        results[0].1,
+        Err(WalletError::InsufficientFunds { balance: Amount(100), .. })
+    ));
+    assert_eq!(model.get_paid_memos(), ["small"]);
+
+    model.validators[2..].iter_mut().for_each(|honest| honest.account.balance = Amount(101));
+    assert_eq!(machine.enqueue(&[build_payment("large", 101)]).unwrap(), [PaymentStatus::Absent]);
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["small", "large"]);
+}
+
+#[test]
+fn liars_cannot_stop_a_funded_payment() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    model.distributes_certificates = false;
+    machine.enqueue(&[build_payment("a", 100)]).unwrap();
+    model.validators[0].account.balance = Amount::ZERO;
+    model.validators[1].account.next_sequence = 9;
+    model.run_actions(&mut machine, 2).unwrap();
+    assert_eq!(model.get_paid_memos(), ["a"]);
+}
+
+#[test]
+fn repeated_or_stale_replies_prove_nothing() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    let mut poll_survey = |machine: &mut WalletMachine<_>| {
+        model.now += std::time::Duration::from_secs(10);
+        let Some(Action::Survey(survey)) = machine.poll(model.now).unwrap().action else {
+            panic!()
+        };
+        (model.now, model.answer_survey(&survey))
+    };
+    let (now, first_replies) = poll_survey(&mut machine);
+    let copies =
+        first_replies.keys().map(|index| (*index, first_replies[&ValidatorIndex(0)].clone()));
+    machine.handle_result(now, ActionResult::Survey(copies.collect()));
+    assert_eq!(
+        machine.get_progress().obstacle,
+        Some(Obstacle::TooFewReplies { reply_count: 1, quorum: 5 })
+    );
+
+    let (now, _) = poll_survey(&mut machine);
+    machine.handle_result(now, ActionResult::Survey(first_replies));
+    assert_eq!(
+        machine.get_progress().obstacle,
+        Some(Obstacle::TooFewReplies { reply_count: 0, quorum: 5 })
+    );
+}
+
+#[test]
+fn balance_of_an_earlier_sequence_funds_nothing() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    model.distributes_certificates = false;
+    machine.enqueue(&[build_payment("a", 60), build_payment("b", 60)]).unwrap();
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(
+        results[1].1,
+        Err(WalletError::InsufficientFunds { balance: Amount(40), .. })
+    ));
+    assert_eq!(model.sent.len(), 1);
+}
+
+#[test]
+fn payment_is_not_refused_by_a_survey_that_preceded_it() {
+    let (mut model, _, mut machine) = open_wallet(1);
+    let survey = machine.poll(model.now).unwrap().action.unwrap();
+    let stale_result = model.perform_action(survey);
+    model.validators.iter_mut().for_each(|validator| validator.account.balance = Amount(50));
+    machine.enqueue(&[build_payment("a", 50)]).unwrap();
+    machine.handle_result(model.now, stale_result);
+    assert!(model.run_machine(&mut machine)[0].1.is_ok());
+}
+
+#[test]
+fn gateway_cannot_end_a_transfer_without_its_certificate() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    model.run_machine(&mut machine);
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    let submission = machine.poll(model.now).unwrap().action.unwrap();
+    let Action::Submit(signed) = &submission else { panic!() };
+    let mut forged = model.test.certify_transfer(signed);
+    forged.proof.votes = forged.proof.votes[1..].into();
+    let other_slot = model.test.certify_transfer(&model.test.sign_transfer(0, 1, &[(1, 1)]));
+
+    for outcome in [Outcome::Invalid, Outcome::Final(forged), Outcome::Superseded(other_slot)] {
+        machine.handle_result(model.now, ActionResult::Submit(outcome));
+        assert_eq!(machine.get_progress().obstacle, Some(Obstacle::InvalidReply));
+        assert!(model.run_actions(&mut machine, 1).unwrap().is_empty());
+        assert_eq!(machine.poll(model.now).unwrap().action.as_ref(), Some(&submission));
+    }
+}
+
+#[test]
+fn certificates_are_kept_until_a_quorum_acknowledges_them() {
+    let (mut model, store, mut machine) = open_wallet(100);
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    model.run_actions(&mut machine, 2).unwrap();
+    let incoming = model.test.certify_transfer(&model.test.sign_transfer(2, 0, &[(0, 5)]));
+    machine.receive_certificate(incoming.clone()).unwrap();
+    model.set_down_count(3);
+    model.run_machine(&mut machine);
+
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    assert_eq!(machine.get_progress().undelivered_count, 2);
+    model.set_down_count(2);
+    model.run_machine(&mut machine);
+    assert_eq!(model.delivered, [incoming, model.certified[&0].clone()]);
+    assert_eq!(model.open_machine(store).unwrap().get_progress().undelivered_count, 0);
+}
+
+#[test]
+fn foreign_certificates_and_networks_are_refused() {
+    let (mut model, store, mut machine) = open_wallet(100);
+    let unrelated = model.test.certify_transfer(&model.test.sign_transfer(2, 0, &[(1, 5)]));
+    assert!(matches!(machine.receive_certificate(unrelated), Err(WalletError::NotRecipient)));
+    let other = TestNetwork::new(VALIDATOR_COUNT, &[1]);
+    let foreign = other.certify_transfer(&other.sign_transfer(2, 0, &[(0, 5)]));
+    assert!(matches!(
+        machine.receive_certificate(foreign),
+        Err(WalletError::InvalidCertificate(_))
+    ));
+
+    model.run_machine(&mut machine);
+    assert!(matches!(Model::new(1).open_machine(store), Err(WalletError::WrongNetwork { .. })));
+}
