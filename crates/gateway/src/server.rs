@@ -74,6 +74,8 @@ impl Gateway {
         let shared = Arc::new(Shared { admission, telemetry: Telemetry::new() });
         let (job_sender, jobs) = start_verifiers(config.get_worker_threads(), &network, &shared)
             .context("cannot start the verifier threads")?;
+        // The first verification builds the keys' table, which must not delay the first payments.
+        network.get_committee().get_prepared_keys().verify_batch(&[]);
         let draining = CancellationToken::new();
         let engine = Engine {
             driver: ConnectedDriver::start(network.clone(), config.to_driver_config(), Some(key)),

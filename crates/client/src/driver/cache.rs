@@ -15,6 +15,8 @@ const BUCKET_ENTRIES: usize = 8;
 /// An entry is a record number, a position and a fingerprint, from the high bits to the low.
 const POSITION_BITS: u32 = 12;
 const FINGERPRINT_BITS: u32 = 12;
+/// Its record number is 0, which no record has.
+const EMPTY_ENTRY: u64 = 1;
 /// The votes of a record take the memory of about this many outputs.
 const VOTES_WEIGHT: usize = 16;
 
@@ -28,14 +30,15 @@ pub struct FinalCache {
     buckets: Vec<[u64; BUCKET_ENTRIES]>,
     /// Each record with its weight.
     records: VecDeque<(Arc<HashedRecord>, usize)>,
-    /// The number of `records[0]`. Number 0 marks an empty entry.
+    /// The number of `records[0]`.
     first_number: u64,
     available_weight: usize,
 }
 
 impl FinalCache {
     pub fn new(capacity: usize) -> Self {
-        let buckets = vec![[0; BUCKET_ENTRIES]; 2 * capacity / BUCKET_ENTRIES + 1];
+        // Not zero, so that the table's page faults happen now and not in the first batch.
+        let buckets = vec![[EMPTY_ENTRY; BUCKET_ENTRIES]; 2 * capacity / BUCKET_ENTRIES + 1];
         Self { buckets, records: VecDeque::new(), first_number: 1, available_weight: capacity }
     }
 

@@ -200,7 +200,7 @@ impl Tally {
         health: &mut Health,
     ) -> bool {
         let forgers: ValidatorSet = signers.iter().filter(|s| health.has_forged(*s)).collect();
-        [forgers, signers - forgers].into_iter().all(|group| {
+        [forgers, signers - forgers].into_iter().filter(|group| !group.is_empty()).all(|group| {
             let signatures: Vec<_> = (self.iter_entries(group))
                 .filter(|entry| !entry.is_verified)
                 .filter_map(|entry| entry.vote.prepare_signature(committee, &self.batch_id))
