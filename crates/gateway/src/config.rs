@@ -11,6 +11,8 @@ use quorumpay_client::driver::{DriverConfig, SpareVotes};
 use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
 use serde::{Deserialize, Serialize};
 
+use crate::http::HttpConfig;
+
 /// Three threads for connections and three for signatures exceed what the one engine task can use.
 const MAX_DEFAULT_WORKER_THREADS: usize = 3;
 /// Five seconds of the peak rate, in about 280 MB.
@@ -37,6 +39,8 @@ pub struct Config {
     pub max_in_flight: Option<NonZeroUsize>,
     /// The outputs of recent final transfers that are kept for resubmissions: 1,048,576.
     pub cached_outputs: Option<u32>,
+    /// The HTTP API. Without it, the gateway serves only the binary interface.
+    pub http: Option<HttpConfig>,
     #[serde(default)]
     pub log: LogConfig,
     #[serde(default)]
@@ -55,6 +59,7 @@ impl Config {
             batch_delay_ms: None,
             max_in_flight: None,
             cached_outputs: None,
+            http: None,
             log: LogConfig::default(),
             admin: AdminConfig::default(),
         }
@@ -64,7 +69,8 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let config: Self = load_config(path)?;
         let (network, key) = (resolve_path(path, &config.network), resolve_path(path, &config.key));
-        Ok(Self { network, key, ..config })
+        let http = config.http.map(|http| http.resolve_paths(path));
+        Ok(Self { network, key, http, ..config })
     }
 
     pub(crate) fn get_worker_threads(&self) -> usize {

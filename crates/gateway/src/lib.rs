@@ -13,6 +13,7 @@ mod admission;
 mod config;
 mod engine;
 mod handle;
+pub mod http;
 mod server;
 mod session;
 mod telemetry;

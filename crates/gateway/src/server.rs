@@ -22,6 +22,7 @@ use crate::{
     Config, GatewayHandle,
     admission::Admission,
     engine::Engine,
+    http::HttpListener,
     session::{Shared, Sink},
     telemetry::Telemetry,
     verifier::start_verifiers,
@@ -43,7 +44,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         let (shutdown, readiness) = (wait_for_shutdown(), Readiness::new());
         let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
         let mut gateway = Gateway::start(&config, network, &key, readiness)?;
-        tracing::info!(address = %gateway.get_address(), open_file_limit, "gateway is listening");
+        let (address, http_address) = (gateway.get_address(), gateway.get_http_address());
+        tracing::info!(%address, ?http_address, open_file_limit, "gateway is listening");
         tokio::select! {
             () = shutdown => gateway.shut_down().await,
             result = &mut gateway.engine_task => result.context("the engine task failed")?,
@@ -59,10 +61,13 @@ pub struct Gateway {
     draining: CancellationToken,
     engine_task: AbortOnDropHandle<()>,
     _accept_task: AbortOnDropHandle<()>,
+    http_address: Option<SocketAddr>,
+    _http_task: Option<AbortOnDropHandle<()>>,
 }
 
 impl Gateway {
-    /// Starts a gateway on the current Tokio runtime. It reads none of the files in `config`.
+    /// Starts a gateway on the current Tokio runtime. Of the files in `config`, it reads only those
+    /// of `http.tls`.
     pub fn start(
         config: &Config,
         network: Arc<Network>,
@@ -88,7 +93,12 @@ impl Gateway {
         let handle = GatewayHandle::new(network, shared, job_sender);
         let address = listener.local_address();
         let accept = accept_connections(listener, handle.clone(), draining.clone());
+        let http = config.http.as_ref().map(|config| HttpListener::bind(config, handle.clone()));
+        let http = http.transpose()?;
         Ok(Self {
+            http_address: http.as_ref().map(HttpListener::get_address),
+            _http_task: (http.map(|http| tokio::spawn(http.run(draining.clone()))))
+                .map(AbortOnDropHandle::new),
             address,
             handle,
             draining,
@@ -100,6 +110,11 @@ impl Gateway {
     /// Returns the address of the binary interface.
     pub fn get_address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Returns the address of the HTTP API, if it is enabled.
+    pub fn get_http_address(&self) -> Option<SocketAddr> {
+        self.http_address
     }
 
     pub fn get_handle(&self) -> &GatewayHandle {

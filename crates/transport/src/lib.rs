@@ -29,7 +29,7 @@ mod writer;
 pub use client::connect;
 pub use error::{SendError, TransportError};
 pub use links::{LinkEvent, LinkEvents, Links, Peer};
-pub use listener::{AcceptedConnection, Listener};
+pub use listener::{ACCEPT_ERROR_BACKOFF, AcceptedConnection, Listener, bind_socket};
 pub use options::{ConnectionOptions, ListenerOptions};
 pub use receiver::FrameReceiver;
 pub use sender::FrameSender;

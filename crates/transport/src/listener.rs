@@ -31,7 +31,7 @@ use crate::{
 /// `net.core.somaxconn`.
 const BACKLOG_LENGTH: u32 = 65_535;
 /// The pause after a failed `accept`, which would otherwise spin while descriptors are exhausted.
-const ACCEPT_ERROR_BACKOFF: Duration = Duration::from_millis(100);
+pub const ACCEPT_ERROR_BACKOFF: Duration = Duration::from_millis(100);
 /// A handshake is not evicted before this age: one intercontinental round trip, with headroom.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(500);
 /// Admitted connections that await [`Listener::accept`]. Further ones wait as pending handshakes.
@@ -98,7 +98,8 @@ impl Listener {
     }
 }
 
-fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+/// Listens on `address` with a long backlog, and returns the socket with its actual address.
+pub fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

@@ -1,0 +1,129 @@
+//! Limits for each client: its connections, its rate, and its share of the admission window.
+
+use std::{
+    collections::HashMap,
+    net::{IpAddr, Ipv6Addr},
+    num::NonZeroU32,
+    sync::Arc,
+    time::Duration,
+};
+
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
+use quorumpay_client::{Operation, Reply};
+use quorumpay_protocol::Network;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::{
+    HttpConfig,
+    problem::{Problem, ProblemCode},
+};
+use crate::GatewayHandle;
+
+/// The time in which a client's burst refills, and the interval of [`Clients::remove_idle`].
+pub const REFILL_TIME: Duration = Duration::from_secs(1);
+/// One subscriber normally controls all IPv6 addresses that share their first 64 bits.
+const IPV6_PREFIX_MASK: u128 = u128::MAX << 64;
+
+/// What the connections from one address share. The listener attaches it to each request.
+pub struct Client {
+    pub handle: GatewayHandle,
+    max_rate: NonZeroU32,
+    limiter: DefaultDirectRateLimiter,
+    connection_permits: Arc<Semaphore>,
+}
+
+impl Client {
+    pub fn get_network(&self) -> &Network {
+        self.handle.get_network()
+    }
+
+    /// Counts `operation_count` operations against the client's rate.
+    pub fn charge_operations(&self, operation_count: usize) -> Result<(), Problem> {
+        let Some(count) = NonZeroU32::new(operation_count as u32) else { return Ok(()) };
+        let code = match self.limiter.check_n(count) {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(_)) => ProblemCode::RateLimited,
+            Err(_) => ProblemCode::TooLarge,
+        };
+        let detail = format!("the client's limit is {} operations per second", self.max_rate);
+        Err(Problem::new(code, detail))
+    }
+
+    /// Executes an operation other than a transfer, and returns what `extract` finds in its reply.
+    pub async fn execute<T>(
+        &self,
+        operation: Operation,
+        extract: impl FnOnce(Reply) -> Option<T>,
+    ) -> Result<T, Problem> {
+        match self.handle.execute(operation).await {
+            Reply::Failed(failure) => Err(failure.into()),
+            reply => Ok(extract(reply).expect("an operation gets its own kind of reply")),
+        }
+    }
+}
+
+/// The clients that have a connection, or had one within the last two intervals of [`REFILL_TIME`].
+pub struct Clients {
+    handle: GatewayHandle,
+    max_rate: NonZeroU32,
+    max_client_connections: usize,
+    /// Each client, and whether it has been without a connection since the last sweep.
+    clients: HashMap<IpAddr, (Arc<Client>, bool)>,
+}
+
+impl Clients {
+    pub fn new(config: &HttpConfig, handle: GatewayHandle) -> Self {
+        Self {
+            handle,
+            max_rate: config.get_max_client_rate(),
+            max_client_connections: config.get_max_client_connections().min(Semaphore::MAX_PERMITS),
+            clients: HashMap::new(),
+        }
+    }
+
+    /// Returns the client at `address` and the permit for one more connection, if it may open one.
+    pub fn admit_connection(
+        &mut self,
+        address: IpAddr,
+    ) -> Option<(Arc<Client>, OwnedSemaphorePermit)> {
+        let (client, is_idle) = self.clients.entry(identify_client(address)).or_insert_with(|| {
+            let client = Client {
+                handle: self.handle.create_client(),
+                max_rate: self.max_rate,
+                limiter: RateLimiter::direct(Quota::per_second(self.max_rate)),
+                connection_permits: Semaphore::new(self.max_client_connections).into(),
+            };
+            (client.into(), false)
+        });
+        *is_idle = false;
+        Some((client.clone(), client.connection_permits.clone().try_acquire_owned().ok()?))
+    }
+
+    /// Forgets the clients whose burst has refilled, so that reconnecting gains a client nothing.
+    pub fn remove_idle(&mut self) {
+        self.clients.retain(|_, (client, is_idle)| {
+            !std::mem::replace(is_idle, Arc::strong_count(client) == 1)
+        });
+    }
+}
+
+fn identify_client(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & IPV6_PREFIX_MASK).into(),
+        address => address,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn client_is_an_ipv4_address_or_an_ipv6_prefix() {
+        let identify = |text: &str| identify_client(text.parse().unwrap());
+        assert_eq!(identify("2001:db8:0:1::5"), identify("2001:db8:0:1:ffff::6"));
+        assert_ne!(identify("2001:db8:0:1::5"), identify("2001:db8:0:2::5"));
+        assert_eq!(identify("::ffff:192.0.2.1"), identify("192.0.2.1"));
+        assert_ne!(identify("::ffff:192.0.2.1"), identify("::ffff:192.0.2.2"));
+    }
+}

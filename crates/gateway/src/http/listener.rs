@@ -1,0 +1,156 @@
+//! Accepts connections within the limits, and serves HTTP/1.1 on them, over TLS if configured.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use axum::Router;
+use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use metrics::{counter, gauge};
+use quorumpay_transport::{ACCEPT_ERROR_BACKOFF, bind_socket};
+use rustls::{
+    ServerConfig,
+    crypto::aws_lc_rs,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{MissedTickBehavior, interval, sleep, timeout},
+};
+use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+
+use super::{
+    HttpConfig, TlsConfig,
+    clients::{Client, Clients, REFILL_TIME},
+    routes::build_router,
+};
+use crate::GatewayHandle;
+
+/// A connection's read buffer, and so the limit on a request's headers.
+const MAX_BUFFER_BYTES: usize = 16 << 10;
+
+pub struct HttpListener {
+    socket: TcpListener,
+    address: SocketAddr,
+    max_connections: usize,
+    clients: Clients,
+    server: Arc<Server>,
+}
+
+/// What a connection task needs.
+struct Server {
+    router: Router,
+    tls: Option<TlsAcceptor>,
+    timeout: Duration,
+}
+
+impl HttpListener {
+    pub fn bind(config: &HttpConfig, handle: GatewayHandle) -> anyhow::Result<Self> {
+        let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
+        let server = Server { router: build_router(config)?, tls, timeout: config.get_timeout() };
+        let (socket, address) = bind_socket(config.listen)
+            .with_context(|| format!("cannot listen on {} (`http.listen`)", config.listen))?;
+        let (clients, max_connections) =
+            (Clients::new(config, handle), config.get_max_connections());
+        Ok(Self { socket, address, max_connections, clients, server: server.into() })
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Accepts connections until `draining` is cancelled. It owns their tasks, which end with it.
+    pub async fn run(mut self, draining: CancellationToken) {
+        let open_gauge = gauge!("quorumpay_gateway_http_connections");
+        let mut connections = JoinSet::new();
+        let mut sweeps = interval(REFILL_TIME);
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                // Finished connections come first, so that they never count against the limit.
+                biased;
+                () = draining.cancelled() => break,
+                _ = sweeps.tick() => self.clients.remove_idle(),
+                Some(_) = connections.join_next() => {}
+                accepted = self.socket.accept() => match accepted {
+                    Ok((socket, peer)) => self.start_connection(socket, peer, &mut connections),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept an HTTP connection");
+                        sleep(ACCEPT_ERROR_BACKOFF).await;
+                    }
+                },
+            }
+            open_gauge.set(connections.len() as f64);
+        }
+        drop(self.socket);
+        while connections.join_next().await.is_some() {}
+    }
+
+    /// Closes a connection beyond the limits at once: answering it would cost a handshake.
+    fn start_connection(&mut self, socket: TcpStream, peer: SocketAddr, tasks: &mut JoinSet<()>) {
+        let has_capacity = tasks.len() < self.max_connections;
+        let admission = has_capacity.then(|| self.clients.admit_connection(peer.ip())).flatten();
+        let Some((client, permit)) = admission else {
+            return counter!("quorumpay_gateway_http_refused_connections_total").increment(1);
+        };
+        let server = self.server.clone();
+        tasks.spawn(async move {
+            if let Err(error) = server.serve_socket(socket, client).await {
+                tracing::debug!(%peer, %error, "HTTP connection failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+impl Server {
+    async fn serve_socket(&self, socket: TcpStream, client: Arc<Client>) -> anyhow::Result<()> {
+        socket.set_nodelay(true)?;
+        let mut socket = TimeoutWriter::new(socket);
+        socket.set_timeout(Some(self.timeout));
+        let socket = Box::pin(socket);
+        match &self.tls {
+            Some(tls) => {
+                let stream = timeout(self.timeout, tls.accept(socket)).await??;
+                self.serve_requests(stream, client).await
+            }
+            None => self.serve_requests(socket, client).await,
+        }
+    }
+
+    async fn serve_requests(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        client: Arc<Client>,
+    ) -> anyhow::Result<()> {
+        let service = service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(client.clone());
+            self.router.clone().oneshot(request)
+        });
+        let mut builder = http1::Builder::new();
+        builder.timer(TokioTimer::new()).header_read_timeout(self.timeout);
+        builder.max_buf_size(MAX_BUFFER_BYTES);
+        Ok(builder.serve_connection(TokioIo::new(stream), service).await?)
+    }
+}
+
+fn load_tls_acceptor(TlsConfig { certificate, key }: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+    let chain =
+        CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect).with_context(
+            || format!("cannot read {} (`http.tls.certificate`)", certificate.display()),
+        )?;
+    let key = PrivateKeyDer::from_pem_file(key)
+        .with_context(|| format!("cannot read {} (`http.tls.key`)", key.display()))?;
+    let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .context("`http.tls.key` is not the key of `http.tls.certificate`")?;
+    config.alpn_protocols = vec![b"http/1.1".into()];
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,20 @@
+//! The HTTP/JSON API, which `docs/http-api.md` describes.
+//!
+//! A request becomes an operation of the [`GatewayHandle`](crate::GatewayHandle), so it shares the
+//! admission control and the batches of the binary interface. Only a final transfer gets a 2xx
+//! status, and every other answer is a problem document.
+
+mod body;
+mod clients;
+mod config;
+mod listener;
+mod problem;
+mod reads;
+mod routes;
+pub mod schema;
+mod transfers;
+mod votes;
+
+pub use config::{HttpConfig, TlsConfig};
+pub(crate) use listener::HttpListener;
+pub use routes::build_openapi_document;

@@ -1,0 +1,140 @@
+//! Error responses in the format of RFC 9457.
+
+use std::fmt::Display;
+
+use axum::{
+    Json,
+    extract::rejection::{PathRejection, QueryRejection},
+    http::{
+        HeaderValue, StatusCode,
+        header::{CONTENT_TYPE, RETRY_AFTER},
+    },
+    response::{IntoResponse, Response},
+};
+use metrics::counter;
+use quorumpay_client::Failure;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::schema::{FieldError, TransferResult};
+
+pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
+/// A rate limit's burst refills within a second, and the admission window adapts faster still.
+const RETRY_AFTER_S: HeaderValue = HeaderValue::from_static("1");
+/// A detail may quote the request. This fits two addresses and the longest explanation.
+const MAX_DETAIL_BYTES: usize = 512;
+
+/// The cause of a problem, for programs.
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemCode {
+    InvalidRequest,
+    NotFound,
+    MethodNotAllowed,
+    RequestTimeout,
+    TooLarge,
+    UnsupportedMediaType,
+    RateLimited,
+    Overloaded,
+    NoQuorum,
+    SequenceNotReached,
+    InvalidCertificate,
+    InvalidTransfer,
+    InsufficientFunds,
+    Equivocation,
+    Superseded,
+    SequenceGap,
+    AlreadyApplied,
+}
+
+impl ProblemCode {
+    fn get_status(self) -> StatusCode {
+        match self {
+            Self::InvalidRequest => StatusCode::BAD_REQUEST,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            Self::RateLimited | Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Self::NoQuorum => StatusCode::GATEWAY_TIMEOUT,
+            Self::InvalidCertificate | Self::InvalidTransfer => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::SequenceNotReached
+            | Self::InsufficientFunds
+            | Self::Equivocation
+            | Self::Superseded
+            | Self::SequenceGap
+            | Self::AlreadyApplied => StatusCode::CONFLICT,
+        }
+    }
+}
+
+/// An error in the format of RFC 9457. If a transfer was submitted, the members of its
+/// `TransferResult` are present too.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Problem {
+    /// The reason phrase of the HTTP status.
+    title: &'static str,
+    status: u16,
+    code: ProblemCode,
+    /// The cause and its values, for people.
+    detail: String,
+    #[serde(flatten)]
+    #[schema(ignore)]
+    result: Option<Box<TransferResult>>,
+}
+
+impl Problem {
+    pub fn new(code: ProblemCode, detail: impl Display) -> Self {
+        let (status, mut detail) = (code.get_status(), detail.to_string());
+        detail.truncate(detail.floor_char_boundary(MAX_DETAIL_BYTES));
+        let title = status.canonical_reason().unwrap_or_default();
+        Self { title, status: status.as_u16(), code, detail, result: None }
+    }
+
+    pub fn with_result(self, result: TransferResult) -> Self {
+        Self { result: Some(result.into()), ..self }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = self.code.get_status();
+        counter!("quorumpay_gateway_http_problems_total", "status" => self.status.to_string())
+            .increment(1);
+        let is_transient =
+            [StatusCode::TOO_MANY_REQUESTS, StatusCode::GATEWAY_TIMEOUT].contains(&status);
+        let retry_after = is_transient.then_some([(RETRY_AFTER, RETRY_AFTER_S)]);
+        (status, [(CONTENT_TYPE, PROBLEM_CONTENT_TYPE)], retry_after, Json(self)).into_response()
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Self {
+        let code = match failure {
+            Failure::Overloaded => ProblemCode::Overloaded,
+            Failure::NoQuorum | Failure::Unreachable => ProblemCode::NoQuorum,
+            Failure::SequenceNotReached => ProblemCode::SequenceNotReached,
+            Failure::InvalidCertificate => ProblemCode::InvalidCertificate,
+        };
+        Self::new(code, failure)
+    }
+}
+
+impl From<FieldError> for Problem {
+    fn from(error: FieldError) -> Self {
+        Self::new(ProblemCode::InvalidRequest, error)
+    }
+}
+
+impl From<PathRejection> for Problem {
+    fn from(rejection: PathRejection) -> Self {
+        Self::new(ProblemCode::InvalidRequest, rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for Problem {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::new(ProblemCode::InvalidRequest, rejection.body_text())
+    }
+}

@@ -1,0 +1,149 @@
+//! The routes that read accounts, slots and the network description.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json,
+    extract::{
+        Path, Query,
+        rejection::{PathRejection, QueryRejection},
+    },
+    http::{HeaderName, header::CACHE_CONTROL},
+    response::IntoResponse,
+};
+use quorumpay_client::{Operation, Reply};
+use quorumpay_protocol::{Address, Slot};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{
+    clients::Client,
+    problem::Problem,
+    schema::{
+        Account, FieldError, Integer, NetworkDescription, SignedAccount, SignedAccounts,
+        SignedTransfer, SlotReport,
+    },
+};
+
+const NO_STORE: [(HeaderName, &str); 1] = [(CACHE_CONTROL, "no-store")];
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReadParameters {
+    /// Counts only validators whose next sequence for the account is at least this. Pass the
+    /// sequence of your last transfer plus one to read your own writes.
+    #[serde(default)]
+    min_sequence: Integer,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SignedReadParameters {
+    /// The gateway answers as soon as a quorum shows exactly this next sequence, and otherwise with
+    /// the replies that it has.
+    sequence: Integer,
+    /// 16 random bytes in hexadecimal, which each signature covers.
+    #[serde(with = "hex")]
+    #[param(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
+    nonce: [u8; 16],
+}
+
+/// Read an account
+///
+/// Returns the median of each field over a quorum of validators. It is for display, not for signing.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{address}",
+    params(("address" = String, Path, description = "A bech32m address"), ReadParameters),
+    responses((status = OK, description = "The account", body = Account)),
+)]
+pub async fn read_account(
+    Extension(client): Extension<Arc<Client>>,
+    address: Result<Path<String>, PathRejection>,
+    parameters: Result<Query<ReadParameters>, QueryRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    client.charge_operations(1)?;
+    let (address, min_sequence) = (parse_address(&client, &address?)?, parameters?.min_sequence.0);
+    let account = client.execute(Operation::Read { address, min_sequence }, |reply| match reply {
+        Reply::Account(state) => Some(Account::from(state)),
+        _ => None,
+    });
+    Ok((NO_STORE, Json(account.await?)))
+}
+
+/// Collect signed reads of an account
+///
+/// A balance that f + 1 valid replies reach at exactly the wallet's next sequence is spendable.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{address}/signed",
+    params(("address" = String, Path, description = "A bech32m address"), SignedReadParameters),
+    responses((status = OK, description = "The validators' replies", body = SignedAccounts)),
+)]
+pub async fn read_signed_account(
+    Extension(client): Extension<Arc<Client>>,
+    address: Result<Path<String>, PathRejection>,
+    parameters: Result<Query<SignedReadParameters>, QueryRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    client.charge_operations(1)?;
+    let address = parse_address(&client, &address?)?;
+    let Query(SignedReadParameters { sequence: Integer(sequence), nonce }) = parameters?;
+    let operation = Operation::ReadSigned { address, sequence, nonce };
+    let replies = client.execute(operation, |reply| match reply {
+        Reply::SignedAccounts(replies) => replies.into_iter().map(SignedAccount::new).collect(),
+        _ => None,
+    });
+    Ok((NO_STORE, Json(SignedAccounts { replies: replies.await? })))
+}
+
+/// Read a slot
+///
+/// Asks every validator about one sequence of an account. A restored wallet finds its pending
+/// transfer here.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{address}/slots/{sequence}",
+    params(
+        ("address" = String, Path, description = "A bech32m address"),
+        ("sequence" = Integer, Path, description = "The sequence of a transfer"),
+    ),
+    responses((status = OK, description = "The slot", body = SlotReport)),
+)]
+pub async fn query_slot(
+    Extension(client): Extension<Arc<Client>>,
+    path: Result<Path<(String, Integer)>, PathRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    client.charge_operations(1)?;
+    let Path((address, Integer(sequence))) = path?;
+    let slot = Slot { sender: parse_address(&client, &address)?, sequence };
+    let convert_transfer = |signed| SignedTransfer::new(client.get_network(), &signed);
+    let report = client.execute(Operation::QuerySlot(slot), |reply| match reply {
+        Reply::Slot(report) => Some(SlotReport {
+            reply_count: report.reply_count,
+            applied_count: report.applied_count,
+            gap_count: report.gap_count,
+            transfers: report.transfers.into_iter().map(convert_transfer).collect(),
+        }),
+        _ => None,
+    });
+    Ok((NO_STORE, Json(report.await?)))
+}
+
+/// Describe the network
+#[utoipa::path(
+    get,
+    path = "/v1/network",
+    responses((status = OK, description = "The network", body = NetworkDescription)),
+)]
+pub async fn describe_network(
+    Extension(client): Extension<Arc<Client>>,
+) -> Result<Json<NetworkDescription>, Problem> {
+    client.charge_operations(1)?;
+    Ok(Json(NetworkDescription::new(client.get_network())))
+}
+
+fn parse_address(client: &Client, text: &str) -> Result<Address, FieldError> {
+    client.get_network().parse_address(text).map_err(|error| FieldError::new("address", error))
+}

@@ -1,0 +1,104 @@
+//! The router, and the OpenAPI document that is generated from the same list of routes.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Context;
+use axum::{
+    Router,
+    body::Bytes,
+    http::{
+        Method, Uri,
+        header::{CONTENT_TYPE, RETRY_AFTER},
+    },
+    routing::get,
+};
+use parking_lot::Mutex;
+use tower_http::cors::{AllowOrigin, CorsLayer};
+use utoipa::{
+    OpenApi,
+    openapi::{Content, Ref, ResponseBuilder},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    HttpConfig,
+    body::BodyReader,
+    problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode},
+    reads, transfers,
+    votes::VoteCache,
+};
+
+/// The longest time for which Chromium caches a preflight response.
+const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
+
+/// What all requests share.
+pub struct Api {
+    pub bodies: BodyReader,
+    pub votes: Mutex<VoteCache>,
+}
+
+#[derive(OpenApi)]
+#[openapi(info(title = "QuorumPay gateway", version = "1"), components(schemas(Problem)))]
+struct DocumentHeader;
+
+fn list_routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::with_openapi(DocumentHeader::openapi())
+        .routes(routes!(transfers::submit_transfer))
+        .routes(routes!(transfers::submit_transfers))
+        .routes(routes!(transfers::submit_certificate))
+        .routes(routes!(transfers::get_votes))
+        .routes(routes!(reads::read_account))
+        .routes(routes!(reads::read_signed_account))
+        .routes(routes!(reads::query_slot))
+        .routes(routes!(reads::describe_network))
+}
+
+/// Returns the OpenAPI document as JSON.
+pub fn build_openapi_document() -> String {
+    let mut document = list_routes().into_openapi();
+    let problem = ResponseBuilder::new()
+        .description("An error. The statuses 429 and 504 come with a `Retry-After` header")
+        .content(PROBLEM_CONTENT_TYPE, Content::new(Some(Ref::from_schema_name("Problem"))))
+        .build();
+    let items = document.paths.paths.values_mut();
+    for operation in items.flat_map(|item| [&mut item.get, &mut item.post]).flatten() {
+        operation.responses.responses.insert("default".into(), problem.clone().into());
+        operation.tags = None;
+    }
+    document.to_pretty_json().expect("the document has only string keys") + "\n"
+}
+
+pub fn build_router(config: &HttpConfig) -> anyhow::Result<Router> {
+    let api = Api { bodies: BodyReader::new(config.get_timeout()), votes: Mutex::default() };
+    let document = ([(CONTENT_TYPE, "application/json")], Bytes::from(build_openapi_document()));
+    let router = Router::from(list_routes())
+        .route("/v1/openapi.json", get(document))
+        .fallback(async |uri: Uri| {
+            let detail = format!("{} is not a route; /v1/openapi.json lists them", uri.path());
+            Problem::new(ProblemCode::NotFound, detail)
+        })
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            let detail = format!("{} does not accept the method {method}", uri.path());
+            Problem::new(ProblemCode::MethodNotAllowed, detail)
+        });
+    Ok(router.layer(build_cors_layer(config)?).with_state(Arc::new(api)))
+}
+
+/// The API has no cookies or other ambient credentials, so any origin is safe by default.
+fn build_cors_layer(config: &HttpConfig) -> anyhow::Result<CorsLayer> {
+    let origins = match &config.allowed_origins {
+        Some(origins) if origins.iter().all(|origin| origin != "*") => {
+            let origins = origins.iter().map(|origin| {
+                origin.parse().with_context(|| format!("`http.allowed_origins` has {origin:?}"))
+            });
+            AllowOrigin::list(origins.collect::<anyhow::Result<Vec<_>>>()?)
+        }
+        _ => AllowOrigin::any(),
+    };
+    Ok(CorsLayer::new()
+        .allow_origin(origins)
+        .allow_methods([Method::GET, Method::POST])
+        .allow_headers([CONTENT_TYPE])
+        .expose_headers([RETRY_AFTER])
+        .max_age(PREFLIGHT_MAX_AGE))
+}

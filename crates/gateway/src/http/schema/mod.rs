@@ -1,0 +1,90 @@
+//! The JSON bodies of the API, and their conversion to and from protocol types.
+//!
+//! The doc comments of the types are the descriptions in the OpenAPI document.
+
+mod reads;
+mod transfers;
+
+use std::{fmt::Display, sync::Arc};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use borsh::BorshDeserialize;
+use quorumpay_protocol::{
+    self as protocol, Vote,
+    codec::{self, read_validator_list},
+};
+pub use reads::{Account, NetworkDescription, SignedAccount, SignedAccounts, SlotReport};
+use serde::{Deserialize, Serialize};
+pub use transfers::{
+    BulkRequest, BulkResponse, Certificate, Output, PendingCode, RefusalCode, SignedTransfer,
+    Transfer, TransferResult, VotesResponse,
+};
+use utoipa::ToSchema;
+
+/// A field whose value is well-formed JSON, but not valid in the protocol.
+#[derive(Debug, thiserror::Error)]
+#[error("{field}: {cause}")]
+pub struct FieldError {
+    field: String,
+    cause: String,
+}
+
+impl FieldError {
+    pub(super) fn new(field: impl Display, cause: impl Display) -> Self {
+        Self { field: field.to_string(), cause: cause.to_string() }
+    }
+}
+
+/// An unsigned 64-bit integer in decimal.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "String", into = "String")]
+#[schema(value_type = String, pattern = "^[0-9]{1,20}$", example = "7")]
+pub struct Integer(pub u64);
+
+impl TryFrom<String> for Integer {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let value = text.parse().ok().filter(|_| !text.starts_with('+'));
+        value.map(Self).ok_or_else(|| format!("{text:?} is not an unsigned 64-bit integer"))
+    }
+}
+
+impl From<Integer> for String {
+    fn from(integer: Integer) -> Self {
+        integer.0.to_string()
+    }
+}
+
+/// Coins in decimal, with at most 6 decimal places.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = r"^[0-9]+(\.[0-9]{1,6})?$", example = "12.50")]
+pub struct Amount(pub protocol::Amount);
+
+/// 32 bytes in hexadecimal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
+pub struct Bytes32(#[serde(with = "hex")] pub [u8; 32]);
+
+/// An Ed25519 signature in hexadecimal.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+pub struct Signature(#[serde(with = "hex")] pub protocol::Signature);
+
+/// The binary encoding of a list of votes, in base64.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, format = Byte)]
+pub struct Votes(pub Arc<str>);
+
+impl Votes {
+    /// Wraps the binary encoding of a list of votes.
+    pub(super) fn new(bytes: &[u8]) -> Self {
+        Self(BASE64_STANDARD.encode(bytes).into())
+    }
+
+    fn decode(&self) -> anyhow::Result<Arc<[Vote]>> {
+        #[derive(BorshDeserialize)]
+        struct List(#[borsh(deserialize_with = "read_validator_list")] Arc<[Vote]>);
+        Ok(codec::decode::<List>(&BASE64_STANDARD.decode(&*self.0)?)?.0)
+    }
+}

@@ -1,0 +1,128 @@
+//! Accounts, slots and the network description.
+
+use quorumpay_protocol::{AccountState, Network, Signed, message::ReadReply};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Amount, Bytes32, Integer, Signature, SignedTransfer};
+
+/// An account that was never credited has zeros.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    pub balance: Amount,
+    pub next_sequence: Integer,
+    /// The number of outputs that the account has received.
+    pub credit_count: Integer,
+}
+
+impl From<AccountState> for Account {
+    fn from(state: AccountState) -> Self {
+        Self {
+            balance: Amount(state.balance),
+            next_sequence: Integer(state.next_sequence),
+            credit_count: Integer(state.credit_count),
+        }
+    }
+}
+
+impl From<Account> for AccountState {
+    fn from(Account { balance, next_sequence, credit_count }: Account) -> Self {
+        Self { balance: balance.0, next_sequence: next_sequence.0, credit_count: credit_count.0 }
+    }
+}
+
+/// One validator's signed statement of an account. The client verifies the signature.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignedAccount {
+    /// The signer's index in the committee.
+    pub validator: u8,
+    pub account: Account,
+    pub signature: Signature,
+}
+
+impl SignedAccount {
+    pub(crate) fn new(reply: Signed<ReadReply>) -> Option<Self> {
+        let account = (*reply.body.accounts.first()?).into();
+        Some(Self { validator: reply.signer.0, account, signature: Signature(reply.signature) })
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignedAccounts {
+    /// The replies of at least a quorum of distinct validators.
+    pub replies: Vec<SignedAccount>,
+}
+
+/// One sequence of an account at all validators that answered. The counts are not signed.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SlotReport {
+    pub reply_count: u16,
+    /// Validators that have applied a certificate for the sequence.
+    pub applied_count: u16,
+    /// Validators that have not applied an earlier sequence.
+    pub gap_count: u16,
+    /// The transfers that validators have locked. Two are an equivocation.
+    #[schema(max_items = 2)]
+    pub transfers: Vec<SignedTransfer>,
+}
+
+/// The network file without the binary endpoints. Compute the network id from it, and compare that
+/// with the id that you trust.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct NetworkDescription {
+    pub network_id: Bytes32,
+    pub version: u32,
+    pub name: String,
+    pub address_prefix: String,
+    pub epoch: Integer,
+    pub genesis: Genesis,
+    /// The committee, in index order.
+    pub validators: Vec<Validator>,
+    pub gateways: Vec<Gateway>,
+    /// Base URLs of indexers.
+    pub indexers: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Genesis {
+    pub account_count: Integer,
+    pub supply: Amount,
+    pub file_hash: Bytes32,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Validator {
+    pub name: String,
+    pub public_key: Bytes32,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Gateway {
+    pub http_url: String,
+}
+
+impl NetworkDescription {
+    pub fn new(network: &Network) -> Self {
+        let file = network.get_file();
+        let validators = (file.validators.iter()).map(|entry| Validator {
+            name: entry.name.clone(),
+            public_key: Bytes32(entry.public_key),
+        });
+        let urls = file.gateways.iter().filter_map(|entry| entry.http_url.clone());
+        Self {
+            network_id: Bytes32(network.get_id().0),
+            version: file.version,
+            name: file.name.clone(),
+            address_prefix: file.address_prefix.into(),
+            epoch: Integer(file.epoch),
+            genesis: Genesis {
+                account_count: Integer(file.genesis.account_count),
+                supply: Amount(file.genesis.supply),
+                file_hash: Bytes32(file.genesis.file_hash),
+            },
+            validators: validators.collect(),
+            gateways: urls.map(|http_url| Gateway { http_url }).collect(),
+            indexers: file.indexers.clone(),
+        }
+    }
+}

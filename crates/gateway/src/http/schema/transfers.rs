@@ -1,0 +1,230 @@
+//! Transfers, certificates and results.
+
+use std::fmt::Display;
+
+use quorumpay_client::{Outcome, PendingReason, Refusal};
+use quorumpay_protocol::{self as protocol, FinalityProof, Memo, Network, Slot, codec};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Amount, Bytes32, FieldError, Integer, Signature, Votes};
+
+/// One credit of a transfer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Output {
+    /// A bech32m address.
+    pub recipient: String,
+    pub amount: Amount,
+    /// Up to 64 bytes in hexadecimal. The default is empty.
+    #[serde(default, with = "hex")]
+    #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2}){0,64}$")]
+    pub memo_hex: Vec<u8>,
+}
+
+/// An atomic debit of the sender and its credits.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Transfer {
+    /// A bech32m address.
+    pub sender: String,
+    pub sequence: Integer,
+    #[schema(min_items = 1, max_items = 4096)]
+    pub outputs: Vec<Output>,
+}
+
+impl Transfer {
+    pub fn new(network: &Network, transfer: &protocol::Transfer) -> Self {
+        let outputs = transfer.get_outputs().iter().map(|output| Output {
+            recipient: network.format_address(&output.recipient),
+            amount: Amount(output.amount),
+            memo_hex: output.memo.as_bytes().into(),
+        });
+        let Slot { sender, sequence } = transfer.get_slot();
+        let sender = network.format_address(sender);
+        Self { sender, sequence: Integer(*sequence), outputs: outputs.collect() }
+    }
+
+    pub fn parse(&self, network: &Network) -> Result<protocol::Transfer, FieldError> {
+        let sender = (network.parse_address(&self.sender))
+            .map_err(|error| FieldError::new("transfer.sender", error))?;
+        let outputs = self.outputs.iter().enumerate().map(|(index, output)| {
+            let add_field = |name, error: &dyn Display| {
+                FieldError::new(format!("transfer.outputs[{index}].{name}"), error)
+            };
+            Ok(protocol::Output {
+                recipient: (network.parse_address(&output.recipient))
+                    .map_err(|error| add_field("recipient", &error))?,
+                amount: output.amount.0,
+                memo: Memo::new(&output.memo_hex).map_err(|error| add_field("memo_hex", &error))?,
+            })
+        });
+        let outputs: protocol::Outputs = outputs.collect::<Result<_, _>>()?;
+        protocol::Transfer::new(Slot { sender, sequence: self.sequence.0 }, outputs)
+            .map_err(|error| FieldError::new("transfer.outputs", error))
+    }
+}
+
+/// A transfer and its sender's signature over the transfer id.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedTransfer {
+    pub transfer: Transfer,
+    pub signature: Signature,
+}
+
+impl SignedTransfer {
+    pub fn new(network: &Network, signed: &protocol::SignedTransfer) -> Self {
+        let transfer = Transfer::new(network, &signed.transfer);
+        Self { transfer, signature: Signature(signed.signature) }
+    }
+
+    pub fn parse(&self, network: &Network) -> Result<protocol::SignedTransfer, FieldError> {
+        let transfer = self.transfer.parse(network)?;
+        Ok(protocol::SignedTransfer { transfer, signature: self.signature.0 })
+    }
+}
+
+/// Proves that a transfer is final: its Merkle path in a batch, and that batch's votes.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Certificate {
+    pub transfer: Transfer,
+    pub leaf_count: u16,
+    pub index: u16,
+    pub path: Vec<Bytes32>,
+    /// Absent in a response to `votes=omit`. A request needs it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub votes: Option<Votes>,
+    /// The SHA-256 hash of the encoded votes, present in place of `votes`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub votes_id: Option<Bytes32>,
+}
+
+impl Certificate {
+    pub fn new(network: &Network, certificate: &protocol::Certificate) -> Self {
+        let votes = Votes::new(&codec::encode(&certificate.proof.votes));
+        Self { votes: Some(votes), ..Self::without_votes(network, certificate) }
+    }
+
+    pub(crate) fn without_votes(network: &Network, certificate: &protocol::Certificate) -> Self {
+        let FinalityProof { leaf_count, index, ref path, .. } = certificate.proof;
+        let transfer = Transfer::new(network, &certificate.transfer);
+        let path = path.iter().copied().map(Bytes32).collect();
+        Self { transfer, leaf_count, index, path, votes: None, votes_id: None }
+    }
+
+    /// Converts the certificate without verifying it.
+    pub fn parse(&self, network: &Network) -> Result<protocol::Certificate, FieldError> {
+        let votes = self.votes.as_ref().ok_or_else(|| FieldError::new("votes", "missing field"))?;
+        let proof = FinalityProof {
+            leaf_count: self.leaf_count,
+            index: self.index,
+            path: self.path.iter().map(|hash| hash.0).collect(),
+            votes: votes.decode().map_err(|error| FieldError::new("votes", error))?,
+        };
+        Ok(protocol::Certificate { transfer: self.transfer.parse(network)?, proof })
+    }
+}
+
+/// What became of a transfer. After `refused`, `pending` and `overloaded` the signed transfer stays
+/// valid: resend it, and sign nothing else for its sequence.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "result", rename_all = "snake_case")]
+pub enum TransferResult {
+    Final {
+        transfer_id: Bytes32,
+        certificate: Certificate,
+    },
+    /// Another transfer is final for the sequence. The id and the certificate are that one's.
+    Superseded {
+        transfer_id: Bytes32,
+        certificate: Certificate,
+    },
+    Invalid {
+        message: String,
+    },
+    Refused {
+        reason: RefusalCode,
+        /// With `equivocation`, the other transfer that the sender has signed.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        conflicting_transfer: Option<SignedTransfer>,
+    },
+    Pending {
+        reason: PendingCode,
+    },
+    Overloaded,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalCode {
+    InsufficientFunds,
+    Equivocation,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PendingCode {
+    NoQuorum,
+    SequenceGap,
+    AlreadyApplied,
+}
+
+impl From<PendingReason> for PendingCode {
+    fn from(reason: PendingReason) -> Self {
+        match reason {
+            PendingReason::NoQuorum | PendingReason::Unreachable => Self::NoQuorum,
+            PendingReason::SequenceGap => Self::SequenceGap,
+            PendingReason::AlreadyApplied => Self::AlreadyApplied,
+        }
+    }
+}
+
+impl From<PendingCode> for PendingReason {
+    fn from(code: PendingCode) -> Self {
+        match code {
+            PendingCode::NoQuorum => Self::NoQuorum,
+            PendingCode::SequenceGap => Self::SequenceGap,
+            PendingCode::AlreadyApplied => Self::AlreadyApplied,
+        }
+    }
+}
+
+impl TransferResult {
+    /// Converts the result without verifying its certificate or conflicting transfer.
+    pub fn parse(&self, network: &Network) -> Result<Outcome, FieldError> {
+        Ok(match self {
+            Self::Final { certificate, .. } => Outcome::Final(certificate.parse(network)?),
+            Self::Superseded { certificate, .. } => {
+                Outcome::Superseded(certificate.parse(network)?)
+            }
+            Self::Invalid { .. } => Outcome::Invalid,
+            Self::Refused { conflicting_transfer: Some(other), .. } => {
+                Outcome::Refused(Refusal::Equivocation(other.parse(network)?.into()))
+            }
+            Self::Refused { .. } => Outcome::Refused(Refusal::InsufficientFunds),
+            Self::Pending { reason } => Outcome::Pending((*reason).into()),
+            Self::Overloaded => Outcome::Overloaded,
+        })
+    }
+}
+
+/// Unrelated transfers, each of which gets its own result.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BulkRequest {
+    #[schema(max_items = 256)]
+    pub transfers: Vec<SignedTransfer>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct BulkResponse {
+    /// In the order of the request.
+    pub results: Vec<TransferResult>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct VotesResponse {
+    pub votes: Votes,
+}

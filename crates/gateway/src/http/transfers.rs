@@ -1,0 +1,238 @@
+//! The routes that submit transfers and certificates.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json,
+    extract::{
+        Path, Query, Request, State,
+        rejection::{PathRejection, QueryRejection},
+    },
+    http::{StatusCode, header::CACHE_CONTROL},
+    response::IntoResponse,
+};
+use futures::future::join_all;
+use quorumpay_client::{
+    CertifiedTransfer, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
+};
+use quorumpay_protocol::Network;
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    clients::Client,
+    problem::{Problem, ProblemCode},
+    routes::Api,
+    schema::{
+        BulkRequest, BulkResponse, Bytes32, Certificate, PendingCode, RefusalCode, SignedTransfer,
+        TransferResult, VotesResponse,
+    },
+};
+
+/// Keeps a response with full certificates near 1 MB at 40 validators.
+const MAX_BULK_TRANSFERS: usize = 256;
+/// The id of a set of votes is its hash.
+const IMMUTABLE: &str = "public, max-age=31536000, immutable";
+
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum VotesMode {
+    #[default]
+    Include,
+    Omit,
+}
+
+#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SubmitParameters {
+    /// With `omit`, a certificate has `votes_id` in place of `votes`.
+    #[serde(default)]
+    #[param(inline)]
+    votes: VotesMode,
+}
+
+/// Submit a transfer
+///
+/// Waits up to 2 seconds for its certificate. Submitting the same transfer again is always safe.
+#[utoipa::path(
+    post,
+    path = "/v1/transfers",
+    params(SubmitParameters),
+    request_body = SignedTransfer,
+    responses((status = OK, description = "The transfer is final", body = TransferResult)),
+)]
+pub async fn submit_transfer(
+    State(api): State<Arc<Api>>,
+    Extension(client): Extension<Arc<Client>>,
+    parameters: Result<Query<SubmitParameters>, QueryRejection>,
+    request: Request,
+) -> Result<Json<TransferResult>, Problem> {
+    let add_result = |problem: Problem| problem.with_result(TransferResult::Overloaded);
+    client.charge_operations(1).map_err(add_result)?;
+    let mode = parameters?.votes;
+    let signed = api.bodies.read_json(request).await?;
+    let result = execute_transfer(&api, &client, &signed, mode).await;
+    match describe_problem(&result) {
+        Some(problem) => Err(problem.with_result(result)),
+        None => Ok(Json(result)),
+    }
+}
+
+/// Submit unrelated transfers
+///
+/// Each transfer gets its own result. The request is not atomic.
+#[utoipa::path(
+    post,
+    path = "/v1/transfers/bulk",
+    params(SubmitParameters),
+    request_body = BulkRequest,
+    responses((status = OK, description = "A result for each transfer", body = BulkResponse)),
+)]
+pub async fn submit_transfers(
+    State(api): State<Arc<Api>>,
+    Extension(client): Extension<Arc<Client>>,
+    parameters: Result<Query<SubmitParameters>, QueryRejection>,
+    request: Request,
+) -> Result<Json<BulkResponse>, Problem> {
+    client.charge_operations(1)?;
+    let mode = parameters?.votes;
+    let BulkRequest { transfers } = api.bodies.read_json(request).await?;
+    let count = transfers.len();
+    if count > MAX_BULK_TRANSFERS {
+        let detail = format!("request has {count} transfers, the limit is {MAX_BULK_TRANSFERS}");
+        return Err(Problem::new(ProblemCode::TooLarge, detail));
+    }
+    client.charge_operations(count.saturating_sub(1))?;
+    let results = transfers.iter().map(|signed| execute_transfer(&api, &client, signed, mode));
+    Ok(Json(BulkResponse { results: join_all(results).await }))
+}
+
+/// Submit a certificate
+///
+/// Hands a certificate to every validator, so that its credits become spendable even if the payer
+/// and its gateway have vanished.
+#[utoipa::path(
+    post,
+    path = "/v1/certificates",
+    request_body = Certificate,
+    responses((status = NO_CONTENT, description = "A quorum has stored the certificate durably")),
+)]
+pub async fn submit_certificate(
+    State(api): State<Arc<Api>>,
+    Extension(client): Extension<Arc<Client>>,
+    request: Request,
+) -> Result<StatusCode, Problem> {
+    client.charge_operations(1)?;
+    let certificate: Certificate = api.bodies.read_json(request).await?;
+    let operation = Operation::SubmitCertificate(certificate.parse(client.get_network())?.into());
+    let extract = |reply| matches!(reply, Reply::Acknowledged).then_some(StatusCode::NO_CONTENT);
+    client.execute(operation, extract).await
+}
+
+/// Fetch a batch's votes
+///
+/// The gateway that returned a `votes_id` serves it for a limited time. After a 404, submit the
+/// transfer again without `votes=omit`.
+#[utoipa::path(
+    get,
+    path = "/v1/votes/{votes_id}",
+    params(("votes_id" = Bytes32, Path, description = "From a certificate without votes")),
+    responses((status = OK, description = "Cacheable forever", body = VotesResponse)),
+)]
+pub async fn get_votes(
+    State(api): State<Arc<Api>>,
+    Extension(client): Extension<Arc<Client>>,
+    id: Result<Path<Bytes32>, PathRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    client.charge_operations(1)?;
+    let Path(id) = id?;
+    let votes = api.votes.lock().find_votes(&id).ok_or_else(|| {
+        let detail = format!("this gateway does not hold the votes {}", hex::encode(id.0));
+        Problem::new(ProblemCode::NotFound, detail)
+    })?;
+    Ok(([(CACHE_CONTROL, IMMUTABLE)], Json(VotesResponse { votes })))
+}
+
+async fn execute_transfer(
+    api: &Api,
+    client: &Client,
+    signed: &SignedTransfer,
+    mode: VotesMode,
+) -> TransferResult {
+    let network = client.get_network();
+    let operation = match signed.parse(network) {
+        Ok(transfer) => Operation::Submit { transfer, notify_spendable: false },
+        Err(error) => return TransferResult::Invalid { message: error.to_string() },
+    };
+    let Reply::Outcome(outcome) = client.handle.execute(operation).await else {
+        // The gateway has stopped.
+        return TransferResult::Pending { reason: PendingCode::NoQuorum };
+    };
+    match outcome {
+        Outcome::Final(certified) => TransferResult::Final {
+            transfer_id: Bytes32(certified.get_id().0),
+            certificate: build_certificate(api, network, &certified, mode),
+        },
+        Outcome::Superseded(certified) => TransferResult::Superseded {
+            transfer_id: Bytes32(certified.get_id().0),
+            certificate: build_certificate(api, network, &certified, mode),
+        },
+        Outcome::Invalid => {
+            let message = format!("signature is not the sender's on network {}", network.get_id());
+            TransferResult::Invalid { message }
+        }
+        Outcome::Refused(Refusal::InsufficientFunds) => TransferResult::Refused {
+            reason: RefusalCode::InsufficientFunds,
+            conflicting_transfer: None,
+        },
+        Outcome::Refused(Refusal::Equivocation(other)) => TransferResult::Refused {
+            reason: RefusalCode::Equivocation,
+            conflicting_transfer: Some(SignedTransfer::new(network, &other)),
+        },
+        Outcome::Pending(reason) => TransferResult::Pending { reason: reason.into() },
+        Outcome::Overloaded => TransferResult::Overloaded,
+    }
+}
+
+fn build_certificate(
+    api: &Api,
+    network: &Network,
+    certified: &CertifiedTransfer,
+    mode: VotesMode,
+) -> Certificate {
+    let certificate = certified.to_certificate();
+    let encoded = api.votes.lock().encode_votes(&certificate.proof.votes);
+    let certificate = Certificate::without_votes(network, &certificate);
+    match mode {
+        VotesMode::Include => Certificate { votes: Some(encoded.votes), ..certificate },
+        VotesMode::Omit => Certificate { votes_id: Some(encoded.id), ..certificate },
+    }
+}
+
+/// Returns `None` for a final transfer.
+fn describe_problem(result: &TransferResult) -> Option<Problem> {
+    Some(match result {
+        TransferResult::Final { .. } => return None,
+        TransferResult::Superseded { .. } => {
+            Problem::new(ProblemCode::Superseded, "another transfer is final for the sequence")
+        }
+        TransferResult::Invalid { message } => Problem::new(ProblemCode::InvalidTransfer, message),
+        TransferResult::Refused { reason: RefusalCode::InsufficientFunds, .. } => {
+            Problem::new(ProblemCode::InsufficientFunds, Refusal::InsufficientFunds)
+        }
+        TransferResult::Refused { reason: RefusalCode::Equivocation, .. } => {
+            let detail = "the sender has signed `conflicting_transfer` for the same sequence";
+            Problem::new(ProblemCode::Equivocation, detail)
+        }
+        TransferResult::Pending { reason } => {
+            let code = match reason {
+                PendingCode::NoQuorum => ProblemCode::NoQuorum,
+                PendingCode::SequenceGap => ProblemCode::SequenceGap,
+                PendingCode::AlreadyApplied => ProblemCode::AlreadyApplied,
+            };
+            Problem::new(code, PendingReason::from(*reason))
+        }
+        TransferResult::Overloaded => Failure::Overloaded.into(),
+    })
+}
