@@ -64,9 +64,9 @@ impl Lookup {
 pub enum Finding {
     Certificate(CertifiedTransfer),
     Conflict(Box<SignedTransfer>),
-    /// The hinting validators have no evidence.
+    /// More than f hinting validators have no evidence.
     Nothing,
-    /// The queue was full, or the deadline passed.
+    /// The queue was full, the deadline passed, or too few validators answered.
     Shed,
 }
 
@@ -196,7 +196,7 @@ impl Lookups {
         let healthy = connected & health.get_healthy(now);
         let sources = if healthy.is_empty() { connected } else { healthy };
         let Some(validator) = sources.iter().nth(self.rotation / 2 % sources.len().max(1)) else {
-            return self.findings.push((first, Finding::Nothing));
+            return self.findings.push((first, Finding::Shed));
         };
         let mut lookups = vec![first];
         let request = match lookups[0].kind {

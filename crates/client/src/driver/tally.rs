@@ -125,11 +125,13 @@ impl Tally {
         }
     }
 
-    /// Returns the indexes that more than f validators accept. To refuse one is a sign of lag or of
-    /// dishonesty.
+    /// Returns the indexes that more than f validators accept and at most f refuse. To refuse one is
+    /// a sign of lag or of dishonesty, unlike refusing one half of an equivocation.
     pub fn get_supported_indexes(&self, committee: &Committee) -> IndexSet {
         let acceptances = self.count_acceptances(self.get_voters());
-        (0..self.leaf_count).filter(|i| acceptances[*i] > committee.get_max_faulty()).collect()
+        let max_faulty = committee.get_max_faulty();
+        let min_count = self.entries.len().saturating_sub(max_faulty).max(max_faulty + 1);
+        (0..self.leaf_count).filter(|index| acceptances[*index] >= min_count).collect()
     }
 
     /// Returns each uncertified index with its hints.

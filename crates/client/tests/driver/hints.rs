@@ -1,7 +1,7 @@
 //! Transfers that validators refuse, truthfully or not.
 
 use quorumpay_client::{Outcome, PendingReason, Refusal, Reply};
-use quorumpay_protocol::message::{RefusalReason, Request};
+use quorumpay_protocol::message::{RefusalReason, Rejection, Request};
 
 use crate::{
     scripted::{Behavior, INITIAL_BALANCE},
@@ -128,6 +128,28 @@ fn equivocations_are_refused_with_the_other_transfer_in_one_query() {
         assert_eq!(simulation.get_reply(tag), Reply::Outcome(refused));
     }
     assert_eq!(simulation.count_requests(is_lookup), 1);
+}
+
+#[test]
+fn equivocation_does_not_make_honest_validators_look_unhealthy() {
+    let mut simulation = Simulation::new(4);
+    let [locked, other] = [1, 2].map(|n| simulation.test.sign_transfer(0, 0, &[(1, n)]));
+    simulation.lock_transfer(0..2, &locked);
+    simulation.submit_transfer(&other);
+    simulation.run_for(10);
+    assert_eq!(simulation.driver.get_healthy(simulation.now).len(), 4);
+}
+
+#[test]
+fn shed_lookup_is_overloaded_and_not_a_missing_certificate() {
+    let mut simulation = Simulation::new(4);
+    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    simulation.apply_transfer(0..4, &transfer);
+    let tag = simulation.submit_transfer(&transfer);
+    simulation.run_for(1);
+    simulation.set_behavior(0..4, Behavior::Reject(Rejection::Overloaded));
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_reply(tag), Reply::Outcome(Outcome::Overloaded));
 }
 
 #[test]
