@@ -13,7 +13,7 @@ use quorumpay_protocol::{
 };
 
 use super::{
-    Purpose,
+    GRACE_PERIOD, Purpose,
     missing::{MissingRecord, MissingRecords, Stage},
     peer_archive::PeerArchive,
 };
@@ -22,9 +22,6 @@ use crate::{
     context::{Context, Reply},
 };
 
-/// A gateway's certificate reaches all validators within this time, so an earlier fetch would only
-/// race it. It exceeds the spread of one-way delays between regions, 75 ms.
-const GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// How long a request may block the head of a queue before that queue's peer serves the records.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// The bounds of a chunk's size. A truncated response leaves a gap that blocks all later chunks for

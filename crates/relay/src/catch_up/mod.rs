@@ -38,9 +38,12 @@ use crate::{
 
 /// The ids that one `ListRecords` request asks for.
 const PAGE_LENGTH: usize = MAX_LIST_LENGTH;
+/// A gateway's certificate reaches all validators within this time, so an earlier fetch would only
+/// race it. It exceeds the spread of one-way delays between regions, 75 ms.
+const GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// One peer is listed in each interval. Two thirds of the peers hold any certificate that a gateway
 /// delivered, so a missed one is usually noticed within two intervals.
-const ROTATION_INTERVAL: Duration = Duration::from_millis(25);
+const ROTATION_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval between pages of all backlogs together, and of all history searches together:
 /// 1.6 million ids/s. Catching up 2 million transfers/s from 27 peers lists about 0.5 million.
 const PAGE_INTERVAL: Duration = Duration::from_micros(2500);
@@ -148,7 +151,7 @@ impl CatchUp {
     }
 
     pub(crate) fn poll(&mut self, context: &mut Context) {
-        self.own_archive.poll(context, &self.missing);
+        self.own_archive.poll(context);
         if let Some(sync_time) = self.own_archive.get_sync_time() {
             self.transfer_records(context, sync_time);
             self.list_backlogs(context);
@@ -247,7 +250,10 @@ impl CatchUp {
         };
         match peer.archive.handle_list(&self.own_archive, &mut self.missing, &list, context.now) {
             ListOutcome::NothingMissing => {}
-            ListOutcome::RecordsQueued => peer.history.start_aligned_search(&peer.archive),
+            ListOutcome::RecordsQueued => {
+                self.own_archive.start_grace_period(context.now);
+                peer.history.start_aligned_search(&peer.archive);
+            }
             ListOutcome::CursorReset => {
                 context.record_peer_failure(reply.validator);
                 peer.history.forget_positions();

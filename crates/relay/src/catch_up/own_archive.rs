@@ -11,11 +11,14 @@ use quorumpay_protocol::{
     recovery::ArchiveCursor,
 };
 
-use super::{ArchiveRebuilt, PAGE_LENGTH, Purpose, missing::MissingRecords, window::IdWindow};
+use super::{
+    ArchiveRebuilt, GRACE_PERIOD, PAGE_LENGTH, Purpose, missing::MissingRecords, window::IdWindow,
+};
 use crate::context::{Context, Reply};
 
-/// The interval while some record is missing. It adds to the grace period.
-const BUSY_INTERVAL: Duration = Duration::from_millis(50);
+/// The interval after a failed request, and before the first one.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval while no grace period ends.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Phase {
@@ -35,8 +38,10 @@ pub(super) struct OwnArchive {
     /// other ids, or from long ago.
     acknowledged: Vec<RecordId>,
     is_listing: bool,
-    has_backlog: bool,
+    /// When the next request is due.
     list_time: Duration,
+    /// When the grace period of the newest missing record ends.
+    grace_end_time: Duration,
 }
 
 impl OwnArchive {
@@ -47,8 +52,8 @@ impl OwnArchive {
             window,
             acknowledged: Vec::new(),
             is_listing: false,
-            has_backlog: false,
-            list_time: now,
+            list_time: now + RETRY_INTERVAL,
+            grace_end_time: Duration::ZERO,
         }
     }
 
@@ -70,16 +75,23 @@ impl OwnArchive {
 
     pub(super) fn acknowledge_record(&mut self, id: RecordId) {
         self.acknowledged.push(id);
-        self.has_backlog = true;
+        self.list_time = Duration::ZERO;
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context, missing: &MissingRecords) {
-        let is_idle = self.get_sync_time().is_some() && missing.len() == 0;
-        let due_time = self.list_time + if is_idle { IDLE_INTERVAL } else { BUSY_INTERVAL };
-        if self.is_listing || !(self.has_backlog || context.is_due(due_time)) {
+    /// Schedules the request that shows whether the records listed at `now` have arrived in time.
+    pub(super) fn start_grace_period(&mut self, now: Duration) {
+        self.grace_end_time = now + GRACE_PERIOD;
+        self.list_time = self.list_time.min(self.grace_end_time);
+    }
+
+    pub(super) fn poll(&mut self, context: &mut Context) {
+        if self.is_listing || !context.is_due(self.list_time) {
             return;
         }
-        (self.is_listing, self.has_backlog, self.list_time) = (true, false, context.now);
+        self.is_listing = true;
+        let is_in_grace = self.grace_end_time > context.now;
+        self.list_time =
+            if is_in_grace { self.grace_end_time } else { context.now + IDLE_INTERVAL };
         let (start, limit) = match self.phase {
             Phase::Verifying => (self.cursor.record_count, 0),
             Phase::Loading(cursor) => (cursor.record_count, PAGE_LENGTH as u16),
@@ -99,7 +111,7 @@ impl OwnArchive {
         let Some(Response::RecordIds(RecordIds { start, ids, record_count })) = reply.response
         else {
             self.acknowledged.extend(acknowledged);
-            self.has_backlog = false;
+            self.list_time = reply.send_time + RETRY_INTERVAL;
             return Ok(());
         };
         let is_continuous = match self.phase {
@@ -112,7 +124,7 @@ impl OwnArchive {
         if let Phase::Verifying = self.phase {
             let record_count = self.window.restart(record_count);
             self.phase = Phase::Loading(ArchiveCursor { record_count, ..start });
-            self.has_backlog = true;
+            self.list_time = Duration::ZERO;
             return Ok(());
         }
         let mut cursor = start;
@@ -127,7 +139,8 @@ impl OwnArchive {
                 _ => self.cursor = cursor,
             }
             self.acknowledged.extend(acknowledged);
-            self.has_backlog = !ids.is_empty();
+            self.list_time =
+                if ids.is_empty() { reply.send_time + RETRY_INTERVAL } else { Duration::ZERO };
             return Ok(());
         }
         (self.phase, self.cursor) = (Phase::Following(reply.send_time), cursor);

@@ -158,11 +158,11 @@ fn history_beyond_the_id_window_is_listed_but_not_fetched() {
 }
 
 #[test]
-fn idle_relay_sends_under_50_requests_per_second() {
+fn idle_relay_sends_under_30_requests_per_second() {
     let mut cluster = Cluster::start(10);
     cluster.run_for(10 * SECOND);
     let count = cluster.requests.iter().filter(|sent| sent.relay == 0).count();
-    assert!(count < 500, "{count} requests in 10 s");
+    assert!(count < 300, "{count} requests in 10 s");
 }
 
 #[test]
