@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use quorumpay_gateway::http::HttpConfig;
 use quorumpay_protocol::{
     AddressPrefix, GatewayEntry, NetworkFile, SigningKey, ValidatorEntry, genesis::GenesisSummary,
 };
@@ -153,8 +154,12 @@ impl ProcessSetup {
         })
     }
 
-    pub fn write_gateway_config(&self, listen: SocketAddr) -> Result<()> {
-        self.write_config(toml! { listen = (listen.to_string()) })
+    pub fn write_gateway_config(&self, listen: SocketAddr, http: Option<HttpConfig>) -> Result<()> {
+        let mut config = toml! { listen = (listen.to_string()) };
+        if let Some(http) = http {
+            config.insert("http".into(), Value::try_from(http)?);
+        }
+        self.write_config(config)
     }
 
     fn write_config(&self, mut config: Table) -> Result<()> {

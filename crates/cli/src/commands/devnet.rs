@@ -108,19 +108,23 @@ fn print_ready(cluster: &LocalCluster, treasury: &Path, console: Console) -> std
             "log": process.get_log_path(),
         })
     });
+    let http_urls: Vec<_> =
+        file.gateways.iter().filter_map(|gateway| gateway.http_url.as_deref()).collect();
     let document = json!({
         "status": "ready",
         "network": network_path,
         "treasury": treasury,
+        "http_urls": http_urls,
         "processes": processes.collect::<Vec<_>>(),
     });
     let text = format!(
         "ready: {} validators with their relays and {} gateways; Ctrl-C stops them\n  \
-         network file     {}\n  treasury wallet  {}",
+         network file     {}\n  treasury wallet  {}\n  HTTP API         {}",
         file.validators.len(),
         file.gateways.len(),
         network_path.display(),
-        treasury.display()
+        treasury.display(),
+        http_urls.join(" ")
     );
     console.print_result(&document, text)
 }

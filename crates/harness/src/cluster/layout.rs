@@ -1,8 +1,13 @@
 //! Assigns each process of a local cluster its directory, key and addresses, and writes its files.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{
+    net::SocketAddr,
+    num::{NonZeroU32, NonZeroUsize},
+    path::PathBuf,
+};
 
 use anyhow::{Result, ensure};
+use quorumpay_gateway::http::HttpConfig;
 use quorumpay_protocol::{
     Network, NetworkError, NetworkFile, SigningKey,
     limits::{MAX_VALIDATORS, MIN_VALIDATORS},
@@ -27,6 +32,8 @@ pub(super) struct Layout<'a> {
     /// Each with the address on which it listens.
     validators: Vec<(Member, SocketAddr)>,
     gateways: Vec<(Member, SocketAddr)>,
+    /// The address of each gateway's HTTP API.
+    http_addresses: Vec<SocketAddr>,
     relays: Vec<Member>,
 }
 
@@ -40,6 +47,7 @@ impl<'a> Layout<'a> {
             |count| (0..count).map(|_| ports.reserve_address()).collect::<Result<Vec<_>>>();
         let validator_addresses = reserve_addresses(validator_count)?;
         let gateway_addresses = reserve_addresses(gateway_count)?;
+        let http_addresses = reserve_addresses(gateway_count)?;
         let mut create_members = |create_id: fn(usize) -> ProcessId, count| {
             let admin_addresses = reserve_addresses(count)?.into_par_iter().enumerate();
             let members = admin_addresses.map(|(index, admin)| {
@@ -58,6 +66,7 @@ impl<'a> Layout<'a> {
             options,
             validators: validators.into_iter().zip(validator_addresses).collect(),
             gateways: gateways.into_iter().zip(gateway_addresses).collect(),
+            http_addresses,
             relays: create_members(ProcessId::relay, validator_count)?,
         })
     }
@@ -87,8 +96,8 @@ impl<'a> Layout<'a> {
             })?;
             if is_new { validator.setup.initialize_validator() } else { Ok(()) }
         })?;
-        for (gateway, listen) in &self.gateways {
-            gateway.setup.write_gateway_config(*listen)?;
+        for ((gateway, listen), http_address) in self.gateways.iter().zip(&self.http_addresses) {
+            gateway.setup.write_gateway_config(*listen, Some(build_http_config(*http_address)))?;
         }
         // Written last, because its presence says that the validators are initialized.
         write_file(&network_path, &network.get_file().to_toml())?;
@@ -107,7 +116,21 @@ impl<'a> Layout<'a> {
         let describe =
             |(member, listen): &(Member, SocketAddr)| (member.key.public_key(), listen.to_string());
         let validators = self.validators.iter().map(describe);
-        build_network_file(self.options.genesis, validators, self.gateways.iter().map(describe))
+        let gateways = self.gateways.iter().map(describe);
+        let mut file = build_network_file(self.options.genesis, validators, gateways);
+        for (entry, address) in file.gateways.iter_mut().zip(&self.http_addresses) {
+            entry.http_url = Some(format!("http://{address}"));
+        }
+        file
+    }
+}
+
+/// All clients of a local cluster share the loopback address, so its limits are out of reach.
+fn build_http_config(listen: SocketAddr) -> HttpConfig {
+    HttpConfig {
+        max_client_connections: NonZeroUsize::new(1_000_000),
+        max_client_rate: NonZeroU32::new(100_000_000),
+        ..HttpConfig::new(listen)
     }
 }
 

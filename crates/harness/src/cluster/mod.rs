@@ -53,8 +53,8 @@ pub struct ClusterOptions {
     pub keys: KeySource,
     pub genesis_path: PathBuf,
     pub genesis: GenesisSummary,
-    /// The first of consecutive ports: validators, then gateways, then the administrative servers.
-    /// With `None` the kernel chooses free ports.
+    /// The first of consecutive ports: validators, gateways, their HTTP APIs, and then the
+    /// administrative servers. With `None` the kernel chooses free ports.
     pub base_port: Option<u16>,
     /// The faults that will be injected. Only what they may partition, delay or make dishonest gets
     /// a proxy.
