@@ -1,0 +1,129 @@
+//! The genesis ceremony, from the operators' keys to a payment on the new network.
+
+use std::fs;
+
+use serde_json::Value;
+use tokio::net::TcpSocket;
+
+use crate::shell::Shell;
+
+const BUILD: &str = "genesis build --network-name main --address-prefix qp --balances balances.csv";
+
+/// Writes the keys and the descriptor `INDEX.toml` of an operator, and returns its public keys.
+fn describe_operator(shell: &Shell, index: usize, endpoint: &str) -> Value {
+    let keys = shell.run_command(&format!("genesis keygen --key-directory keys-{index}"));
+    shell.run_command(&format!(
+        "genesis describe --key-directory keys-{index} --network-name main --name operator-{index} \
+         --endpoint {endpoint} --output {index}.toml"
+    ));
+    keys
+}
+
+fn create_address(shell: &Shell, wallet: &str) -> String {
+    let result = shell.run_command(&format!("wallet new --wallet {wallet} --address-prefix qp"));
+    result["address"].as_str().unwrap().into()
+}
+
+#[test]
+fn ceremony_creates_a_network_that_settles_payments() {
+    let shell = Shell::new();
+    // A bound socket that does not listen reserves its port for a server with SO_REUSEADDR.
+    let sockets = [(); 4].map(|()| TcpSocket::new_v4().unwrap());
+    let mut keys = Vec::new();
+    for (index, socket) in sockets.iter().enumerate() {
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        keys.push(describe_operator(&shell, index, &socket.local_addr().unwrap().to_string()));
+    }
+    let (treasury, shop) = (create_address(&shell, "treasury"), create_address(&shell, "shop"));
+    shell.write_file("balances.csv", format!("address,amount\n{treasury},1000\n{shop},5\n"));
+    let network = shell
+        .run_command(&format!("{BUILD} --output-directory devnet 0.toml 1.toml 2.toml 3.toml"));
+
+    let mut processes = Vec::new();
+    for (index, keys) in keys.iter().enumerate() {
+        let mut validators = network["validators"].as_array().unwrap().iter();
+        let position =
+            validators.position(|entry| entry["public_key"] == keys["validator_key"]).unwrap();
+        let (listen, relay_key) = (sockets[index].local_addr().unwrap(), &keys["relay_key"]);
+        let validator_config = format!(
+            "network = 'devnet/network.toml'\ngenesis = 'devnet/genesis.bin'\n\
+             key = 'keys-{index}/validator.key'\ndata_directory = 'data-{index}'\n\
+             listen = '{listen}'\nrelay_key = {relay_key}\nworker_threads = 1\n"
+        );
+        let relay_config = format!(
+            "network = 'devnet/network.toml'\nkey = 'keys-{index}/relay.key'\n\
+             validator = {position}\nstate_directory = 'relay-{index}'\n"
+        );
+        shell.write_file(&format!("validator-{index}.toml"), validator_config);
+        shell.write_file(&format!("relay-{index}.toml"), relay_config);
+        shell.run_command(&format!("validator init --config validator-{index}.toml"));
+        processes
+            .push(shell.spawn_command(&format!("validator run --config validator-{index}.toml")));
+        processes.push(shell.spawn_command(&format!("relay --config relay-{index}.toml")));
+    }
+    shell.run_command(&format!(
+        "wallet pay --wallet treasury --to {shop} --amount 20 --timeout 120"
+    ));
+    shell.wait_for_balance("shop", 25);
+}
+
+#[test]
+fn network_id_depends_on_keys_and_balances_alone() {
+    let shell = Shell::new();
+    (0..4)
+        .for_each(|index| drop(describe_operator(&shell, index, &format!("{index}.example:7000"))));
+    let (first, second) = (create_address(&shell, "first"), create_address(&shell, "second"));
+    shell.write_file("balances.csv", format!("address,amount\n{first},1000\n{second},5\n"));
+    let build = format!("{BUILD} --output-directory a 0.toml 1.toml 2.toml 3.toml");
+    let id = shell.run_command(&build)["network_id"].clone();
+    shell.write_file(
+        "balances.csv",
+        format!("Amount;Address\r\n5,00;{second}\r\n1.000,00;{first}\r\n"),
+    );
+    shell.run_command(&format!("{BUILD} --output-directory b 2.toml 0.toml 3.toml 1.toml"));
+    assert_eq!(shell.read_file("a/network.toml"), shell.read_file("b/network.toml"));
+
+    describe_operator(&shell, 0, "moved.example:7000");
+    let verify = format!(
+        "genesis verify --network a/network.toml --network-id {} 0.toml",
+        id.as_str().unwrap()
+    );
+    shell.expect_error(4, &verify);
+    shell.run_command("genesis update --network a/network.toml 0.toml");
+    shell.run_command(&verify);
+
+    shell.write_file("balances.csv", format!("address,amount\n{first},1000\n{second},6\n"));
+    assert!(shell.expect_error(3, &build).contains("another network"));
+    shell.run_command(&build.replace("directory a", "directory c"));
+    shell.expect_error(4, &verify.replace("a/network", "c/network"));
+    fs::copy(shell.get_path("c/genesis.bin"), shell.get_path("a/genesis.bin")).unwrap();
+    shell.expect_error(4, &verify);
+}
+
+#[test]
+fn invalid_descriptors_and_balances_are_refused() {
+    let shell = Shell::new();
+    let keys: Vec<_> = (0..5)
+        .map(|index| describe_operator(&shell, index, &format!("{index}.example:7000")))
+        .collect();
+    let address = create_address(&shell, "treasury");
+    shell.write_file("balances.csv", format!("address,amount\n{address},1\n"));
+    let build = format!("{BUILD} --output-directory out 0.toml 1.toml 2.toml");
+
+    assert!(shell.expect_error(3, &build).contains("3 validators"));
+    assert!(shell.expect_error(3, &format!("{build} 1.toml")).contains("same key"));
+    assert!(
+        shell
+            .expect_error(4, &format!("{build} 3.toml").replace("main", "test"))
+            .contains("for network")
+    );
+    let [own_key, other_key] = [3, 4].map(|index| keys[index]["validator_key"].as_str().unwrap());
+    for (original, forged) in [(own_key, other_key), ("3.example", "forged.example")] {
+        shell.write_file("forged.toml", shell.read_file("3.toml").replace(original, forged));
+        assert!(shell.expect_error(4, &format!("{build} forged.toml")).contains("has not signed"));
+    }
+    shell.write_file("balances.csv", format!("address,amount\n{address},1\n\n{address},2\n"));
+    assert!(shell.expect_error(3, &format!("{build} 3.toml")).contains("rows 2 and 4"));
+    assert!(!shell.get_path("out").exists());
+}

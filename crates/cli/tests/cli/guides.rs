@@ -1,0 +1,72 @@
+//! Runs the examples of the pages under docs/.
+//!
+//! A page's `sh` blocks form one Bash script, which runs beside a devnet in the directory `devnet`
+//! and must not fail. Each line of its `text` blocks must then match a line of the output, in order;
+//! `...` matches anything. Blocks in other languages, such as `console`, are not run.
+
+use std::{
+    env, fs,
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use crate::shell::{EXECUTABLE, Shell};
+
+#[test]
+fn cli_reference_runs() {
+    run_page("cli.md", &Shell::start_devnet());
+}
+
+#[test]
+fn genesis_guide_runs() {
+    run_page("guides/genesis.md", &Shell::new());
+}
+
+#[test]
+fn issuer_guide_runs() {
+    run_page("guides/issuer.md", &Shell::start_devnet());
+}
+
+#[test]
+fn payroll_guide_runs() {
+    run_page("guides/payroll.md", &Shell::start_devnet());
+}
+
+fn run_page(name: &str, shell: &Shell) {
+    let page =
+        fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(name))
+            .unwrap();
+    let script = extract_blocks(&page, "sh");
+    assert!(!script.is_empty(), "{name} has no sh block");
+    let executable_directory = Path::new(EXECUTABLE).parent().unwrap().display();
+    let result = Command::new("bash")
+        .args(["-euo", "pipefail", "-c", &format!("exec 2>&1\n{script}")])
+        .env("PATH", format!("{executable_directory}:{}", env::var("PATH").unwrap()))
+        .current_dir(shell.get_path(""))
+        .stdin(Stdio::null())
+        .output()
+        .unwrap();
+    let output = String::from_utf8_lossy(&result.stdout);
+    assert!(result.status.success(), "{name} failed:\n{output}");
+    let mut lines = output.lines();
+    for expected in extract_blocks(&page, "text").lines() {
+        assert!(
+            lines.any(|line| matches_pattern(line, expected)),
+            "{name} lacks {expected:?}:\n{output}"
+        );
+    }
+}
+
+fn extract_blocks(page: &str, language: &str) -> String {
+    let blocks = page.split("```").skip(1).step_by(2);
+    blocks.filter_map(|block| block.strip_prefix(language)?.strip_prefix('\n')).collect()
+}
+
+fn matches_pattern(line: &str, pattern: &str) -> bool {
+    let Some((prefix, rest)) = pattern.split_once("...") else { return line == pattern };
+    line.strip_prefix(prefix).is_some_and(|line| {
+        (0..=line.len())
+            .filter_map(|start| line.get(start..))
+            .any(|suffix| matches_pattern(suffix, rest))
+    })
+}

@@ -1,0 +1,7 @@
+//! Tests of the `quorumpay` binary, with real processes, sockets and files.
+
+mod genesis;
+mod guides;
+mod payroll;
+mod shell;
+mod wallet;

@@ -1,0 +1,112 @@
+//! `wallet payroll` against a devnet.
+
+use std::{collections::BTreeSet, fs, thread::sleep, time::Instant};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::shell::Shell;
+
+#[test]
+fn payroll_killed_at_random_points_pays_each_row_exactly_once() {
+    // Three transfers. All rows pay one account, whose credit count shows any repeat or omission.
+    const ROW_COUNT: u64 = 9000;
+    const RUN_COUNT: u64 = 5;
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("firm", 1_000_000);
+    let address = shell.create_wallet("staff");
+    let rows: String =
+        (0..ROW_COUNT).map(|index| format!("{address},1,employee {index}\n")).collect();
+    shell.write_file("payroll.csv", format!("address,amount,memo\n{rows}"));
+    let payroll = "wallet payroll payroll.csv --wallet firm --yes --results results.csv --run-id";
+    let start = Instant::now();
+    shell.run_command(&format!("{payroll} 0"));
+    let duration = start.elapsed();
+
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for run_id in 1..RUN_COUNT {
+        let payroll = format!("{payroll} {run_id}");
+        for _ in 0..4 {
+            let _process = shell.spawn_command(&payroll);
+            sleep(duration.mul_f64(random.random_range(0.0..0.8)));
+        }
+        if run_id % 2 == 0 {
+            shell.run_command("wallet resume --wallet firm");
+        }
+        shell.run_command(&payroll);
+        let results = shell.read_file("results.csv");
+        let payment_ids: BTreeSet<_> =
+            results.lines().filter_map(|line| Some(line.split_once("paid\",")?.1)).collect();
+        assert_eq!(payment_ids.len() as u64, ROW_COUNT);
+    }
+    let account = shell.wait_for_balance("staff", RUN_COUNT * ROW_COUNT);
+    assert_eq!(account["credit_count"], RUN_COUNT * ROW_COUNT);
+}
+
+#[test]
+fn saving_a_file_again_pays_nobody_twice() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("firm", 10_000);
+    let (ana, ben) = (shell.create_wallet("ana"), shell.create_wallet("ben"));
+    shell.write_file(
+        "first.csv",
+        format!("address,amount,memo\n{ana},1200.50,May\n{ben},7,=1+1\n{ana},1200.50,May\n"),
+    );
+    let resaved = format!(
+        "\u{feff}Salaries\r\nName;Memo;Amount;Address\r\nBen;=1+1;7,00;{ben}\r\n;;;\r\n\
+         Ana;May;1.200,50;{ana}\r\nAna; May ;1200,5;{}\r\n",
+        ana.to_uppercase()
+    );
+    shell.write_file("resaved.csv", &resaved);
+    shell.write_file("extended.csv", format!("{resaved}Ben;Bonus;3;{ben}\r\n"));
+    let payroll = "wallet payroll --wallet firm --yes";
+
+    let first =
+        shell.run_command(&format!("{payroll} first.csv --results results.csv --certificates out"));
+    assert_eq!((&first["paid"]["row_count"], &first["repeated_row_count"]), (&3.into(), &1.into()));
+    assert!(
+        shell
+            .read_file("results.csv")
+            .contains(&format!("3,\"{ben}\",7.000000,\"'=1+1\",\"paid\""))
+    );
+    assert_eq!(
+        shell.run_command(&format!("{payroll} resaved.csv"))["already_paid"]["row_count"],
+        3
+    );
+    assert!(shell.expect_error(10, &format!("{payroll} extended.csv")).contains("3 of the 4 rows"));
+    let extended = shell.run_command(&format!("{payroll} extended.csv --only-new-rows"));
+    assert_eq!(extended["paid"]["amount"], "3.000000");
+    shell.run_command(&format!("{payroll} resaved.csv --run-id June"));
+    shell.wait_for_balance("ana", 4802);
+    shell.wait_for_balance("ben", 17);
+
+    assert_eq!(fs::read_dir(shell.get_path("out")).unwrap().count(), 3);
+    let verified = shell.run_command(&format!("certificate verify out/row-3-{ben}.certificate"));
+    assert_eq!(verified["payments"].as_array().unwrap().len(), 1);
+    assert_eq!(verified["payments"][0]["amount"], "7.000000");
+}
+
+#[test]
+fn nothing_is_signed_before_validation_and_confirmation() {
+    let shell = Shell::start_devnet();
+    let address = shell.create_funded_wallet("firm", 10);
+    let write_amounts = |second| {
+        shell.write_file("p.csv", format!("address,amount\n{address},6\n{address},{second}\n"))
+    };
+    let payroll = "wallet payroll p.csv --wallet firm";
+
+    for (amount, cause) in
+        [("0", "row 3: the amount is zero"), ("1.000", "row 3: amount \"1.000\" is ambiguous")]
+    {
+        write_amounts(amount);
+        assert!(shell.expect_error(3, &format!("{payroll} --yes")).contains(cause));
+    }
+    write_amounts("5");
+    shell.expect_error(5, &format!("{payroll} --yes"));
+    shell.expect_error(5, &format!("{payroll} --dry-run"));
+    write_amounts("4");
+    shell.expect_error(11, payroll);
+    shell.expect_error(2, &format!("{payroll} --yes --results ./p.csv"));
+    assert_eq!(shell.run_command(&format!("{payroll} --dry-run"))["unpaid"]["amount"], "10.000000");
+    assert_eq!(shell.run_command("wallet resume --wallet firm")["next_sequence"], 0);
+}

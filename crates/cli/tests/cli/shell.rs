@@ -1,0 +1,140 @@
+//! Runs the `quorumpay` binary as a user does: in a working directory, beside a `devnet`.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use quorumpay_harness::cluster::spawn_child;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_quorumpay");
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A child process that is killed on drop, and when the test process ends.
+pub struct Background(pub Child);
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+/// A temporary working directory. `QUORUMPAY_NETWORK` is its `devnet/network.toml`.
+pub struct Shell {
+    /// The `devnet` process and its list of processes.
+    devnet: Option<(Background, Value)>,
+    directory: TempDir,
+}
+
+impl Shell {
+    pub fn new() -> Self {
+        Self { devnet: None, directory: TempDir::new().unwrap() }
+    }
+
+    /// Starts four validators. The funded wallet is `devnet/wallets/treasury`.
+    pub fn start_devnet() -> Self {
+        let mut shell = Self::new();
+        let mut command = shell.build_command("devnet --directory devnet");
+        let mut devnet = Background(spawn_child(command.stdout(Stdio::piped())).unwrap());
+        let line = BufReader::new(devnet.0.stdout.as_mut().unwrap()).lines().next();
+        let document: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
+        assert_eq!(document["status"], "ready", "{document}");
+        shell.devnet = Some((devnet, document["processes"].clone()));
+        shell
+    }
+
+    pub fn get_path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.get_path(name), contents).unwrap();
+    }
+
+    pub fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.get_path(name)).unwrap()
+    }
+
+    /// Returns `quorumpay --json` with `arguments`, which are separated by spaces.
+    pub fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(EXECUTABLE);
+        command.arg("--json").args(arguments.split_whitespace()).current_dir(self.directory.path());
+        command.env("QUORUMPAY_NETWORK", "devnet/network.toml").env_remove("QUORUMPAY_PASSPHRASE");
+        command.stdin(Stdio::null());
+        command
+    }
+
+    /// Runs a command that must succeed, and returns its result.
+    #[track_caller]
+    pub fn run_command(&self, arguments: &str) -> Value {
+        expect_exit_code(&mut self.build_command(arguments), 0)
+    }
+
+    /// Runs a command that must fail with `exit_code`, and returns its message.
+    #[track_caller]
+    pub fn expect_error(&self, exit_code: i32, arguments: &str) -> String {
+        let document = expect_exit_code(&mut self.build_command(arguments), exit_code);
+        document["error"]["message"].as_str().unwrap().into()
+    }
+
+    pub fn spawn_command(&self, arguments: &str) -> Background {
+        let mut command = self.build_command(arguments);
+        Background(spawn_child(command.stdout(Stdio::null()).stderr(Stdio::null())).unwrap())
+    }
+
+    /// Returns the address of a new wallet in the directory `name`.
+    pub fn create_wallet(&self, name: &str) -> String {
+        self.run_command(&format!("wallet new --wallet {name}"))["address"].as_str().unwrap().into()
+    }
+
+    /// Creates a wallet with `coins` from the treasury, and returns its address.
+    pub fn create_funded_wallet(&self, name: &str, coins: u64) -> String {
+        let address = self.create_wallet(name);
+        self.run_command(&format!(
+            "wallet pay --wallet devnet/wallets/treasury --to {address} --amount {coins}"
+        ));
+        self.wait_for_balance(name, coins);
+        address
+    }
+
+    /// Waits until the wallet `name` has exactly `coins`, and returns its account.
+    #[track_caller]
+    pub fn wait_for_balance(&self, name: &str, coins: u64) -> Value {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let account = self.run_command(&format!("wallet balance --wallet {name} --direct"));
+            if account["balance"] == format!("{coins}.000000") {
+                return account;
+            }
+            assert!(Instant::now() < deadline, "{name} has {account}, expected {coins}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    /// Sends `signal` to each process of the devnet whose name starts with `name_prefix`.
+    pub fn signal_processes(&self, name_prefix: &str, signal: Signal) {
+        let processes = self.devnet.as_ref().unwrap().1.as_array().unwrap().iter();
+        for process in
+            processes.filter(|process| process["name"].as_str().unwrap().starts_with(name_prefix))
+        {
+            let pid = Pid::from_raw(process["pid"].as_i64().unwrap() as i32).unwrap();
+            kill_process(pid, signal).unwrap();
+        }
+    }
+}
+
+/// Runs `command`, and returns the one JSON document that it prints.
+#[track_caller]
+pub fn expect_exit_code(command: &mut Command, exit_code: i32) -> Value {
+    let output = command.output().unwrap();
+    let (stdout, stderr) =
+        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert_eq!(output.status.code(), Some(exit_code), "{command:?}\n{stdout}{stderr}");
+    serde_json::from_str(&stdout).unwrap()
+}

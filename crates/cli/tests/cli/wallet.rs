@@ -1,0 +1,156 @@
+//! The wallet and certificate commands against a devnet.
+
+use std::{fs, process::Stdio, thread::sleep, time::Instant};
+
+use rustix::process::Signal;
+
+use crate::shell::{Shell, expect_exit_code};
+
+#[test]
+fn wallet_killed_at_any_point_pays_exactly_once() {
+    const KILL_COUNT: u32 = 20;
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    let pay = format!("wallet pay --wallet alice --to {} --amount 1", shell.create_wallet("bob"));
+    let start = Instant::now();
+    shell.run_command(&pay);
+    let duration = start.elapsed();
+
+    for index in 0..KILL_COUNT {
+        let pay = format!("{pay} --idempotency-key order-{index}");
+        let process = shell.spawn_command(&pay);
+        sleep(duration * index / KILL_COUNT);
+        drop(process);
+        let resumed = shell.run_command("wallet resume --wallet alice");
+        let result = shell.run_command(&pay);
+        assert_eq!(result["sequence"], index + 1);
+        // `resume` alone has made the payment, unless the kill preceded its first commit.
+        assert_eq!(result["is_repeat"], resumed["next_sequence"] == index + 2);
+    }
+    let account = shell.wait_for_balance("bob", (KILL_COUNT + 1).into());
+    assert_eq!(account["credit_count"], KILL_COUNT + 1);
+}
+
+#[test]
+fn new_payment_reports_the_pending_one_and_a_retry_is_not_a_second_payment() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    let pay = format!("wallet pay --wallet alice --to {}", shell.create_wallet("bob"));
+    shell.signal_processes("gateway", Signal::KILL);
+
+    assert!(
+        shell.expect_error(6, &format!("{pay} --amount 1 --timeout 1")).contains("wallet resume")
+    );
+    let retry = shell.run_command(&format!("{pay} --amount 1 --direct"));
+    assert_eq!(retry["is_repeat"], true);
+
+    shell.expect_error(6, &format!("{pay} --amount 2 --timeout 1"));
+    let other = shell.run_command(&format!("{pay} --amount 4 --direct"));
+    assert_eq!(
+        (&other["is_repeat"], &other["resumed"][0]["amount"]),
+        (&false.into(), &"2.000000".into())
+    );
+    assert_eq!(shell.wait_for_balance("bob", 7)["credit_count"], 3);
+}
+
+#[test]
+fn invalid_payments_have_distinct_exit_codes_and_sign_nothing() {
+    let shell = Shell::start_devnet();
+    let address = shell.create_funded_wallet("alice", 10);
+    let pay = format!("wallet pay --wallet alice --to {address}");
+    shell.expect_error(2, &pay);
+    for arguments in
+        ["q --amount 1", " --amount 0", " --amount -1", " --amount 1,50", " --amount 0.0000001"]
+    {
+        shell.expect_error(3, &format!("{pay}{arguments}"));
+    }
+    shell.expect_error(3, &format!("{pay} --amount 1 --memo {}", "m".repeat(65)));
+    shell.expect_error(1, &format!("{pay} --amount 1 --certificate missing/out"));
+    shell.expect_error(5, &format!("{pay} --amount 10.000001"));
+    shell.expect_error(3, "wallet new --wallet alice");
+
+    assert_eq!(shell.run_command(&format!("{pay} --amount 1 --idempotency-key a"))["sequence"], 0);
+    shell.expect_error(10, &format!("{pay} --amount 2 --idempotency-key a"));
+    let _lock = quorumpay_storage::FileLock::acquire(shell.get_path("alice")).unwrap();
+    shell.expect_error(8, &format!("{pay} --amount 1"));
+}
+
+#[test]
+fn certificate_verifies_only_unchanged_and_for_the_expected_payment() {
+    let shell = Shell::start_devnet();
+    let (alice, bob) = (shell.create_funded_wallet("alice", 10), shell.create_wallet("bob"));
+    let pay = format!(
+        "wallet pay --wallet alice --to {bob} --amount 2.5 --memo order-7 --idempotency-key a"
+    );
+    let payment = shell.run_command(&format!("{pay} --certificate first"));
+    shell.run_command(&format!("{pay} --certificate second"));
+    let mut bytes = fs::read(shell.get_path("first")).unwrap();
+    assert_eq!(bytes, fs::read(shell.get_path("second")).unwrap());
+
+    let result = shell
+        .run_command(&format!("certificate verify first --to {bob} --amount 2.50 --memo order-7"));
+    assert_eq!(
+        (&result["transfer_id"], &result["from"]),
+        (&payment["transfer_id"], &alice.as_str().into())
+    );
+    for expectation in [&format!("--to {alice}"), "--amount 2.51", "--memo order-8"] {
+        shell.expect_error(4, &format!("certificate verify first {expectation}"));
+    }
+    shell.run_command("wallet receive first --wallet bob");
+    shell.expect_error(4, "wallet receive first --wallet alice");
+
+    *bytes.last_mut().unwrap() ^= 1;
+    for changed in [&bytes[..], &bytes[..100], b""] {
+        shell.write_file("changed", changed);
+        shell.expect_error(4, "certificate verify changed");
+    }
+}
+
+#[test]
+fn outdated_copy_and_exported_key_pay_only_after_a_restore() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    let pay = format!("wallet pay --to {} --amount 1 --wallet", shell.create_wallet("bob"));
+    fs::create_dir(shell.get_path("copy")).unwrap();
+    for name in ["wallet.toml", "key.pem", "state.redb"] {
+        fs::copy(shell.get_path("alice").join(name), shell.get_path("copy").join(name)).unwrap();
+    }
+    shell.run_command(&format!("{pay} alice"));
+    shell.run_command(&format!("{pay} alice"));
+
+    shell.expect_error(9, &format!("{pay} copy"));
+    shell.expect_error(9, "wallet resume --wallet copy");
+    assert_eq!(shell.run_command("wallet restore --wallet copy --yes")["next_sequence"], 2);
+    assert_eq!(shell.run_command(&format!("{pay} copy"))["sequence"], 2);
+
+    let run_with_passphrase = |passphrase, exit_code, arguments: &str| {
+        expect_exit_code(
+            shell.build_command(arguments).env("QUORUMPAY_PASSPHRASE", passphrase),
+            exit_code,
+        )
+    };
+    run_with_passphrase("secret", 0, "wallet export --wallet alice --key-file alice.pem --encrypt");
+    shell.signal_processes("validator-3", Signal::KILL);
+    let restore = "wallet restore --wallet new --key-file alice.pem";
+    run_with_passphrase("wrong", 12, restore);
+    run_with_passphrase("secret", 11, restore);
+    run_with_passphrase("secret", 9, &format!("{pay} new"));
+    run_with_passphrase("secret", 0, &format!("{restore} --yes"));
+    shell.expect_error(12, &format!("{pay} new"));
+    assert_eq!(run_with_passphrase("secret", 0, &format!("{pay} new"))["sequence"], 3);
+    shell.wait_for_balance("bob", 4);
+}
+
+#[test]
+fn closed_standard_output_is_not_an_error() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let shell = Shell::new();
+    let output = shell
+        .build_command("completions bash")
+        .stdout(writer)
+        .stderr(Stdio::piped())
+        .output()
+        .unwrap();
+    assert_eq!((output.status.code(), output.stderr), (Some(0), Vec::new()));
+}
