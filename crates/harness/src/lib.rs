@@ -2,9 +2,11 @@
 
 pub mod accounts;
 pub mod audit;
+pub mod byzantine;
 pub mod cluster;
 pub mod deployment;
 pub mod expectation;
+pub mod faults;
 pub mod process_id;
 pub mod status;
 pub mod workload;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use quorumpay_client::ValidatorConnection;
 use quorumpay_protocol::{
@@ -11,10 +11,11 @@ use quorumpay_protocol::{
     recovery::Phase,
 };
 use serde::Serialize;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Covers an intercontinental round trip and a slow commit many times over.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(20);
 
 /// Returns the response to `request`, which is resent while the validator sheds load.
@@ -112,6 +113,24 @@ pub async fn fetch_network_status(network: &Network) -> NetworkStatus {
         tolerated_failures: voting_count as i64 - committee.get_quorum() as i64,
         applied_count,
         validators: validators.collect(),
+    }
+}
+
+/// Waits until every validator votes, and all have applied the same number of transfers.
+pub async fn wait_until_current(network: &Network, limit: Duration) -> Result<NetworkStatus> {
+    let deadline = Instant::now() + limit;
+    loop {
+        let status = fetch_network_status(network).await;
+        let is_current = |own: Status| is_voting(&own) && own.applied_count == status.applied_count;
+        match status.validators.iter().find(|entry| !entry.status.is_some_and(is_current)) {
+            None => return Ok(status),
+            Some(entry) => ensure!(
+                Instant::now() < deadline,
+                "a validator has not reached {} transfers after {limit:?}: {entry:?}",
+                status.applied_count
+            ),
+        }
+        sleep(POLL_INTERVAL).await;
     }
 }
 

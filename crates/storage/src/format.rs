@@ -44,11 +44,7 @@ pub fn encode_envelope(magic: Magic, body: &impl BorshSerialize) -> Vec<u8> {
 }
 
 /// Decodes the envelope at the start of `bytes`, which were read from `file`.
-pub fn decode_envelope<T: BorshDeserialize>(
-    magic: Magic,
-    file: &str,
-    bytes: &[u8],
-) -> Result<T> {
+pub fn decode_envelope<T: BorshDeserialize>(magic: Magic, file: &str, bytes: &[u8]) -> Result<T> {
     let new_corrupt = || StorageError::new_corrupt(file, 0);
     let mut rest = bytes;
     let (actual_magic, version, body_length) =

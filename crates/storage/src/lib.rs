@@ -47,6 +47,6 @@ pub use error::{Result, StorageError};
 pub use format::{MAX_PAYLOAD_SIZE, Magic, decode_envelope, encode_envelope};
 pub use log::{
     Durable, Integrity, Log, LogConfig, LogDisks, LogPosition, LossReason, Replay,
-    SegmentAllocator, Uncommitted,
+    SegmentAllocator, Uncommitted, WATERMARK_NAME,
 };
 pub use snapshot::{SnapshotReader, SnapshotWriter};

@@ -1,6 +1,7 @@
 //! One module for each command, with an `Arguments` type and a `run` function.
 
 mod audit;
+mod byzantine;
 mod certificate;
 mod completions;
 mod devnet;
@@ -36,6 +37,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Compare the validators' accounts with each other and with the supply.
     Audit(audit::Arguments),
+    /// Run a validator that lies, in the place of `validator run`. For test networks only.
+    Byzantine(byzantine::Arguments),
     /// Print a shell completion script.
     Completions(completions::Arguments),
 }
@@ -52,6 +55,7 @@ impl Command {
             Self::Devnet(arguments) => devnet::run(arguments, console),
             Self::Status(arguments) => status::run(arguments, console),
             Self::Audit(arguments) => audit::run(arguments, console),
+            Self::Byzantine(arguments) => byzantine::run(arguments),
             Self::Completions(arguments) => completions::run(arguments, console),
         }
     }

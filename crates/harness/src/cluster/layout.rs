@@ -3,7 +3,6 @@
 use std::{
     net::SocketAddr,
     num::{NonZeroU32, NonZeroUsize},
-    path::PathBuf,
 };
 
 use anyhow::{Result, ensure};
@@ -14,10 +13,12 @@ use quorumpay_protocol::{
 };
 use rayon::prelude::*;
 
-use super::{ClusterOptions, NETWORK_FILE_NAME, Process, ports::Ports};
+use super::{ClusterOptions, NETWORK_FILE_NAME, Process, links::Links, ports::Ports};
 use crate::{
     deployment::{ProcessSetup, ValidatorSetup, build_network_file, write_file},
+    faults::is_possible_target,
     process_id::ProcessId,
+    workload::{Fault, FaultKind, Role},
 };
 
 /// One process before it starts.
@@ -71,9 +72,18 @@ impl<'a> Layout<'a> {
         })
     }
 
-    /// Writes all configuration files, and initializes the validators of a new network.
-    pub fn write_files(&self) -> Result<Network> {
-        let network = Network::new(self.build_network_file())?;
+    /// Returns the network in which each endpoint is the process's own.
+    pub fn build_direct_network(&self) -> Result<Network> {
+        Ok(Network::new(self.build_network_file(|_, address| Ok(address))?)?)
+    }
+
+    /// Writes all configuration files, and initializes the validators of a new network. Returns the
+    /// network as a client sees it.
+    pub fn write_files(&mut self, links: &mut Links) -> Result<Network> {
+        let mut router = Router { faults: &self.options.faults, links };
+        let file =
+            self.build_network_file(|target, address| router.route(None, target, address))?;
+        let network = Network::new(file)?;
         let network_path = self.options.directory.join(NETWORK_FILE_NAME);
         let is_new = !network_path.exists();
         ensure!(
@@ -81,47 +91,131 @@ impl<'a> Layout<'a> {
             "{} describes a network with other validators or another genesis",
             network_path.display()
         );
-        let gateway_keys = self.gateways.iter().map(|(gateway, _)| gateway.key.public_key());
-        let gateway_keys: Vec<_> = gateway_keys.collect();
-        let hosts = self.validators.par_iter().zip(&self.relays);
-        hosts.try_for_each(|((validator, listen), relay)| {
-            relay.setup.write_relay_config(relay.id.index, *listen)?;
-            validator.setup.write_validator_config(&ValidatorSetup {
-                genesis: self.options.genesis_path.clone(),
-                data_directory: get_data_directory(&validator.setup),
-                archive_directory: None,
-                listen: *listen,
-                relay_key: relay.key.public_key(),
-                gateway_keys: gateway_keys.clone(),
-            })?;
-            if is_new { validator.setup.initialize_validator() } else { Ok(()) }
-        })?;
-        for ((gateway, listen), http_address) in self.gateways.iter().zip(&self.http_addresses) {
+        self.write_validators(is_new)?;
+        let addresses: Vec<_> = self.validators.iter().map(|(_, listen)| *listen).collect();
+        for ((gateway, listen), http_address) in self.gateways.iter_mut().zip(&self.http_addresses)
+        {
+            router.reroute_member(gateway, &network, &addresses)?;
             gateway.setup.write_gateway_config(*listen, Some(build_http_config(*http_address)))?;
+        }
+        for (index, relay) in self.relays.iter_mut().enumerate() {
+            router.reroute_member(relay, &network, &addresses)?;
+            let own =
+                router.route(Some(relay.id), ProcessId::validator(index), addresses[index])?;
+            relay.setup.write_relay_config(index, own)?;
         }
         // Written last, because its presence says that the validators are initialized.
         write_file(&network_path, &network.get_file().to_toml())?;
         Ok(network)
     }
 
-    pub fn into_processes(self) -> Vec<Process> {
+    pub fn into_processes(self) -> Result<Vec<Process>> {
+        let ClusterOptions { executable, faults, .. } = self.options;
         let servers = self.validators.into_iter().chain(self.gateways).map(|(member, _)| member);
-        let members = servers.chain(self.relays);
-        members
-            .map(|member| Process::new(member.id, &self.options.executable, member.setup))
-            .collect()
+        let processes = servers.chain(self.relays).map(|Member { id, setup, .. }| {
+            let is_byzantine = |kind| matches!(kind, FaultKind::Byzantine { .. });
+            let process =
+                Process::new(id, executable, setup, is_possible_target(faults, id, is_byzantine));
+            // An earlier run in this directory may have left a behavior.
+            process.set_behavior(None).map(|()| process)
+        });
+        processes.collect()
     }
 
-    fn build_network_file(&self) -> NetworkFile {
-        let describe =
-            |(member, listen): &(Member, SocketAddr)| (member.key.public_key(), listen.to_string());
-        let validators = self.validators.iter().map(describe);
-        let gateways = self.gateways.iter().map(describe);
+    fn write_validators(&self, is_new: bool) -> Result<()> {
+        let gateway_keys = self.gateways.iter().map(|(gateway, _)| gateway.key.public_key());
+        let gateway_keys: Vec<_> = gateway_keys.collect();
+        let hosts = self.validators.par_iter().zip(&self.relays);
+        hosts.try_for_each(|((validator, listen), relay)| {
+            validator.setup.write_validator_config(&ValidatorSetup {
+                genesis: self.options.genesis_path.clone(),
+                data_directory: validator.setup.directory.join("data"),
+                archive_directory: None,
+                listen: *listen,
+                relay_key: relay.key.public_key(),
+                gateway_keys: gateway_keys.clone(),
+            })?;
+            if is_new { validator.setup.initialize_validator() } else { Ok(()) }
+        })
+    }
+
+    /// `route` turns the address on which a process listens into its endpoint.
+    fn build_network_file(
+        &self,
+        mut route: impl FnMut(ProcessId, SocketAddr) -> Result<SocketAddr>,
+    ) -> Result<NetworkFile> {
+        let mut describe = |(member, listen): &(Member, SocketAddr)| {
+            Ok((member.key.public_key(), route(member.id, *listen)?.to_string()))
+        };
+        let validators: Vec<_> =
+            self.validators.iter().map(&mut describe).collect::<Result<_>>()?;
+        let gateways: Vec<_> = self.gateways.iter().map(describe).collect::<Result<_>>()?;
         let mut file = build_network_file(self.options.genesis, validators, gateways);
-        for (entry, address) in file.gateways.iter_mut().zip(&self.http_addresses) {
-            entry.http_url = Some(format!("http://{address}"));
+        for (index, (entry, address)) in
+            file.gateways.iter_mut().zip(&self.http_addresses).enumerate()
+        {
+            entry.http_url =
+                Some(format!("http://{}", route(ProcessId::gateway(index), *address)?));
         }
-        file
+        Ok(file)
+    }
+}
+
+/// Puts a proxy on exactly those connections that a fault may partition or delay.
+struct Router<'a> {
+    faults: &'a [Fault],
+    links: &'a mut Links,
+}
+
+impl Router<'_> {
+    /// Returns the endpoint at which `source`, or any client, reaches `target` at `address`.
+    fn route(
+        &mut self,
+        source: Option<ProcessId>,
+        target: ProcessId,
+        address: SocketAddr,
+    ) -> Result<SocketAddr> {
+        let ends = match source {
+            // A validator and its relay are one host, whose own traffic crosses no network.
+            Some(relay) if relay == ProcessId::relay(target.index) => vec![relay],
+            _ => [source.map(list_host_ends).unwrap_or_default(), vec![target]].concat(),
+        };
+        let ends = ends.into_iter().filter(|end| self.is_impairable(*end)).collect();
+        self.links.create_link(address, ends)
+    }
+
+    /// Gives a gateway or relay a network file of its own if a fault may affect its connections to
+    /// all validators, which listen at `addresses`.
+    fn reroute_member(
+        &mut self,
+        member: &mut Member,
+        network: &Network,
+        addresses: &[SocketAddr],
+    ) -> Result<()> {
+        if !list_host_ends(member.id).into_iter().any(|end| self.is_impairable(end)) {
+            return Ok(());
+        }
+        let mut file = network.get_file().clone();
+        for (index, (entry, address)) in file.validators.iter_mut().zip(addresses).enumerate() {
+            let endpoint = self.route(Some(member.id), ProcessId::validator(index), *address)?;
+            entry.endpoint = endpoint.to_string();
+        }
+        member.setup.network = member.setup.directory.join(NETWORK_FILE_NAME);
+        write_file(&member.setup.network, &file.to_toml())
+    }
+
+    fn is_impairable(&self, process: ProcessId) -> bool {
+        let is_network_fault =
+            |kind| matches!(kind, FaultKind::Partition | FaultKind::Delay { .. });
+        is_possible_target(self.faults, process, is_network_fault)
+    }
+}
+
+/// Returns the processes whose impairment affects the outbound connections of `source`.
+fn list_host_ends(source: ProcessId) -> Vec<ProcessId> {
+    match source.role {
+        Role::Relay => vec![source, ProcessId::validator(source.index)],
+        _ => vec![source],
     }
 }
 
@@ -132,8 +226,4 @@ fn build_http_config(listen: SocketAddr) -> HttpConfig {
         max_client_rate: NonZeroU32::new(100_000_000),
         ..HttpConfig::new(listen)
     }
-}
-
-pub(super) fn get_data_directory(validator: &ProcessSetup) -> PathBuf {
-    validator.directory.join("data")
 }

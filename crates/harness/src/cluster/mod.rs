@@ -5,6 +5,7 @@
 
 mod admin;
 mod layout;
+mod links;
 mod parent;
 mod ports;
 mod process;
@@ -16,22 +17,27 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
 use quorumpay_protocol::{Network, genesis::GenesisSummary};
 use quorumpay_storage::FileLock;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::{layout::Layout, ports::Ports};
+pub(crate) use self::ports::Ports;
+use self::{layout::Layout, links::Links};
 pub use self::{
+    links::Impairment,
     parent::{bind_to_parent, spawn_child},
     process::Process,
     usage::Usage,
 };
 use crate::{
     deployment::{KeySource, create_directory},
+    faults::assign_targets,
     process_id::ProcessId,
-    workload::Fault,
+    workload::{Fault, Role},
 };
 
 /// The name of the network file in a cluster's directory.
@@ -40,6 +46,7 @@ pub const NETWORK_FILE_NAME: &str = "network.toml";
 /// Covers 40 validators that load 40 million accounts each on one machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECTED_VALIDATORS_METRIC: &str = "quorumpay_gateway_connected_validators";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What [`LocalCluster::start`] starts.
@@ -59,6 +66,8 @@ pub struct ClusterOptions {
     /// The faults that will be injected. Only what they may partition, delay or make dishonest gets
     /// a proxy.
     pub faults: Vec<Fault>,
+    /// Seeds the choice of the faults' targets.
+    pub fault_seed: u64,
 }
 
 impl ClusterOptions {
@@ -80,31 +89,45 @@ impl ClusterOptions {
             genesis,
             base_port: None,
             faults: Vec::new(),
+            fault_seed: 0,
         }
+    }
+
+    fn count_processes(&self, role: Role) -> usize {
+        if role == Role::Gateway { self.gateway_count } else { self.validator_count }
     }
 }
 
 /// The running processes. They end when this value is dropped, or when this process ends.
 pub struct LocalCluster {
+    options: ClusterOptions,
     network: Arc<Network>,
+    direct_network: Network,
     network_path: PathBuf,
     processes: Vec<Process>,
+    links: Links,
     _ports: Ports,
     _lock: FileLock,
 }
 
 impl LocalCluster {
     /// Starts every process, and waits until all validators vote and the gateways are connected.
-    pub async fn start(options: ClusterOptions) -> Result<Self> {
+    pub async fn start(mut options: ClusterOptions) -> Result<Self> {
         quorumpay_service::raise_open_file_limit()?;
         create_directory(&options.directory)?;
         let lock = FileLock::acquire(&options.directory)?;
-        let mut ports = Ports::new(options.base_port);
-        let layout = Layout::create(&options, &mut ports)?;
+        let mut rng = ChaCha8Rng::seed_from_u64(options.fault_seed);
+        options.faults =
+            assign_targets(&options.faults, |role| options.count_processes(role), &mut rng);
+        let (mut ports, mut links) = (Ports::new(options.base_port), Links::default());
+        let mut layout = Layout::create(&options, &mut ports)?;
         let cluster = Self {
-            network: Arc::new(layout.write_files()?),
+            direct_network: layout.build_direct_network()?,
+            network: Arc::new(layout.write_files(&mut links)?),
             network_path: options.directory.join(NETWORK_FILE_NAME),
-            processes: layout.into_processes(),
+            processes: layout.into_processes()?,
+            options,
+            links,
             _ports: ports,
             _lock: lock,
         };
@@ -116,6 +139,16 @@ impl LocalCluster {
     /// Returns the network as a client sees it.
     pub fn get_network(&self) -> &Arc<Network> {
         &self.network
+    }
+
+    /// Returns the network with the processes' own endpoints, which no partition or delay affects.
+    pub fn get_direct_network(&self) -> &Network {
+        &self.direct_network
+    }
+
+    /// Returns the options, in which some faults have had their targets drawn.
+    pub fn get_options(&self) -> &ClusterOptions {
+        &self.options
     }
 
     pub fn get_network_path(&self) -> &Path {
@@ -135,32 +168,38 @@ impl LocalCluster {
         process.unwrap_or_else(|| panic!("the cluster has no {id}"))
     }
 
-    /// Returns the data directory of the validator at `index`.
-    pub fn get_data_directory(&self, index: usize) -> PathBuf {
-        layout::get_data_directory(self.get_process(ProcessId::validator(index)).get_setup())
-    }
-
-    /// Waits until every process that is running is ready. A relay is ready when its validator is.
+    /// Waits until every process that is running is ready, and every gateway is connected to every
+    /// validator that is running.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let deadline = Instant::now() + READY_TIMEOUT;
-        let is_running = |id| self.get_process(id).get_pid().is_some();
         for process in &self.processes {
-            let id = process.get_id();
-            if id == ProcessId::relay(id.index) && !is_running(ProcessId::validator(id.index)) {
-                continue;
-            }
-            while is_running(id)
-                && let Err(reason) = process.check_ready().await
-            {
+            while let Err(reason) = self.check_ready(process).await {
                 self.check_processes()?;
                 if Instant::now() >= deadline {
-                    let log = process.describe_log();
+                    let (id, log) = (process.get_id(), process.describe_log());
                     bail!("{id} is not ready after {READY_TIMEOUT:?} ({reason}); {log}");
                 }
                 sleep(POLL_INTERVAL).await;
             }
         }
         self.check_processes()
+    }
+
+    async fn check_ready(&self, process: &Process) -> Result<()> {
+        let is_up =
+            |index: &usize| self.get_process(ProcessId::validator(*index)).get_pid().is_some();
+        match process.get_id() {
+            _ if process.get_pid().is_none() => Ok(()),
+            // A relay is ready only when its validator is.
+            ProcessId { role: Role::Relay, index } if !is_up(&index) => Ok(()),
+            ProcessId { role: Role::Gateway, .. } => {
+                let expected = (0..self.options.validator_count).filter(is_up).count();
+                let connected = process.fetch_metric(CONNECTED_VALIDATORS_METRIC).await?;
+                ensure!(connected as usize == expected, "connected to {connected} of {expected}");
+                Ok(())
+            }
+            _ => process.check_ready().await,
+        }
     }
 
     /// Fails, with the end of its log, if a process has exited without being told to.
@@ -178,6 +217,17 @@ impl LocalCluster {
     pub async fn sample_usage(&self) -> Vec<(ProcessId, Usage)> {
         let sample = async |process: &Process| (process.get_id(), process.sample_usage().await);
         join_all(self.processes.iter().map(sample)).await
+    }
+
+    /// Partitions or delays a possible target of such a fault in the options. For a validator, that
+    /// includes its relay's traffic with the other validators.
+    pub fn set_impairment(&self, process: ProcessId, impairment: Impairment) {
+        self.links.set_impairment(process, impairment);
+    }
+
+    /// Returns the part of this process's CPU time that partitions and delays have cost.
+    pub fn get_proxy_cpu_time(&self) -> Duration {
+        links::read_cpu_time().unwrap_or_default()
     }
 
     /// Shuts every process down gracefully. Fails if one has exited before, or has to be killed.

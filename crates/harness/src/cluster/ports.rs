@@ -9,7 +9,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Context, Result};
 use tokio::net::TcpSocket;
 
-pub(super) struct Ports {
+pub(crate) struct Ports {
     /// The next port of a fixed range, or `None` to let the kernel choose.
     next_port: Option<u32>,
     reservations: Vec<TcpSocket>,

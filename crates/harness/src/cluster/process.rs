@@ -17,7 +17,12 @@ use super::{
     admin::{fetch_page, sum_metric},
     parent::spawn_child,
 };
-use crate::{deployment::ProcessSetup, process_id::ProcessId, workload::Role};
+use crate::{
+    byzantine::write_behavior_file,
+    deployment::ProcessSetup,
+    process_id::ProcessId,
+    workload::{Behavior, Role},
+};
 
 const LOG_TAIL_LINES: usize = 15;
 const FAILURE_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -28,6 +33,8 @@ pub struct Process {
     id: ProcessId,
     executable: PathBuf,
     setup: ProcessSetup,
+    /// Set if the process is a validator that can be told to lie.
+    behavior_path: Option<PathBuf>,
     state: Mutex<State>,
 }
 
@@ -52,8 +59,14 @@ impl State {
 }
 
 impl Process {
-    pub(super) fn new(id: ProcessId, executable: &Path, setup: ProcessSetup) -> Self {
-        Self { id, executable: executable.into(), setup, state: Mutex::default() }
+    pub(super) fn new(
+        id: ProcessId,
+        executable: &Path,
+        setup: ProcessSetup,
+        can_lie: bool,
+    ) -> Self {
+        let behavior_path = can_lie.then(|| setup.directory.join("behavior"));
+        Self { id, executable: executable.into(), setup, behavior_path, state: Mutex::default() }
     }
 
     pub fn get_id(&self) -> ProcessId {
@@ -80,8 +93,11 @@ impl Process {
         ensure!(state.child.is_none(), "{} is already running", self.id);
         let log = File::options().create(true).append(true).open(self.get_log_path())?;
         let mut command = Command::new(&self.executable);
-        command.arg(self.id.get_role_name());
-        command.args((self.id.role == Role::Validator).then_some("run"));
+        match (&self.behavior_path, self.id.role) {
+            (Some(path), _) => command.args(["byzantine", "--behavior-file"]).arg(path),
+            (None, Role::Validator) => command.args(["validator", "run"]),
+            (None, _) => command.arg(self.id.get_role_name()),
+        };
         command.arg("--config").arg(self.setup.get_config_path());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = spawn_child(&mut command).with_context(|| {
@@ -106,6 +122,16 @@ impl Process {
     pub fn set_paused(&self, is_paused: bool) -> Result<()> {
         self.state.lock().is_paused = is_paused;
         self.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    /// Makes a validator lie, or with `None` be honest. Only a possible target of a Byzantine fault
+    /// in the cluster's options can lie.
+    pub fn set_behavior(&self, behavior: Option<Behavior>) -> Result<()> {
+        match (&self.behavior_path, behavior) {
+            (Some(path), _) => write_behavior_file(path, behavior),
+            (None, None) => Ok(()),
+            (None, Some(_)) => bail!("{} is not a target of a Byzantine fault", self.id),
+        }
     }
 
     /// Fails, with the end of the log, if the process has exited without being told to.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString};
 
 use super::{Scope, Workload, WorkloadError};
 
@@ -37,7 +38,8 @@ pub enum Targets {
 }
 
 /// `Wipe`, `Rollback` and `Byzantine` apply to validators only.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
+#[strum(serialize_all = "snake_case")]
 pub enum FaultKind {
     Kill,
     Pause,
@@ -49,8 +51,9 @@ pub enum FaultKind {
 }
 
 /// How a Byzantine validator uses its key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display, EnumString)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Behavior {
     SignEverything,
     RefuseEverything,

@@ -18,7 +18,7 @@ pub(crate) use frame::FrameReader;
 pub use replay::{Integrity, LossReason, Replay};
 pub use segments::SegmentAllocator;
 pub(crate) use segments::get_segment_name;
-pub(crate) use watermark::WATERMARK_NAME;
+pub use watermark::WATERMARK_NAME;
 use watermark::{StoredWatermark, WatermarkWriter, read_watermark};
 
 use crate::disk::{AlignedBuffer, discard_files, open_if_present, read_required, replace_file};

@@ -11,7 +11,8 @@ use crate::disk::{AlignedBuffer, read_file, replace_file};
 use crate::format::{Magic, decode_envelope, encode_envelope};
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result};
 
-pub(crate) const WATERMARK_NAME: &str = "watermark";
+/// The name of the watermark's file, in the directory of the key.
+pub const WATERMARK_NAME: &str = "watermark";
 const MAGIC: Magic = *b"QPWM";
 const COPY_COUNT: usize = 2;
 

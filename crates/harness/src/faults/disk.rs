@@ -1,0 +1,48 @@
+//! Faults of a validator's data directory. Its key and its watermark are elsewhere, and stay.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::Result;
+use quorumpay_storage::WATERMARK_NAME;
+use quorumpay_validator::{Config, create_backup, restore_backup};
+use tempfile::TempDir;
+use tokio::task::spawn_blocking;
+
+use crate::deployment::ProcessSetup;
+
+/// Empties the data directory of a validator that is down.
+pub async fn wipe_data(setup: &ProcessSetup) -> Result<()> {
+    let directory = Config::load(&setup.get_config_path())?.data_directory;
+    let wipe = move || fs::remove_dir_all(&directory).and_then(|()| fs::create_dir(&directory));
+    Ok(spawn_blocking(wipe).await??)
+}
+
+/// A consistent copy of a validator's data directory.
+pub struct DataCopy {
+    config: Config,
+    watermark_path: PathBuf,
+    directory: TempDir,
+}
+
+impl DataCopy {
+    /// Copies the data of a validator, which keeps running.
+    pub async fn create(setup: &ProcessSetup) -> Result<Self> {
+        let copy = Self {
+            config: Config::load(&setup.get_config_path())?,
+            watermark_path: setup.key_directory.join(WATERMARK_NAME),
+            directory: TempDir::with_prefix_in("copy-", &setup.directory)?,
+        };
+        spawn_blocking(|| create_backup(&copy.config, copy.directory.path()).map(|_| copy)).await?
+    }
+
+    /// Puts the copy in the place of the data of a validator that is down. Unlike `validator
+    /// restore`, it leaves the watermark, so the validator has to detect the rollback itself.
+    pub async fn restore(self) -> Result<()> {
+        let restore = move || {
+            let watermark = fs::read(&self.watermark_path)?;
+            restore_backup(&self.config, self.directory.path())?;
+            Ok(fs::write(&self.watermark_path, watermark)?)
+        };
+        spawn_blocking(restore).await?
+    }
+}
