@@ -13,8 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::http::HttpConfig;
 
-/// Three threads for connections and three for signatures exceed what the one engine task can use.
+/// Three threads carry 350,000 transfers/s. Each further one adds wake-ups at every rate.
 const MAX_DEFAULT_WORKER_THREADS: usize = 3;
+/// Without AVX-512 IFMA a thread verifies 45,000 signatures/s. An idle thread costs nothing.
+const MAX_DEFAULT_VERIFIER_THREADS: usize = 8;
 /// Five seconds of the peak rate, in about 280 MB.
 const DEFAULT_CACHED_OUTPUTS: u32 = 1 << 20;
 /// A quarter of a second at 250,000 transfers/s, which covers a wide-area round trip.
@@ -31,8 +33,10 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The validators beyond a quorum that are asked to vote on each batch: 3, or `"all"`.
     pub spare_votes: Option<SpareVotes>,
-    /// The number of threads for connections, and also for signatures: one per core, up to 3.
+    /// The number of threads for connections and the quorum driver: one per core, up to 3.
     pub worker_threads: Option<NonZeroUsize>,
+    /// The number of threads for sender signatures: one per core, up to 8.
+    pub verifier_threads: Option<NonZeroUsize>,
     /// The batching delay under load: 5. Give all gateways the same value, to align their batches.
     pub batch_delay_ms: Option<u8>,
     /// The upper bound of the adaptive window, in payments: 65,536.
@@ -56,6 +60,7 @@ impl Config {
             listen,
             spare_votes: None,
             worker_threads: None,
+            verifier_threads: None,
             batch_delay_ms: None,
             max_in_flight: None,
             cached_outputs: None,
@@ -74,8 +79,11 @@ impl Config {
     }
 
     pub(crate) fn get_worker_threads(&self) -> usize {
-        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        self.worker_threads.map_or(core_count.min(MAX_DEFAULT_WORKER_THREADS), NonZeroUsize::get)
+        get_thread_count(self.worker_threads, MAX_DEFAULT_WORKER_THREADS)
+    }
+
+    pub(crate) fn get_verifier_threads(&self) -> usize {
+        get_thread_count(self.verifier_threads, MAX_DEFAULT_VERIFIER_THREADS)
     }
 
     pub(crate) fn get_max_in_flight(&self) -> usize {
@@ -92,4 +100,9 @@ impl Config {
             ..defaults
         }
     }
+}
+
+fn get_thread_count(configured: Option<NonZeroUsize>, max_default: usize) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    configured.map_or(core_count.min(max_default), NonZeroUsize::get)
 }

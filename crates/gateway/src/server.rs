@@ -77,7 +77,7 @@ impl Gateway {
         let listener = Listener::bind(config.listen, key, ListenerOptions::new(GATEWAY_OPTIONS))?;
         let admission = Admission::new(config.get_max_in_flight());
         let shared = Arc::new(Shared { admission, telemetry: Telemetry::new() });
-        let (job_sender, jobs) = start_verifiers(config.get_worker_threads(), &network, &shared)
+        let (job_sender, jobs) = start_verifiers(config.get_verifier_threads(), &network, &shared)
             .context("cannot start the verifier threads")?;
         // The first verification builds the keys' table, which must not delay the first payments.
         network.get_committee().get_prepared_keys().verify_batch(&[]);
