@@ -7,7 +7,6 @@
 use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use procfs::process::Process;
 use tokio::{
     io::AsyncWriteExt,
     net::{
@@ -19,10 +18,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::usage::convert_ticks;
 use crate::process_id::ProcessId;
 
-const THREAD_NAME: &str = "link-proxy";
 /// 40 validators at 200,000 transfers/s receive 1.2 GB/s, which one core copies.
 const MAX_THREAD_COUNT: usize = 4;
 const CHUNK_BYTES: usize = 64 << 10;
@@ -83,14 +80,7 @@ impl Drop for Links {
 fn build_runtime() -> io::Result<Runtime> {
     let thread_count = std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT);
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(thread_count).thread_name(THREAD_NAME).enable_all().build()
-}
-
-/// Returns the CPU time of this process's proxy threads.
-pub(super) fn read_cpu_time() -> Result<Duration> {
-    let threads = Process::myself()?.tasks()?.filter_map(|task| task.ok()?.stat().ok());
-    let proxies = threads.filter(|thread| thread.comm == THREAD_NAME);
-    Ok(convert_ticks(proxies.map(|thread| thread.utime + thread.stime).sum()))
+    builder.worker_threads(thread_count).thread_name("link-proxy").enable_all().build()
 }
 
 struct Link {

@@ -19,17 +19,20 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
-use quorumpay_protocol::{Network, genesis::GenesisSummary};
+use quorumpay_protocol::{Network, ValidatorIndex, genesis::GenesisSummary};
 use quorumpay_storage::FileLock;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
-pub(crate) use self::ports::Ports;
 use self::{layout::Layout, links::Links};
 pub use self::{
     links::Impairment,
     parent::{bind_to_parent, spawn_child},
+    ports::Ports,
     process::Process,
     usage::Usage,
 };
@@ -37,7 +40,7 @@ use crate::{
     deployment::{KeySource, create_directory},
     faults::assign_targets,
     process_id::ProcessId,
-    workload::{Fault, Role},
+    workload::{Behavior, Fault, Role},
 };
 
 /// The name of the network file in a cluster's directory.
@@ -106,6 +109,7 @@ pub struct LocalCluster {
     network_path: PathBuf,
     processes: Vec<Process>,
     links: Links,
+    byzantine: watch::Sender<Vec<ValidatorIndex>>,
     _ports: Ports,
     _lock: FileLock,
 }
@@ -128,6 +132,7 @@ impl LocalCluster {
             processes: layout.into_processes()?,
             options,
             links,
+            byzantine: watch::Sender::default(),
             _ports: ports,
             _lock: lock,
         };
@@ -225,9 +230,20 @@ impl LocalCluster {
         self.links.set_impairment(process, impairment);
     }
 
-    /// Returns the part of this process's CPU time that partitions and delays have cost.
-    pub fn get_proxy_cpu_time(&self) -> Duration {
-        links::read_cpu_time().unwrap_or_default()
+    /// Makes a possible target of a Byzantine fault in the options lie, or with `None` be honest.
+    pub fn set_behavior(&self, index: usize, behavior: Option<Behavior>) -> Result<()> {
+        self.get_process(ProcessId::validator(index)).set_behavior(behavior)?;
+        let validator = ValidatorIndex(index.try_into()?);
+        self.byzantine.send_modify(|validators| {
+            validators.retain(|other| *other != validator);
+            validators.extend(behavior.map(|_| validator));
+        });
+        Ok(())
+    }
+
+    /// Follows the validators that are lying at each moment.
+    pub fn watch_byzantine(&self) -> watch::Receiver<Vec<ValidatorIndex>> {
+        self.byzantine.subscribe()
     }
 
     /// Shuts every process down gracefully. Fails if one has exited before, or has to be killed.

@@ -9,13 +9,15 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Context, Result};
 use tokio::net::TcpSocket;
 
-pub(crate) struct Ports {
+/// Holds its ports until it is dropped.
+pub struct Ports {
     /// The next port of a fixed range, or `None` to let the kernel choose.
     next_port: Option<u32>,
     reservations: Vec<TcpSocket>,
 }
 
 impl Ports {
+    /// Hands out consecutive ports from `base_port`, or else ports that the kernel chooses.
     pub fn new(base_port: Option<u16>) -> Self {
         Self { next_port: base_port.map(u32::from), reservations: Vec::new() }
     }

@@ -124,9 +124,7 @@ impl Process {
         self.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })
     }
 
-    /// Makes a validator lie, or with `None` be honest. Only a possible target of a Byzantine fault
-    /// in the cluster's options can lie.
-    pub fn set_behavior(&self, behavior: Option<Behavior>) -> Result<()> {
+    pub(super) fn set_behavior(&self, behavior: Option<Behavior>) -> Result<()> {
         match (&self.behavior_path, behavior) {
             (Some(path), _) => write_behavior_file(path, behavior),
             (None, None) => Ok(()),

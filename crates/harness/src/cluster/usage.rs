@@ -31,13 +31,9 @@ impl Usage {
     pub(super) fn update_from_kernel(&mut self, pid: i32) -> ProcResult<()> {
         let process = Process::new(pid)?;
         let stat = process.stat()?;
-        self.cpu_time = convert_ticks(stat.utime + stat.stime);
+        self.cpu_time = Duration::from_secs(stat.utime + stat.stime) / ticks_per_second() as u32;
         self.peak_rss_bytes = self.peak_rss_bytes.max(process.status()?.vmhwm.unwrap_or(0) * 1024);
         self.disk_bytes = process.io()?.write_bytes;
         Ok(())
     }
-}
-
-pub(super) fn convert_ticks(tick_count: u64) -> Duration {
-    Duration::from_secs_f64(tick_count as f64 / ticks_per_second() as f64)
 }

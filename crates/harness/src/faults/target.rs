@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use super::disk::{DataCopy, wipe_data};
 use crate::{
     cluster::{Impairment, LocalCluster, Process},
-    workload::FaultKind,
+    workload::{FaultKind, Role},
 };
 
 /// What a target is going through.
@@ -66,8 +66,11 @@ impl<'a> Target<'a> {
                 FaultKind::Byzantine { behavior } => latest_behavior = Some(behavior),
             }
         }
-        self.cluster.set_impairment(self.process.get_id(), impairment);
-        self.process.set_behavior(latest_behavior)?;
+        let id = self.process.get_id();
+        self.cluster.set_impairment(id, impairment);
+        if id.role == Role::Validator {
+            self.cluster.set_behavior(id.index, latest_behavior)?;
+        }
         self.process.check_exit()?;
         match (is_down, self.process.get_pid()) {
             (true, Some(_)) => {
