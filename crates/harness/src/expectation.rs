@@ -3,6 +3,7 @@
 //! The audit checksum is linear in an account's state. So a ledger is 2 KB however many accounts it
 //! has, and the ledgers of separate threads and machines add up without sharing any account.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
     AccountState, Address, Amount, Transfer, message::compute_audit_checksum,
 };
@@ -14,7 +15,7 @@ use crate::accounts::Accounts;
 const BUCKET_COUNT: usize = 256;
 
 /// The state of all accounts, or the change that some transfers make to it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct LedgerSummary {
     /// The seed of the checksums. Only summaries with equal seeds compare and add up.
     pub seed: u64,

@@ -2,6 +2,7 @@
 
 mod audit;
 mod byzantine;
+mod bench;
 mod certificate;
 mod completions;
 mod devnet;
@@ -39,6 +40,8 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Run a validator that lies, in the place of `validator run`. For test networks only.
     Byzantine(byzantine::Arguments),
+    /// Run a workload on a local cluster or a running network, and audit the result.
+    Bench(Box<bench::Arguments>),
     /// Print a shell completion script.
     Completions(completions::Arguments),
 }
@@ -56,6 +59,7 @@ impl Command {
             Self::Status(arguments) => status::run(arguments, console),
             Self::Audit(arguments) => audit::run(arguments, console),
             Self::Byzantine(arguments) => byzantine::run(arguments),
+            Self::Bench(arguments) => bench::run(*arguments, console),
             Self::Completions(arguments) => completions::run(arguments, console),
         }
     }

@@ -1,0 +1,65 @@
+//! `quorumpay bench merge`.
+
+use std::{fs, io, path::PathBuf};
+
+use anyhow::Context;
+use quorumpay_harness::bench::ShardResult;
+use quorumpay_protocol::{Network, ValidatorIndex};
+
+use super::{output::OutputArguments, reject_input};
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Files that contain the shards' output, in any order [default: standard input].
+    #[arg(value_name = "RESULT")]
+    results: Vec<PathBuf>,
+    /// The network file.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Validators that were dishonest, which the audit leaves out.
+    #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
+    byzantine: Vec<u8>,
+    /// Validators that are still down, which the audit leaves out.
+    #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
+    down: Vec<u8>,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    let network = Network::load(&arguments.network)?;
+    let honest = list_audited(&network, &[arguments.byzantine, arguments.down].concat())?;
+    let mut results = Vec::new();
+    if arguments.results.is_empty() {
+        results =
+            ShardResult::decode_lines(&io::read_to_string(io::stdin())?).map_err(reject_input)?;
+    }
+    for path in &arguments.results {
+        let read = || ShardResult::decode_lines(&fs::read_to_string(path)?);
+        results.extend(read().with_context(|| path.display().to_string()).map_err(reject_input)?);
+    }
+    let result = ShardResult::merge(results).map_err(reject_input)?;
+    let report = tokio::runtime::Runtime::new()?.block_on(result.audit(&network, &honest))?;
+    arguments.output.publish_report(report, console)
+}
+
+/// Returns the committee without `excluded`, which must leave a quorum.
+pub fn list_audited(network: &Network, excluded: &[u8]) -> CommandResult<Vec<ValidatorIndex>> {
+    let committee = network.get_committee();
+    let audited =
+        Vec::from_iter(committee.iter_indexes().filter(|index| !excluded.contains(&index.0)));
+    let (size, max_faulty) = (committee.get_size(), committee.get_max_faulty());
+    if audited.len() < committee.get_quorum()
+        || excluded.iter().any(|index| usize::from(*index) >= size)
+    {
+        let message = format!(
+            "the audit may leave out at most {max_faulty} validators below index {size}, not {excluded:?}"
+        );
+        return Err(CommandError::new(ErrorKind::Usage, message));
+    }
+    Ok(audited)
+}

@@ -1,0 +1,55 @@
+//! `quorumpay bench`.
+
+mod check;
+mod load;
+mod merge;
+mod output;
+mod prepare;
+
+use std::path::Path;
+
+use quorumpay_harness::workload::Workload;
+
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    load: load::Arguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write one host's genesis, network file, keys and configurations for a list of addresses.
+    Prepare(prepare::Arguments),
+    /// Merge the results of all shards into one report, and audit the validators.
+    Merge(merge::Arguments),
+    /// Print a JSON report, and write it as HTML or SVG.
+    Render(output::RenderArguments),
+    /// Test a recorded history against each invariant.
+    Check(check::Arguments),
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    match arguments.command {
+        None => load::run(arguments.load, console),
+        Some(Command::Prepare(arguments)) => prepare::run(arguments, console),
+        Some(Command::Merge(arguments)) => merge::run(arguments, console),
+        Some(Command::Render(arguments)) => output::render_report(arguments, console),
+        Some(Command::Check(arguments)) => check::run(arguments, console),
+    }
+}
+
+fn load_workload(path: &Path) -> CommandResult<Workload> {
+    Workload::load(path).map_err(reject_input)
+}
+
+fn reject_input(error: impl std::fmt::Display) -> CommandError {
+    CommandError::new(ErrorKind::InvalidInput, error)
+}

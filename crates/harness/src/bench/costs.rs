@@ -1,0 +1,53 @@
+//! The costs per transfer of a local cluster's processes, as the operating system counts them.
+
+use tokio::time::{Instant, sleep_until};
+
+use crate::{
+    cluster::{LocalCluster, Usage},
+    process_id::ProcessId,
+    report::{Report, ValidatorCosts},
+    workload::Role,
+};
+
+/// The usage of every process at the start and at the end of the measured time.
+pub struct Costs([Vec<(ProcessId, Usage)>; 2]);
+
+impl Costs {
+    pub async fn measure(cluster: &LocalCluster, start: Instant, end: Instant) -> Self {
+        sleep_until(start).await;
+        let first = cluster.sample_usage().await;
+        sleep_until(end).await;
+        Self([first, cluster.sample_usage().await])
+    }
+
+    /// Adds the costs to `report`, unless it has no transfer. `last` is the usage after the run.
+    pub fn add_to_report(&self, last: &[(ProcessId, Usage)], report: &mut Report) {
+        let transfer_count = report.transfer_timeline.iter().sum::<u64>() as f64;
+        if transfer_count == 0.0 {
+            return;
+        }
+        let list_costs = |role, select: fn(&Usage) -> u64| {
+            let pairs = self.0[0].iter().zip(&self.0[1]).filter(|((id, _), _)| id.role == role);
+            let differences =
+                pairs.map(|((_, start), (_, end))| select(end).saturating_sub(select(start)));
+            Vec::from_iter(differences.map(|difference| difference as f64 / transfer_count))
+        };
+        let list_cpu_us = |role| list_costs(role, |usage| usage.cpu_time.as_micros() as u64);
+        let get_mean = |costs: Vec<f64>| costs.iter().sum::<f64>() / costs.len() as f64;
+        let cpu = &mut report.cpu_us_per_transfer;
+        cpu.validator = Some(get_mean(list_cpu_us(Role::Validator)));
+        cpu.busiest_validator = list_cpu_us(Role::Validator).into_iter().reduce(f64::max);
+        cpu.relay = Some(get_mean(list_cpu_us(Role::Relay)));
+        cpu.gateway = Some(list_cpu_us(Role::Gateway).iter().sum());
+        let validators = last.iter().filter(|(id, _)| id.role == Role::Validator);
+        report.validator = Some(ValidatorCosts {
+            network_bytes_per_transfer: get_mean(list_costs(Role::Validator, |usage| {
+                usage.network_bytes
+            })),
+            disk_bytes_per_transfer: get_mean(list_costs(Role::Validator, |usage| {
+                usage.disk_bytes
+            })),
+            peak_rss_bytes: validators.map(|(_, usage)| usage.peak_rss_bytes).max().unwrap_or(0),
+        });
+    }
+}

@@ -1,0 +1,110 @@
+//! What a run observes once per second: the generator's progress, and the validators' lag.
+
+use std::{convert::Infallible, time::Duration};
+
+use futures::future::join_all;
+use quorumpay_client::ValidatorConnection;
+use quorumpay_protocol::{Network, ValidatorIndex, message::Status};
+use tokio::time::{Interval, interval_at, timeout};
+
+use super::Notify;
+use crate::{
+    generator::Plan,
+    report::LagSample,
+    status::{find_honest_maximum, is_voting, request_status},
+};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// Leaves the rest of the interval to reconnect.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(450);
+
+/// Returns the seconds since the end of the warm-up.
+fn get_time_s(plan: &Plan) -> f64 {
+    plan.get_time().as_secs_f64() - plan.workload.warmup.as_secs_f64()
+}
+
+fn create_ticker(plan: &Plan, first_tick: Duration) -> Interval {
+    let mut ticker = interval_at((plan.start + first_tick).into(), INTERVAL);
+    ticker.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+    ticker
+}
+
+pub async fn report_progress(plan: &Plan, notify: Notify<'_>) -> Infallible {
+    let (mut ticker, mut open_count) = (create_ticker(plan, INTERVAL), 0);
+    loop {
+        ticker.tick().await;
+        let progress = std::mem::take(&mut *plan.progress.lock());
+        open_count = open_count + progress.arrival_count - progress.result_count;
+        let time = plan.get_time().saturating_sub(INTERVAL / 2);
+        let phases = [
+            (plan.workload.warmup, "warm-up"),
+            (plan.get_arrivals_end(), "measure"),
+            (plan.get_drain_end(), "drain"),
+        ];
+        let phase = phases.iter().find(|(end, _)| time < *end).map_or("resolve", |phase| phase.1);
+        let latency = progress.latency.get_quantiles().map_or(String::new(), |quantiles| {
+            format!("  p50 {:7.2} ms  p99 {:7.2} ms", quantiles.p50, quantiles.p99)
+        });
+        notify(&format!(
+            "{:4.0} s {phase:<7} {:8} arrivals {:8} certified {open_count:8} open{latency}",
+            get_time_s(plan),
+            progress.arrival_count,
+            progress.transfer_count,
+        ));
+    }
+}
+
+/// Appends a sample to `samples` each second, from the end of the warm-up.
+pub async fn sample_lag(plan: &Plan, samples: &mut Vec<LagSample>) -> Infallible {
+    let committee = plan.network.get_committee();
+    let mut probes = Vec::from_iter(committee.iter_indexes().map(|validator| Probe {
+        validator,
+        connection: None,
+        applied_count: None,
+    }));
+    let mut ticker = create_ticker(plan, plan.workload.warmup);
+    loop {
+        // Connecting first keeps the handshakes' different durations out of the lag.
+        join_all(probes.iter_mut().map(|probe| probe.connect(&plan.network))).await;
+        ticker.tick().await;
+        let time_s = get_time_s(plan);
+        let statuses = join_all(probes.iter_mut().map(Probe::fetch_status)).await;
+        let mut counts = Vec::from_iter(probes.iter().filter_map(|probe| probe.applied_count));
+        counts.sort_unstable();
+        let maximum = find_honest_maximum(counts.clone(), committee.get_max_faulty());
+        let get_lag =
+            |rank: usize| counts.get(rank).map_or(0, |count| maximum.saturating_sub(*count));
+        let unavailable_count =
+            probes.len() - statuses.iter().flatten().filter(|each| is_voting(each)).count();
+        samples.push(LagSample {
+            time_s,
+            median: get_lag(counts.len() / 2),
+            max: get_lag(0),
+            unavailable_count,
+        });
+    }
+}
+
+struct Probe {
+    validator: ValidatorIndex,
+    connection: Option<ValidatorConnection>,
+    /// From the last status that the validator sent.
+    applied_count: Option<u64>,
+}
+
+impl Probe {
+    async fn connect(&mut self, network: &Network) {
+        if self.connection.is_none() {
+            let connection = ValidatorConnection::connect(network, self.validator, None);
+            self.connection = timeout(STATUS_TIMEOUT, connection).await.ok().and_then(Result::ok);
+        }
+    }
+
+    /// Closes the connection if the validator does not answer.
+    async fn fetch_status(&mut self) -> Option<Status> {
+        let connection = self.connection.take()?;
+        let status = timeout(STATUS_TIMEOUT, request_status(&connection)).await.ok()?.ok()?;
+        (self.connection, self.applied_count) = (Some(connection), Some(status.applied_count));
+        Some(status)
+    }
+}

@@ -1,0 +1,75 @@
+//! Senders that obtain a certificate directly, and then deliver it to few validators or to none.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use quorumpay_protocol::{
+    HashedRecord, Network, Record, SignedTransfer, Transfer, message::Request,
+};
+use rand::seq::IteratorRandom;
+
+use super::{
+    schedule::Random,
+    votes::{Acceptances, VoteClient},
+};
+
+/// Collects votes by the tags of jobs.
+pub struct Abandoner {
+    network: Arc<Network>,
+    client: VoteClient,
+    collections: HashMap<u64, (Transfer, Acceptances)>,
+}
+
+impl Abandoner {
+    pub fn connect(network: Arc<Network>) -> Self {
+        Self {
+            client: VoteClient::connect(network.clone()),
+            network,
+            collections: HashMap::default(),
+        }
+    }
+
+    /// Asks all validators for votes. The votes of repeated calls add up.
+    pub fn request_votes(&mut self, tag: u64, signed: &SignedTransfer) {
+        let id = signed.transfer.compute_id(self.network.get_id());
+        self.collections
+            .entry(tag)
+            .or_insert_with(|| (signed.transfer.clone(), Acceptances::default()));
+        self.client.request_votes(tag, (id, signed), self.network.get_committee().iter_indexes());
+    }
+
+    pub fn cancel(&mut self, tag: u64) {
+        self.collections.remove(&tag);
+        self.client.close_request(tag);
+    }
+
+    /// Waits for votes, and returns the verified certificates that they complete. Cancel-safe.
+    pub async fn receive(&mut self) -> Vec<(u64, HashedRecord)> {
+        let quorum = self.network.get_committee().get_quorum();
+        let mut certified = Vec::new();
+        for result in self.client.receive().await {
+            let collection = self.collections.get_mut(&result.request_id);
+            let (Some((transfer, acceptances)), Some(vote)) = (collection, result.vote) else {
+                continue;
+            };
+            acceptances.add_vote(vote);
+            let Some(votes) = acceptances.find_quorum(quorum) else { continue };
+            let (indexes, transfers) = ([0].into_iter().collect(), vec![transfer.clone()]);
+            let record = Record { leaf_count: 1, indexes, cover: Vec::new(), votes, transfers };
+            let record = record.verify(&self.network).expect("the votes are valid and compatible");
+            self.cancel(result.request_id);
+            certified.push((result.request_id, record));
+        }
+        certified
+    }
+
+    /// Hands `record` to `count` random validators, and ignores their replies.
+    pub fn deliver_record(&self, tag: u64, record: &Record, count: usize, random: &mut Random) {
+        let validators = self.network.get_committee().iter_indexes().choose_multiple(random, count);
+        self.client.send_request(
+            tag,
+            Request::Apply(vec![record.encode()]),
+            validators.into_iter(),
+        );
+    }
+}

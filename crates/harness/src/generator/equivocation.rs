@@ -1,0 +1,319 @@
+//! Senders that sign conflicting transfers for one slot, and offer each to a group of validators.
+//!
+//! An attacker keeps any certificate that its votes form. So a slot is applied only if a gateway or
+//! a relay completes it, which [`super::resolution`] finds out after the drain.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::Result;
+use quorumpay_client::{Completion, Operation, Outcome, Reply};
+use quorumpay_protocol::{
+    SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, limits::MAX_VALIDATORS,
+};
+use rand::seq::SliceRandom;
+
+use super::{
+    Partition, Plan,
+    book::Credits,
+    connections::Connections,
+    is_equivocation,
+    outputs::OutputSampler,
+    recorder::{ArrivalResult, PUBLISH_INTERVAL, Recorder},
+    resolution::resolve_slots,
+    schedule::{Arrival, Schedule, create_random},
+    timer::Timer,
+    votes::{Acceptances, VoteClient, VoteResult},
+};
+use crate::{
+    history::Event,
+    report::Measurements,
+    workload::{DRAIN, Interface, TrafficKind},
+};
+
+/// The least time between two rounds of attacks. A round costs a frame for every validator, and no
+/// latency target applies to an attacker.
+const PACING_INTERVAL: Duration = Duration::from_millis(5);
+/// A request id is the attack's index times this, plus the transfer's index.
+const IDS_PER_ATTACK: u64 = MAX_VALIDATORS as u64;
+
+/// What is known about one attacked slot. The transfers can be signed again, so it omits them.
+pub struct AttackedSlot {
+    pub arrival: Arrival,
+    /// The validators whose votes accept one of the transfers.
+    pub locked_count: usize,
+    /// Whether two transfers each have more than f accepting votes, so that a relay, which reads a
+    /// quorum, sees an honest lock on each.
+    pub is_conflict_visible: bool,
+    /// The distinct transfers for which a certificate exists.
+    pub certified: Vec<TransferId>,
+}
+
+/// An attack whose votes are still arriving.
+struct OpenAttack {
+    transfers: Vec<(TransferId, Acceptances)>,
+    /// The requests without a reply.
+    outstanding_count: usize,
+    voters: Vec<ValidatorIndex>,
+}
+
+pub struct Equivocator<'a> {
+    plan: &'a Plan,
+    credits: &'a Credits,
+    schedule: Schedule<'a>,
+    recorder: Recorder<'a>,
+    client: VoteClient,
+    /// One connection for each gateway, if a source uses gateways.
+    gateways: Connections,
+    slots: Vec<AttackedSlot>,
+    /// By index into `slots`, so the oldest is first.
+    open: BTreeMap<usize, OpenAttack>,
+}
+
+impl<'a> Equivocator<'a> {
+    pub fn new(plan: &'a Plan, credits: &'a Credits, partition: Partition) -> Result<Self> {
+        let traffic = &plan.workload.traffic;
+        let sources = traffic.iter().enumerate().filter(|(_, each)| is_equivocation(each));
+        let sources = sources.map(|(index, each)| {
+            let used_count = plan.initial_state.used_sender_counts.get(&index);
+            (index, each.senders.first + used_count.unwrap_or(&0))
+        });
+        let mut gateways = Connections::default();
+        let uses_gateways = (traffic.iter())
+            .any(|each| matches!(each.kind, TrafficKind::Equivocation { via_gateways: true, .. }));
+        if uses_gateways {
+            for number in 0..plan.network.get_file().gateways.len().max(1) {
+                gateways.open_connection(plan, Interface::Stream, number)?;
+            }
+        }
+        Ok(Self {
+            plan,
+            credits,
+            schedule: Schedule::new(&plan.workload, plan.traffic_seed, partition, sources),
+            recorder: Recorder::new(plan),
+            client: VoteClient::connect(plan.network.clone()),
+            gateways,
+            slots: Vec::new(),
+            open: BTreeMap::new(),
+        })
+    }
+
+    pub async fn run(mut self) -> Result<Measurements> {
+        let mut timer = Timer::new()?;
+        let mut deadline = Duration::ZERO;
+        // It waits for the whole drain, in which relays have their chance to complete a slot.
+        while self.plan.get_time() < self.plan.get_drain_end() {
+            tokio::select! {
+                results = self.client.receive() => self.handle_votes(results),
+                completions = self.gateways.receive() => self.handle_completions(completions),
+                result = timer.sleep_until(self.plan.start + deadline) => result?,
+            }
+            if std::time::Instant::now() >= self.plan.start + deadline {
+                deadline = self.run_round(self.plan.get_time())?;
+            }
+        }
+        while let Some((index, attack)) = self.open.pop_first() {
+            self.close_attack(index, attack);
+        }
+        for source in &self.schedule.exhausted_sources {
+            let name = &self.plan.workload.traffic[*source].name;
+            let warning = format!("source {name:?} ended early: it has no unused sender left");
+            self.recorder.measurements.warnings.insert(warning);
+        }
+        let Self { plan, mut recorder, slots, client, gateways, .. } = self;
+        drop((client, gateways));
+        resolve_slots(plan, &mut recorder, slots).await?;
+        recorder.finish()
+    }
+
+    /// Starts the attacks that are due, closes those that timed out, and returns the next deadline.
+    fn run_round(&mut self, now: Duration) -> Result<Duration> {
+        let byzantine = (self.plan.get_byzantine)();
+        while let Some(arrival) = self.schedule.pop_due(now) {
+            self.recorder.record_arrival(&arrival, now);
+            self.start_attack(arrival, &byzantine);
+        }
+        self.gateways.flush();
+        while let Some(entry) = self.open.first_entry()
+            && self.slots[*entry.key()].arrival.time + DRAIN < now
+        {
+            let (index, attack) = entry.remove_entry();
+            self.close_attack(index, attack);
+        }
+        self.recorder.publish_if_due(now)?;
+        let due = self.schedule.get_next_time().unwrap_or(Duration::MAX);
+        Ok(due.clamp(now + PACING_INTERVAL, now + PUBLISH_INTERVAL))
+    }
+
+    fn start_attack(&mut self, arrival: Arrival, byzantine: &[ValidatorIndex]) {
+        let plan = self.plan;
+        let TrafficKind::Equivocation { split, via_gateways } =
+            &plan.workload.traffic[arrival.source].kind
+        else {
+            return;
+        };
+        if let Some(history) = self.recorder.get_history() {
+            let address = plan.accounts.get_address(arrival.sender);
+            history.record_account(address, plan.get_initial_account(arrival.sender));
+        }
+        let validators = plan.network.get_committee().iter_indexes();
+        let mut honest: Vec<_> = validators.filter(|index| !byzantine.contains(index)).collect();
+        honest.shuffle(&mut create_random(plan.traffic_seed, "groups", arrival.sender.into()));
+        let index = self.slots.len();
+        let mut attack =
+            OpenAttack { transfers: Vec::new(), outstanding_count: 0, voters: Vec::new() };
+        let conflicts =
+            sign_conflicts(plan, &arrival).into_iter().zip(split_groups(&honest, split));
+        for (position, ((signed, recipient), group)) in conflicts.enumerate() {
+            if let Some(account) = recipient {
+                self.credits.add_signed(account, signed.transfer.get_total());
+            }
+            self.recorder.record_event(|| Event::Sent { signed: signed.clone(), is_honest: false });
+            let id = signed.transfer.compute_id(plan.network.get_id());
+            let request_id = index as u64 * IDS_PER_ATTACK + position as u64;
+            let validators = group.iter().chain(byzantine).copied();
+            attack.outstanding_count +=
+                self.client.request_votes(request_id, (id, &signed), validators);
+            attack.transfers.push((id, Acceptances::default()));
+            if *via_gateways {
+                let gateway = (index + position) % plan.network.get_file().gateways.len();
+                let operation = Operation::Submit { transfer: signed, notify_spendable: false };
+                self.gateways.queue_operation(gateway, request_id, operation);
+            }
+        }
+        let certified = Vec::new();
+        self.slots.push(AttackedSlot {
+            arrival,
+            locked_count: 0,
+            is_conflict_visible: false,
+            certified,
+        });
+        self.open.insert(index, attack);
+    }
+
+    fn handle_votes(&mut self, results: Vec<VoteResult>) {
+        let (now, quorum) = (self.plan.get_time(), self.plan.network.get_committee().get_quorum());
+        for VoteResult { request_id, vote } in results {
+            let index = (request_id / IDS_PER_ATTACK) as usize;
+            let Some(attack) = self.open.get_mut(&index) else { continue };
+            attack.outstanding_count = attack.outstanding_count.saturating_sub(1);
+            if let Some(vote) = vote {
+                if !attack.voters.contains(&vote.signer) {
+                    attack.voters.push(vote.signer);
+                    if attack.voters.len() == quorum {
+                        let arrival = &self.slots[index].arrival;
+                        self.recorder.record_result(arrival, ArrivalResult::Completed, now);
+                    }
+                }
+                attack.transfers[(request_id % IDS_PER_ATTACK) as usize].1.add_vote(vote);
+            }
+            if attack.outstanding_count == 0
+                && let Some(attack) = self.open.remove(&index)
+            {
+                self.close_attack(index, attack);
+            }
+        }
+    }
+
+    fn handle_completions(&mut self, completions: Vec<Completion>) {
+        for Completion { tag, reply } in completions {
+            if let Reply::Outcome(Outcome::Final(certified) | Outcome::Superseded(certified)) =
+                reply
+            {
+                self.slots[(tag / IDS_PER_ATTACK) as usize].add_certified(certified.get_id());
+                if let Some(history) = self.recorder.get_history() {
+                    history.record_certificates(certified.get_record());
+                }
+            }
+        }
+    }
+
+    /// Judges the votes of an attack, and discards them.
+    fn close_attack(&mut self, index: usize, attack: OpenAttack) {
+        let committee = self.plan.network.get_committee();
+        let slot = &mut self.slots[index];
+        if attack.voters.len() < committee.get_quorum() {
+            let result = match attack.outstanding_count {
+                0 => ArrivalResult::Refused,
+                _ => ArrivalResult::Unfinished,
+            };
+            self.recorder.record_result(&slot.arrival, result, self.plan.get_time());
+        }
+        let (mut lockers, mut visible_count) = (Vec::new(), 0);
+        for (position, (id, acceptances)) in attack.transfers.into_iter().enumerate() {
+            self.client.close_request(index as u64 * IDS_PER_ATTACK + position as u64);
+            let votes = acceptances.get_votes();
+            lockers.extend(votes.iter().map(|vote| vote.signer));
+            visible_count += usize::from(votes.len() > committee.get_max_faulty());
+            if acceptances.find_quorum(committee.get_quorum()).is_some() {
+                slot.add_certified(id);
+            }
+            self.recorder.record_event(|| Event::Votes { id, votes: votes.to_vec() });
+        }
+        lockers.sort_unstable();
+        lockers.dedup();
+        slot.locked_count = lockers.len();
+        // A validator that accepts two transfers is in both counts, and may hide either lock.
+        let is_disjoint = (self.plan.get_byzantine)().is_empty();
+        slot.is_conflict_visible = visible_count >= 2 && is_disjoint;
+    }
+}
+
+impl AttackedSlot {
+    pub fn add_certified(&mut self, id: TransferId) {
+        if !self.certified.contains(&id) {
+            self.certified.push(id);
+        }
+    }
+}
+
+impl Plan {
+    /// Returns the slot that an equivocating sender attacks.
+    pub(super) fn get_attacked_slot(&self, sender: u32) -> Slot {
+        Slot {
+            sender: self.accounts.get_address(sender),
+            sequence: self.get_initial_account(sender).1,
+        }
+    }
+}
+
+/// Signs one transfer for each group of `arrival`'s source, the same at every call. Each comes with
+/// the index of its recipient, if that is a genesis account.
+pub fn sign_conflicts(plan: &Plan, arrival: &Arrival) -> Vec<(SignedTransfer, Option<u32>)> {
+    let traffic = &plan.workload.traffic[arrival.source];
+    let TrafficKind::Equivocation { split, .. } = &traffic.kind else { return Vec::new() };
+    let sampler = OutputSampler::new(traffic, &plan.accounts);
+    let mut random = create_random(plan.traffic_seed, "conflicts", arrival.sender.into());
+    let (slot, key) =
+        (plan.get_attacked_slot(arrival.sender), plan.accounts.get_key(arrival.sender));
+    let (mut output, recipient) = sampler.draw_output(&mut random);
+    let sign_next = |_| {
+        let transfer = Transfer::new(slot, [output.clone()]).expect("the output is valid");
+        // Distinct amounts make the transfers conflict, whatever the source's selectors are.
+        output.amount.0 += 1;
+        (transfer.sign(plan.network.get_id(), &key), recipient)
+    };
+    split.iter().map(sign_next).collect()
+}
+
+/// Divides `validators` into consecutive groups with the relative sizes in `split`.
+fn split_groups<'a, T>(validators: &'a [T], split: &'a [u32]) -> impl Iterator<Item = &'a [T]> {
+    let total: usize = split.iter().map(|size| *size as usize).sum();
+    split.iter().scan(0, move |sum, size| {
+        let start = *sum * validators.len() / total;
+        *sum += *size as usize;
+        Some(&validators[start..*sum * validators.len() / total])
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn groups_are_disjoint_and_proportional() {
+        let validators = Vec::from_iter(0..27);
+        let groups = Vec::from_iter(split_groups(&validators, &[2, 1, 1]));
+        assert_eq!(Vec::from_iter(groups.iter().map(|group| group.len())), [13, 7, 7]);
+        assert_eq!(groups.concat(), validators);
+    }
+}

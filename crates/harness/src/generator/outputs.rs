@@ -1,0 +1,49 @@
+//! The recipients, amounts and memos of generated transfers.
+
+use quorumpay_protocol::{Address, Amount, Memo, Output, limits::MAX_MEMO_BYTES};
+use rand::Rng;
+
+use super::schedule::{AccountSampler, Random};
+use crate::{
+    accounts::Accounts,
+    workload::{Recipients, Traffic},
+};
+
+/// Draws the outputs of one source.
+pub struct OutputSampler<'a> {
+    traffic: &'a Traffic,
+    accounts: &'a Accounts,
+    /// `None` pays new addresses.
+    recipients: Option<AccountSampler>,
+    /// The logarithm of the ratio of the highest amount to the lowest.
+    log_amount_ratio: f64,
+}
+
+impl<'a> OutputSampler<'a> {
+    pub fn new(traffic: &'a Traffic, accounts: &'a Accounts) -> Self {
+        let recipients = match &traffic.recipients {
+            Recipients::Genesis(selector) => Some(AccountSampler::new(selector)),
+            Recipients::New => None,
+        };
+        let log_amount_ratio = (*traffic.amount.end() as f64 / *traffic.amount.start() as f64).ln();
+        Self { traffic, accounts, recipients, log_amount_ratio }
+    }
+
+    /// Returns an output, and the index of its recipient if that is a genesis account.
+    pub fn draw_output(&self, random: &mut Random) -> (Output, Option<u32>) {
+        let account = self.recipients.as_ref().map(|sampler| sampler.draw_account(random));
+        let recipient = match account {
+            Some(account) => self.accounts.get_address(account),
+            None => Address(random.random()),
+        };
+        let (min, max) = self.traffic.amount.clone().into_inner();
+        let amount = min as f64 * (self.log_amount_ratio * random.random::<f64>()).exp();
+        let memo = &mut [0; MAX_MEMO_BYTES][..self.traffic.memo_bytes];
+        random.fill(memo);
+        let memo = Memo::new(memo).expect("memo_bytes is validated");
+        (
+            Output { recipient, amount: Amount((amount.round() as u64).clamp(min, max)), memo },
+            account,
+        )
+    }
+}

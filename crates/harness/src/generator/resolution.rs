@@ -1,0 +1,194 @@
+//! Finds out what became of each attacked slot, so that the generator's ledger is exact.
+//!
+//! A relay completes a lock unless it sees a conflict, and it may do so at any time. So the
+//! validators first get the equivocation proof of each slot whose conflict may be hidden. After
+//! that the set of applied slots no longer changes, and each needs a verified certificate.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::future::join_all;
+use quorumpay_client::{Operation, Outcome, Reply, ValidatorConnection};
+use quorumpay_protocol::{
+    EquivocationProof, Slot,
+    message::{Request, Response, SlotStatus},
+};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    Plan,
+    connections::Connections,
+    equivocation::{AttackedSlot, sign_conflicts},
+    recorder::Recorder,
+};
+use crate::workload::Interface;
+
+/// Slots per request. With a lock and a proof each, the reply stays below the list size target.
+const SLOTS_PER_REQUEST: usize = 512;
+/// Operations in flight, well below the bounds of a driver.
+const OPERATIONS_PER_ROUND: usize = 4096;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time for a relay to finish a completion that it began before the proof arrived.
+const COMPLETION_TIME: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_ATTEMPTS: usize = 30;
+
+pub async fn resolve_slots(
+    plan: &Plan,
+    recorder: &mut Recorder<'_>,
+    mut slots: Vec<AttackedSlot>,
+) -> Result<()> {
+    let quorum = plan.network.get_committee().get_quorum();
+    let mut doubtful: Vec<_> = (slots.iter_mut())
+        .filter(|slot| !slot.is_conflict_visible || slot.locked_count < quorum)
+        .collect();
+    if !doubtful.is_empty() {
+        inspect_and_freeze(plan, &mut doubtful).await;
+        sleep(COMPLETION_TIME).await;
+    }
+    apply_completed(plan, recorder, &mut slots).await?;
+    for slot in slots {
+        let counts = &mut recorder.measurements.equivocation;
+        counts.slots += 1;
+        counts.locked_at_quorum += u64::from(slot.locked_count >= quorum);
+        counts.certified_once += u64::from(slot.certified.len() == 1);
+        if slot.certified.len() > 1 {
+            counts.certified_twice += 1;
+            let violation =
+                format!("{:?} is certified twice", plan.get_attacked_slot(slot.arrival.sender));
+            recorder.measurements.add_violation(violation);
+        }
+    }
+    Ok(())
+}
+
+/// Counts the validators that have locked or applied each slot, and hands them its proof. A
+/// validator that fails to answer is not asked again.
+async fn inspect_and_freeze(plan: &Plan, slots: &mut [&mut AttackedSlot]) {
+    let connect =
+        |index| timeout(REQUEST_TIMEOUT, ValidatorConnection::connect(&plan.network, index, None));
+    let connections = join_all(plan.network.get_committee().iter_indexes().map(connect)).await;
+    let mut connections: Vec<_> = connections.into_iter().flatten().flatten().collect();
+    for chunk in slots.chunks_mut(SLOTS_PER_REQUEST) {
+        let queried =
+            Vec::from_iter(chunk.iter().map(|slot| plan.get_attacked_slot(slot.arrival.sender)));
+        let proofs = Vec::from_iter(chunk.iter().map(|slot| {
+            let conflicts = sign_conflicts(plan, &slot.arrival);
+            EquivocationProof([0, 1].map(|position| conflicts[position].0.clone()))
+        }));
+        let visits = connections.drain(..).map(async |connection| {
+            let statuses =
+                timeout(REQUEST_TIMEOUT, visit_validator(&connection, &queried, &proofs));
+            Some((statuses.await.ok()??, connection))
+        });
+        let (replies, answered): (Vec<_>, _) = join_all(visits).await.into_iter().flatten().unzip();
+        connections = answered;
+        for (position, slot) in chunk.iter_mut().enumerate() {
+            let statuses = replies.iter().map(|statuses| &statuses[position]);
+            let locked = statuses.filter(|status| {
+                matches!(status, SlotStatus::Applied | SlotStatus::Open { lock: Some(_), .. })
+            });
+            slot.locked_count = slot.locked_count.max(locked.count());
+        }
+    }
+}
+
+/// Returns the status of every slot at one validator, after submitting the proofs that it lacks.
+async fn visit_validator(
+    connection: &ValidatorConnection,
+    slots: &[Slot],
+    proofs: &[EquivocationProof],
+) -> Option<Vec<SlotStatus>> {
+    let send_until_served = async |request: Request| loop {
+        match connection.send_request(request.clone()).await.ok()? {
+            Response::Rejected(_) => sleep(RETRY_DELAY).await,
+            response => break Some(response),
+        }
+    };
+    let mut statuses = Vec::new();
+    while statuses.len() < slots.len() {
+        match send_until_served(Request::QuerySlots(slots[statuses.len()..].into())).await? {
+            Response::Slots(prefix) if !prefix.is_empty() => statuses.extend(prefix),
+            _ => return None,
+        }
+    }
+    let missing = (statuses.iter().zip(proofs))
+        .filter(|(status, _)| matches!(status, SlotStatus::Open { proof: None, .. }));
+    send_until_served(Request::SubmitProofs(missing.map(|(_, proof)| proof.clone()).collect()))
+        .await?;
+    Some(statuses)
+}
+
+/// Adds each slot that a quorum read shows as applied to the ledger, from its certificate.
+async fn apply_completed(
+    plan: &Plan,
+    recorder: &mut Recorder<'_>,
+    slots: &mut [AttackedSlot],
+) -> Result<()> {
+    let mut connections = Connections::default();
+    connections.open_connection(plan, Interface::Direct, 0)?;
+    for chunk in slots.chunks_mut(OPERATIONS_PER_ROUND) {
+        // By position in the chunk, the next operation of each slot that is not resolved.
+        let mut operations = Vec::from_iter(chunk.iter().map(|slot| {
+            let address = plan.accounts.get_address(slot.arrival.sender);
+            Some(Operation::Read { address, min_sequence: 0 })
+        }));
+        for attempt in 0.. {
+            let mut outstanding_count = 0;
+            for (tag, operation) in (0..).zip(&operations) {
+                if let Some(operation) = operation {
+                    connections.queue_operation(0, tag, operation.clone());
+                    outstanding_count += 1;
+                }
+            }
+            match (outstanding_count, attempt) {
+                (0, _) => break,
+                (_, 0 | 1) => (),
+                (_, ..MAX_ATTEMPTS) => sleep(RETRY_DELAY).await,
+                _ => bail!(
+                    "no quorum of validators answers about {outstanding_count} attacked slots"
+                ),
+            }
+            connections.flush();
+            while outstanding_count > 0 {
+                for completion in connections.receive().await {
+                    outstanding_count -= 1;
+                    let position = completion.tag as usize;
+                    let (slot, operation) = (&mut chunk[position], &mut operations[position]);
+                    advance_slot(plan, recorder, slot, operation, completion.reply);
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Replaces `operation` with the one that follows from `reply`, or leaves it to be resent.
+fn advance_slot(
+    plan: &Plan,
+    recorder: &mut Recorder<'_>,
+    slot: &mut AttackedSlot,
+    operation: &mut Option<Operation>,
+    reply: Reply,
+) {
+    match reply {
+        Reply::Account(state) => {
+            let is_applied =
+                state.next_sequence > plan.get_attacked_slot(slot.arrival.sender).sequence;
+            // Submitting a transfer for an applied slot fetches the slot's certificate.
+            *operation = is_applied.then(|| {
+                let (transfer, _) = sign_conflicts(plan, &slot.arrival).swap_remove(0);
+                Operation::Submit { transfer, notify_spendable: false }
+            });
+        }
+        Reply::Outcome(Outcome::Final(certified) | Outcome::Superseded(certified)) => {
+            slot.add_certified(certified.get_id());
+            recorder.record_certified(certified.get_transfer(), plan.get_time());
+            if let Some(history) = recorder.get_history() {
+                history.record_certificates(certified.get_record());
+            }
+            *operation = None;
+        }
+        _ => (),
+    }
+}

@@ -1,0 +1,141 @@
+//! Votes on batches of one, for senders that do not follow the protocol and so use no driver.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use quorumpay_client::VALIDATOR_OPTIONS;
+use quorumpay_protocol::{
+    Batch, BatchId, BatchTree, Network, SignedTransfer, TransferId, ValidatorIndex, View, Vote,
+    codec,
+    message::{Envelope, Request, Response},
+};
+use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer};
+
+/// Replies whose signatures are verified together.
+const MAX_REPLIES_PER_ROUND: usize = 1024;
+
+/// A validator's answer to a vote request.
+pub struct VoteResult {
+    pub request_id: u64,
+    /// `None` if the validator rejected the request or its vote is invalid.
+    pub vote: Option<Vote>,
+}
+
+/// Unlisted connections to every validator.
+pub struct VoteClient {
+    network: Arc<Network>,
+    links: Links,
+    events: LinkEvents,
+    /// The requests whose replies matter. Others are dropped unverified.
+    requests: HashMap<u64, BatchId>,
+}
+
+impl VoteClient {
+    pub fn connect(network: Arc<Network>) -> Self {
+        let peers = (network.get_file().validators.iter())
+            .map(|entry| Peer { endpoint: entry.endpoint.clone(), key: entry.public_key });
+        let (links, events) = Links::start(peers, None, VALIDATOR_OPTIONS);
+        Self { network, links, events, requests: HashMap::default() }
+    }
+
+    /// Asks `validators` to vote on `transfer`. Returns how many were reachable.
+    pub fn request_votes(
+        &mut self,
+        request_id: u64,
+        (id, transfer): (TransferId, &SignedTransfer),
+        validators: impl Iterator<Item = ValidatorIndex>,
+    ) -> usize {
+        self.requests.insert(request_id, BatchTree::build(&[id]).get_batch_id());
+        let batch = Batch { transfers: vec![transfer.clone()] };
+        self.send_request(request_id, Request::Vote(Arc::new(batch)), validators)
+    }
+
+    /// Sends a request without waiting for replies. Returns how many validators were reachable.
+    pub fn send_request(
+        &self,
+        id: u64,
+        body: Request,
+        validators: impl Iterator<Item = ValidatorIndex>,
+    ) -> usize {
+        let frame = Bytes::from(codec::encode(&Envelope { id, body }));
+        validators
+            .filter(|index| self.links.try_send((*index).into(), frame.clone()).is_ok())
+            .count()
+    }
+
+    pub fn close_request(&mut self, request_id: u64) {
+        self.requests.remove(&request_id);
+    }
+
+    /// Waits for link events, and returns the results among them. Cancel-safe.
+    pub async fn receive(&mut self) -> Vec<VoteResult> {
+        let first = self.events.receive().await;
+        let events = first.into_iter().chain(std::iter::from_fn(|| self.events.try_receive()));
+        let committee = self.network.get_committee();
+        let (mut results, mut signatures, mut positions) = (Vec::new(), Vec::new(), Vec::new());
+        for event in events.take(MAX_REPLIES_PER_ROUND) {
+            let LinkEvent::Frame(index, frame) = event else { continue };
+            let Ok(Envelope { id: request_id, body }) = codec::decode(&frame) else { continue };
+            let Some(batch_id) = self.requests.get(&request_id) else { continue };
+            let vote = match body {
+                Response::Vote(reply) => Some(reply.vote),
+                _ => None,
+            };
+            let vote = vote.filter(|vote| {
+                usize::from(vote.signer) == index && vote.body.refused.get_end() <= 1
+            });
+            if let Some(vote) = &vote {
+                signatures.extend(vote.prepare_signature(committee, batch_id));
+                positions.push(results.len());
+            }
+            results.push(VoteResult { request_id, vote });
+        }
+        for invalid in committee.get_prepared_keys().find_invalid(&signatures) {
+            results[positions[invalid]].vote = None;
+        }
+        results
+    }
+}
+
+/// Verified votes that accept one transfer, at most one for each signer.
+#[derive(Default)]
+pub struct Acceptances(Vec<Vote>);
+
+impl Acceptances {
+    /// Keeps `vote` if it accepts.
+    pub fn add_vote(&mut self, vote: Vote) {
+        if vote.body.refused.is_empty() {
+            match self.0.binary_search_by_key(&vote.signer, |kept| kept.signer) {
+                Ok(position) => self.0[position] = vote,
+                Err(position) => self.0.insert(position, vote),
+            }
+        }
+    }
+
+    pub fn get_votes(&self) -> &[Vote] {
+        &self.0
+    }
+
+    /// Returns `quorum` or more compatible votes, if there are that many.
+    ///
+    /// An attacker may leave out the votes that know of a later incarnation. So this tries the view
+    /// of each vote as the upper limit of the views, and then all votes.
+    pub fn find_quorum(&self, quorum: usize) -> Option<Arc<[Vote]>> {
+        if self.0.len() < quorum {
+            return None;
+        }
+        let merge_views =
+            |votes: &[&Vote]| votes.iter().flat_map(|vote| vote.body.view.iter()).collect();
+        let highest: View = merge_views(&Vec::from_iter(&self.0));
+        self.0.iter().map(|vote| &vote.body.view).chain([&highest]).find_map(|limit| {
+            let is_within = |vote: &&Vote| {
+                vote.body.view.iter().all(|(index, known)| known <= limit.get_incarnation(index))
+            };
+            let mut votes: Vec<&Vote> = self.0.iter().filter(is_within).collect();
+            let view: View = merge_views(&votes);
+            votes.retain(|vote| vote.get_incarnation() >= view.get_incarnation(vote.signer));
+            (votes.len() >= quorum).then(|| votes.into_iter().cloned().collect())
+        })
+    }
+}

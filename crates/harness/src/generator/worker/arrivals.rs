@@ -1,0 +1,199 @@
+//! What a worker signs and sends for an arrival of each kind.
+
+use std::{collections::hash_map::Entry, time::Duration};
+
+use quorumpay_protocol::{
+    Address, Amount, Outputs, SignedTransfer, SigningKey, Slot, Transfer, limits::MAX_OUTPUTS,
+};
+use rand::Rng;
+use smallvec::SmallVec;
+
+use super::Worker;
+use crate::{
+    generator::{
+        job::{Payment, Task},
+        recorder::ArrivalResult,
+        schedule::Arrival,
+    },
+    history::Event,
+    workload::TrafficKind,
+};
+
+/// Jobs and waiting arrivals of one thread: 300 MB, or 40 s of its arrivals. Further arrivals count
+/// as unfinished without being sent.
+const MAX_BACKLOG: usize = 1 << 20;
+/// Payments per second of one source, at its peak, whose time until spendable is measured.
+const SPENDABLE_SAMPLE_RATE: f64 = 500.0;
+
+impl Worker<'_> {
+    pub(super) fn handle_arrival(&mut self, arrival: Arrival, now: Duration) {
+        let kind = &self.plan.workload.traffic[arrival.source].kind;
+        let settled = self.settled.as_ref().filter(|settled| !settled.is_empty());
+        let replayed = match (kind, settled) {
+            (TrafficKind::Replay, None) => return,
+            (TrafficKind::Replay, Some(settled)) => {
+                Some(settled[self.random.random_range(0..settled.len())].clone())
+            }
+            _ => None,
+        };
+        self.recorder.record_arrival(&arrival, now);
+        if self.jobs.len() + self.waiting_count >= MAX_BACKLOG || now > self.plan.get_drain_end() {
+            return self.recorder.record_result(&arrival, ArrivalResult::Unfinished, now);
+        }
+        if let Some(history) = self.recorder.get_history() {
+            let address = self.plan.accounts.get_address(arrival.sender);
+            history.record_account(address, self.plan.get_initial_account(arrival.sender));
+        }
+        let task = match (kind, replayed) {
+            (_, Some(signed)) => Task::Replay(signed),
+            (TrafficKind::BalanceRead, _) => Task::Read {
+                address: self.plan.accounts.get_address(arrival.sender),
+                min_sequence: self.book.get_next_sequence(arrival.sender),
+            },
+            (TrafficKind::Overdraft | TrafficKind::InvalidSignature, _) => {
+                Task::Invalid(self.sign_invalid(&arrival, kind))
+            }
+            _ => return self.queue_payment(arrival, now),
+        };
+        if let Some(signed) = task.get_transfer() {
+            self.recorder.record_event(|| Event::Sent { signed: signed.clone(), is_honest: false });
+        }
+        self.start_job(arrival, task, now);
+    }
+
+    fn sign_invalid(&mut self, arrival: &Arrival, kind: &TrafficKind) -> SignedTransfer {
+        let accounts = &self.plan.accounts;
+        let (mut output, _) = self.sources[arrival.source].outputs.draw_output(&mut self.random);
+        let key = match kind {
+            TrafficKind::Overdraft => {
+                // No credit can fund more than the supply, so the transfer never becomes valid.
+                let supply = accounts.get_summary().supply;
+                output.amount = Amount(output.amount.0.saturating_add(supply.0));
+                accounts.get_key(arrival.sender)
+            }
+            // A well-formed signature by another key, so that the verifier does all of its work.
+            _ => SigningKey::from_seed(&self.random.random()),
+        };
+        let transfer = Transfer::new(self.get_next_slot(arrival.sender), [output]);
+        transfer.expect("the output is valid").sign(self.plan.network.get_id(), &key)
+    }
+
+    fn get_next_slot(&self, sender: u32) -> Slot {
+        let sequence = self.book.get_next_sequence(sender);
+        Slot { sender: self.plan.accounts.get_address(sender), sequence }
+    }
+
+    fn queue_payment(&mut self, arrival: Arrival, now: Duration) {
+        match self.busy_senders.entry(arrival.sender) {
+            Entry::Occupied(mut entry) => {
+                entry.get_mut().push_back(arrival);
+                self.waiting_count += 1;
+            }
+            Entry::Vacant(entry) => {
+                entry.insert(Default::default());
+                if !self.start_arrival(arrival, now) {
+                    self.release_sender(arrival.sender, now);
+                }
+            }
+        }
+    }
+
+    /// Starts the next arrival that waits for `sender`, or marks the sender as idle.
+    pub(super) fn release_sender(&mut self, sender: u32, now: Duration) {
+        while let Entry::Occupied(mut entry) = self.busy_senders.entry(sender) {
+            let Some(arrival) = entry.get_mut().pop_front() else {
+                entry.remove();
+                return;
+            };
+            self.waiting_count -= 1;
+            if self.start_arrival(arrival, now) {
+                return;
+            }
+        }
+    }
+
+    fn start_arrival(&mut self, arrival: Arrival, now: Duration) -> bool {
+        let count = match self.plan.workload.traffic[arrival.source].kind {
+            TrafficKind::Payroll { outputs: count } | TrafficKind::Chain { hops: count } => count,
+            _ => 1,
+        };
+        self.start_payment(arrival, count, now)
+    }
+
+    /// Signs the next transfer of `arrival`'s sender, for an arrival that has `count` outputs or
+    /// hops left. Returns false if it ends the arrival instead.
+    pub(super) fn start_payment(&mut self, arrival: Arrival, count: u32, now: Duration) -> bool {
+        if now > self.plan.get_drain_end() {
+            self.recorder.record_result(&arrival, ArrivalResult::Unfinished, now);
+            return false;
+        }
+        let traffic = &self.plan.workload.traffic[arrival.source];
+        let is_chain = matches!(traffic.kind, TrafficKind::Chain { .. });
+        let output_count = if is_chain { 1 } else { count.min(MAX_OUTPUTS as u32) };
+        let (mut outputs, mut recipients) = (Outputs::new(), SmallVec::new());
+        for _ in 0..output_count {
+            let (output, account) =
+                self.sources[arrival.source].outputs.draw_output(&mut self.random);
+            outputs.push(output);
+            recipients.extend(account.filter(|_| !is_chain));
+        }
+        let recipient_key = is_chain.then(|| self.redirect_to_new_account(&mut outputs));
+        let transfer = Transfer::new(self.get_next_slot(arrival.sender), outputs);
+        let transfer = transfer.expect("the amounts are validated");
+        if !self.book.try_debit(arrival.sender, transfer.get_total()) {
+            // Like a wallet, the sender refuses to sign what is not provably funded.
+            self.recorder.record_result(&arrival, ArrivalResult::Refused, now);
+            return false;
+        }
+        for (account, output) in recipients.iter().zip(transfer.get_outputs()) {
+            self.credits.add_signed(*account, output.amount);
+        }
+        let key = self.plan.accounts.get_key(arrival.sender);
+        let payment = Payment {
+            signed: transfer.sign(self.plan.network.get_id(), &key),
+            sender: Some(arrival.sender),
+            recipients,
+            remaining_count: count - output_count,
+            recipient_key,
+            notify_spendable: traffic.kind == TrafficKind::Payment
+                && self.random.random::<f64>() * traffic.rate.get_peak() < SPENDABLE_SAMPLE_RATE,
+        };
+        self.submit_payment(arrival, payment, now);
+        true
+    }
+
+    /// Spends all that `previous`, a final hop of a chain, paid to the account of `key`.
+    pub(super) fn start_hop(
+        &mut self,
+        arrival: Arrival,
+        previous: &Payment,
+        key: &SigningKey,
+        now: Duration,
+    ) {
+        let mut outputs = Outputs::from(previous.signed.transfer.get_outputs());
+        let recipient_key = Some(self.redirect_to_new_account(&mut outputs));
+        let transfer = Transfer::new(Slot { sender: Address::from(key), sequence: 0 }, outputs);
+        let payment = Payment {
+            signed: transfer.expect("the output was valid").sign(self.plan.network.get_id(), key),
+            sender: None,
+            recipients: SmallVec::new(),
+            remaining_count: previous.remaining_count - 1,
+            recipient_key,
+            notify_spendable: false,
+        };
+        self.submit_payment(arrival, payment, now);
+    }
+
+    fn redirect_to_new_account(&mut self, outputs: &mut Outputs) -> Box<SigningKey> {
+        let key = SigningKey::from_seed(&self.random.random());
+        outputs[0].recipient = Address::from(&key);
+        Box::new(key)
+    }
+
+    fn submit_payment(&mut self, arrival: Arrival, payment: Payment, now: Duration) {
+        self.recorder
+            .record_event(|| Event::Sent { signed: payment.signed.clone(), is_honest: true });
+        self.open_payment_count += 1;
+        self.start_job(arrival, Task::Payment(payment), now);
+    }
+}

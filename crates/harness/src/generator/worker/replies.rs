@@ -1,0 +1,160 @@
+//! What a worker does with each reply, and the invariants that it checks on the way.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_client::{Completion, Failure, Outcome, PendingReason, Reply};
+use quorumpay_protocol::HashedRecord;
+
+use super::Worker;
+use crate::{
+    generator::{
+        job::{Job, Task},
+        recorder::ArrivalResult,
+    },
+    history::Event,
+    workload::TrafficKind,
+};
+
+/// The final transfers that a replay draws from: the last second of one thread.
+const REPLAY_WINDOW: usize = 25_000;
+
+impl Worker<'_> {
+    pub(super) fn handle_completions(&mut self, completions: Vec<Completion>) {
+        let now = self.plan.get_time();
+        for Completion { tag, reply } in completions {
+            let Some(job) = self.jobs.remove(&tag) else { continue };
+            if let Some(history) = self.recorder.get_history()
+                && let Some(signed) = job.task.get_transfer()
+            {
+                history.record_reply(
+                    || signed.transfer.compute_id(self.plan.network.get_id()),
+                    &reply,
+                );
+            }
+            self.handle_reply(tag, job, reply, now);
+        }
+    }
+
+    pub(super) fn handle_abandoned(&mut self, certified: Vec<(u64, HashedRecord)>) {
+        let now = self.plan.get_time();
+        for (tag, record) in certified {
+            let Some(job) = self.jobs.remove(&tag) else { continue };
+            let kind = &self.plan.workload.traffic[job.arrival.source].kind;
+            if let (Some(abandoner), TrafficKind::Abandoned { deliver_to }) =
+                (&self.abandoner, kind)
+            {
+                abandoner.deliver_record(tag, &record.record, *deliver_to, &mut self.random);
+            }
+            if let Some(history) = self.recorder.get_history() {
+                history.record_certificates(&Arc::new(record));
+            }
+            self.handle_final(tag, job, now);
+        }
+    }
+
+    fn handle_reply(&mut self, tag: u64, job: Job, reply: Reply, now: Duration) {
+        use Outcome::{Final, Invalid, Overloaded, Pending, Refused, Superseded};
+        let arrival = job.arrival;
+        let (result, violation) = match (&job.task, &reply) {
+            (Task::Payment(payment), Reply::Outcome(Final(certified)))
+                if *certified.get_transfer() == payment.signed.transfer =>
+            {
+                return self.handle_final(tag, job, now);
+            }
+            (Task::Payment(payment), Reply::Outcome(Final(_) | Superseded(_) | Invalid)) => {
+                // The sender stays busy: nothing is known about its state any more.
+                self.open_payment_count -= 1;
+                let slot = payment.signed.transfer.get_slot();
+                let violation =
+                    format!("the only transfer signed for {slot:?} is invalid or superseded");
+                (ArrivalResult::Refused, Some(violation))
+            }
+            (Task::Spendable, reply) => {
+                // A payment that no quorum acknowledges counts with its age at the end.
+                let time = if let Reply::Spendable = reply { now } else { Duration::MAX };
+                return self.recorder.record_age(&arrival, time, |source| &mut source.spendable);
+            }
+            (&Task::Read { address, min_sequence }, &Reply::Account(state)) => {
+                self.recorder.record_event(|| Event::Read { address, min_sequence, state });
+                let bounds = self.book.get_read_bounds(arrival.sender, min_sequence);
+                let violation = (!bounds.contains(&state))
+                    .then(|| format!("false read of {address:?}: {state:?} is outside {bounds:?}"));
+                (ArrivalResult::Completed, violation)
+            }
+            (Task::Invalid(signed), Reply::Outcome(Final(_))) => {
+                let slot = signed.transfer.get_slot();
+                let violation = format!("an overdraft or a forgery is certified for {slot:?}");
+                (ArrivalResult::Completed, Some(violation))
+            }
+            (Task::Invalid(_), Reply::Outcome(Superseded(_) | Invalid | Refused(_)))
+            | (Task::Replay(_), Reply::Outcome(Pending(PendingReason::AlreadyApplied))) => {
+                (ArrivalResult::Refused, None)
+            }
+            (Task::Replay(_), Reply::Outcome(Final(_))) => (ArrivalResult::Completed, None),
+            (Task::Replay(signed), Reply::Outcome(Superseded(_))) => {
+                let violation = format!("{:?} is certified twice", signed.transfer.get_slot());
+                (ArrivalResult::Refused, Some(violation))
+            }
+            (_, Reply::Outcome(Overloaded) | Reply::Failed(Failure::Overloaded)) => {
+                if job.attempt_count == 1 {
+                    self.recorder.record_age(&arrival, now, |source| &mut source.overload_refusal);
+                }
+                return self.schedule_retry(tag, job, true, now);
+            }
+            (_, reply) => {
+                let is_refused = matches!(reply, Reply::Outcome(Refused(_)));
+                return self.schedule_retry(tag, job, is_refused, now);
+            }
+        };
+        self.recorder.record_result(&arrival, result, now);
+        violation.into_iter().for_each(|text| self.recorder.measurements.add_violation(text));
+    }
+
+    fn schedule_retry(&mut self, tag: u64, mut job: Job, is_refused: bool, now: Duration) {
+        if now <= self.plan.get_drain_end() {
+            job.is_refused = is_refused;
+        } else if !matches!(job.task, Task::Payment(_)) {
+            return self.record_expired(&job, now);
+        }
+        self.retries.push_with_backoff(tag, job.attempt_count, now);
+        self.jobs.insert(tag, job);
+    }
+
+    /// Handles a payment whose certificate is verified.
+    fn handle_final(&mut self, tag: u64, job: Job, now: Duration) {
+        let Task::Payment(payment) = &job.task else { return };
+        let (arrival, transfer) = (job.arrival, &payment.signed.transfer);
+        self.open_payment_count -= 1;
+        self.last_certificate_time = now;
+        self.recorder.record_certified(transfer, now);
+        for (account, output) in payment.recipients.iter().zip(transfer.get_outputs()) {
+            self.credits.add_certified(*account, output.amount);
+        }
+        if let Some(sender) = payment.sender {
+            self.book.record_certificate(sender);
+        }
+        let mut is_sender_busy = false;
+        if now > self.plan.get_drain_end() {
+            self.record_expired(&job, now);
+        } else if payment.remaining_count == 0 {
+            self.recorder.record_result(&arrival, ArrivalResult::Completed, now);
+        } else if let Some(key) = &payment.recipient_key {
+            self.start_hop(arrival, payment, key, now);
+        } else {
+            is_sender_busy = self.start_payment(arrival, payment.remaining_count, now);
+        }
+        if let Some(sender) = payment.sender.filter(|_| !is_sender_busy) {
+            self.release_sender(sender, now);
+        }
+        let is_payment = self.plan.workload.traffic[arrival.source].kind == TrafficKind::Payment;
+        if let Some(settled) = self.settled.as_mut().filter(|_| is_payment) {
+            if settled.len() == REPLAY_WINDOW {
+                settled.pop_front();
+            }
+            settled.push_back(payment.signed.clone());
+        }
+        if payment.notify_spendable {
+            self.jobs.insert(tag, Job { task: Task::Spendable, ..job });
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! What generator threads measure. Measurements add up, so threads and shards merge alike.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::Latency;
+use crate::{expectation::LedgerSummary, workload::Workload};
+
+/// Violations that are kept as text. One defect in the product can cause millions.
+const MAX_VIOLATIONS: usize = 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Measurements {
+    /// In the order of the workload's traffic.
+    pub sources: Vec<SourceMeasurements>,
+    /// Transfers by the measured second in which their certificate arrived.
+    pub transfer_counts: Vec<u64>,
+    /// The outputs of those transfers.
+    pub output_count: u64,
+    /// The CPU time of the generator's threads during the measured time.
+    pub generator_cpu: Duration,
+    /// From a scheduled arrival until the generator handled it. It is part of every latency.
+    pub pacing_delay: Latency,
+    pub equivocation: EquivocationCounts,
+    /// The effect of every certified transfer, outside the measured time too.
+    pub ledger: LedgerSummary,
+    pub violations: Vec<String>,
+    pub warnings: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SourceMeasurements {
+    pub name: String,
+    pub latency: Latency,
+    pub spendable: Latency,
+    /// From a scheduled arrival until its first attempt was shed.
+    pub overload_refusal: Latency,
+    /// By scheduled arrival time.
+    pub seconds: Vec<SecondMeasurements>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SecondMeasurements {
+    pub completed: u64,
+    pub refused: u64,
+    pub unfinished: u64,
+    /// Two digits keep the result of a 15-minute run under 1 MB.
+    pub latency: Latency<2>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EquivocationCounts {
+    pub slots: u64,
+    /// Slots at which at least a quorum of validators accepted one of the transfers.
+    pub locked_at_quorum: u64,
+    pub certified_once: u64,
+    pub certified_twice: u64,
+}
+
+impl Measurements {
+    pub fn new(workload: &Workload, audit_seed: u64) -> Self {
+        let second_count = workload.duration.as_secs_f64().ceil() as usize;
+        let sources = workload.traffic.iter().map(|traffic| SourceMeasurements {
+            name: traffic.name.clone(),
+            seconds: vec![SecondMeasurements::default(); second_count],
+            ..SourceMeasurements::default()
+        });
+        Self {
+            sources: sources.collect(),
+            transfer_counts: vec![0; second_count],
+            output_count: 0,
+            generator_cpu: Duration::ZERO,
+            pacing_delay: Latency::default(),
+            equivocation: EquivocationCounts::default(),
+            ledger: LedgerSummary::new(audit_seed),
+            violations: Vec::new(),
+            warnings: BTreeSet::new(),
+        }
+    }
+
+    pub fn add_violation(&mut self, violation: String) {
+        if self.violations.len() < MAX_VIOLATIONS {
+            self.violations.push(violation);
+        }
+    }
+
+    /// Adds `other`, which is of the same run.
+    pub fn merge(&mut self, other: Self) {
+        for (source, other) in self.sources.iter_mut().zip(&other.sources) {
+            source.latency.merge(&other.latency);
+            source.spendable.merge(&other.spendable);
+            source.overload_refusal.merge(&other.overload_refusal);
+            source.seconds.iter_mut().zip(&other.seconds).for_each(|(sum, term)| sum.merge(term));
+        }
+        for (count, other) in self.transfer_counts.iter_mut().zip(other.transfer_counts) {
+            *count += other;
+        }
+        self.output_count += other.output_count;
+        self.generator_cpu += other.generator_cpu;
+        self.pacing_delay.merge(&other.pacing_delay);
+        self.equivocation.slots += other.equivocation.slots;
+        self.equivocation.locked_at_quorum += other.equivocation.locked_at_quorum;
+        self.equivocation.certified_once += other.equivocation.certified_once;
+        self.equivocation.certified_twice += other.equivocation.certified_twice;
+        self.ledger.add_change(&other.ledger);
+        other.violations.into_iter().for_each(|violation| self.add_violation(violation));
+        self.warnings.extend(other.warnings);
+    }
+}
+
+impl SecondMeasurements {
+    pub fn merge(&mut self, other: &Self) {
+        self.completed += other.completed;
+        self.refused += other.refused;
+        self.unfinished += other.unfinished;
+        self.latency.merge(&other.latency);
+    }
+
+    pub fn sum(seconds: &[Self]) -> Self {
+        let mut sum = Self::default();
+        seconds.iter().for_each(|second| sum.merge(second));
+        sum
+    }
+
+    pub fn get_offered_count(&self) -> u64 {
+        self.completed + self.refused + self.unfinished
+    }
+}
