@@ -2,12 +2,12 @@
 
 pub mod accounts;
 pub mod audit;
+pub mod bench;
 pub mod byzantine;
 pub mod cluster;
 pub mod deployment;
 pub mod expectation;
 pub mod faults;
-pub mod bench;
 pub mod generator;
 pub mod history;
 pub mod process_id;

@@ -1,8 +1,8 @@
 //! One module for each command, with an `Arguments` type and a `run` function.
 
 mod audit;
-mod byzantine;
 mod bench;
+mod byzantine;
 mod certificate;
 mod completions;
 mod devnet;

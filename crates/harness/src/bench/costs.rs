@@ -1,5 +1,6 @@
 //! The costs per transfer of a local cluster's processes, as the operating system counts them.
 
+use quorumpay_protocol::ValidatorIndex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
@@ -21,13 +22,24 @@ impl Costs {
     }
 
     /// Adds the costs to `report`, unless it has no transfer. `last` is the usage after the run.
-    pub fn add_to_report(&self, last: &[(ProcessId, Usage)], report: &mut Report) {
+    pub fn add_to_report(
+        &self,
+        last: &[(ProcessId, Usage)],
+        honest: &[ValidatorIndex],
+        report: &mut Report,
+    ) {
         let transfer_count = report.transfer_timeline.iter().sum::<u64>() as f64;
         if transfer_count == 0.0 {
             return;
         }
+        // A Byzantine validator's process includes the proxy that lies for it.
+        let is_counted = |id: &ProcessId, role| {
+            let is_honest = honest.iter().any(|index| usize::from(*index) == id.index);
+            id.role == role && (role != Role::Validator || is_honest)
+        };
         let list_costs = |role, select: fn(&Usage) -> u64| {
-            let pairs = self.0[0].iter().zip(&self.0[1]).filter(|((id, _), _)| id.role == role);
+            let pairs =
+                self.0[0].iter().zip(&self.0[1]).filter(|((id, _), _)| is_counted(id, role));
             let differences =
                 pairs.map(|((_, start), (_, end))| select(end).saturating_sub(select(start)));
             Vec::from_iter(differences.map(|difference| difference as f64 / transfer_count))
@@ -39,7 +51,7 @@ impl Costs {
         cpu.busiest_validator = list_cpu_us(Role::Validator).into_iter().reduce(f64::max);
         cpu.relay = Some(get_mean(list_cpu_us(Role::Relay)));
         cpu.gateway = Some(list_cpu_us(Role::Gateway).iter().sum());
-        let validators = last.iter().filter(|(id, _)| id.role == Role::Validator);
+        let validators = last.iter().filter(|(id, _)| is_counted(id, Role::Validator));
         report.validator = Some(ValidatorCosts {
             network_bytes_per_transfer: get_mean(list_costs(Role::Validator, |usage| {
                 usage.network_bytes

@@ -158,15 +158,21 @@ impl<'a> Bench<'a> {
 impl Run<'_> {
     /// Generates the load, and returns when every transfer that it signed is resolved.
     pub async fn generate_load(&self) -> Result<ShardResult> {
+        self.generate_and_monitor(&self.plan.network).await
+    }
+
+    /// `monitored` is the same network, at the endpoints that serve the validators' lag.
+    async fn generate_and_monitor(&self, monitored: &Network) -> Result<ShardResult> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let plan = self.plan.clone();
         // Not a blocking task: a runtime waits for those, so Ctrl-C would not end the process.
         std::thread::spawn(move || sender.send(generate_load(&plan)).ok());
         let mut result = self.result.clone();
+        let sample_lag = monitor::sample_lag(&self.plan, monitored, &mut result.lag);
         result.measurements = tokio::select! {
             measurements = receiver => measurements.context("the generator panicked")??,
             never = monitor::report_progress(&self.plan, self.notify) => match never {},
-            never = monitor::sample_lag(&self.plan, &mut result.lag), if self.plan.shard.index == 0 => match never {},
+            never = sample_lag, if self.plan.shard.index == 0 => match never {},
         };
         Ok(result)
     }

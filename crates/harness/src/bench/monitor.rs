@@ -55,8 +55,12 @@ pub async fn report_progress(plan: &Plan, notify: Notify<'_>) -> Infallible {
 }
 
 /// Appends a sample to `samples` each second, from the end of the warm-up.
-pub async fn sample_lag(plan: &Plan, samples: &mut Vec<LagSample>) -> Infallible {
-    let committee = plan.network.get_committee();
+pub async fn sample_lag(
+    plan: &Plan,
+    network: &Network,
+    samples: &mut Vec<LagSample>,
+) -> Infallible {
+    let committee = network.get_committee();
     let mut probes = Vec::from_iter(committee.iter_indexes().map(|validator| Probe {
         validator,
         connection: None,
@@ -65,7 +69,7 @@ pub async fn sample_lag(plan: &Plan, samples: &mut Vec<LagSample>) -> Infallible
     let mut ticker = create_ticker(plan, plan.workload.warmup);
     loop {
         // Connecting first keeps the handshakes' different durations out of the lag.
-        join_all(probes.iter_mut().map(|probe| probe.connect(&plan.network))).await;
+        join_all(probes.iter_mut().map(|probe| probe.connect(network))).await;
         ticker.tick().await;
         let time_s = get_time_s(plan);
         let statuses = join_all(probes.iter_mut().map(Probe::fetch_status)).await;

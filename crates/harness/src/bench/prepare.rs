@@ -120,7 +120,7 @@ pub fn prepare_host(
         let setup = host.add_process(ProcessId::gateway(index), endpoint.port + ADMIN_PORT_OFFSET);
         KeySource::Seed(workload.seed)
             .load_or_create_key(ProcessId::gateway(index), &setup.key_directory)?;
-        setup.write_gateway_config(endpoint.get_local_addresses()[0])?;
+        setup.write_gateway_config(endpoint.get_local_addresses()[0], None)?;
     }
     Ok(host.processes)
 }

@@ -61,7 +61,7 @@ pub enum Event {
     Votes { id: TransferId, votes: Vec<Vote> },
     /// A read, at the time of its reply.
     Read { address: Address, min_sequence: u64, state: AccountState },
-    /// The validators that were dishonest at some time.
+    /// Validators that were dishonest at some time, or that the audit left out.
     Byzantine(Vec<ValidatorIndex>),
     /// An honest validator's state after the run.
     FinalState { validator: ValidatorIndex, summary: LedgerSummary },

@@ -16,6 +16,8 @@ pub use measurements::{EquivocationCounts, Measurements, SecondMeasurements, Sou
 use quorumpay_protocol::NetworkId;
 use serde::{Deserialize, Serialize};
 
+use crate::faults::{FaultInterval, Recovery};
+
 /// The length of the interval in [`SourceReport::worst_10_s`].
 const WORST_INTERVAL_SECONDS: usize = 10;
 
@@ -35,7 +37,7 @@ pub struct Report {
     pub validator: Option<ValidatorCosts>,
     pub pacing_delay_ms: Option<Quantiles>,
     pub validator_lag: Vec<LagSample>,
-    pub faults: Vec<FaultMark>,
+    pub faults: Vec<FaultInterval>,
     pub recoveries: Vec<Recovery>,
     pub equivocation: EquivocationCounts,
     pub audit: Audit,
@@ -122,24 +124,6 @@ pub struct LagSample {
     pub max: u64,
     /// Validators that did not answer, or are not voting.
     pub unavailable_count: usize,
-}
-
-/// A fault on the time axis, which starts at the end of the warm-up.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FaultMark {
-    pub start_s: f64,
-    pub end_s: f64,
-    pub label: String,
-}
-
-/// One validator's return from one fault.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Recovery {
-    pub validator: usize,
-    pub fault: String,
-    pub missed_transfers: u64,
-    /// From the end of the fault until the validator is current and votes, or `None` if it never is.
-    pub catch_up_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use plotters::prelude::*;
 
-use super::{FaultMark, Interval, LagSample, Report};
+use super::{Interval, LagSample, Report};
+use crate::faults::FaultInterval;
 
 const SIZE: (u32, u32) = (1000, 340);
 const LEGEND_WIDTH: u32 = 210;
@@ -91,7 +92,7 @@ impl Report {
                 .y_label_formatter(&format_label)
                 .y_labels(6)
                 .draw()?;
-            for (index, FaultMark { start_s, end_s, label }) in self.faults.iter().enumerate() {
+            for (index, FaultInterval { start_s, end_s, label }) in self.faults.iter().enumerate() {
                 let corners = [(*start_s, 0.0), (*end_s, top)];
                 chart.draw_series([Rectangle::new(corners, RED.mix(0.07).filled())])?;
                 chart.draw_series([PathElement::new(

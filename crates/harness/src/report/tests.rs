@@ -68,7 +68,7 @@ fn generator_violation_fails_the_audit() {
 #[test]
 fn names_and_labels_stay_text_in_html() {
     let mut report = build_report(build_measurements(|_| 1));
-    report.faults.push(FaultMark { start_s: 3.0, end_s: 9.0, label: NAME.into() });
+    report.faults.push(FaultInterval { start_s: 3.0, end_s: 9.0, label: NAME.into() });
     let page = report.to_html().unwrap();
     assert_eq!(page.matches("<svg").count(), 3);
     assert!(page.contains("&lt;script&gt;&amp;") && !page.contains("<script"));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use quorumpay_harness::report::{FaultMark, Report};
+use quorumpay_harness::{faults::FaultInterval, report::Report};
 
 use super::reject_input;
 use crate::{
@@ -31,15 +31,15 @@ pub struct OutputArguments {
     svg: Option<PathBuf>,
     /// Mark a fault in the plots. Times are seconds after the warm-up, or Unix times. Repeatable.
     #[arg(long = "mark", value_name = "START[..END]=LABEL", value_parser = parse_mark)]
-    marks: Vec<FaultMark>,
+    marks: Vec<FaultInterval>,
 }
 
-fn parse_mark(text: &str) -> anyhow::Result<FaultMark> {
+fn parse_mark(text: &str) -> anyhow::Result<FaultInterval> {
     let (times, label) = text.split_once('=').context("expected START[..END]=LABEL")?;
     let (start, end) = times.split_once("..").unwrap_or((times, times));
     let (start_s, end_s): (f64, f64) = (start.trim().parse()?, end.trim().parse()?);
     ensure!(0.0 <= start_s && start_s <= end_s && end_s.is_finite(), "expected 0 <= START <= END");
-    Ok(FaultMark { start_s, end_s, label: label.into() })
+    Ok(FaultInterval { start_s, end_s, label: label.into() })
 }
 
 impl OutputArguments {
