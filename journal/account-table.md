@@ -8,7 +8,7 @@ table grows. Archives and the log also need a small, stable index for each accou
 ## Comparison
 
 `experiments/account-table`, 40 million random addresses with 32 bytes of state, 4 million uniform
-lookups in batches of 2,000, one thread of an otherwise idle 32-core Zen 5 virtual machine, six runs:
+lookups in batches of 2,000, one thread of an otherwise idle 32-core AMD EPYC virtual machine, six runs:
 
 | table | ns per lookup | bytes per account | longest insertion | stable index |
 | --- | --: | --: | --: | --- |
