@@ -13,6 +13,9 @@ use crate::{
 /// How long a gateway that sent a false reply is avoided.
 const DISTRUST_DURATION: Duration = Duration::from_secs(30);
 
+/// A gateway that owes a late reply and has sent nothing for this long is stalled.
+const MAX_SILENCE: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 struct Gateway {
     /// `None` until the gateway is needed.
@@ -88,10 +91,12 @@ impl GatewaySet {
         }
     }
 
-    /// Records that an operation sent at `sent_at` has waited too long.
-    pub fn record_timeout(&mut self, index: usize, sent_at: Duration) {
+    /// Records that an operation has waited too long, and returns whether the gateway is stalled
+    /// and not merely busy.
+    pub fn record_timeout(&mut self, now: Duration, index: usize) -> bool {
         let gateway = &mut self.gateways[index];
-        gateway.is_stalled |= gateway.last_frame_time <= sent_at;
+        gateway.is_stalled |= now >= gateway.last_frame_time + MAX_SILENCE;
+        gateway.is_stalled
     }
 
     pub fn record_false_reply(&mut self, now: Duration, index: usize) {

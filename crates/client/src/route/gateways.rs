@@ -21,10 +21,13 @@ use crate::{
 /// One timer serves all operations. It is also the first backoff, which doubles up to 16 times that.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_BACKOFF_DOUBLINGS: u32 = 4;
-/// The first wait for a reply: above any wide-area payment, and low enough that a failover finishes
+/// The first wait for a silent gateway: above any wide-area payment, and low enough that a failover finishes
 /// within a second. It doubles until it exceeds a gateway's own deadline.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// The wait while the gateway answers other operations: beyond its own deadline. An earlier resend
+/// would add load exactly when there is too much.
+const BUSY_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// Events of one gateway between two polls, so that a flood cannot delay the others.
 const MAX_EVENTS_PER_POLL: usize = 64;
 
@@ -219,11 +222,14 @@ impl GatewayBackend {
             }
             let is_due = now >= open.resend_time;
             match open.assignment {
+                Some((index, _)) if !self.gateways.is_available(index) => open.resend_time = now,
                 Some((index, sent_at)) if is_due => {
-                    self.gateways.record_timeout(index, sent_at);
+                    let is_stalled = self.gateways.record_timeout(now, index);
+                    if !is_stalled && now < sent_at + BUSY_REPLY_TIMEOUT {
+                        return true;
+                    }
                     open.retry_count += 1;
                 }
-                Some((index, _)) if !self.gateways.is_available(index) => open.resend_time = now,
                 None if is_due => {}
                 _ => return true,
             }
