@@ -10,7 +10,8 @@ use crate::error::{CommandError, CommandResult, ErrorKind};
 
 const PASSPHRASE_VARIABLE: &str = "QUORUMPAY_PASSPHRASE";
 
-pub type Passphrase = Zeroizing<String>;
+/// `None` for a key that is not encrypted.
+pub type Passphrase = Zeroizing<Option<String>>;
 
 fn is_interactive() -> bool {
     io::stdin().is_terminal() && io::stderr().is_terminal()
@@ -27,9 +28,9 @@ pub fn require_confirmation(question: &str) -> CommandResult {
 }
 
 /// Returns the passphrase of `key_file` if it is encrypted.
-pub fn read_passphrase(key_file: &KeyFile) -> CommandResult<Option<Passphrase>> {
+pub fn read_passphrase(key_file: &KeyFile) -> CommandResult<Passphrase> {
     let prompt = Password::new().with_prompt("Passphrase");
-    key_file.is_encrypted().then(|| read_secret(prompt)).transpose()
+    if key_file.is_encrypted() { read_secret(prompt) } else { Ok(None.into()) }
 }
 
 /// Returns a passphrase to encrypt a key with.
@@ -40,8 +41,8 @@ pub fn read_new_passphrase() -> CommandResult<Passphrase> {
 
 fn read_secret(prompt: Password) -> CommandResult<Passphrase> {
     match std::env::var(PASSPHRASE_VARIABLE) {
-        Ok(passphrase) if !passphrase.is_empty() => Ok(passphrase.into()),
-        _ if is_interactive() => Ok(prompt.interact()?.into()),
+        Ok(passphrase) if !passphrase.is_empty() => Ok(Some(passphrase).into()),
+        _ if is_interactive() => Ok(Some(prompt.interact()?).into()),
         _ => Err(CommandError::new(
             ErrorKind::Passphrase,
             format_args!("a passphrase is required: set {PASSPHRASE_VARIABLE}, or use a terminal"),

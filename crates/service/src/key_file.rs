@@ -101,7 +101,8 @@ pub fn load_key_file(path: &Path) -> Result<SigningKey, KeyFileError> {
     Ok(key)
 }
 
-fn create_private_file(path: &Path, text: &str) -> io::Result<()> {
+/// Atomically and durably creates `path` with mode 0600. It fails if `path` exists.
+pub fn create_private_file(path: &Path, text: &str) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     // A named temporary file has mode 0600 from its creation.

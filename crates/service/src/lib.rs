@@ -11,6 +11,8 @@ mod process;
 pub use admin::{AdminConfig, AdminError, AdminServer, Readiness};
 pub use clock::Clock;
 pub use config::{ConfigError, load_config, resolve_path};
-pub use key_file::{KeyFileError, generate_key_file, load_key_file, write_key_file};
+pub use key_file::{
+    KeyFileError, create_private_file, generate_key_file, load_key_file, write_key_file,
+};
 pub use logging::{LogConfig, LogError, LogFormat, init_logging};
 pub use process::{raise_open_file_limit, wait_for_shutdown};

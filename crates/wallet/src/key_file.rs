@@ -1,4 +1,4 @@
-//! Account keys as PKCS #8 PEM files, which OpenSSL and WebCrypto also read.
+//! Account keys as PKCS #8 PEM files, which OpenSSL also reads.
 //!
 //! With a passphrase, the key is encrypted by PBES2: scrypt and AES-256-CBC.
 
@@ -10,9 +10,13 @@ use std::{
 };
 
 use ed25519::KeypairBytes;
-use pkcs8::{DecodePrivateKey, EncodePrivateKey, LineEnding};
+use pkcs8::{
+    DecodePrivateKey, EncodePrivateKey, EncryptedPrivateKeyInfoRef, LineEnding, PrivateKeyInfoRef,
+    der::pem::PemLabel,
+    pkcs5::{pbes2, scrypt},
+};
 use quorumpay_protocol::SigningKey;
-use quorumpay_storage::{OsDisk, replace_file};
+use quorumpay_service::create_private_file;
 use rand::{TryRngCore, rngs::OsRng};
 use zeroize::Zeroizing;
 
@@ -44,18 +48,16 @@ impl KeyFile {
     ) -> Result<(), WalletError> {
         let pair = KeypairBytes { secret_key: *key.seed(), public_key: None };
         let pem = match passphrase {
-            Some(passphrase) => pair.to_pkcs8_encrypted_pem(passphrase, LineEnding::LF),
+            Some(passphrase) => encrypt_key(&pair, passphrase),
             None => pair.to_pkcs8_pem(LineEnding::LF),
         };
-        let pem = pem.map_err(io::Error::other)?;
-        let absolute_path = std::path::absolute(path)?;
-        let name = absolute_path.file_name().and_then(|name| name.to_str());
-        let (directory, name) = (absolute_path.parent().zip(name))
-            .ok_or_else(|| io::Error::other(format!("{path:?} is not a file name in UTF-8")))?;
-        if path.try_exists()? {
-            return Err(WalletError::AlreadyExists(path.into()));
-        }
-        Ok(replace_file(&OsDisk::open(directory)?, name, pem.as_bytes())?)
+        create_private_file(path, &pem.map_err(io::Error::other)?).map_err(|error| {
+            match error.kind() {
+                io::ErrorKind::AlreadyExists => WalletError::AlreadyExists(path.into()),
+                _ => io::Error::other(format!("cannot write key file {}: {error}", path.display()))
+                    .into(),
+            }
+        })
     }
 
     /// Reads the file `path`. It refuses a file that its group or other users can access.
@@ -95,4 +97,15 @@ impl KeyFile {
         };
         Ok(SigningKey::from_seed(&pair.secret_key))
     }
+}
+
+fn encrypt_key(pair: &KeypairBytes, passphrase: &str) -> pkcs8::Result<Zeroizing<String>> {
+    // OpenSSL refuses to use more than 32 MB, so the cost is raised by p: N = 2^14, r = 8, p = 5.
+    let cost = scrypt::Params::new(14, 8, 5).expect("the parameters are valid");
+    let (salt, iv): ([u8; 16], _) = rand::random();
+    let parameters = pbes2::Parameters::generate_scrypt_aes256cbc(cost, &salt, iv)?;
+    let plaintext = pair.to_pkcs8_der()?;
+    let info = PrivateKeyInfoRef::try_from(plaintext.as_bytes())?;
+    let encrypted = info.encrypt_with_params(parameters, passphrase)?;
+    Ok(encrypted.to_pem(EncryptedPrivateKeyInfoRef::PEM_LABEL, LineEnding::LF)?)
 }

@@ -74,6 +74,8 @@ fn saving_a_file_again_pays_nobody_twice() {
         3
     );
     assert!(shell.expect_error(10, &format!("{payroll} extended.csv")).contains("3 of the 4 rows"));
+    shell.write_file("rewritten.csv", format!("address,amount,memo\n{ben},7,2\n"));
+    assert!(shell.expect_error(10, &format!("{payroll} rewritten.csv")).contains("row 2 differs"));
     let extended = shell.run_command(&format!("{payroll} extended.csv --only-new-rows"));
     assert_eq!(extended["paid"]["amount"], "3.000000");
     shell.run_command(&format!("{payroll} resaved.csv --run-id June"));

@@ -56,11 +56,8 @@ pub struct EncryptionArguments {
 
 impl EncryptionArguments {
     /// Returns the passphrase for a new key file, given that of the key's source.
-    pub fn choose_passphrase(
-        &self,
-        source: Option<Passphrase>,
-    ) -> CommandResult<Option<Passphrase>> {
-        source.map(Ok).or_else(|| self.encrypt.then(read_new_passphrase)).transpose()
+    pub fn choose_passphrase(&self, source: Passphrase) -> CommandResult<Passphrase> {
+        if self.encrypt && source.is_none() { read_new_passphrase() } else { Ok(source) }
     }
 }
 
@@ -76,10 +73,10 @@ impl AddressArguments {
 
 pub fn create_wallet(arguments: NewArguments, console: Console) -> CommandResult {
     let prefix = arguments.address.load_prefix()?;
-    let passphrase = arguments.encryption.choose_passphrase(None)?;
-    let passphrase = passphrase.as_ref().map(|text| text.as_str());
+    let passphrase = arguments.encryption.choose_passphrase(None.into())?;
     let (path, key) = (arguments.address.wallet, generate_key()?);
-    let directory = WalletDirectory::create(path, &key, KeyOrigin::Generated, passphrase)?;
+    let directory =
+        WalletDirectory::create(path, &key, KeyOrigin::Generated, passphrase.as_deref())?;
     print_directory_address(&directory, prefix, console)
 }
 
@@ -100,9 +97,9 @@ fn print_directory_address(
 pub fn export_key(arguments: ExportArguments, console: Console) -> CommandResult {
     let source = WalletDirectory::open(&arguments.wallet)?.read_key_file()?;
     let passphrase = read_passphrase(&source)?;
-    let key = source.decode_key(passphrase.as_ref().map(|text| text.as_str()))?;
+    let key = source.decode_key(passphrase.as_deref())?;
     let passphrase = arguments.encryption.choose_passphrase(passphrase)?;
-    KeyFile::create(&arguments.key_file, &key, passphrase.as_ref().map(|text| text.as_str()))?;
+    KeyFile::create(&arguments.key_file, &key, passphrase.as_deref())?;
     let (path, is_encrypted) = (arguments.key_file.display().to_string(), passphrase.is_some());
     let text = format!("wrote the {}encrypted key to {path}", if is_encrypted { "" } else { "un" });
     Ok(console.print_result(&json!({ "key_file": path, "is_encrypted": is_encrypted }), text)?)

@@ -67,13 +67,12 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
 fn import_key(path: &Path, arguments: &Arguments) -> CommandResult {
     let source = KeyFile::read(path)?;
     let passphrase = read_passphrase(&source)?;
-    let key = source.decode_key(passphrase.as_ref().map(|text| text.as_str()))?;
+    let key = source.decode_key(passphrase.as_deref())?;
     let wallet = &arguments.session.wallet;
     if !WalletDirectory::open(wallet).is_ok_and(|found| found.get_address() == Address::from(&key))
     {
         let passphrase = arguments.encryption.choose_passphrase(passphrase)?;
-        let passphrase = passphrase.as_ref().map(|text| text.as_str());
-        WalletDirectory::create(wallet, &key, KeyOrigin::Imported, passphrase)?;
+        WalletDirectory::create(wallet, &key, KeyOrigin::Imported, passphrase.as_deref())?;
     }
     Ok(())
 }

@@ -30,6 +30,7 @@ pub struct SessionArguments {
     direct: bool,
     /// Give up after this many seconds without progress. Nothing is lost: see `wallet resume`.
     #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
 }
 
@@ -48,18 +49,18 @@ impl Session {
         let directory = WalletDirectory::open(&arguments.wallet)?;
         let is_direct = arguments.direct || network.get_file().gateways.is_empty();
         let route = if is_direct { Route::Direct } else { Route::Gateways };
-        let config = ClientConfig { timeout: CLIENT_TIMEOUT, ..ClientConfig::new(route) };
+        let timeout = Duration::from_secs(arguments.timeout.into());
+        let config =
+            ClientConfig { timeout: timeout.min(CLIENT_TIMEOUT), ..ClientConfig::new(route) };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client = runtime.block_on(async { Client::connect(network.clone(), config) });
-        let timeout = Duration::from_secs(arguments.timeout.into());
         Ok(Self { network, directory, client, timeout, runtime })
     }
 
     /// Locks and opens the wallet. It sends nothing until [`Self::run_wallet`].
     pub fn open_machine(&self) -> CommandResult<WalletMachine<FileStore>> {
         let passphrase = read_passphrase(&self.directory.read_key_file()?)?;
-        let passphrase = passphrase.as_ref().map(|text| text.as_str());
-        Ok(self.directory.open_machine(self.network.clone(), passphrase)?)
+        Ok(self.directory.open_machine(self.network.clone(), passphrase.as_deref())?)
     }
 
     /// Runs `machine` for the duration of `operation`, and closes it.

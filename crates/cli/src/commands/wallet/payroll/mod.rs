@@ -12,7 +12,7 @@ use std::{fmt, fs, path::PathBuf};
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use quorumpay_protocol::Amount;
-use quorumpay_wallet::{PaymentStatus, Wallet, WalletError};
+use quorumpay_wallet::{Wallet, WalletError};
 use results::{RowResult, RowStatus, write_certificates, write_results};
 use rows::Payroll;
 use serde::Serialize;
@@ -92,19 +92,11 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let payroll = Payroll::read(&arguments.file, arguments.table, prefix, &arguments.run_id)?;
     arguments.check_output_paths()?;
     let machine = session.open_machine()?;
-    let results =
-        machine.read_statuses(&payroll.payments)?.into_iter().map(|status| match status {
-            PaymentStatus::Absent => RowResult { status: RowStatus::Unpaid, receipt: None },
-            PaymentStatus::Unfinished => RowResult { status: RowStatus::Unfinished, receipt: None },
-            PaymentStatus::Indeterminate => {
-                RowResult { status: RowStatus::Indeterminate, receipt: None }
-            }
-            PaymentStatus::Final(receipt) => {
-                RowResult { status: RowStatus::AlreadyPaid, receipt: Some(receipt) }
-            }
-        });
-    let mut run =
-        Run { arguments: &arguments, session: &session, results: results.collect(), payroll };
+    let statuses = machine.read_statuses(&payroll.payments);
+    let statuses =
+        statuses.map_err(|error| explain_conflict(error, &payroll, &arguments.run_id))?;
+    let results = statuses.into_iter().map(RowResult::from).collect();
+    let mut run = Run { arguments: &arguments, session: &session, payroll, results };
     run.check_overlap()?;
 
     let outcome = if arguments.dry_run {
@@ -126,6 +118,22 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             .print_notice("every row was paid earlier; to pay the file again, pass a new --run-id");
     }
     Ok(console.print_result(&summary, &summary)?)
+}
+
+/// A row's key conflicts only if its memo is a number or a date, which the key omits.
+fn explain_conflict(error: WalletError, payroll: &Payroll, run_id: &str) -> CommandError {
+    let index = match &error {
+        WalletError::KeyConflict(key) => payroll.payments.iter().position(|row| row.key == *key),
+        _ => None,
+    };
+    let Some(index) = index else { return error.into() };
+    let message = format!(
+        "row {} differs from a row of an earlier file with the run id {run_id:?} only in a memo \
+         that is a number or a date, which a spreadsheet may have rewritten. If this is a new \
+         payroll, pass a new --run-id",
+        payroll.row_numbers[index]
+    );
+    CommandError::new(ErrorKind::IdempotencyConflict, message)
 }
 
 impl Arguments {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, path::Path};
 
 use anyhow::Context;
 use quorumpay_protocol::{Amount, CertificateFile, Network, TransferId};
-use quorumpay_wallet::Receipt;
+use quorumpay_wallet::{PaymentStatus, Receipt};
 use serde::Serialize;
 
 use super::rows::Payroll;
@@ -28,6 +28,18 @@ pub enum RowStatus {
 pub struct RowResult {
     pub status: RowStatus,
     pub receipt: Option<Receipt>,
+}
+
+impl From<PaymentStatus> for RowResult {
+    fn from(status: PaymentStatus) -> Self {
+        let (status, receipt) = match status {
+            PaymentStatus::Absent => (RowStatus::Unpaid, None),
+            PaymentStatus::Unfinished => (RowStatus::Unfinished, None),
+            PaymentStatus::Indeterminate => (RowStatus::Indeterminate, None),
+            PaymentStatus::Final(receipt) => (RowStatus::AlreadyPaid, Some(receipt)),
+        };
+        Self { status, receipt }
+    }
 }
 
 #[derive(Serialize)]
