@@ -5,6 +5,7 @@ mod bench;
 mod byzantine;
 mod certificate;
 mod completions;
+mod demo;
 mod devnet;
 mod gateway;
 mod genesis;
@@ -17,6 +18,8 @@ use crate::{console::Console, error::CommandResult};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Start a local network, pay, kill a third of it, try a double-spend, and audit.
+    Demo(demo::Arguments),
     /// Run the relay that starts one validator and keeps it current.
     Relay(relay::Arguments),
     /// Initialize, run, back up or restore a validator.
@@ -55,6 +58,7 @@ impl Command {
             Self::Wallet(arguments) => wallet::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),
+            Self::Demo(arguments) => demo::run(arguments, console),
             Self::Devnet(arguments) => devnet::run(arguments, console),
             Self::Status(arguments) => status::run(arguments, console),
             Self::Audit(arguments) => audit::run(arguments, console),

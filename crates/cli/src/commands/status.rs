@@ -21,8 +21,10 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let network = Network::load(&arguments.network)?;
     let status = Runtime::new()?.block_on(fetch_network_status(&network));
-    console
-        .print_result(&status, format_args!("{}\n{}", format_table(&status), summarize(&status)))?;
+    console.print_result(
+        &status,
+        format_args!("{}\n{}", format_table(&status), summarize_status(&status)),
+    )?;
     match status.tolerated_failures {
         0.. => Ok(()),
         _ => Err(CommandError::from_printed_result(ErrorKind::VerificationFailed)),
@@ -67,7 +69,7 @@ fn format_cells(cells: [impl std::fmt::Display; 6]) -> String {
 }
 
 /// Describes the distance from the quorum in one line.
-pub(super) fn summarize(status: &NetworkStatus) -> String {
+pub(super) fn summarize_status(status: &NetworkStatus) -> String {
     let NetworkStatus { voting_count, quorum, .. } = status;
     let margin = match status.tolerated_failures {
         ..0 => "payments have stopped".into(),
