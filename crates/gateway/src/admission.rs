@@ -12,12 +12,13 @@ use std::{
 use parking_lot::Mutex;
 use quorumpay_client::Operation;
 
-/// How often [`Admission::adjust_window`] is called: about one round trip under overload.
+/// How often [`Admission::adjust_window`] is called: several times in a round trip under overload.
 pub const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(50);
-/// Above the pauses of a healthy network, and three times the longest batching delay.
-const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(60);
-/// Enough for batches whose fixed cost is negligible.
-const MIN_WINDOW: usize = 2048;
+/// Above the delays that a smaller window cannot remove, such as a slow disk or a longer route. A
+/// lower target shrinks the window for those too, which then limits throughput.
+const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(200);
+/// One full batch.
+const MIN_WINDOW: usize = 4096;
 /// An output costs about an eighth of a signed transfer, in CPU time.
 const OUTPUTS_PER_WEIGHT: usize = 8;
 /// An unbatched operation costs each validator a message and about this many signature checks.
@@ -160,7 +161,7 @@ mod tests {
             admission.admit_prefix(&usage, repeat_n(1, 100_000));
             let in_flight = admission.get_in_flight();
             let delay = Duration::from_millis(in_flight as u64 / 100);
-            assert!(step < 30 || (45..80).contains(&delay.as_millis()), "step {step}: {delay:?}");
+            assert!(step < 30 || (150..260).contains(&delay.as_millis()), "step {step}: {delay:?}");
             admission.adjust_window(delay);
             admission.release_weight(&usage, in_flight.min(5000));
         }

@@ -11,6 +11,8 @@ use super::{SpareVotes, ValidatorSet};
 
 /// Assumed until the first reply.
 const INITIAL_LATENCY: Duration = Duration::from_millis(10);
+/// The longest round trip on Earth. Beyond it, even a lasting delay counts as queueing.
+const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
 /// Validators within this much of the q-th lowest latency share the load. It exceeds the spread of
 /// equal machines, and is a third of the 25 ms that finality may add to the round trip.
 const LATENCY_TOLERANCE: Duration = Duration::from_millis(8);
@@ -73,7 +75,7 @@ impl ValidatorHealth {
         };
         self.latency = Some((average, now));
         let base = self.base_latency.unwrap_or(sample).min(sample);
-        self.base_latency = Some(base + (sample - base) / 4096);
+        self.base_latency = Some(MAX_BASE_LATENCY.min(base + (sample - base) / 1024));
     }
 }
 
