@@ -13,7 +13,7 @@ use quorumpay_protocol::{
 };
 
 use super::{
-    GRACE_PERIOD, Purpose,
+    Purpose,
     missing::{MissingRecord, MissingRecords, Stage},
     peer_archive::PeerArchive,
 };
@@ -101,7 +101,7 @@ impl Fetcher {
         {
             return false;
         }
-        let is_overdue = |record: &MissingRecord| record.list_time + GRACE_PERIOD <= sync_time;
+        let is_overdue = |record: &MissingRecord| record.grace_end_time <= sync_time;
         // Whatever blocks the head is fetched even while this peer has a chunk in the buffer,
         // because that chunk waits for the head.
         let blocking = peer.iter_from(head_position).take_while(|(_, id)| {

@@ -29,8 +29,8 @@ impl Stage {
 }
 
 pub(super) struct MissingRecord {
-    /// When a peer first listed it.
-    pub(super) list_time: Duration,
+    /// It is fetched only if the own archive still lacks it at this time.
+    pub(super) grace_end_time: Duration,
     pub(super) stage: Stage,
 }
 
@@ -69,8 +69,8 @@ impl MissingRecords {
         self.buffered_counts[usize::from(server)] > 0
     }
 
-    pub(super) fn insert(&mut self, id: RecordId, list_time: Duration) {
-        self.records.entry(id).or_insert(MissingRecord { list_time, stage: Stage::Listed });
+    pub(super) fn insert(&mut self, id: RecordId, grace_end_time: Duration) {
+        self.records.entry(id).or_insert(MissingRecord { grace_end_time, stage: Stage::Listed });
     }
 
     /// Does nothing if the record is no longer missing.

@@ -9,6 +9,7 @@ mod handover;
 mod history;
 mod missing;
 mod own_archive;
+mod pace;
 mod peer_archive;
 mod window;
 
@@ -28,6 +29,7 @@ use self::{
     history::History,
     missing::{MissingRecords, Stage},
     own_archive::OwnArchive,
+    pace::Pace,
     peer_archive::{ListOutcome, PeerArchive},
     window::IdWindow,
 };
@@ -38,12 +40,6 @@ use crate::{
 
 /// The ids that one `ListRecords` request asks for.
 const PAGE_LENGTH: usize = MAX_LIST_LENGTH;
-/// A gateway's certificate reaches all validators within this time, so an earlier fetch would only
-/// race it. It exceeds the spread of one-way delays between regions, 75 ms.
-const GRACE_PERIOD: Duration = Duration::from_millis(100);
-/// One peer is listed in each interval. Two thirds of the peers hold any certificate that a gateway
-/// delivered, so a missed one is usually noticed within two intervals.
-const ROTATION_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval between pages of all backlogs together, and of all history searches together:
 /// 1.6 million ids/s. Catching up 2 million transfers/s from 27 peers lists about 0.5 million.
 const PAGE_INTERVAL: Duration = Duration::from_micros(2500);
@@ -88,6 +84,7 @@ pub(crate) struct CatchUp {
     rotation_time: Duration,
     missing: MissingRecords,
     handover: Handover,
+    pace: Pace,
 }
 
 impl CatchUp {
@@ -113,6 +110,7 @@ impl CatchUp {
             next_fetch_turn: 0,
             rotation_time: Duration::ZERO,
             handover: Handover::default(),
+            pace: Pace::default(),
         }
     }
 
@@ -153,6 +151,7 @@ impl CatchUp {
     pub(crate) fn poll(&mut self, context: &mut Context) {
         self.own_archive.poll(context);
         if let Some(sync_time) = self.own_archive.get_sync_time() {
+            self.pace.update_sample(self.own_archive.get_cursor().record_count, context.now);
             self.transfer_records(context, sync_time);
             self.list_backlogs(context);
             self.list_next_peer(context);
@@ -201,7 +200,7 @@ impl CatchUp {
         if !context.is_due(self.rotation_time) {
             return;
         }
-        self.rotation_time = context.now + ROTATION_INTERVAL;
+        self.rotation_time = context.now + self.pace.get_rotation_interval();
         context.wake_at(self.rotation_time);
         let first_turn = self.next_list_turn;
         for turn in (first_turn..self.rotation.len()).chain(0..first_turn) {
@@ -248,10 +247,12 @@ impl CatchUp {
         let Some(Response::RecordIds(list)) = reply.response else {
             return context.record_peer_failure(reply.validator);
         };
-        match peer.archive.handle_list(&self.own_archive, &mut self.missing, &list, context.now) {
+        let grace_end_time = context.now + self.pace.get_grace_period();
+        let (own_archive, missing) = (&self.own_archive, &mut self.missing);
+        match peer.archive.handle_list(own_archive, missing, &list, context.now, grace_end_time) {
             ListOutcome::NothingMissing => {}
             ListOutcome::RecordsQueued => {
-                self.own_archive.start_grace_period(context.now);
+                self.own_archive.schedule_list(grace_end_time);
                 peer.history.start_aligned_search(&peer.archive);
             }
             ListOutcome::CursorReset => {
@@ -285,6 +286,8 @@ impl CatchUp {
                 self.own_archive.acknowledge_record(record.id);
                 if let Some(ApplyResult::Duplicate(_)) = result {
                     self.record_duplicate(context, record);
+                } else {
+                    self.pace.count_supplied_record();
                 }
                 continue;
             }

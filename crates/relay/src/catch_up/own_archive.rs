@@ -11,9 +11,7 @@ use quorumpay_protocol::{
     recovery::ArchiveCursor,
 };
 
-use super::{
-    ArchiveRebuilt, GRACE_PERIOD, PAGE_LENGTH, Purpose, missing::MissingRecords, window::IdWindow,
-};
+use super::{ArchiveRebuilt, PAGE_LENGTH, Purpose, missing::MissingRecords, window::IdWindow};
 use crate::context::{Context, Reply};
 
 /// The interval after a failed request, and before the first one.
@@ -78,10 +76,10 @@ impl OwnArchive {
         self.list_time = Duration::ZERO;
     }
 
-    /// Schedules the request that shows whether the records listed at `now` have arrived in time.
-    pub(super) fn start_grace_period(&mut self, now: Duration) {
-        self.grace_end_time = now + GRACE_PERIOD;
-        self.list_time = self.list_time.min(self.grace_end_time);
+    /// Schedules the request that shows which records have arrived by `grace_end_time`.
+    pub(super) fn schedule_list(&mut self, grace_end_time: Duration) {
+        self.grace_end_time = self.grace_end_time.max(grace_end_time);
+        self.list_time = self.list_time.min(grace_end_time);
     }
 
     pub(super) fn poll(&mut self, context: &mut Context) {

@@ -109,6 +109,7 @@ impl PeerArchive {
         missing: &mut MissingRecords,
         list: &RecordIds,
         now: Duration,
+        grace_end_time: Duration,
     ) -> ListOutcome {
         self.claimed_count = list.record_count;
         if list.start != self.cursor {
@@ -123,7 +124,7 @@ impl PeerArchive {
         }
         for id in &list.ids {
             if !own_archive.get_window().contains(id) {
-                missing.insert(*id, now);
+                missing.insert(*id, grace_end_time);
                 self.queue.push_back(QueuedRecord { cursor: self.cursor, id: *id });
             }
             self.cursor.advance(id);

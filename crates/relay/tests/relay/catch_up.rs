@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumpay_protocol::{
     ValidatorIndex,
-    message::{Rejection, Request, Response},
+    message::{ApplyResult, Rejection, Request, Response},
 };
 use quorumpay_relay::Checkpoint;
 use quorumpay_storage::MemoryMachine;
@@ -61,6 +61,32 @@ fn backlog_is_fetched_once_evenly_and_in_causal_order() {
     }
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_statistics(0).lag_record_count, 0);
+}
+
+#[test]
+fn validator_that_declines_live_records_converges_with_them() {
+    let mut cluster = Cluster::start(4);
+    let mut last_declined_round = 0;
+    for round in 0..400 {
+        // Every transfer depends on one that is eight rounds, or 48 ms, older.
+        let senders = round % 8 * 32..(round % 8 + 1) * 32;
+        let sign = |sender| cluster.network.sign_transfer(sender, round as u64 / 8, &[(0, 1)]);
+        let record = cluster.network.certify_batch(&senders.map(sign).collect::<Vec<_>>());
+        let is_cut_off = (50..100).contains(&round);
+        for index in usize::from(is_cut_off)..4 {
+            cluster.submit_request(index, Request::Apply(vec![record.encode()]));
+        }
+        cluster.run_for(Duration::from_millis(6));
+        let declined = Response::Applied(vec![ApplyResult::Declined]);
+        if cluster.test_responses.drain(..).any(|response| response == declined) {
+            last_declined_round = round;
+        }
+    }
+    assert!((100..200).contains(&last_declined_round), "round {last_declined_round}");
+    cluster.run_for(SECOND);
+    cluster.requests.clear();
+    cluster.run_for(SECOND);
+    assert!(cluster.requests.iter().filter(|sent| sent.relay == 0).count() < 30);
 }
 
 #[test]

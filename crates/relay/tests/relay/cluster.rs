@@ -50,6 +50,8 @@ pub struct Cluster {
     pub requests: Vec<SentRequest>,
     /// By relay and validator, the records that the validator has served.
     pub served_counts: BTreeMap<(usize, usize), usize>,
+    /// The responses to [`Cluster::submit_request`].
+    pub test_responses: Vec<Response>,
     pub id_window_length: Option<usize>,
     start_count: u64,
 }
@@ -82,6 +84,7 @@ impl Cluster {
             now: Duration::from_secs(1_800_000_000),
             requests: Vec::new(),
             served_counts: BTreeMap::new(),
+            test_responses: Vec::new(),
             id_window_length: None,
             start_count: 0,
         };
@@ -202,13 +205,12 @@ impl Cluster {
         }
     }
 
-    /// Returns the response to the test's own request, if there is one.
-    fn run_validator(&mut self, index: usize) -> Option<Response> {
-        let mut test_response = None;
-        for reply in self.nodes[index].validator.as_mut()?.run_until_idle(self.now).unwrap() {
+    fn run_validator(&mut self, index: usize) {
+        let Some(validator) = &mut self.nodes[index].validator else { return };
+        for reply in validator.run_until_idle(self.now).unwrap() {
             let (relay, Envelope { id, body }) = (reply.connection as usize, reply.response);
             if reply.connection == TEST_CONNECTION {
-                test_response = Some(body);
+                self.test_responses.push(body);
                 continue;
             }
             let node = &mut self.nodes[index];
@@ -223,16 +225,21 @@ impl Cluster {
             };
             self.nodes[relay].responses.extend(body.map(|body| (index, Envelope { id, body })));
         }
-        test_response
     }
 
-    /// Sends a request as a gateway, and returns the response.
-    pub fn send_request(&mut self, index: usize, body: Request) -> Response {
+    /// Sends a request as a gateway.
+    pub fn submit_request(&mut self, index: usize, body: Request) {
         let client = Client { connection: TEST_CONNECTION, role: Role::Gateway };
         let validator = self.nodes[index].validator.as_mut().unwrap();
         validator.submit_request(self.now, client, Envelope { id: 0, body });
+    }
+
+    /// Sends a request as a gateway, and returns the response. No relay runs meanwhile.
+    fn send_request(&mut self, index: usize, body: Request) -> Response {
+        self.submit_request(index, body);
         loop {
-            match self.run_validator(index) {
+            self.run_validator(index);
+            match self.test_responses.pop() {
                 Some(response) => return response,
                 None => self.now += TICK,
             }
