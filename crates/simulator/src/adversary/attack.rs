@@ -1,0 +1,345 @@
+//! Runs one script of the adversary, as a dishonest sender and gateway with connections of its own.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use quorumpay_client::Operation;
+use quorumpay_protocol::{
+    Ballot, Batch, BatchCertificate, BatchTree, CertificateError, IndexSet, Record, SignedTransfer,
+    View, Vote, codec,
+    message::{Envelope, Request, Response},
+    verify_votes,
+};
+use quorumpay_validator::Role;
+use rand::Rng;
+
+use crate::{
+    Counter,
+    checker::Checked,
+    environment::{Draw, Environment, Event, Timer, trace},
+    faults::Fault,
+    network::{ClientId, ClientInput},
+    nodes::{Host, Tag},
+    scenario::to_validator_index,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A request for a vote is repeated at this interval until it is answered.
+const RESEND_INTERVAL: Duration = Duration::from_millis(100);
+/// A step whose condition other faults prevent is skipped after this time.
+const STEP_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The vote sets that one [`Step::Certify`] tries.
+const ASSEMBLY_ATTEMPT_COUNT: usize = 4;
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    Sleep(Duration),
+    /// Waits until each of `validators` has voted on the script's batch with this index.
+    RequestVotes {
+        batch: usize,
+        validators: Vec<usize>,
+    },
+    /// Tries to assemble certificates from the votes held so far. Each of `validators` receives one,
+    /// for a random part of the batch, or a forgery if there is none.
+    Certify {
+        batch: usize,
+        validators: Vec<usize>,
+    },
+    Send {
+        request: Request,
+        validators: Vec<usize>,
+    },
+    SubmitToGateway(SignedTransfer),
+    /// Sends a request that any client has sent, sometimes with one bit inverted.
+    Replay,
+    Inject(Fault),
+    WaitUntilRecovered(usize),
+    /// From now on, only the compromised validators and `reporters` get `subject`'s report requests.
+    RestrictReports {
+        subject: usize,
+        reporters: Vec<usize>,
+    },
+    /// Waits until `reporter` has recorded an announcement of `subject`.
+    WaitForAnnouncement {
+        subject: usize,
+        reporter: usize,
+    },
+}
+
+#[derive(Default)]
+pub struct Script {
+    pub batches: Vec<Arc<Batch>>,
+    pub steps: VecDeque<Step>,
+}
+
+pub struct Attack {
+    client: ClientId,
+    script: Script,
+    /// For each batch, every vote of an uncompromised validator that has arrived, by signer.
+    votes: Vec<BTreeMap<usize, Vec<Vote>>>,
+    step_start: Duration,
+    next_resend: Duration,
+    /// The validators that have voted during the current step.
+    voters: Vec<usize>,
+    allowed_reporters: BTreeMap<usize, Vec<usize>>,
+    next_replay_id: u64,
+}
+
+impl Attack {
+    pub fn new(environment: &mut Environment, index: usize, script: Script) -> Self {
+        let Environment { scheduler, links, .. } = environment;
+        let (client, role) =
+            (ClientId::Attack(index), scheduler.random.draw_item(&[Role::Gateway, Role::Public]));
+        links.add_client(scheduler, client, role);
+        scheduler.set_timer(Timer::Client(client), Duration::ZERO);
+        Self {
+            client,
+            votes: vec![BTreeMap::new(); script.batches.len()],
+            // The request id of a vote is its batch's index.
+            next_replay_id: script.batches.len() as u64,
+            script,
+            step_start: Duration::ZERO,
+            next_resend: Duration::ZERO,
+            voters: Vec::new(),
+            allowed_reporters: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.script.steps.is_empty()
+    }
+
+    /// Returns whether the script keeps `request` from reaching `validator`.
+    pub fn is_blocking(&self, validator: usize, request: &Request) -> bool {
+        let Request::Report { challenge, .. } = request else { return false };
+        let allowed = self.allowed_reporters.get(&challenge.subject.into());
+        !self.is_finished() && allowed.is_some_and(|reporters| !reporters.contains(&validator))
+    }
+
+    pub fn handle_input(
+        &mut self,
+        environment: &mut Environment,
+        hosts: &[Host],
+        validator: usize,
+        input: ClientInput,
+    ) -> Checked {
+        if let ClientInput::Response(Envelope { id, body: Response::Vote(reply) }) = input
+            && let Some(votes) = self.votes.get_mut(id as usize)
+        {
+            if !environment.scenario.compromised.contains(&validator) {
+                votes.entry(validator).or_default().push(reply.vote);
+            }
+            self.voters.push(validator);
+            return self.run_steps(environment, hosts);
+        }
+        Ok(())
+    }
+
+    pub fn run_steps(&mut self, environment: &mut Environment, hosts: &[Host]) -> Checked {
+        let now = environment.scheduler.now;
+        while let Some(step) = self.script.steps.front().cloned() {
+            let deadline = self.step_start
+                + if let Step::Sleep(duration) = step { duration } else { STEP_TIMEOUT };
+            if !self.run_step(environment, hosts, &step)? && now < deadline {
+                let time =
+                    if matches!(step, Step::Sleep(_)) { deadline } else { now + POLL_INTERVAL };
+                environment.scheduler.set_timer(Timer::Client(self.client), time);
+                break;
+            }
+            trace!(environment.scheduler, "{:?} finished {step:?}", self.client);
+            self.script.steps.pop_front();
+            self.voters.clear();
+            (self.step_start, self.next_resend) = (now, now);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `step` is complete.
+    fn run_step(
+        &mut self,
+        environment: &mut Environment,
+        hosts: &[Host],
+        step: &Step,
+    ) -> Checked<bool> {
+        let scheduler = &mut environment.scheduler;
+        match step {
+            Step::Sleep(_) => return Ok(false),
+            Step::RequestVotes { batch, validators } => {
+                let missing: Vec<_> =
+                    validators.iter().copied().filter(|v| !self.voters.contains(v)).collect();
+                if scheduler.now >= self.next_resend {
+                    self.next_resend = scheduler.now + RESEND_INTERVAL;
+                    let body = Request::Vote(self.script.batches[*batch].clone());
+                    self.send_request(environment, &missing, &Envelope { id: *batch as u64, body });
+                }
+                return Ok(missing.is_empty());
+            }
+            Step::Certify { batch, validators } => {
+                self.certify_batch(environment, *batch, validators)?
+            }
+            Step::Send { request, validators } => {
+                self.send_once(environment, validators, request.clone())
+            }
+            Step::SubmitToGateway(transfer) => {
+                let gateway = scheduler.random.random_range(0..environment.scenario.gateway_count);
+                let operation =
+                    Operation::Submit { transfer: transfer.clone(), notify_spendable: false };
+                scheduler.schedule_after(
+                    Duration::ZERO,
+                    Event::Operation { gateway, tag: Tag::Attack, operation },
+                );
+            }
+            Step::Replay => self.replay_request(environment),
+            Step::Inject(fault) => {
+                scheduler.schedule_after(Duration::ZERO, Event::Fault(fault.clone()))
+            }
+            Step::WaitUntilRecovered(validator) => {
+                // The fault of the previous step takes effect after this call.
+                return Ok(scheduler.now > self.step_start && !hosts[*validator].is_recovery_due());
+            }
+            Step::RestrictReports { subject, reporters } => {
+                let reporters = [&reporters[..], &environment.scenario.compromised].concat();
+                self.allowed_reporters.insert(*subject, reporters);
+            }
+            Step::WaitForAnnouncement { subject, reporter } => {
+                let roster = hosts[*reporter]
+                    .get_validator()
+                    .map(|validator| validator.get_ledger().get_roster());
+                return Ok(roster.is_some_and(|roster| {
+                    roster.get_announcement(to_validator_index(*subject)).is_some()
+                }));
+            }
+        }
+        Ok(true)
+    }
+
+    fn send_request(
+        &self,
+        environment: &mut Environment,
+        validators: &[usize],
+        request: &Envelope<Request>,
+    ) {
+        for validator in validators {
+            environment.links.send_request(
+                &mut environment.scheduler,
+                self.client,
+                *validator,
+                request,
+            );
+        }
+    }
+
+    fn send_once(&mut self, environment: &mut Environment, validators: &[usize], body: Request) {
+        self.next_replay_id += 1;
+        self.send_request(environment, validators, &Envelope { id: self.next_replay_id, body });
+    }
+
+    fn replay_request(&mut self, environment: &mut Environment) {
+        let Environment { scheduler, scenario, links, .. } = environment;
+        let Some(mut frame) = links.draw_recorded_request(scheduler).map(Vec::from) else { return };
+        if scheduler.random.random_ratio(1, 3) {
+            let offset = scheduler.random.random_range(0..frame.len());
+            frame[offset] ^= 1 << scheduler.random.random_range(0..8);
+        }
+        if let Ok(Envelope { body, .. }) = codec::decode(&frame) {
+            scheduler.coverage.increment(Counter::ReplayedRequests);
+            let validators = scheduler.random.draw_subset(&scenario.list_validators());
+            self.send_once(environment, &validators, body);
+        }
+    }
+
+    /// Lets the real verifier judge each vote set, and reports what it accepts to the checker.
+    fn certify_batch(
+        &mut self,
+        environment: &mut Environment,
+        index: usize,
+        validators: &[usize],
+    ) -> Checked {
+        let (network, batch) =
+            (environment.scenario.network.clone(), self.script.batches[index].clone());
+        let tree = BatchTree::build(&batch.compute_ids(network.get_id()));
+        let mut best = (Arc::from([]), IndexSet::default());
+        for _ in 0..ASSEMBLY_ATTEMPT_COUNT {
+            let votes = self.draw_votes(environment, index, &tree);
+            let result = verify_votes(
+                network.get_committee(),
+                &tree.get_batch_id(),
+                tree.get_leaf_count(),
+                &votes,
+            );
+            let is_fenced = matches!(result, Err(CertificateError::SupersededVote(_)));
+            environment.scheduler.coverage.add(Counter::FencedCertificates, is_fenced.into());
+            let certified = result.unwrap_or_default();
+            for position in certified.iter() {
+                environment.checker.check_certified(&batch.transfers[position].transfer)?;
+            }
+            if certified.len() >= best.1.len() {
+                best = (votes, certified);
+            }
+        }
+        let (votes, certified) = best;
+        environment
+            .scheduler
+            .coverage
+            .add(Counter::AdversaryCertificates, (!certified.is_empty()).into());
+        let mut candidates = Vec::from_iter(certified.iter());
+        if candidates.is_empty() {
+            candidates.extend(0..batch.transfers.len());
+        }
+        for validator in validators {
+            let random = &mut environment.scheduler.random;
+            let request = if random.random_ratio(1, 8) {
+                Request::Certify(BatchCertificate {
+                    batch_id: tree.get_batch_id(),
+                    votes: votes.clone(),
+                })
+            } else {
+                let mut positions = random.draw_subset(&candidates);
+                positions.sort_unstable();
+                let record = Record {
+                    leaf_count: tree.get_leaf_count(),
+                    indexes: positions.iter().copied().collect(),
+                    cover: tree.get_cover(positions.iter().copied()),
+                    votes: votes.clone(),
+                    transfers: positions
+                        .iter()
+                        .map(|position| batch.transfers[*position].transfer.clone())
+                        .collect(),
+                };
+                Request::Apply(vec![record.encode()])
+            };
+            self.send_once(environment, &[*validator], request);
+        }
+        Ok(())
+    }
+
+    /// Draws about q - f of the held votes, and adds those of all compromised validators.
+    fn draw_votes(
+        &self,
+        environment: &mut Environment,
+        index: usize,
+        tree: &BatchTree,
+    ) -> Arc<[Vote]> {
+        let (random, scenario) = (&mut environment.scheduler.random, &environment.scenario);
+        let mut held: Vec<Vote> =
+            self.votes[index].values().map(|votes| random.draw_item(votes)).collect();
+        held.retain(|vote| vote.body.refused.len() < tree.get_leaf_count().into());
+        let count = scenario.get_honest_quorum() - 1 + random.draw_item(&[0, 1, 1, held.len()]);
+        let mut votes = random.draw_items(&held, count);
+        let highest: View = votes.iter().flat_map(|vote| vote.body.view.iter()).collect();
+        for validator in &scenario.compromised {
+            let signer = to_validator_index(*validator);
+            let view = View::from_iter([(signer, highest.get_incarnation(signer))]);
+            votes.push(scenario.forge_statement(
+                *validator,
+                &tree.get_batch_id(),
+                Ballot { view, ..Ballot::default() },
+            ));
+        }
+        votes.sort_by_key(|vote| vote.signer);
+        votes.into()
+    }
+}

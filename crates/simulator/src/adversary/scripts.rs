@@ -1,0 +1,266 @@
+//! The adversary's scripts. Each has accounts of its own, and most sign two transfers, A and B, for
+//! one slot. The checker decides whether both could be certified.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_protocol::{Batch, EquivocationProof, SignedTransfer, message::Request};
+use rand::Rng;
+
+use super::attack::{Script, Step};
+use crate::{
+    environment::{Draw, Environment, Random},
+    faults::{Fault, draw_damage},
+    nodes::{Crash, Damage},
+    scenario::{ACCOUNT_COUNT, ATTACK_ACCOUNTS, OVERDRAFT_AMOUNT},
+};
+
+/// The indexes of the batches of an equivocation.
+const A: usize = 0;
+const B: usize = 1;
+const ACCOUNTS_PER_SCRIPT: usize = 4;
+
+pub fn draw_scripts(environment: &mut Environment) -> Vec<Script> {
+    let is_directed = environment.scenario.is_directed;
+    let max_count = ATTACK_ACCOUNTS.len() / ACCOUNTS_PER_SCRIPT;
+    let count =
+        if is_directed { 1 } else { environment.scheduler.random.random_range(0..=max_count) };
+    let draw_script = |account| {
+        let start = environment
+            .scenario
+            .fault_period
+            .mul_f64(environment.scheduler.random.random_range(0.1..0.7));
+        let mut builder = Builder { environment, account, script: Script::default() };
+        builder.push_step(Step::Sleep(start));
+        match builder.get_random().random_range(0..8) {
+            _ if is_directed => builder.overlap_recoveries(),
+            0 | 1 => builder.retry_after_faults(),
+            2 => builder.hide_conflict(),
+            3 => builder.fragment_batch(),
+            4 => builder.abandon_transfer(),
+            5 => builder.equivocate_at_gateways(),
+            6 => builder.submit_invalid_transfers(),
+            _ => builder.replay_requests(),
+        }
+        builder.script
+    };
+    ATTACK_ACCOUNTS.step_by(ACCOUNTS_PER_SCRIPT).take(count).map(draw_script).collect()
+}
+
+struct Builder<'a> {
+    environment: &'a mut Environment,
+    /// The first of the script's accounts.
+    account: usize,
+    script: Script,
+}
+
+impl Builder<'_> {
+    /// Collects votes for A, crashes or wipes some of the voters, and then offers B to those and A
+    /// to the validators that have since learned their new incarnations.
+    fn retry_after_faults(&mut self) {
+        let (transfers, honest) = (self.add_equivocation(), self.shuffle_honest());
+        let honest_quorum = self.environment.scenario.get_honest_quorum();
+        let voter_count = self.get_random().draw_item(&[1, honest_quorum - 1, honest_quorum]);
+        let (voters, others) = honest.split_at(voter_count);
+        self.request_votes(A, voters);
+        if self.get_random().random_ratio(1, 3) {
+            self.request_votes(B, &others[..1]);
+        }
+        if self.get_random().random() {
+            self.submit_proof(transfers, &honest);
+        }
+        let victims = self.get_random().draw_items(voters, 2);
+        for victim in &victims {
+            let max_delay_ms = self.get_random().draw_item(&[1, 300, 1500]);
+            self.sleep_up_to(max_delay_ms);
+            let random = self.get_random();
+            let fault = match random.random() {
+                true => Fault::Damage(*victim, draw_damage(random)),
+                false => Fault::Crash {
+                    validator: *victim,
+                    crash: Crash::PowerLoss,
+                    downtime: random.draw_ms(0..50),
+                },
+            };
+            self.push_step(Step::Inject(fault));
+            self.push_step(Step::WaitUntilRecovered(*victim));
+        }
+        let second_count =
+            if voter_count == honest_quorum { others.len() } else { honest_quorum - 1 };
+        self.request_votes(B, &[&victims, &others[..second_count]].concat());
+        self.request_votes(A, &honest);
+        self.certify_both();
+    }
+
+    /// Makes one voter for A abstain, and then lets a second one recover from that abstention and
+    /// from the voters for B alone. A decoy proof may have taken the slot's place for evidence first.
+    fn hide_conflict(&mut self) {
+        let (mut transfers, honest) = (self.add_equivocation(), self.shuffle_honest());
+        let (voters, others) = honest.split_at(self.environment.scenario.get_honest_quorum());
+        if self.get_random().random() {
+            transfers = [OVERDRAFT_AMOUNT; 2].map(|amount| self.sign_transfer(0, 0, amount));
+        }
+        self.submit_proof(transfers, &honest);
+        self.request_votes(A, voters);
+        self.request_votes(B, others);
+        self.wipe_and_recover(voters[0]);
+        self.push_step(Step::RestrictReports {
+            subject: voters[1],
+            reporters: [&voters[..1], others].concat(),
+        });
+        self.wipe_and_recover(voters[1]);
+        self.request_votes(B, &voters[..2]);
+        self.certify_both();
+    }
+
+    /// Lets `second` report to `first`, lose its disk, and recover from validators that have not seen
+    /// the announcement of `first`. That report must not count any more. It needs f > 1.
+    fn overlap_recoveries(&mut self) {
+        self.add_equivocation();
+        let honest = self.shuffle_honest();
+        let (first, second) = (honest[0], honest[1]);
+        let (reporters, uninformed) =
+            honest[2..].split_at(self.environment.scenario.get_honest_quorum() - 1);
+        self.request_votes(A, &[first]);
+        self.push_step(Step::RestrictReports { subject: first, reporters: vec![second] });
+        self.push_step(Step::Inject(Fault::Damage(first, Damage::WipeData)));
+        self.push_step(Step::WaitForAnnouncement { subject: first, reporter: second });
+        self.push_step(Step::Sleep(Duration::from_millis(400)));
+        self.push_step(Step::RestrictReports { subject: first, reporters: Vec::new() });
+        self.wipe_and_recover(second);
+        self.push_step(Step::RestrictReports { subject: first, reporters: reporters.to_vec() });
+        // The relay asks again only after its blocked requests have timed out.
+        self.push_step(Step::Sleep(Duration::from_secs(2)));
+        self.push_step(Step::WaitUntilRecovered(first));
+        self.request_votes(A, &[&[second], uninformed].concat());
+        self.request_votes(B, &[&[first], reporters].concat());
+        self.certify_both();
+    }
+
+    /// Certifies a batch whose senders all equivocate, so that no relay completes them, and hands a
+    /// different part of it to each validator.
+    fn fragment_batch(&mut self) {
+        let honest = self.shuffle_honest();
+        let mut transfers = Vec::new();
+        for offset in 0..ACCOUNTS_PER_SCRIPT {
+            let pair = [1, 2].map(|amount| self.sign_transfer(offset, 0, amount));
+            transfers.push(pair[0].clone());
+            self.submit_proof(pair, &honest);
+        }
+        self.add_batch(transfers);
+        self.request_votes(A, &honest);
+        self.push_step(Step::Certify { batch: A, validators: honest });
+    }
+
+    /// Collects some votes, perhaps a certificate too, and vanishes.
+    fn abandon_transfer(&mut self) {
+        let (transfer, honest) = (self.sign_transfer(0, 0, 1), self.shuffle_honest());
+        self.add_batch(vec![transfer]);
+        let voters = self.get_random().draw_subset(&honest);
+        self.request_votes(A, &voters);
+        let recipient_count = self.get_random().random_range(0..=1);
+        self.push_step(Step::Certify { batch: A, validators: honest[..recipient_count].to_vec() });
+    }
+
+    fn equivocate_at_gateways(&mut self) {
+        for sequence in 0..2 {
+            for amount in [1, 2] {
+                let transfer = self.sign_transfer(0, sequence, amount);
+                self.push_step(Step::SubmitToGateway(transfer));
+                self.sleep_up_to(5);
+            }
+            self.sleep_up_to(200);
+        }
+    }
+
+    /// Asks for votes on an overdraft, on a sequence gap, on two transfers for one slot, and on a
+    /// transfer that another account's owner never signed.
+    fn submit_invalid_transfers(&mut self) {
+        let honest = self.shuffle_honest();
+        let overdraft = self.sign_transfer(0, 0, OVERDRAFT_AMOUNT);
+        let mut transfers = vec![overdraft.clone(), self.sign_transfer(1, 1, 1)];
+        transfers.extend([1, 2].map(|amount| self.sign_transfer(2, 0, amount)));
+        self.add_batch(transfers);
+        self.request_votes(A, &honest);
+        self.push_step(Step::Certify { batch: A, validators: honest.clone() });
+        self.push_step(Step::SubmitToGateway(overdraft.clone()));
+
+        let scenario = &self.environment.scenario;
+        let theft = scenario.sign_transfer(
+            self.account + 3,
+            0,
+            vec![scenario.build_output(self.account, 1, "")],
+        );
+        let forged = SignedTransfer { signature: overdraft.signature, ..theft };
+        let request = Request::Vote(Arc::new(Batch { transfers: vec![forged] }));
+        self.push_step(Step::Send { request, validators: honest });
+    }
+
+    fn replay_requests(&mut self) {
+        for _ in 0..20 {
+            self.push_step(Step::Replay);
+            self.sleep_up_to(150);
+        }
+    }
+
+    fn get_random(&mut self) -> &mut Random {
+        &mut self.environment.scheduler.random
+    }
+
+    fn push_step(&mut self, step: Step) {
+        self.script.steps.push_back(step);
+    }
+
+    fn sleep_up_to(&mut self, max_ms: u64) {
+        let duration = self.get_random().draw_ms(0..max_ms);
+        self.push_step(Step::Sleep(duration));
+    }
+
+    fn shuffle_honest(&mut self) -> Vec<usize> {
+        let honest = &self.environment.scenario.uncompromised;
+        self.environment.scheduler.random.draw_items(honest, honest.len())
+    }
+
+    /// Signs for the script's account at `offset`. No two calls return the same transfer.
+    fn sign_transfer(&mut self, offset: usize, sequence: u64, amount: u64) -> SignedTransfer {
+        let Environment { scheduler, scenario, checker, .. } = self.environment;
+        let recipient = scheduler.random.random_range(0..ACCOUNT_COUNT);
+        let memo = format!("{:x}", scheduler.random.random::<u64>());
+        let outputs = vec![scenario.build_output(recipient, amount, &memo)];
+        let transfer = scenario.sign_transfer(self.account + offset, sequence, outputs);
+        checker.record_signature(&transfer);
+        transfer
+    }
+
+    fn add_batch(&mut self, transfers: Vec<SignedTransfer>) {
+        self.script.batches.push(Arc::new(Batch { transfers }));
+    }
+
+    fn add_equivocation(&mut self) -> [SignedTransfer; 2] {
+        let transfers = [1, 2].map(|amount| self.sign_transfer(0, 0, amount));
+        transfers.iter().for_each(|transfer| self.add_batch(vec![transfer.clone()]));
+        transfers
+    }
+
+    fn request_votes(&mut self, batch: usize, validators: &[usize]) {
+        self.push_step(Step::RequestVotes { batch, validators: validators.to_vec() });
+    }
+
+    /// A proof keeps the relays from completing the slot.
+    fn submit_proof(&mut self, transfers: [SignedTransfer; 2], validators: &[usize]) {
+        let request = Request::SubmitProofs(vec![EquivocationProof(transfers)]);
+        self.push_step(Step::Send { request, validators: validators.to_vec() });
+        self.push_step(Step::Sleep(Duration::from_millis(20)));
+    }
+
+    fn wipe_and_recover(&mut self, validator: usize) {
+        self.push_step(Step::Inject(Fault::Damage(validator, Damage::WipeData)));
+        self.push_step(Step::WaitUntilRecovered(validator));
+    }
+
+    fn certify_both(&mut self) {
+        for batch in [A, B] {
+            let (honest, count) = (self.shuffle_honest(), self.get_random().random_range(0..=2));
+            self.push_step(Step::Certify { batch, validators: honest[..count].to_vec() });
+        }
+    }
+}

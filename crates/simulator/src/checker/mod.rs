@@ -1,0 +1,294 @@
+//! The invariants. The checker sees every signed transfer, every vote and read that leaves an honest
+//! validator, and every record that one applies. It has its own implementation of each rule.
+
+mod history;
+mod votes;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use foldhash::HashMap;
+use quorumpay_ledger::{Ledger, SlotLocation};
+use quorumpay_protocol::{
+    AccountState, Address, Batch, Memo, Network, Signature, SignedTransfer, Slot, Transfer,
+    TransferId, Vote, message::ReadRequest,
+};
+
+pub use self::history::StateId;
+use self::{history::History, votes::SlotVotes};
+use crate::{Counter, Coverage, scenario::Scenario};
+
+/// A promise of the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invariant {
+    #[error("two transfers for one slot are never both certified")]
+    OneCertificatePerSlot,
+    #[error("an honest validator accepts one transfer per slot, across any restart")]
+    OneVotePerSlot,
+    #[error("a certificate needs compatible votes of a quorum")]
+    QuorumOfVotes,
+    #[error("only the owner's signature moves money")]
+    OwnerSignature,
+    #[error("debits follow the sequence and never exceed the balance, and the supply is constant")]
+    LedgerRules,
+    #[error("a read reflects only applied, durable certificates, and never goes backwards")]
+    DurableReads,
+    #[error("a restart with intact disks loses nothing, and needs no recovery")]
+    Durability,
+    #[error("a wallet signs one transfer per slot, and pays each key exactly once")]
+    ExactlyOnce,
+    #[error("honest payments complete, and honest validators converge")]
+    Liveness,
+    #[error("no input panics a process")]
+    NoPanic,
+}
+
+/// A violated invariant, with the values that show it.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("violated \"{invariant}\": {detail}")]
+pub struct Violation {
+    pub invariant: Invariant,
+    pub detail: String,
+}
+
+pub type Checked<T = ()> = Result<T, Violation>;
+
+/// Returns a [`Violation`] from the calling function unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $invariant:ident, $($detail:tt)+) => {
+        if !$condition {
+            let invariant = $crate::Invariant::$invariant;
+            return Err($crate::Violation { invariant, detail: format!($($detail)+) });
+        }
+    };
+}
+pub(crate) use require;
+
+#[derive(Default)]
+struct SlotState {
+    /// Everything that the owner has signed. More than one entry is an equivocation.
+    signed: Vec<(TransferId, Signature)>,
+    votes: SlotVotes,
+    certified: Option<TransferId>,
+}
+
+struct ValidatorState {
+    history: History,
+    loss_count: u32,
+    /// The slots for which it has sent an accepting vote since its last disk loss.
+    accepted_slots: Vec<Slot>,
+    /// For each account, the highest sequence that it has reported since its last disk loss.
+    reported_sequences: HashMap<Address, u64>,
+}
+
+pub struct Checker {
+    network: Arc<Network>,
+    is_compromised: Vec<bool>,
+    honest_quorum: usize,
+    slots: BTreeMap<Slot, SlotState>,
+    validators: Vec<ValidatorState>,
+    /// The certified output of each idempotency key, which a wallet's payment has as its memo.
+    payments: HashMap<Memo, (TransferId, usize)>,
+    pub coverage: Coverage,
+}
+
+impl Checker {
+    pub fn new(scenario: &Scenario) -> Self {
+        let validators = 0..scenario.get_validator_count();
+        let create_state = |_| ValidatorState {
+            history: History::new(scenario),
+            loss_count: 0,
+            accepted_slots: Vec::new(),
+            reported_sequences: HashMap::default(),
+        };
+        Self {
+            network: scenario.network.clone(),
+            is_compromised: validators.clone().map(|v| scenario.compromised.contains(&v)).collect(),
+            honest_quorum: scenario.get_honest_quorum(),
+            slots: BTreeMap::new(),
+            validators: validators.map(create_state).collect(),
+            payments: HashMap::default(),
+            coverage: Coverage::default(),
+        }
+    }
+
+    /// Registers a transfer that its owner has signed, and returns how many its slot now has.
+    pub fn record_signature(&mut self, signed: &SignedTransfer) -> usize {
+        let entry = (signed.transfer.compute_id(self.network.get_id()), signed.signature);
+        let state = self.slots.entry(*signed.transfer.get_slot()).or_default();
+        if !state.signed.contains(&entry) {
+            state.signed.push(entry);
+        }
+        state.signed.len()
+    }
+
+    /// Releases `validator` from what it has stored.
+    pub fn record_disk_loss(&mut self, validator: usize) {
+        let state = &mut self.validators[validator];
+        state.loss_count += 1;
+        state.accepted_slots.clear();
+        state.reported_sequences.clear();
+        state.history.forget_durable_state();
+    }
+
+    /// Checks a vote as it leaves an honest validator, whether or not it ever arrives.
+    pub fn check_vote(&mut self, batch: &Batch, vote: &Vote) -> Checked {
+        let signer = usize::from(vote.signer);
+        let validator = &mut self.validators[signer];
+        let transfers = batch.transfers.iter().zip(batch.compute_ids(self.network.get_id()));
+        for (_, (signed, id)) in
+            transfers.enumerate().filter(|(i, _)| !vote.body.refused.contains(*i))
+        {
+            let slot = *signed.transfer.get_slot();
+            let state = self.slots.entry(slot).or_default();
+            require!(
+                state.signed.contains(&(id, signed.signature)),
+                OwnerSignature,
+                "validator {signer} accepted the forged transfer {id}"
+            );
+            require!(
+                validator.history.was_spendable(&signed.transfer),
+                LedgerRules,
+                "validator {signer} accepted {id}, which was never next and funded on its disk"
+            );
+            validator.accepted_slots.push(slot);
+            state.votes.add_vote(id, vote, validator.loss_count, &mut self.coverage)?;
+            state.votes.check_quorums(id, &self.is_compromised, self.honest_quorum)?;
+        }
+        Ok(())
+    }
+
+    /// Checks a transfer for which the real code has accepted a certificate.
+    pub fn check_certified(&mut self, transfer: &Transfer) -> Checked {
+        let id = transfer.compute_id(self.network.get_id());
+        let state = self.slots.entry(*transfer.get_slot()).or_default();
+        if let Some(other) = state.certified.replace(id) {
+            require!(other == id, OneCertificatePerSlot, "{other} and {id} are both certified");
+            return Ok(());
+        }
+        require!(state.votes.has_quorum(id), QuorumOfVotes, "{id} is certified without them");
+        self.coverage.increment(Counter::CertifiedTransfers);
+        for (index, output) in transfer.get_outputs().iter().enumerate() {
+            if !output.memo.as_bytes().is_empty() {
+                let other = self.payments.insert(output.memo.clone(), (id, index));
+                require!(other.is_none(), ExactlyOnce, "{id} repeats the payment {other:?}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the certified transfer and output index of the payment with `memo`.
+    pub fn find_payment(&self, memo: &Memo) -> Option<(TransferId, usize)> {
+        self.payments.get(memo).copied()
+    }
+
+    /// Applies the validator's uncommitted records from index `start` to its reference state, and
+    /// compares that with `ledger`.
+    pub fn check_records(&mut self, validator: usize, ledger: &Ledger, start: usize) -> Checked {
+        for entry in &ledger.get_changes().records[start..] {
+            let record = ledger.expand_record(&entry.payload).expect("a new record expands");
+            record.transfers.iter().try_for_each(|transfer| self.check_certified(transfer))?;
+            self.validators[validator].history.apply_record(entry.chain, &record.transfers)?;
+        }
+        self.validators[validator].history.compare_ledger(validator, ledger)
+    }
+
+    /// Returns the state that a commit which starts now makes durable.
+    pub fn get_current_state(&self, validator: usize) -> StateId {
+        self.validators[validator].history.get_current_state()
+    }
+
+    pub fn record_commit(&mut self, validator: usize, state: StateId) {
+        self.validators[validator].history.set_durable_state(state);
+    }
+
+    /// Checks that a restarted validator has every durable record, and every lock that it voted for.
+    pub fn check_restart(&mut self, validator: usize, ledger: &Ledger) -> Checked {
+        let ValidatorState { history, accepted_slots, .. } = &mut self.validators[validator];
+        history.restore_state(validator, ledger)?;
+        for (slot, location) in accepted_slots.iter().zip(ledger.locate_slots(accepted_slots)) {
+            require!(
+                matches!(
+                    location,
+                    SlotLocation::Applied | SlotLocation::Open { lock: Some(_), .. }
+                ),
+                OneVotePerSlot,
+                "validator {validator} restarted without its lock on {slot:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks a read as it leaves an honest validator.
+    pub fn check_read(
+        &mut self,
+        validator: usize,
+        request: &ReadRequest,
+        accounts: &[AccountState],
+    ) -> Checked {
+        let state = &mut self.validators[validator];
+        require!(
+            state.history.has_durable_state(&request.addresses, accounts),
+            DurableReads,
+            "validator {validator} reported {accounts:?}, which is no state on its disk"
+        );
+        for (address, account) in request.addresses.iter().zip(accounts) {
+            let previous = state.reported_sequences.insert(*address, account.next_sequence);
+            require!(
+                previous <= Some(account.next_sequence),
+                DurableReads,
+                "validator {validator} reported {account:?} after sequence {previous:?}"
+            );
+        }
+        self.coverage.increment(Counter::CheckedReads);
+        Ok(())
+    }
+
+    /// Checks that no field of a quorum read exceeds what an honest validator has stored.
+    pub fn check_quorum_read(
+        &mut self,
+        address: &Address,
+        min_sequence: u64,
+        read: &AccountState,
+    ) -> Checked {
+        let maxima = || self.validators.iter().map(|state| state.history.get_maxima(address));
+        require!(
+            read.next_sequence >= min_sequence
+                && maxima().any(|maximum| read.next_sequence <= maximum.next_sequence)
+                && maxima().any(|maximum| read.balance <= maximum.balance)
+                && maxima().any(|maximum| read.credit_count <= maximum.credit_count),
+            DurableReads,
+            "a quorum read of {address:?} with min_sequence {min_sequence} returned {read:?}"
+        );
+        self.coverage.increment(Counter::QuorumReads);
+        Ok(())
+    }
+
+    /// Checks that a quorum can have applied `slot`, if every compromised validator claims so.
+    pub fn check_spendable(&mut self, slot: &Slot) -> Checked {
+        let validators = self.validators.iter().zip(&self.is_compromised);
+        let applied = validators.filter(|(state, is_compromised)| {
+            !**is_compromised
+                && state.history.get_maxima(&slot.sender).next_sequence > slot.sequence
+        });
+        let applied_count = applied.count();
+        require!(
+            applied_count >= self.honest_quorum,
+            DurableReads,
+            "{slot:?} is called spendable, and {applied_count} honest validators have applied it"
+        );
+        self.coverage.increment(Counter::SpendableNotifications);
+        Ok(())
+    }
+
+    /// Returns a slot without an equivocation that is certified but not applied in `ledger`, or that
+    /// is still locked there.
+    pub fn find_unsettled_slot(&self, ledger: &Ledger) -> Option<Slot> {
+        let mut slots = self.slots.iter().filter(|(_, state)| state.signed.len() == 1);
+        let unsettled = slots.find(|(slot, state)| match &ledger.locate_slots(&[**slot])[0] {
+            SlotLocation::Applied => false,
+            SlotLocation::Open { lock: Some(_), .. } => true,
+            _ => state.certified.is_some(),
+        });
+        unsettled.map(|(slot, _)| *slot)
+    }
+}

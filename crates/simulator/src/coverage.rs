@@ -1,0 +1,88 @@
+//! Counts of the situations that the runs reached. A check proves nothing about a count of zero.
+
+use std::fmt;
+
+use enum_map::{Enum, EnumMap};
+
+/// One situation that a run can reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enum)]
+pub enum Counter {
+    Events,
+    SimulatedMilliseconds,
+    CommitteesOf40,
+    DroppedFrames,
+    DuplicatedFrames,
+    ReorderedFrames,
+    Partitions,
+    ProcessKills,
+    PowerLosses,
+    /// Commits and maintenance steps that ended with an I/O error.
+    FatalDiskErrors,
+    CrashesInSnapshot,
+    CrashesInStartUp,
+    CrashesInRecovery,
+    FailedSyncs,
+    DiskFullRejections,
+    WipedDisks,
+    RolledBackDisks,
+    CorruptedDisks,
+    /// Disks that the operator replaced after a read of a corrupt archive entry.
+    ReplacedArchives,
+    SnapshotsLoaded,
+    RecoveriesCompleted,
+    OverlappingRecoveries,
+    ReportedLocks,
+    Abstentions,
+    CertifiedTransfers,
+    Deferrals,
+    DeclinedRecords,
+    CheckedReads,
+    QuorumReads,
+    SpendableNotifications,
+    InvalidSignatureRejections,
+    /// Slots for which honest validators accepted different transfers.
+    SplitSlots,
+    /// Votes of one validator for a second transfer of a slot, after a disk loss.
+    VotesAfterForgetting,
+    /// Vote sets that the adversary assembled and that were rejected as incompatible.
+    FencedCertificates,
+    AdversaryCertificates,
+    ByzantineResponses,
+    TamperedGatewayReplies,
+    TamperedRelayInputs,
+    ReplayedRequests,
+    RelayFetchedRecords,
+    RelayCompletions,
+    RelayProofs,
+    WalletCrashes,
+    WalletPayments,
+    WalletRefusals,
+}
+
+/// The count of each [`Counter`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage(EnumMap<Counter, u64>);
+
+impl Coverage {
+    pub(crate) fn increment(&mut self, counter: Counter) {
+        self.add(counter, 1);
+    }
+
+    pub(crate) fn add(&mut self, counter: Counter, count: u64) {
+        self.0[counter] += count;
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        other.iter().for_each(|(counter, count)| self.add(counter, count));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Counter, u64)> + '_ {
+        self.0.iter().map(|(counter, count)| (counter, *count))
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.iter().try_for_each(|(counter, count)| writeln!(formatter, "{count:>14}  {counter:?}"))
+    }
+}

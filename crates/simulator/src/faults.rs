@@ -1,0 +1,160 @@
+//! The schedule of faults. Each seed enables a random subset of the kinds, so that some runs have one
+//! kind at a high rate and others have all of them.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use crate::{
+    environment::{Draw, Environment, Event, Random},
+    network::{ClientId, Direction, FrameFaults},
+    nodes::{Crash, Damage, DiskFault},
+};
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    SetFrameFaults(FrameFaults),
+    /// Drops the frames between `clients` and `validators` in `directions` until the time `end`.
+    Partition {
+        clients: Vec<ClientId>,
+        validators: Vec<usize>,
+        directions: Vec<Direction>,
+        end: Duration,
+    },
+    Crash {
+        validator: usize,
+        crash: Crash,
+        downtime: Duration,
+    },
+    Disk(usize, DiskFault),
+    /// Skipped if more than f validators would need a recovery, because none could then complete.
+    Damage(usize, Damage),
+    RestartClient {
+        client: ClientId,
+        downtime: Duration,
+    },
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    FrameFaults,
+    Partition,
+    Crash,
+    /// All validators lose power within a few disk operations.
+    Blackout,
+    /// A power loss within a commit, a snapshot or a start-up.
+    InterruptedWrite,
+    FailedSync,
+    FullDisk,
+    Damage,
+    RestartClient,
+}
+
+const KINDS: [Kind; 9] = [
+    Kind::FrameFaults,
+    Kind::Partition,
+    Kind::Crash,
+    Kind::Blackout,
+    Kind::InterruptedWrite,
+    Kind::FailedSync,
+    Kind::FullDisk,
+    Kind::Damage,
+    Kind::RestartClient,
+];
+
+pub fn draw_damage(random: &mut Random) -> Damage {
+    random.draw_item(&[Damage::WipeData, Damage::WipeSome, Damage::RollBack, Damage::CorruptByte])
+}
+
+/// Schedules the faults of a run. The effect of each ends with the fault period at the latest.
+pub fn schedule_faults(environment: &mut Environment) {
+    let period = environment.scenario.fault_period;
+    let kinds = environment.scheduler.random.draw_subset(&KINDS);
+    for _ in 0..environment.scheduler.random.random_range(0..=20) {
+        let random = &mut environment.scheduler.random;
+        let (kind, start) = (random.draw_item(&kinds), period.mul_f64(random.random()));
+        for (time, fault) in draw_faults(environment, kind, start) {
+            environment.scheduler.schedule_at(time, Event::Fault(fault));
+        }
+    }
+}
+
+/// Returns the steps of one fault that begins at `start`, each with its time.
+fn draw_faults(
+    environment: &mut Environment,
+    kind: Kind,
+    start: Duration,
+) -> Vec<(Duration, Fault)> {
+    let Environment { scheduler, scenario, links, .. } = environment;
+    let (random, validators) = (&mut scheduler.random, scenario.list_validators());
+    let validator = random.draw_item(&validators);
+    let max_duration_ms = random.draw_item(&[50, 500, 3000]);
+    let end = (start + random.draw_ms(0..max_duration_ms)).min(scenario.fault_period);
+    let downtime = end - start;
+    let create_disk_fault = |time, fault| (time, Fault::Disk(validator, fault));
+    match kind {
+        Kind::FrameFaults => {
+            let [loss, duplication, reordering] =
+                [(); 3].map(|()| random.draw_item(&[0.0, 0.02, 0.3]));
+            let faults = FrameFaults { loss, duplication, reordering };
+            vec![
+                (start, Fault::SetFrameFaults(faults)),
+                (end, Fault::SetFrameFaults(FrameFaults::default())),
+            ]
+        }
+        Kind::Partition => {
+            let (clients, validators) = match random.random() {
+                true => (links.clients.clone(), vec![validator]),
+                false => (random.draw_subset(&links.clients), random.draw_subset(&validators)),
+            };
+            let directions = random.draw_subset(&[Direction::ToValidator, Direction::ToClient]);
+            vec![(start, Fault::Partition { clients, validators, directions, end })]
+        }
+        Kind::Crash => {
+            let crash = random.draw_item(&[Crash::Kill, Crash::PowerLoss]);
+            vec![(start, Fault::Crash { validator, crash, downtime })]
+        }
+        Kind::Blackout => {
+            let cut_power = |index| {
+                (start, Fault::Disk(index, DiskFault::LosePowerAfter(random.random_range(0..6))))
+            };
+            validators.into_iter().map(cut_power).collect()
+        }
+        Kind::InterruptedWrite => {
+            let mut faults = vec![create_disk_fault(
+                start,
+                DiskFault::LosePowerAfter(random.random_range(0..20)),
+            )];
+            if random.random() {
+                faults.push((start, Fault::Crash { validator, crash: Crash::Kill, downtime }));
+            }
+            faults
+        }
+        Kind::FailedSync => vec![create_disk_fault(start, DiskFault::FailNextSync)],
+        Kind::FullDisk => vec![
+            create_disk_fault(start, DiskFault::Fill(random.draw_item(&[0, 100, 10_000, 50_000]))),
+            create_disk_fault(end, DiskFault::FreeSpace),
+        ],
+        Kind::Damage => {
+            let mut faults = vec![
+                create_disk_fault(start.mul_f64(random.random()), DiskFault::SaveImages),
+                (start, Fault::Damage(validator, draw_damage(random))),
+            ];
+            // Interrupts the recovery with another loss, or with a power loss.
+            let time = (start + random.draw_ms(0..400)).min(scenario.fault_period);
+            match random.random_range(0..4) {
+                0 => faults.push((time, Fault::Damage(validator, draw_damage(random)))),
+                1 => faults.push(create_disk_fault(
+                    start,
+                    DiskFault::LosePowerAfter(random.random_range(0..40)),
+                )),
+                _ => {}
+            }
+            faults
+        }
+        Kind::RestartClient => vec![(
+            start,
+            Fault::RestartClient { client: random.draw_item(&links.clients), downtime },
+        )],
+    }
+}

@@ -1,0 +1,196 @@
+//! A quorum driver with its links: a gateway if validators list it, and a direct client otherwise.
+
+use std::time::Duration;
+
+use quorumpay_client::{
+    Completion, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
+    driver::{Driver, DriverConfig, SpareVotes},
+    verify_operations,
+};
+use quorumpay_protocol::{Address, Certificate, Slot};
+use quorumpay_validator::Role;
+use rand::Rng;
+
+use crate::{
+    Counter,
+    checker::{Checked, require},
+    environment::{Clock, Draw, Environment, Event, Timer},
+    network::{ClientId, ClientInput},
+    scenario::to_validator_index,
+};
+
+/// Who receives the reply to an operation.
+#[derive(Clone, Copy, Debug)]
+pub enum Tag {
+    /// Item `item` of the wallet's action number `action`.
+    Wallet {
+        wallet: usize,
+        action: u64,
+        item: usize,
+    },
+    Sender {
+        sender: usize,
+        slot: Slot,
+    },
+    Read {
+        address: Address,
+        min_sequence: u64,
+    },
+    Attack,
+}
+
+pub struct GatewayNode {
+    client: ClientId,
+    driver: Driver<Tag>,
+    clock: Clock,
+    /// Whether it withholds and forges replies to wallets during the fault period.
+    is_dishonest: bool,
+    last_certificate: Option<Certificate>,
+}
+
+impl GatewayNode {
+    pub fn new(environment: &mut Environment, index: usize, role: Role) -> Self {
+        let client = ClientId::Gateway(index);
+        environment.links.add_client(&mut environment.scheduler, client, role);
+        let (driver, clock) = start_driver(environment);
+        let is_dishonest = role == Role::Gateway && environment.scheduler.random.random_ratio(1, 4);
+        Self { client, driver, clock, is_dishonest, last_certificate: None }
+    }
+
+    /// Forgets every operation and undelivered certificate.
+    pub fn restart_process(&mut self, environment: &mut Environment, downtime: Duration) {
+        environment.links.restart_client(&mut environment.scheduler, self.client, downtime);
+        (self.driver, self.clock) = start_driver(environment);
+    }
+
+    pub fn submit_operation(
+        &mut self,
+        environment: &mut Environment,
+        tag: Tag,
+        operation: Operation,
+    ) -> Checked {
+        let (valid, invalid) =
+            verify_operations(&environment.scenario.network, vec![(tag, operation)]);
+        require!(invalid.is_empty(), Liveness, "a valid operation was answered with {invalid:?}");
+        for (tag, operation) in valid {
+            self.driver.submit(self.clock.get_time(&environment.scheduler), tag, operation);
+        }
+        self.poll_driver(environment)
+    }
+
+    pub fn handle_input(
+        &mut self,
+        environment: &mut Environment,
+        validator: usize,
+        input: ClientInput,
+    ) -> Checked {
+        let (now, validator) =
+            (self.clock.get_time(&environment.scheduler), to_validator_index(validator));
+        match input {
+            ClientInput::Connected => self.driver.handle_connected(now, validator),
+            ClientInput::Disconnected => self.driver.handle_disconnected(now, validator),
+            ClientInput::Response(response) => {
+                self.driver.handle_response(now, validator, response)
+            }
+        }
+        self.poll_driver(environment)
+    }
+
+    pub fn poll_driver(&mut self, environment: &mut Environment) -> Checked {
+        let Environment { scheduler, links, .. } = environment;
+        let output = self.driver.poll(self.clock.get_time(scheduler));
+        for frame in output.frames {
+            for validator in frame.validators.iter() {
+                links.send_frame(scheduler, self.client, validator.into(), frame.bytes.clone());
+            }
+        }
+        if let Some(timeout) = self.driver.get_next_timeout() {
+            scheduler.set_timer(Timer::Client(self.client), self.clock.to_true_time(timeout));
+        }
+        for Completion { tag, reply } in output.completions {
+            let mut reply = reply.build_certificate();
+            check_reply(environment, &tag, &reply)?;
+            if self.is_dishonest
+                && environment.is_fault_period()
+                && matches!(tag, Tag::Wallet { .. })
+            {
+                reply = self.tamper_with_reply(environment, reply);
+            }
+            let delay = environment.scheduler.random.draw_delay(Duration::from_millis(1));
+            environment.scheduler.schedule_after(delay, Event::Reply { tag, reply });
+        }
+        Ok(())
+    }
+
+    /// Replaces half of the final outcomes, to tempt the wallet into signing again or into accepting
+    /// a wrong certificate.
+    fn tamper_with_reply(
+        &mut self,
+        environment: &mut Environment,
+        reply: Reply<Certificate>,
+    ) -> Reply<Certificate> {
+        let Reply::Outcome(Outcome::Final(mut certificate)) = reply else { return reply };
+        let earlier = self.last_certificate.replace(certificate.clone());
+        let outcome = match (environment.scheduler.random.random_range(0..12), earlier) {
+            (0, Some(earlier)) => Outcome::Superseded(earlier),
+            (1, _) => {
+                certificate.proof.votes = certificate.proof.votes[..1].into();
+                Outcome::Final(certificate)
+            }
+            (2, _) => Outcome::Invalid,
+            (3, _) => Outcome::Refused(Refusal::InsufficientFunds),
+            (4, _) => Outcome::Pending(PendingReason::NoQuorum),
+            (5, _) => Outcome::Overloaded,
+            _ => return Reply::Outcome(Outcome::Final(certificate)),
+        };
+        environment.scheduler.coverage.increment(Counter::TamperedGatewayReplies);
+        Reply::Outcome(outcome)
+    }
+}
+
+fn start_driver(environment: &mut Environment) -> (Driver<Tag>, Clock) {
+    let random = &mut environment.scheduler.random;
+    let config = DriverConfig {
+        spare_votes: random.draw_item(&[
+            SpareVotes::Count(0),
+            SpareVotes::default(),
+            SpareVotes::All,
+        ]),
+        cached_outputs: random.draw_item(&[0, 4, 1000]),
+        ..DriverConfig::default()
+    };
+    (
+        Driver::new(environment.scenario.network.clone(), config, random.random()),
+        Clock::draw(random),
+    )
+}
+
+/// Checks a reply of the real driver.
+fn check_reply(environment: &mut Environment, tag: &Tag, reply: &Reply<Certificate>) -> Checked {
+    let checker = &mut environment.checker;
+    match (tag, reply) {
+        (_, Reply::Outcome(Outcome::Final(certificate) | Outcome::Superseded(certificate))) => {
+            let result = certificate.verify(&environment.scenario.network);
+            require!(
+                result.is_ok(),
+                QuorumOfVotes,
+                "the driver's certificate for {tag:?}: {result:?}"
+            );
+            checker.check_certified(&certificate.transfer)
+        }
+        (Tag::Sender { slot, .. }, Reply::Spendable) => checker.check_spendable(slot),
+        (Tag::Read { address, min_sequence }, Reply::Account(account)) => {
+            checker.check_quorum_read(address, *min_sequence, account)
+        }
+        (Tag::Attack, _) => Ok(()),
+        _ => {
+            let is_accused = matches!(
+                reply,
+                Reply::Outcome(Outcome::Invalid | Outcome::Refused(Refusal::Equivocation(_)))
+                    | Reply::Failed(Failure::InvalidCertificate)
+            );
+            require!(!is_accused, Liveness, "the honest operation {tag:?} got {reply:?}");
+            Ok(())
+        }
+    }
+}

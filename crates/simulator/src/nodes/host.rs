@@ -1,0 +1,453 @@
+//! One validator's machine. It does the work of the server's threads, each piece after a random delay,
+//! so jobs, commits and snapshot steps finish in any order and a crash can fall between any two.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use quorumpay_ledger::{AccountIndex, Ledger};
+use quorumpay_protocol::{
+    Incarnation, codec,
+    message::{ApplyResult, Envelope, Rejection, Request, Response},
+    recovery::{Phase, RecoveryTask},
+};
+use quorumpay_storage::{BLOCK_SIZE, LogConfig, StorageError};
+use quorumpay_validator::{
+    self as validator, Client, Commit, Completion, ConnectionId, Effect, Job, Opened, Output,
+    Reply, Settings, SnapshotRequest, Store, Validator,
+};
+use rand::Rng;
+
+use super::{Damage, DiskFault, disks::SimulatedDisks};
+use crate::{
+    Counter,
+    checker::{Checked, StateId, require},
+    environment::{Clock, Draw, Environment, Event, Timer, trace},
+};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+const MAINTENANCE_PAUSE: Duration = Duration::from_millis(4);
+/// A few commits, each of which takes one block.
+const MIN_FREE_BYTES: u64 = 8 * BLOCK_SIZE as u64;
+
+pub enum HostEvent {
+    Start,
+    RunJob(Job),
+    CompleteJob(Completion),
+    /// A commit, and the reference state that it makes durable.
+    Commit(Commit, StateId),
+    Maintain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crash {
+    /// The page cache survives.
+    Kill,
+    PowerLoss,
+}
+
+struct Process {
+    parts: Opened,
+    clock: Clock,
+    snapshot_request: Option<SnapshotRequest>,
+    is_snapshot_running: bool,
+    /// How many of the ledger's uncommitted records the checker has seen.
+    checked_record_count: usize,
+    /// The votes and reads that were requested, by connection and request id.
+    requests: HashMap<(ConnectionId, u64), Request>,
+}
+
+pub struct Host {
+    index: usize,
+    disks: SimulatedDisks,
+    process: Option<Process>,
+    start_count: u64,
+    job_delay: Duration,
+    commit_delay: Duration,
+    /// From a disk loss until the validator is active in the highest incarnation that it announced.
+    is_recovery_due: bool,
+    was_recovering: bool,
+    highest_announced: Incarnation,
+}
+
+impl Host {
+    pub fn new(environment: &mut Environment, index: usize) -> Self {
+        let random = &mut environment.scheduler.random;
+        let host = Self {
+            index,
+            disks: SimulatedDisks::create(random),
+            process: None,
+            start_count: 0,
+            job_delay: random.draw_ms(0..1),
+            commit_delay: Duration::from_micros(random.draw_item(&[200, 1000, 5000])),
+            is_recovery_due: false,
+            was_recovering: false,
+            highest_announced: Incarnation(0),
+        };
+        host.schedule_event(environment, Duration::ZERO, HostEvent::Start);
+        host
+    }
+
+    pub fn get_validator(&self) -> Option<&Validator> {
+        self.process.as_ref().map(|process| &process.parts.validator)
+    }
+
+    /// Returns whether the validator counts as faulty for liveness because of damage to its disks.
+    pub fn is_impaired(&self) -> bool {
+        self.is_recovery_due || self.disks.has_corrupt_archive
+    }
+
+    pub fn is_recovery_due(&self) -> bool {
+        self.is_recovery_due
+    }
+
+    fn schedule_event(
+        &self,
+        environment: &mut Environment,
+        typical_delay: Duration,
+        event: HostEvent,
+    ) {
+        let delay = environment.scheduler.random.draw_delay(typical_delay);
+        let event = Event::Host { validator: self.index, start_count: self.start_count, event };
+        environment.scheduler.schedule_after(delay, event);
+    }
+
+    /// Ends the process with all of its pending work, and starts another after `downtime`.
+    pub fn crash_process(
+        &mut self,
+        environment: &mut Environment,
+        crash: Crash,
+        downtime: Duration,
+    ) {
+        let Environment { scheduler, links, .. } = environment;
+        let crash = if self.disks.machine.is_powered() { crash } else { Crash::PowerLoss };
+        trace!(scheduler, "validator {} crashes: {crash:?}", self.index);
+        if let Some(process) = self.process.take() {
+            let is_recovering = process.parts.validator.get_status().phase == Phase::Recovering;
+            scheduler.coverage.add(Counter::CrashesInRecovery, is_recovering.into());
+            scheduler.coverage.add(Counter::CrashesInSnapshot, process.is_snapshot_running.into());
+        }
+        if crash == Crash::PowerLoss {
+            self.disks.machine.power_cycle();
+        }
+        let (counter, max_detection_delay_ms) = match crash {
+            Crash::Kill => (Counter::ProcessKills, 10),
+            Crash::PowerLoss => (Counter::PowerLosses, 300),
+        };
+        scheduler.coverage.increment(counter);
+        links.stop_listening(scheduler, self.index, max_detection_delay_ms);
+        self.start_count += 1;
+        let event = Event::Host {
+            validator: self.index,
+            start_count: self.start_count,
+            event: HostEvent::Start,
+        };
+        scheduler.schedule_after(downtime, event);
+    }
+
+    /// Ends the process after an I/O error, as the server does.
+    fn abort_process(&mut self, environment: &mut Environment, error: &dyn std::error::Error) {
+        trace!(environment.scheduler, "validator {} aborts: {error}", self.index);
+        let downtime = environment.scheduler.random.draw_ms(1..300);
+        let crash = environment.scheduler.random.draw_item(&[Crash::Kill, Crash::PowerLoss]);
+        self.crash_process(environment, crash, downtime);
+    }
+
+    pub fn inject_disk_fault(&mut self, environment: &mut Environment, fault: DiskFault) {
+        self.disks.inject_fault(&mut environment.scheduler, fault);
+    }
+
+    pub fn damage_disks(&mut self, environment: &mut Environment, damage: Damage) {
+        let downtime = environment.scheduler.random.draw_ms(1..200);
+        self.crash_process(environment, Crash::PowerLoss, downtime);
+        self.disks.inflict_damage(&mut environment.scheduler, damage);
+        self.is_recovery_due = true;
+        environment.checker.record_disk_loss(self.index);
+    }
+
+    fn start_process(&mut self, environment: &mut Environment) -> Checked {
+        let Environment { scheduler, scenario, .. } = environment;
+        let random = &mut scheduler.random;
+        let settings = Settings {
+            worker_count: random.random_range(1..=4),
+            snapshot_interval_bytes: random.draw_item(&[200, 2000, 20_000]),
+            min_free_bytes: MIN_FREE_BYTES,
+            log: LogConfig {
+                segment_size: BLOCK_SIZE as u64 * random.draw_item(&[1, 3, 8]),
+                prepared_segment_count: random.random_range(0..=2),
+                recycled_segment_limit: random.random_range(0..=4),
+            },
+            ..Settings::new(&scenario.network, scenario.validator_keys[self.index].clone())
+        };
+        let (network, genesis) = (scenario.network.clone(), &scenario.genesis[..]);
+        let parts = match Store::open(
+            network,
+            || Ok(genesis),
+            &self.disks.get_disks(),
+            settings,
+            random.random(),
+        ) {
+            Ok(parts) => parts,
+            Err(error) => {
+                scheduler.coverage.increment(Counter::CrashesInStartUp);
+                self.abort_process(environment, &error);
+                return Ok(());
+            }
+        };
+        trace!(scheduler, "validator {} starts: {:?}", self.index, parts.validator.get_status());
+        scheduler.coverage.add(Counter::SnapshotsLoaded, self.disks.has_snapshot().into());
+        if scenario.is_honest(self.index) {
+            environment.checker.check_restart(self.index, parts.validator.get_ledger())?;
+        }
+        self.process = Some(Process {
+            parts,
+            clock: Clock::draw(&mut scheduler.random),
+            snapshot_request: None,
+            is_snapshot_running: false,
+            checked_record_count: 0,
+            requests: HashMap::default(),
+        });
+        environment.links.start_listening(self.index);
+        self.schedule_event(environment, Duration::ZERO, HostEvent::Maintain);
+        self.run_steps(environment)
+    }
+
+    pub fn handle_request(
+        &mut self,
+        environment: &mut Environment,
+        client: Client,
+        request: Envelope<Request>,
+    ) -> Checked {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        if matches!(request.body, Request::Vote(_) | Request::Read(_)) {
+            process.requests.insert((client.connection, request.id), request.body.clone());
+        }
+        let frame_bytes = codec::get_encoded_length(&request);
+        self.deliver_event(environment, validator::Event::Request { client, request, frame_bytes })
+    }
+
+    pub fn handle_event(
+        &mut self,
+        environment: &mut Environment,
+        start_count: u64,
+        event: HostEvent,
+    ) -> Checked {
+        match event {
+            _ if start_count != self.start_count => Ok(()),
+            HostEvent::Start => self.start_process(environment),
+            HostEvent::RunJob(job) => {
+                self.schedule_event(environment, self.job_delay, HostEvent::CompleteJob(job.run()));
+                Ok(())
+            }
+            HostEvent::CompleteJob(completion) => {
+                self.deliver_event(environment, validator::Event::Completed(completion))
+            }
+            HostEvent::Commit(commit, state) => self.write_commit(environment, commit, state),
+            HostEvent::Maintain => self.run_maintenance(environment),
+        }
+    }
+
+    /// Hands `event` to the state machine, which sometimes takes further events before its next step.
+    fn deliver_event(&mut self, environment: &mut Environment, event: validator::Event) -> Checked {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let scheduler = &mut environment.scheduler;
+        process.parts.validator.handle_event(process.clock.get_time(scheduler), event);
+        if scheduler.random.random_ratio(1, 8) {
+            let time = scheduler.now + scheduler.random.draw_delay(self.job_delay);
+            scheduler.set_timer(Timer::Host(self.index), time);
+            return Ok(());
+        }
+        self.run_steps(environment)
+    }
+
+    /// Runs the state machine until it has no work, or for a random number of steps.
+    pub fn run_steps(&mut self, environment: &mut Environment) -> Checked {
+        let (index, is_honest) = (self.index, environment.scenario.is_honest(self.index));
+        while let Some(process) = &mut self.process {
+            let (now, validator) =
+                (process.clock.get_time(&environment.scheduler), &mut process.parts.validator);
+            let has_work = validator.run_step(now);
+            let record_count = validator.get_ledger().get_changes().records.len();
+            let start = std::mem::replace(&mut process.checked_record_count, record_count);
+            if is_honest && start < record_count {
+                environment.checker.check_records(index, validator.get_ledger(), start)?;
+            }
+            let is_recovering = validator.get_ledger().get_roster().is_recovering();
+            self.was_recovering |= is_recovering;
+            require!(
+                !(is_honest && is_recovering) || self.is_recovery_due,
+                Durability,
+                "validator {index} started a recovery without a disk loss"
+            );
+
+            let effects: Vec<Effect> = std::iter::from_fn(|| validator.poll_effect(now)).collect();
+            process.checked_record_count = validator.get_ledger().get_changes().records.len();
+            let timeout = process.clock.to_true_time(validator.get_next_timeout());
+            for effect in effects {
+                match effect {
+                    Effect::Output(output) => self.route_output(environment, output)?,
+                    Effect::Commit(commit) => {
+                        let delay = if commit.get_log_bytes() > 0 {
+                            self.commit_delay
+                        } else {
+                            self.job_delay
+                        };
+                        let state = environment.checker.get_current_state(index);
+                        self.schedule_event(environment, delay, HostEvent::Commit(commit, state));
+                    }
+                }
+            }
+            let scheduler = &mut environment.scheduler;
+            if !has_work || scheduler.random.random_ratio(1, 16) {
+                scheduler
+                    .set_timer(Timer::Host(index), if has_work { scheduler.now } else { timeout });
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_commit(
+        &mut self,
+        environment: &mut Environment,
+        commit: Commit,
+        state: StateId,
+    ) -> Checked {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let committed = match process.parts.store.commit(commit) {
+            Ok(committed) => committed,
+            Err(error) => {
+                environment.scheduler.coverage.increment(Counter::FatalDiskErrors);
+                self.abort_process(environment, &error);
+                return Ok(());
+            }
+        };
+        environment.checker.record_commit(self.index, state);
+        process.snapshot_request = committed.snapshot.or(process.snapshot_request.take());
+        committed
+            .outputs
+            .into_iter()
+            .try_for_each(|output| self.route_output(environment, output))?;
+        self.deliver_event(environment, validator::Event::Committed)
+    }
+
+    fn run_maintenance(&mut self, environment: &mut Environment) -> Checked {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        match process.run_maintenance_step() {
+            Ok((is_disk_full, delay)) => {
+                self.schedule_event(environment, delay, HostEvent::Maintain);
+                self.deliver_event(environment, validator::Event::DiskFull(is_disk_full))
+            }
+            Err(error) => {
+                environment.scheduler.coverage.increment(Counter::FatalDiskErrors);
+                self.abort_process(environment, &error);
+                Ok(())
+            }
+        }
+    }
+
+    fn route_output(&mut self, environment: &mut Environment, output: Output) -> Checked {
+        match output {
+            Output::Job(job) => {
+                self.schedule_event(environment, self.job_delay, HostEvent::RunJob(job))
+            }
+            Output::Reply(mut reply) => {
+                if environment.scenario.is_honest(self.index) {
+                    self.observe_reply(environment, &reply)?;
+                } else {
+                    crate::adversary::tamper_with_response(environment, self.index, &mut reply);
+                }
+                environment.links.send_response(
+                    &mut environment.scheduler,
+                    reply.connection,
+                    &reply.response,
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks and counts a reply that leaves an honest validator.
+    fn observe_reply(&mut self, environment: &mut Environment, reply: &Reply) -> Checked {
+        let Some(process) = &self.process else { return Ok(()) };
+        let is_fault_period = environment.is_fault_period();
+        let (checker, coverage) = (&mut environment.checker, &mut environment.scheduler.coverage);
+        let request = process.requests.get(&(reply.connection, reply.response.id));
+        match (request, &reply.response.body) {
+            (Some(Request::Vote(batch)), Response::Vote(reply)) => {
+                checker.check_vote(batch, &reply.vote)?
+            }
+            (Some(Request::Read(request)), Response::Read(reply)) => {
+                checker.check_read(self.index, request, &reply.body.accounts)?;
+            }
+            (_, Response::Applied(results)) => {
+                for result in results {
+                    coverage
+                        .add(Counter::Deferrals, matches!(result, ApplyResult::Deferred(_)).into());
+                    coverage
+                        .add(Counter::DeclinedRecords, (*result == ApplyResult::Declined).into());
+                }
+            }
+            (_, Response::Report(page)) => {
+                coverage.add(Counter::ReportedLocks, page.body.locks.len() as u64)
+            }
+            (_, Response::Task(RecoveryTask::Report { announcements, .. })) => {
+                let own = announcements
+                    .iter()
+                    .filter(|announced| usize::from(announced.signer) == self.index);
+                self.highest_announced =
+                    own.map(|announced| announced.body).fold(self.highest_announced, Ord::max);
+            }
+            (_, Response::Task(RecoveryTask::Idle)) => {
+                let validator = &process.parts.validator;
+                let status = validator.get_status();
+                // Being shown an abandoned, higher announcement would start another recovery.
+                self.is_recovery_due &=
+                    status.phase != Phase::Active || status.incarnation < self.highest_announced;
+                if status.phase == Phase::Active && std::mem::take(&mut self.was_recovering) {
+                    coverage.increment(Counter::RecoveriesCompleted);
+                    coverage.add(Counter::Abstentions, count_abstentions(validator.get_ledger()));
+                }
+            }
+            (_, Response::Rejected(Rejection::DiskFull)) => {
+                coverage.increment(Counter::DiskFullRejections)
+            }
+            (_, Response::Rejected(Rejection::InvalidSignature)) => {
+                coverage.increment(Counter::InvalidSignatureRejections);
+            }
+            // The operator answers the read error's alert by replacing the disks.
+            (_, Response::Rejected(Rejection::Unreadable))
+                if self.disks.has_corrupt_archive && !is_fault_period =>
+            {
+                coverage.increment(Counter::ReplacedArchives);
+                self.damage_disks(environment, Damage::WipeData);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Process {
+    /// Does one iteration of the maintenance thread. Returns whether a disk is full, and the pause.
+    fn run_maintenance_step(&mut self) -> Result<(bool, Duration), StorageError> {
+        let Opened { validator, maintenance, .. } = &mut self.parts;
+        let is_disk_full = maintenance.is_disk_full()?;
+        let has_segment_work = maintenance.prepare_files()?;
+        if self.is_snapshot_running {
+            let chunk = validator.continue_snapshot();
+            maintenance.write_snapshot(chunk.as_deref())?;
+            self.is_snapshot_running = chunk.is_some();
+        } else if let Some(request) = self.snapshot_request.take() {
+            self.is_snapshot_running = true;
+            maintenance.start_snapshot(request)?;
+        }
+        let is_busy = has_segment_work || self.is_snapshot_running;
+        Ok((is_disk_full, if is_busy { MAINTENANCE_PAUSE } else { MAINTENANCE_INTERVAL }))
+    }
+}
+
+/// A report lists two transfers for a slot on which the validator abstains.
+fn count_abstentions(ledger: &Ledger) -> u64 {
+    let (accounts, _) = ledger.list_locks(AccountIndex(0), crate::scenario::ACCOUNT_COUNT);
+    accounts.iter().filter(|(_, transfers)| transfers.len() > 1).count() as u64
+}

@@ -1,0 +1,13 @@
+//! Hosts for the real state machines. Each does what the product's process does around one of them.
+
+mod disks;
+mod gateway;
+mod host;
+mod relay;
+mod wallet;
+
+pub use disks::{Damage, DiskFault};
+pub use gateway::{GatewayNode, Tag};
+pub use host::{Crash, Host, HostEvent};
+pub use relay::RelayNode;
+pub use wallet::WalletNode;

@@ -1,0 +1,133 @@
+//! One validator's relay. A dishonest one replays and edits what it hands to its own validator.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumpay_protocol::{
+    codec,
+    message::{Envelope, Request},
+    recovery::RecoveryInput,
+};
+use quorumpay_relay::{Checkpoint, Options, Relay};
+use quorumpay_validator::Role;
+use rand::Rng;
+
+use crate::{
+    Counter, Coverage,
+    environment::{Clock, Draw, Environment, Scheduler, Timer},
+    network::{ClientId, ClientInput},
+    scenario::to_validator_index,
+};
+
+pub struct RelayNode {
+    validator: usize,
+    relay: Relay,
+    clock: Clock,
+    /// Every checkpoint that a restart has saved. The next start takes any of them.
+    checkpoints: Vec<Checkpoint>,
+    /// The recovery inputs of a dishonest relay, from all attempts of its validator.
+    recorded_inputs: Option<Vec<RecoveryInput>>,
+}
+
+impl RelayNode {
+    pub fn new(environment: &mut Environment, validator: usize) -> Self {
+        environment.links.add_client(
+            &mut environment.scheduler,
+            ClientId::Relay(validator),
+            Role::Public,
+        );
+        let (relay, clock) = start_relay(environment, validator, &Checkpoint::default());
+        let is_dishonest =
+            !environment.scenario.is_directed && environment.scheduler.random.random_ratio(1, 5);
+        let (checkpoints, recorded_inputs) =
+            (vec![Checkpoint::default()], is_dishonest.then(Vec::new));
+        Self { validator, relay, clock, checkpoints, recorded_inputs }
+    }
+
+    pub fn restart_process(&mut self, environment: &mut Environment, downtime: Duration) {
+        self.record_coverage(&mut environment.scheduler.coverage);
+        environment.links.restart_client(
+            &mut environment.scheduler,
+            ClientId::Relay(self.validator),
+            downtime,
+        );
+        self.checkpoints.push(self.relay.get_checkpoint());
+        let checkpoint = environment.scheduler.random.draw_item(&self.checkpoints);
+        (self.relay, self.clock) = start_relay(environment, self.validator, &checkpoint);
+    }
+
+    /// Adds the statistics of a process that is about to end.
+    pub fn record_coverage(&self, coverage: &mut Coverage) {
+        let statistics = self.relay.get_statistics();
+        coverage.add(Counter::RelayFetchedRecords, statistics.fetched_record_count);
+        coverage.add(Counter::RelayCompletions, statistics.completed_transfer_count);
+        coverage.add(Counter::RelayProofs, statistics.proof_count);
+    }
+
+    pub fn handle_input(
+        &mut self,
+        environment: &mut Environment,
+        validator: usize,
+        input: ClientInput,
+    ) {
+        let (now, validator) =
+            (self.clock.get_time(&environment.scheduler), to_validator_index(validator));
+        match input {
+            ClientInput::Connected => self.relay.handle_connected(now, validator),
+            ClientInput::Disconnected => self.relay.handle_disconnected(now, validator),
+            ClientInput::Response(response) => self.relay.handle_response(now, validator, response),
+        }
+        self.poll_relay(environment);
+    }
+
+    pub fn poll_relay(&mut self, environment: &mut Environment) {
+        let (client, is_fault_period) =
+            (ClientId::Relay(self.validator), environment.is_fault_period());
+        let Environment { scheduler, links, .. } = environment;
+        for mut frame in self.relay.poll(self.clock.get_time(scheduler)) {
+            if let Some(recorded) = self.recorded_inputs.as_mut().filter(|_| is_fault_period)
+                && let Some(tampered) = tamper_with_request(scheduler, recorded, &frame.bytes)
+            {
+                scheduler.coverage.increment(Counter::TamperedRelayInputs);
+                frame.bytes = tampered;
+            }
+            links.send_frame(scheduler, client, frame.validator.into(), frame.bytes);
+        }
+        if let Some(timeout) = self.relay.get_next_timeout() {
+            scheduler.set_timer(Timer::Client(client), self.clock.to_true_time(timeout));
+        }
+    }
+}
+
+fn start_relay(
+    environment: &mut Environment,
+    validator: usize,
+    checkpoint: &Checkpoint,
+) -> (Relay, Clock) {
+    let random = &mut environment.scheduler.random;
+    let mut options = Options::new(to_validator_index(validator), random.random());
+    options.id_window_length = random.draw_item(&[4, 1000]);
+    (Relay::new(environment.scenario.network.clone(), options, checkpoint), Clock::draw(random))
+}
+
+/// Returns a replacement for some of the recovery inputs: an old one, or one that hides something.
+fn tamper_with_request(
+    scheduler: &mut Scheduler,
+    recorded: &mut Vec<RecoveryInput>,
+    frame: &[u8],
+) -> Option<Bytes> {
+    let Ok(Envelope { id, body: Request::Recover(mut input) }) = codec::decode(frame) else {
+        return None;
+    };
+    if input != RecoveryInput::Poll {
+        recorded.push(input.clone());
+    }
+    match (scheduler.random.random_range(0..4), &mut input) {
+        (0, _) if !recorded.is_empty() => input = scheduler.random.draw_item(recorded),
+        (1, RecoveryInput::Page(page)) => page.body.locks.clear(),
+        (1, RecoveryInput::Attestation(attestation)) => attestation.body.latest_announcement = None,
+        (1, RecoveryInput::Chain { ids, .. }) if !ids.is_empty() => *ids = vec![ids[0]; ids.len()],
+        _ => return None,
+    }
+    Some(codec::encode(&Envelope { id, body: Request::Recover(input) }).into())
+}

@@ -1,0 +1,363 @@
+//! A wallet, and an application that repeats its payments after every crash.
+
+use std::{collections::BTreeMap, io, time::Duration};
+
+use quorumpay_client::{Failure, Operation, Outcome, PendingReason, Reply};
+use quorumpay_protocol::{
+    Certificate, Signed, ValidatorIndex,
+    message::{Envelope, ReadReply, Request, Response, SlotStatus},
+};
+use quorumpay_validator::Role;
+use quorumpay_wallet::{
+    Action, ActionResult, KeyOrigin, MemoryStore, Payment, PaymentStatus, Receipt, Store, Survey,
+    SurveyReply, WalletError, WalletMachine, WriteBatch, initialize_store,
+};
+use rand::Rng;
+
+use super::Tag;
+use crate::{
+    Counter,
+    checker::{Checked, require},
+    environment::{Clock, Draw, Environment, Event, Timer, trace},
+    network::{ClientId, ClientInput},
+    scenario::{ACCOUNT_COUNT, OVERDRAFT_AMOUNT, to_validator_index},
+};
+
+/// Longer than the driver's timeout, so it ends only actions that a gateway has lost.
+const OPERATION_TIMEOUT: Duration = Duration::from_millis(2500);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A store that fails after some commits, with or without applying the last one.
+struct FailingStore {
+    contents: MemoryStore,
+    remaining_commit_count: u32,
+    is_last_applied: bool,
+}
+
+impl Store for FailingStore {
+    fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.contents.read_value(key)
+    }
+
+    fn commit_batch(&mut self, batch: &WriteBatch) -> io::Result<()> {
+        let remaining = self.remaining_commit_count.checked_sub(1);
+        if remaining.is_some() || self.is_last_applied {
+            self.contents.commit_batch(batch)?;
+        }
+        self.remaining_commit_count =
+            remaining.ok_or_else(|| io::Error::other("simulated power loss"))?;
+        Ok(())
+    }
+}
+
+/// The responses of one validator to a survey, so far.
+#[derive(Default)]
+struct PartialReply {
+    read: Option<Signed<ReadReply>>,
+    status: Option<SlotStatus>,
+    certificate: Option<Box<Certificate>>,
+}
+
+/// The action in flight, with the result that it has if it times out now.
+struct OpenAction {
+    result: ActionResult,
+    deadline: Duration,
+    survey: Option<(Survey, BTreeMap<ValidatorIndex, PartialReply>)>,
+}
+
+struct Order {
+    time: Duration,
+    payment: Payment,
+    is_finished: bool,
+}
+
+pub struct WalletNode {
+    index: usize,
+    contents: MemoryStore,
+    machine: WalletMachine<FailingStore>,
+    clock: Clock,
+    /// The gateways that it uses, or its own direct client.
+    gateways: Vec<usize>,
+    /// Ascending by time.
+    orders: Vec<Order>,
+    /// The orders that the current process has enqueued.
+    enqueued_count: usize,
+    action: Option<OpenAction>,
+    action_count: u64,
+}
+
+impl WalletNode {
+    pub fn new(environment: &mut Environment, index: usize, gateways: Vec<usize>) -> Self {
+        let Environment { scheduler, scenario, links, .. } = environment;
+        links.add_client(scheduler, ClientId::Wallet(index), Role::Public);
+        let random = &mut scheduler.random;
+        let end_ms = scenario.fault_period.as_millis() as u64 + 300;
+        let mut orders = Vec::new();
+        for number in 0..random.random_range(1..=6) {
+            let key = format!("wallet {index} order {number}");
+            let amount = if random.random_ratio(1, 10) {
+                OVERDRAFT_AMOUNT
+            } else {
+                random.random_range(1..100)
+            };
+            let output = scenario.build_output(random.random_range(0..ACCOUNT_COUNT), amount, &key);
+            let payment = Payment { key: key.parse().expect("the key is short"), output };
+            orders.push(Order { time: random.draw_ms(0..end_ms), payment, is_finished: false });
+        }
+        orders.sort_by_key(|order| order.time);
+        let mut contents = MemoryStore::default();
+        initialize_store(&mut contents, scenario.addresses[index], KeyOrigin::Generated)
+            .expect("a memory store has no fault");
+        let (machine, clock) = open_machine(environment, index, &contents);
+        Self {
+            index,
+            contents,
+            machine,
+            clock,
+            gateways,
+            orders,
+            enqueued_count: 0,
+            action: None,
+            action_count: 0,
+        }
+    }
+
+    pub fn find_unfinished_payment(&self) -> Option<&Payment> {
+        self.orders.iter().find(|order| !order.is_finished).map(|order| &order.payment)
+    }
+
+    pub fn restart_process(&mut self, environment: &mut Environment) {
+        trace!(environment.scheduler, "wallet {} restarts", self.index);
+        environment.scheduler.coverage.increment(Counter::WalletCrashes);
+        (self.machine, self.clock) = open_machine(environment, self.index, &self.contents);
+        (self.action, self.enqueued_count) = (None, 0);
+    }
+
+    pub fn poll_machine(&mut self, environment: &mut Environment) -> Checked {
+        let (now, local_time) =
+            (environment.scheduler.now, self.clock.get_time(&environment.scheduler));
+        while let Some(order) =
+            self.orders.get(self.enqueued_count).filter(|order| order.time <= now)
+        {
+            let statuses = self.machine.enqueue(std::slice::from_ref(&order.payment));
+            require!(
+                statuses.is_ok(),
+                Liveness,
+                "{:?} was not enqueued: {statuses:?}",
+                order.payment.key
+            );
+            if let Ok([PaymentStatus::Final(receipt)]) = statuses.as_deref() {
+                self.finish_order(environment, self.enqueued_count, Ok(receipt.clone()))?;
+            }
+            self.enqueued_count += 1;
+        }
+        if let Some(action) = self.action.take_if(|action| action.deadline <= now) {
+            self.machine.handle_result(local_time, action.result);
+        }
+        let Ok(effects) = self.machine.poll(local_time) else {
+            self.restart_process(environment);
+            return Ok(());
+        };
+        for (key, result) in effects.results {
+            let position = self.orders.iter().position(|order| order.payment.key == key);
+            self.finish_order(environment, position.expect("the key was enqueued"), result)?;
+        }
+        if let Some(action) = effects.action {
+            self.start_action(environment, action)?;
+        }
+        let timeouts = [
+            self.machine.get_next_timeout().map(|time| self.clock.to_true_time(time)),
+            self.action.as_ref().map(|action| action.deadline),
+            self.orders.get(self.enqueued_count).map(|order| order.time),
+        ];
+        if let Some(time) = timeouts.into_iter().flatten().min() {
+            environment.scheduler.set_timer(Timer::Client(ClientId::Wallet(self.index)), time);
+        }
+        Ok(())
+    }
+
+    fn finish_order(
+        &mut self,
+        environment: &mut Environment,
+        position: usize,
+        result: Result<Receipt, WalletError>,
+    ) -> Checked {
+        let Order { payment, is_finished, .. } = &mut self.orders[position];
+        let counter = match &result {
+            Ok(receipt) => {
+                let certified = environment.checker.find_payment(&payment.output.memo);
+                require!(
+                    certified == Some((receipt.transfer_id, receipt.output_index))
+                        && receipt.certificate.verify(&environment.scenario.network)
+                            == Ok(receipt.transfer_id),
+                    ExactlyOnce,
+                    "{:?} is certified as {certified:?}, and has the receipt {receipt:?}",
+                    payment.key
+                );
+                Counter::WalletPayments
+            }
+            Err(error) => {
+                let is_overdraft = payment.output.amount.0 == OVERDRAFT_AMOUNT;
+                require!(
+                    is_overdraft,
+                    Liveness,
+                    "the funded payment {:?} failed: {error}",
+                    payment.key
+                );
+                Counter::WalletRefusals
+            }
+        };
+        environment.scheduler.coverage.add(counter, (!*is_finished).into());
+        *is_finished = true;
+        Ok(())
+    }
+
+    fn start_action(&mut self, environment: &mut Environment, action: Action) -> Checked {
+        self.action_count += 1;
+        let (result, operations) = match action {
+            Action::Survey(survey) => {
+                self.start_survey(environment, survey);
+                return Ok(());
+            }
+            Action::Submit(transfer) => {
+                let slot = transfer.transfer.get_slot();
+                let signed_count = environment.checker.record_signature(&transfer);
+                require!(
+                    signed_count == 1,
+                    ExactlyOnce,
+                    "wallet {} signed twice for {slot:?}",
+                    self.index
+                );
+                let result = ActionResult::Submit(Outcome::Pending(PendingReason::Unreachable));
+                (result, vec![Operation::Submit { transfer, notify_spendable: false }])
+            }
+            Action::Deliver(certificates) => {
+                let result =
+                    ActionResult::Deliver(vec![Err(Failure::Unreachable); certificates.len()]);
+                (
+                    result,
+                    certificates
+                        .into_iter()
+                        .map(Box::new)
+                        .map(Operation::SubmitCertificate)
+                        .collect(),
+                )
+            }
+        };
+        let scheduler = &mut environment.scheduler;
+        for (item, operation) in operations.into_iter().enumerate() {
+            let tag = Tag::Wallet { wallet: self.index, action: self.action_count, item };
+            let gateway = scheduler.random.draw_item(&self.gateways);
+            let delay = scheduler.random.draw_delay(Duration::from_millis(1));
+            scheduler.schedule_after(delay, Event::Operation { gateway, tag, operation });
+        }
+        self.action =
+            Some(OpenAction { result, deadline: scheduler.now + OPERATION_TIMEOUT, survey: None });
+        Ok(())
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        environment: &mut Environment,
+        number: u64,
+        item: usize,
+        reply: Reply<Certificate>,
+    ) -> Checked {
+        let Some(action) = self.action.as_mut().filter(|_| number == self.action_count) else {
+            return Ok(());
+        };
+        match (&mut action.result, reply) {
+            (ActionResult::Submit(result), Reply::Outcome(outcome)) => *result = outcome,
+            (ActionResult::Deliver(results), Reply::Acknowledged) => results[item] = Ok(()),
+            _ => {}
+        }
+        action.deadline = environment.scheduler.now;
+        self.poll_machine(environment)
+    }
+
+    fn start_survey(&mut self, environment: &mut Environment, survey: Survey) {
+        for validator in environment.scenario.list_validators() {
+            self.send_request(environment, validator, Request::Read(survey.read.clone()));
+            self.send_request(environment, validator, Request::QuerySlots(vec![survey.slot]));
+        }
+        self.action = Some(OpenAction {
+            result: ActionResult::Survey(BTreeMap::new()),
+            deadline: environment.scheduler.now + SURVEY_TIMEOUT,
+            survey: Some((survey, BTreeMap::new())),
+        });
+    }
+
+    fn send_request(&self, environment: &mut Environment, validator: usize, body: Request) {
+        let (client, request) =
+            (ClientId::Wallet(self.index), Envelope { id: self.action_count, body });
+        environment.links.send_request(&mut environment.scheduler, client, validator, &request);
+    }
+
+    /// Collects the responses to a survey as the wallet's surveyor does.
+    pub fn handle_input(
+        &mut self,
+        environment: &mut Environment,
+        validator: usize,
+        input: ClientInput,
+    ) -> Checked {
+        let ClientInput::Response(Envelope { id, body }) = input else { return Ok(()) };
+        let Some(OpenAction {
+            result: ActionResult::Survey(replies),
+            deadline,
+            survey: Some((survey, partials)),
+        }) = self.action.as_mut().filter(|_| id == self.action_count)
+        else {
+            return Ok(());
+        };
+        let partial = partials.entry(to_validator_index(validator)).or_default();
+        let is_read = matches!(body, Response::Read(_));
+        match body {
+            Response::Read(read) => partial.read = Some(read),
+            Response::Slots(mut statuses) => partial.status = statuses.pop(),
+            Response::Certificate(certificate) => partial.certificate = certificate,
+            _ => {}
+        }
+        let last_slot =
+            partial.read.as_ref().and_then(|read| survey.get_certificate_slot(&read.body));
+        if let PartialReply { read: Some(read), status: Some(status), certificate } = partial
+            && last_slot.is_some() == certificate.is_some()
+        {
+            let reply = SurveyReply {
+                read: read.clone(),
+                status: status.clone(),
+                certificate: certificate.clone(),
+            };
+            replies.insert(to_validator_index(validator), reply);
+            let (now, committee) =
+                (environment.scheduler.now, environment.scenario.network.get_committee());
+            if replies.len() == committee.get_size() {
+                *deadline = now;
+            } else if replies.len() >= committee.get_quorum() {
+                *deadline = now.saturating_add(survey.grace_period).min(*deadline);
+            }
+        } else if let Some(slot) = last_slot.filter(|_| is_read) {
+            self.send_request(environment, validator, Request::GetCertificate(slot));
+        }
+        self.poll_machine(environment)
+    }
+}
+
+fn open_machine(
+    environment: &mut Environment,
+    index: usize,
+    contents: &MemoryStore,
+) -> (WalletMachine<FailingStore>, Clock) {
+    let is_fault_period = environment.is_fault_period();
+    let Environment { scheduler, scenario, .. } = environment;
+    let time = scheduler.now + scheduler.random.draw_ms(20..200);
+    scheduler.set_timer(Timer::Client(ClientId::Wallet(index)), time);
+    let random = &mut scheduler.random;
+    let store = FailingStore {
+        contents: contents.clone(),
+        remaining_commit_count: if is_fault_period { random.random_range(0..20) } else { u32::MAX },
+        is_last_applied: random.random(),
+    };
+    let (network, key) = (scenario.network.clone(), scenario.account_keys[index].clone());
+    let machine = WalletMachine::open(network, key, store, random.random());
+    (machine.expect("the store's contents are intact"), Clock::draw(random))
+}

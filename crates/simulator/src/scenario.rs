@@ -1,0 +1,145 @@
+//! The parameters that a seed draws before the run starts.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use quorumpay_protocol::{
+    Address, Amount, Memo, Network, Output, Signed, SignedTransfer, SigningKey, Slot, Statement,
+    Transfer, ValidatorIndex, testing::TestNetwork,
+};
+use rand::Rng;
+
+use crate::{
+    adversary::Behavior,
+    environment::{Draw, Random},
+};
+
+/// Accounts of the wallets, of the senders that sign ahead, and of the attacks.
+pub const WALLET_ACCOUNTS: Range<usize> = 0..3;
+pub const SENDER_ACCOUNTS: Range<usize> = 3..27;
+pub const ATTACK_ACCOUNTS: Range<usize> = 27..51;
+/// Accounts from here on are absent from the genesis, so validators number them differently.
+const GENESIS_ACCOUNT_COUNT: usize = ATTACK_ACCOUNTS.end;
+pub const ACCOUNT_COUNT: usize = GENESIS_ACCOUNT_COUNT + 4;
+/// The balance of a wallet or of an attacker. It covers all of their ordinary payments.
+pub const LARGE_BALANCE: u64 = 1_000_000;
+/// More than the supply.
+pub const OVERDRAFT_AMOUNT: u64 = LARGE_BALANCE * ACCOUNT_COUNT as u64;
+
+pub struct Scenario {
+    pub network: Arc<Network>,
+    pub genesis: Vec<u8>,
+    pub balances: Vec<u64>,
+    pub validator_keys: Vec<SigningKey>,
+    pub account_keys: Vec<SigningKey>,
+    pub addresses: Vec<Address>,
+    /// The f validators whose keys the adversary holds.
+    pub compromised: Vec<usize>,
+    /// The other validators.
+    pub uncompromised: Vec<usize>,
+    /// How each validator answers. Only a compromised one deviates, and it need not.
+    pub behaviors: Vec<Behavior>,
+    /// Whether one directed attack controls all faults.
+    pub is_directed: bool,
+    pub fault_period: Duration,
+    pub gateway_count: usize,
+}
+
+impl Scenario {
+    pub fn draw(random: &mut Random) -> Self {
+        let validator_count = match random.random_ratio(1, 100) {
+            true => 40,
+            false => random.draw_item(&[4, 4, 4, 5, 7, 7, 10]),
+        };
+        let draw_balance = |account| match SENDER_ACCOUNTS.contains(&account) {
+            true => random.draw_item(&[0, 10, 100]),
+            false => LARGE_BALANCE,
+        };
+        let mut balances: Vec<u64> = (0..GENESIS_ACCOUNT_COUNT).map(draw_balance).collect();
+        let TestNetwork { network, validator_keys, genesis } =
+            TestNetwork::new(validator_count, &balances);
+        balances.resize(ACCOUNT_COUNT, 0);
+        let account_keys: Vec<_> =
+            (0..ACCOUNT_COUNT).map(TestNetwork::derive_account_key).collect();
+
+        let max_faulty = (validator_count - 1) / 3;
+        let is_directed = max_faulty > 1 && random.random_ratio(1, 8);
+        let mut compromised =
+            random.draw_items(&Vec::from_iter(0..validator_count), validator_count);
+        let uncompromised = compromised.split_off(max_faulty);
+        let mut behaviors = vec![Behavior::Honest; validator_count];
+        let choices = match is_directed {
+            true => vec![Behavior::Colluding],
+            false => random.draw_subset(&Behavior::ALL),
+        };
+        compromised.iter().for_each(|index| behaviors[*index] = random.draw_item(&choices));
+        Self {
+            network,
+            genesis,
+            balances,
+            validator_keys,
+            addresses: account_keys.iter().map(Address::from).collect(),
+            account_keys,
+            compromised,
+            uncompromised,
+            behaviors,
+            is_directed,
+            fault_period: random.draw_ms(1000..if validator_count > 10 { 3000 } else { 6000 }),
+            gateway_count: random.random_range(1..=3),
+        }
+    }
+
+    pub fn get_validator_count(&self) -> usize {
+        self.validator_keys.len()
+    }
+
+    pub fn list_validators(&self) -> Vec<usize> {
+        (0..self.get_validator_count()).collect()
+    }
+
+    /// Returns f.
+    pub fn get_max_faulty(&self) -> usize {
+        self.compromised.len()
+    }
+
+    /// Returns q - f: the uncompromised validators that a certificate or a recovery needs.
+    pub fn get_honest_quorum(&self) -> usize {
+        self.uncompromised.len() - self.compromised.len()
+    }
+
+    /// Returns whether `validator` runs the real code alone, so that every invariant holds for it.
+    pub fn is_honest(&self, validator: usize) -> bool {
+        self.behaviors[validator] == Behavior::Honest
+    }
+
+    pub fn build_output(&self, recipient: usize, amount: u64, memo: &str) -> Output {
+        let memo = Memo::new(memo.as_bytes()).expect("the simulation's memos are short");
+        Output { recipient: self.addresses[recipient], amount: Amount(amount), memo }
+    }
+
+    pub fn sign_transfer(
+        &self,
+        sender: usize,
+        sequence: u64,
+        outputs: Vec<Output>,
+    ) -> SignedTransfer {
+        Transfer::new(Slot { sender: self.addresses[sender], sequence }, outputs)
+            .expect("the simulation's outputs are valid")
+            .sign(self.network.get_id(), &self.account_keys[sender])
+    }
+
+    /// Signs anything with the key of a compromised validator.
+    pub fn forge_statement<T: Statement>(
+        &self,
+        validator: usize,
+        context: &T::Context,
+        body: T,
+    ) -> Signed<T> {
+        assert!(self.compromised.contains(&validator), "validator {validator} is not compromised");
+        let (committee, key) = (self.network.get_committee(), &self.validator_keys[validator]);
+        Signed::sign(committee, to_validator_index(validator), key, context, body)
+    }
+}
+
+pub fn to_validator_index(validator: usize) -> ValidatorIndex {
+    ValidatorIndex(validator as u8)
+}

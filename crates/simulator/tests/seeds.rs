@@ -1,0 +1,18 @@
+//! The fixed set of seeds that every change must pass.
+
+use quorumpay_simulator::{run_seed, run_seeds};
+
+#[test]
+fn fixed_seeds_pass_and_reach_every_counted_situation() {
+    let coverage = run_seeds(0..500).unwrap_or_else(|failure| panic!("{failure}"));
+    let unreached: Vec<_> = coverage.iter().filter(|(_, count)| *count == 0).collect();
+    assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+}
+
+#[test]
+fn seed_determines_the_trace() {
+    let run_all = || Vec::from_iter((0..10).map(|seed| run_seed(seed).unwrap()));
+    let reports = run_all();
+    assert_eq!(reports, run_all());
+    assert!(reports.windows(2).all(|pair| pair[0].trace_hash != pair[1].trace_hash));
+}
