@@ -34,8 +34,9 @@ use crate::{
 pub const GENESIS_FILE_NAME: &str = "genesis.bin";
 /// The time between the end of the set-up and the first arrival, in which clients connect.
 const CONNECT_TIME: Duration = Duration::from_millis(200);
-/// The target for catching up on ten minutes of the peak rate.
-const AUDIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long an audit waits for validators to converge: the target for catching up on ten minutes of
+/// the peak rate.
+pub const AUDIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Receives progress, one line at a time.
 pub type Notify<'a> = &'a (dyn Fn(&str) + Sync);
@@ -181,7 +182,7 @@ impl Run<'_> {
     pub async fn audit(&self, result: ShardResult, honest: &[ValidatorIndex]) -> Result<Report> {
         let (network, seed) = (&self.plan.network, self.plan.audit_seed);
         (self.notify)(&format!("auditing {} validators", honest.len()));
-        let report = result.audit(network, honest).await?;
+        let report = result.audit(network, honest, AUDIT_TIMEOUT).await?;
         if let Some(history) = &self.plan.history {
             let others =
                 network.get_committee().iter_indexes().filter(|index| !honest.contains(index));
@@ -199,11 +200,16 @@ impl Run<'_> {
 
 impl ShardResult {
     /// Compares the full state of `validators` with the ledger of a whole run, and builds the report.
-    pub async fn audit(self, network: &Network, validators: &[ValidatorIndex]) -> Result<Report> {
+    pub async fn audit(
+        self,
+        network: &Network,
+        validators: &[ValidatorIndex],
+        timeout: Duration,
+    ) -> Result<Report> {
         ensure!(self.run.network_id == *network.get_id(), "the results are of another network");
         let mut expected = self.initial_ledger.context("the results lack the initial ledger")?;
         expected.add_change(&self.measurements.ledger);
-        let violations = audit_validators(network, validators, &expected, AUDIT_TIMEOUT).await;
+        let violations = audit_validators(network, validators, &expected, timeout).await;
         let report =
             Report::new(self.run, self.machines, self.measurements, (validators.len(), violations));
         Ok(Report { validator_lag: self.lag, ..report })

@@ -67,6 +67,10 @@ impl Endpoint {
         };
         addresses.map(|address| SocketAddr::new(address, self.port))
     }
+
+    fn get_admin_address(&self, port_offset: u16) -> SocketAddr {
+        SocketAddr::new(self.get_local_addresses()[1].ip(), self.port + port_offset)
+    }
 }
 
 /// The whole network, and which part of it to write where.
@@ -117,7 +121,8 @@ pub fn prepare_host(
             .with_context(|| format!("validator {index}"))?;
     }
     for (index, endpoint) in options.gateways.iter().enumerate().filter(is_local) {
-        let setup = host.add_process(ProcessId::gateway(index), endpoint.port + ADMIN_PORT_OFFSET);
+        let setup = host
+            .add_process(ProcessId::gateway(index), endpoint.get_admin_address(ADMIN_PORT_OFFSET));
         KeySource::Seed(workload.seed)
             .load_or_create_key(ProcessId::gateway(index), &setup.key_directory)?;
         setup.write_gateway_config(endpoint.get_local_addresses()[0], None)?;
@@ -133,9 +138,8 @@ struct Host<'a> {
 }
 
 impl Host<'_> {
-    fn add_process(&mut self, id: ProcessId, admin_port: u16) -> ProcessSetup {
-        let (directory, admin) =
-            (&self.options.directory, (Ipv4Addr::LOCALHOST, admin_port).into());
+    fn add_process(&mut self, id: ProcessId, admin: SocketAddr) -> ProcessSetup {
+        let directory = &self.options.directory;
         let setup = ProcessSetup::new(
             directory.join(id.to_string()),
             directory.join(NETWORK_FILE_NAME),
@@ -153,12 +157,12 @@ impl Host<'_> {
             parent.as_ref().unwrap_or(&options.directory).join(id.to_string()).join(name)
         };
         let [listen, local_address] = endpoint.get_local_addresses();
-        let mut setup = self.add_process(id, endpoint.port + ADMIN_PORT_OFFSET);
+        let mut setup = self.add_process(id, endpoint.get_admin_address(ADMIN_PORT_OFFSET));
         setup.key_directory = get_subdirectory(&options.key_directory, "key");
         // A key that exists may have voted, and only recovery may replace its log.
         let is_new = !setup.key_directory.exists() && !options.is_replacement;
         keys.load_or_create_key(id, &setup.key_directory)?;
-        let relay = self.add_process(relay_id, endpoint.port + RELAY_ADMIN_PORT_OFFSET);
+        let relay = self.add_process(relay_id, endpoint.get_admin_address(RELAY_ADMIN_PORT_OFFSET));
         relay.write_relay_config(index, local_address)?;
         setup.write_validator_config(&ValidatorSetup {
             genesis: genesis.into(),

@@ -1,9 +1,9 @@
 //! `quorumpay bench merge`.
 
-use std::{fs, io, path::PathBuf};
+use std::{fs, io, path::PathBuf, time::Duration};
 
 use anyhow::Context;
-use quorumpay_harness::bench::ShardResult;
+use quorumpay_harness::bench::{AUDIT_TIMEOUT, ShardResult};
 use quorumpay_protocol::{Network, ValidatorIndex};
 
 use super::{output::OutputArguments, reject_input};
@@ -26,6 +26,9 @@ pub struct Arguments {
     /// Validators that are still down, which the audit leaves out.
     #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
     down: Vec<u8>,
+    /// Seconds to wait for the validators to reach the expected state.
+    #[arg(long, value_name = "SECONDS", default_value_t = AUDIT_TIMEOUT.as_secs() as u32)]
+    timeout: u32,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -43,7 +46,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         results.extend(read().with_context(|| path.display().to_string()).map_err(reject_input)?);
     }
     let result = ShardResult::merge(results).map_err(reject_input)?;
-    let report = tokio::runtime::Runtime::new()?.block_on(result.audit(&network, &honest))?;
+    let audit = result.audit(&network, &honest, Duration::from_secs(arguments.timeout.into()));
+    let report = tokio::runtime::Runtime::new()?.block_on(audit)?;
     arguments.output.publish_report(report, console)
 }
 

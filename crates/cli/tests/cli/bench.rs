@@ -1,0 +1,147 @@
+//! `quorumpay bench` on a local cluster, and in shards on a network that `bench prepare` wrote.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::Value;
+
+use crate::shell::{Shell, expect_exit_code};
+
+const HEADER: &str =
+    "name = 'test'\nseed = 1\nvalidators = 4\naccounts = 2_000\nwarmup_s = 0.5\nduration_s = 1.5\n";
+/// Ten hot senders, so that arrivals queue, reads race with payments, and later runs reuse senders.
+const PAYMENTS_AND_READS: &str = "
+    { name = 'retail', kind = 'payment', rate = 40, senders = { count = 10 }, connections = 6 },
+    { name = 'reads', kind = 'balance_read', rate = 100, senders = { count = 20 } },";
+const EQUIVOCATION: &str =
+    "{ name = 'equivocation', kind = 'equivocation', rate = 40, senders = { first = 1_500 } },";
+
+fn create_shell(traffic: &[&str], faults: &str) -> Shell {
+    let shell = Shell::new();
+    shell
+        .write_file("workload.toml", format!("{HEADER}traffic = [{}]\n{faults}", traffic.concat()));
+    shell
+}
+
+#[track_caller]
+fn assert_all_arrivals(report: &Value, result: &str, sources: &[&str]) {
+    for name in sources {
+        let source = &report["sources"][name];
+        assert!(source["offered"].as_u64() > Some(0), "{name}: {source}");
+        assert_eq!(source[result], source["offered"], "{name}: {source}");
+    }
+}
+
+#[test]
+fn every_traffic_kind_passes_the_audit_and_the_checker() {
+    let others = "
+        { name = 'direct', kind = 'payment', rate = 20, interface = 'direct' },
+        { name = 'signups', kind = 'payment', rate = 20, recipients = { distribution = 'new' } },
+        { name = 'payroll', kind = 'payroll', rate = 3, outputs = 4_100, amount = [1, 9] },
+        { name = 'chain', kind = 'chain', rate = 10, hops = 3 },
+        { name = 'replay', kind = 'replay', rate = 20 },
+        { name = 'forgery', kind = 'invalid_signature', rate = 20 },
+        { name = 'overdraft', kind = 'overdraft', rate = 20, senders = { first = 900, count = 100 } },
+        { name = 'unfunded', kind = 'payment', rate = 20, amount = [1_000_000_000_000, 1_000_000_000_000] },
+        { name = 'gateways', kind = 'equivocation', rate = 20, via_gateways = true, senders = { first = 1_000, count = 200 } },
+        { name = 'uneven', kind = 'equivocation', rate = 20, split = [3, 1], senders = { first = 1_200, count = 200 } },
+        { name = 'abandoned', kind = 'abandoned', rate = 10, deliver_to = 0, senders = { first = 500, count = 400 } },";
+    let shell = create_shell(&[PAYMENTS_AND_READS, EQUIVOCATION, others], "");
+    let report =
+        shell.run_command("bench --workload workload.toml --history history --report report.json");
+
+    let honest = ["retail", "reads", "direct", "signups", "payroll", "chain", "abandoned"];
+    assert_all_arrivals(&report, "completed", &honest);
+    assert_all_arrivals(&report, "refused", &["forgery", "overdraft", "unfunded"]);
+    assert!(report["sources"]["replay"]["completed"].as_u64() > Some(0));
+    // Three of four votes certify the larger group's transfer.
+    let equivocation = &report["equivocation"];
+    assert!(equivocation["certified_once"].as_u64() > Some(0), "{equivocation}");
+    assert!(equivocation["locked_at_quorum"].as_u64() > equivocation["certified_once"].as_u64());
+    assert_eq!(report["audit"]["validator_count"], 4);
+
+    let verdict = shell.run_command("bench check history");
+    assert_eq!(verdict["item_counts"].as_object().unwrap().len(), 8, "{verdict}");
+    shell
+        .run_command("bench render report.json --html report.html --svg plot --mark 0.5..1=outage");
+    assert!(shell.read_file("report.html").contains("outage"));
+    assert!(shell.read_file("plot-latency.svg").starts_with("<svg"));
+}
+
+#[test]
+fn false_reads_of_more_than_f_validators_fail_the_run() {
+    let faults = "faults = [{ kind = 'byzantine', behavior = 'false_reads', at_s = 0, count = 3 }]";
+    let shell = create_shell(&[PAYMENTS_AND_READS], faults);
+    let mut command = shell.build_command("bench --workload workload.toml --history history");
+    let report = expect_exit_code(&mut command, 4);
+    assert!(
+        report["audit"]["violations"][0].as_str().unwrap().starts_with("false read"),
+        "{report}"
+    );
+    let verdict = expect_exit_code(&mut shell.build_command("bench check history"), 4);
+    assert_eq!(verdict["violations"][0]["check"], "consistent_reads");
+}
+
+#[test]
+fn invalid_workload_names_the_key() {
+    let shell = create_shell(&["{ name = 'a', kind = 'chain', rate = 1 }"], "");
+    assert!(shell.expect_error(3, "bench --workload workload.toml").contains("`traffic[0].hops`"));
+}
+
+/// Runs two shards with the directories of `hosts`, and writes their output to the file `results`.
+fn run_shards(shell: &Shell, hosts: &[String; 2]) {
+    let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 6;
+    let run_shard = |index: usize| {
+        let arguments = format!(
+            "bench --workload workload.toml --network {}/network.toml --shard {index}/2 \
+             --start-at {start_at} --history history-{index}",
+            hosts[index]
+        );
+        shell.run_command(&arguments)["result"].as_str().unwrap().to_owned()
+    };
+    let lines = std::thread::scope(|scope| {
+        [0, 1].map(|index| scope.spawn(move || run_shard(index))).map(|shard| shard.join().unwrap())
+    });
+    shell.write_file("results", lines.join("\n"));
+}
+
+#[test]
+fn runs_follow_each_other_on_prepared_hosts() {
+    let shell = create_shell(&[PAYMENTS_AND_READS, EQUIVOCATION], "");
+    // Loopback addresses that are unique to this process leave every port free.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let hosts @ [first, second] =
+        &[64, 128].map(|base| format!("127.{}.{middle}.{low}", base + high));
+    let mut processes = Vec::new();
+    for host in hosts {
+        let document = shell.run_command(&format!(
+            "bench prepare --workload workload.toml --host {host} --directory {host} \
+             --validators {first}:21000,{first}:21001,{second}:21000,{second}:21001 \
+             --gateways {second}:21100 --data-directory data --archive-directory archive"
+        ));
+        for process in document["processes"].as_array().unwrap() {
+            let [name, config] = ["name", "config"].map(|key| process[key].as_str().unwrap());
+            let command = name.split('-').next().unwrap().replace("validator", "validator run");
+            processes.push(shell.spawn_command(&format!("{command} --config {config}")));
+        }
+    }
+    assert_eq!(processes.len(), 9);
+
+    let network = format!("--network {first}/network.toml");
+    let whole = shell.run_command(&format!("bench --workload workload.toml {network}"));
+    assert_eq!(whole["initial_transfers"], 0);
+    run_shards(&shell, hosts);
+    let merged = shell.run_command(&format!("bench merge results {network}"));
+    assert!(merged["initial_transfers"].as_u64() > Some(0));
+    assert_all_arrivals(&merged, "completed", &["retail", "reads", "equivocation"]);
+    shell.run_command("bench check history-0 history-1");
+    let attacked_count: u64 =
+        [whole, merged].iter().flat_map(|each| each["equivocation"]["slots"].as_u64()).sum();
+    let status = shell.run_command(&format!("status {network}"));
+    assert_eq!(status["validators"][0]["status"]["lock_count"], attacked_count);
+
+    // The network moves on, so the same results no longer describe it.
+    shell.write_file("workload.toml", format!("{HEADER}traffic = [{PAYMENTS_AND_READS}]"));
+    shell.run_command(&format!("bench --workload workload.toml {network}"));
+    let mut command = shell.build_command(&format!("bench merge results {network} --timeout 0"));
+    assert_eq!(expect_exit_code(&mut command, 4)["audit"]["passed"], false);
+}
