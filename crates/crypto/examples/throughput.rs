@@ -61,7 +61,7 @@ fn print_row(label: &str, sizes: &[usize], measure: impl Fn(usize) -> f64) {
 }
 
 fn report_distinct_keys(backend: Backend, keys: &[SigningKey]) {
-    let mut pool: Vec<_> = keys
+    let pool: Vec<_> = keys
         .iter()
         .enumerate()
         .map(|(index, key)| {
@@ -74,11 +74,12 @@ fn report_distinct_keys(backend: Backend, keys: &[SigningKey]) {
         measure_chunks(&pool, size, |batch| assert!(backend.verify_batch(batch))) / size as f64
     });
 
-    pool.iter_mut().step_by(64).for_each(|signed| signed.digest[0] ^= 1);
-    print_row("find_invalid with 1 in 64 forged, us per signature", &[64, 1024], |size| {
-        let expected: Vec<_> = (0..size).step_by(64).collect();
-        measure_chunks(&pool, size, |batch| assert_eq!(backend.find_invalid(batch), expected))
-            / size as f64
+    print_row("find_invalid, us per signature of 1024 by forgery count", &[1, 16], |count| {
+        let expected: Vec<_> = (0..1024).step_by(1024 / count).collect();
+        let mut forged_pool = pool.clone();
+        forged_pool.iter_mut().step_by(1024 / count).for_each(|signed| signed.digest[0] ^= 1);
+        let find_forgeries = |batch: &[_]| assert_eq!(backend.find_invalid(batch), expected);
+        measure_chunks(&forged_pool, 1024, find_forgeries) / 1024.0
     });
 }
 

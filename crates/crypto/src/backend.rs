@@ -8,20 +8,19 @@ use std::sync::LazyLock;
 pub enum Backend {
     /// `ed25519-zebra` and `sha2`, which use AVX2 and the SHA extensions where the CPU has them.
     Portable,
-    /// Eight-lane verification and sixteen-lane hashing.
+    /// Eight-lane verification with AVX2 or AVX-512 IFMA; with the latter, sixteen-lane hashing.
     #[cfg(target_arch = "x86_64")]
-    Avx512(quorumpay_ed25519_ifma::Kernel),
+    Simd(quorumpay_ed25519_simd::Kernel),
 }
 
 impl Backend {
     /// The backends that this CPU can run, slowest first.
     pub fn list_supported() -> Vec<Self> {
-        let backends = [
-            Some(Self::Portable),
-            #[cfg(target_arch = "x86_64")]
-            quorumpay_ed25519_ifma::Kernel::detect().map(Self::Avx512),
-        ];
-        backends.into_iter().flatten().collect()
+        let backends = [Self::Portable].into_iter();
+        #[cfg(target_arch = "x86_64")]
+        let backends =
+            backends.chain(quorumpay_ed25519_simd::Kernel::list_supported().map(Self::Simd));
+        backends.collect()
     }
 
     /// The supported backend that `QUORUMPAY_CPU` names, or else the fastest one.
@@ -37,12 +36,14 @@ impl Backend {
         *SELECTED
     }
 
-    /// `portable` or `avx512-ifma`.
+    /// `portable`, `avx2` or `avx512-ifma`.
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Portable => "portable",
             #[cfg(target_arch = "x86_64")]
-            Self::Avx512(_) => "avx512-ifma",
+            Self::Simd(kernel) if kernel.uses_avx512() => "avx512-ifma",
+            #[cfg(target_arch = "x86_64")]
+            Self::Simd(_) => "avx2",
         }
     }
 }

@@ -120,9 +120,11 @@ impl<const BLOCK_COUNT: usize> Queue<BLOCK_COUNT> {
         let digest_indices = &self.digest_indices[..std::mem::take(&mut self.message_count)];
         match backend {
             #[cfg(target_arch = "x86_64")]
-            Backend::Avx512(_) if digest_indices.len() >= MIN_SIMD_MESSAGES => {
+            Backend::Simd(kernel)
+                if kernel.uses_avx512() && digest_indices.len() >= MIN_SIMD_MESSAGES =>
+            {
                 #[allow(unsafe_code)]
-                // SAFETY: this backend holds a proof that the CPU supports AVX-512 F and BW.
+                // SAFETY: `kernel` proves that the CPU supports AVX-512 F and BW.
                 let lanes = unsafe { crate::sha256_avx512::hash_messages(&self.messages) };
                 digest_indices.iter().zip(&lanes).for_each(|(&index, lane)| digests[index] = *lane);
             }

@@ -4,7 +4,7 @@
 //! ZIP 215, so single, batched, portable and SIMD verification accept exactly the same signatures.
 //!
 //! The free functions use the fastest [`Backend`] that the CPU supports. The environment variable
-//! `QUORUMPAY_CPU=portable` selects the one without AVX-512 instead.
+//! `QUORUMPAY_CPU` selects another: `avx2`, or `portable` for the libraries alone.
 
 mod backend;
 mod hash;
@@ -17,7 +17,7 @@ mod verification;
 pub use backend::{Backend, get_backend_name};
 pub use hash::{Sha256, sha256};
 pub use hash_batch::HashBatch;
-pub use quorumpay_ed25519_ifma::{PreparedSignature, SignedDigest};
+pub use quorumpay_ed25519_simd::{PreparedSignature, SignedDigest};
 pub use signing::SigningKey;
 pub use verification::{
     PreparedKeys, find_invalid, is_valid_public_key, verify_batch, verify_signature,

@@ -10,6 +10,10 @@ use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
 use crate::{Backend, PreparedSignature, SignedDigest};
 
+/// The number of signatures that the search for invalid ones tries to clear at once. Smaller groups
+/// cost more per signature, and larger ones more often contain an invalid signature.
+const SEARCH_GROUP_SIZE: usize = 128;
+
 /// Returns whether the signature is valid.
 pub fn verify_signature(signed: &SignedDigest) -> bool {
     verify_batch(std::slice::from_ref(signed))
@@ -22,8 +26,8 @@ pub fn verify_batch(batch: &[SignedDigest]) -> bool {
 
 /// Returns the indices of the invalid signatures, in ascending order.
 ///
-/// A valid batch costs one [`verify_batch`]. Any other costs three to five times as much,
-/// however many of its signatures are invalid.
+/// A valid batch costs one [`verify_batch`]. Any other costs about three times as much with a few
+/// invalid signatures, and about six times as much at worst.
 pub fn find_invalid(batch: &[SignedDigest]) -> Vec<usize> {
     Backend::get_selected().find_invalid(batch)
 }
@@ -37,7 +41,7 @@ pub fn is_valid_public_key(public_key: &[u8; 32]) -> bool {
 impl Backend {
     /// [`verify_batch`] on this backend.
     pub fn verify_batch(self, batch: &[SignedDigest]) -> bool {
-        match (self, batch) {
+        match (self.select_for_size(batch.len()), batch) {
             (Self::Portable, []) => true,
             (Self::Portable, [signed]) => to_zebra_item(signed).verify_single().is_ok(),
             (Self::Portable, _) => {
@@ -46,23 +50,54 @@ impl Backend {
                 verifier.verify(rand::rng()).is_ok()
             }
             #[cfg(target_arch = "x86_64")]
-            (Self::Avx512(kernel), _) => kernel.verify_batch(batch),
+            (Self::Simd(kernel), _) => kernel.verify_batch(batch),
         }
     }
 
     /// [`find_invalid`] on this backend.
     pub fn find_invalid(self, batch: &[SignedDigest]) -> Vec<usize> {
-        if self.verify_batch(batch) { Vec::new() } else { self.verify_individually(batch) }
+        if self.verify_batch(batch) { Vec::new() } else { self.search_groups(batch) }
+    }
+
+    /// The AVX2 kernel's fixed cost exceeds that of the library for up to three signatures.
+    fn select_for_size(self, signature_count: usize) -> Self {
+        match (self, signature_count) {
+            #[cfg(target_arch = "x86_64")]
+            (Self::Simd(kernel), 0..=3) if !kernel.uses_avx512() => Self::Portable,
+            _ => self,
+        }
+    }
+
+    /// Returns the invalid indices of a batch that is known to have some.
+    ///
+    /// A group that passes the batch equation costs less than half of its individual verification,
+    /// so that equation is tried first, until its failures outnumber its passes by two.
+    fn search_groups(self, batch: &[SignedDigest]) -> Vec<usize> {
+        let mut remaining_failures = if batch.len() > 2 * SEARCH_GROUP_SIZE { 2 } else { 0 };
+        let mut invalid_indices = Vec::new();
+        for (group_index, group) in batch.chunks(SEARCH_GROUP_SIZE).enumerate() {
+            if remaining_failures > 0 {
+                if self.verify_batch(group) {
+                    remaining_failures += 1;
+                    continue;
+                }
+                remaining_failures -= 1;
+            }
+            let offset = group_index * SEARCH_GROUP_SIZE;
+            invalid_indices
+                .extend(self.verify_individually(group).iter().map(|index| offset + index));
+        }
+        invalid_indices
     }
 
     /// Returns the invalid indices without trying the batch equation.
     fn verify_individually(self, batch: &[SignedDigest]) -> Vec<usize> {
-        match self {
+        match self.select_for_size(batch.len()) {
             Self::Portable => (0..batch.len())
                 .filter(|&index| !self.verify_batch(&batch[index..=index]))
                 .collect(),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx512(kernel) => kernel.find_invalid(batch),
+            Self::Simd(kernel) => kernel.find_invalid(batch),
         }
     }
 }
@@ -77,7 +112,7 @@ pub struct PreparedKeys {
     backend: Backend,
     public_keys: Vec<[u8; 32]>,
     #[cfg(target_arch = "x86_64")]
-    table: std::sync::OnceLock<quorumpay_ed25519_ifma::KeyTable>,
+    table: std::sync::OnceLock<quorumpay_ed25519_simd::KeyTable>,
 }
 
 impl PreparedKeys {
@@ -99,16 +134,16 @@ impl PreparedKeys {
 
     /// Returns whether all signatures are valid; true for an empty batch.
     pub fn verify_batch(&self, batch: &[PreparedSignature]) -> bool {
-        match self.backend {
+        match self.backend.select_for_size(batch.len()) {
             Backend::Portable => batch
                 .iter()
                 .map(|prepared| prepared.resolve_key(&self.public_keys))
                 .collect::<Option<Vec<_>>>()
-                .is_some_and(|resolved| self.backend.verify_batch(&resolved)),
+                .is_some_and(|resolved| Backend::Portable.verify_batch(&resolved)),
             #[cfg(target_arch = "x86_64")]
-            Backend::Avx512(kernel) => {
+            Backend::Simd(kernel) => {
                 let table = self.table.get_or_init(|| kernel.build_key_table(&self.public_keys));
-                kernel.verify_prepared_batch(table, batch)
+                table.verify_batch(batch)
             }
         }
     }
@@ -128,7 +163,7 @@ impl PreparedKeys {
                 None => invalid_indices.push(index),
             }
         }
-        let rejected = self.backend.verify_individually(&resolved);
+        let rejected = self.backend.search_groups(&resolved);
         invalid_indices.extend(rejected.into_iter().map(|index| resolved_indices[index]));
         invalid_indices.sort_unstable();
         invalid_indices

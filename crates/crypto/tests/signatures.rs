@@ -71,6 +71,8 @@ fn compare_with_reference(cases: &[SignedDigest]) -> usize {
     for (index, case) in cases.iter().enumerate() {
         let is_valid = verify_with_reference(case);
         assert_invalid_indices(&[*case], if is_valid { &[] } else { &[0] });
+        // Four copies reach the AVX2 kernel, which leaves smaller batches to the library.
+        assert_invalid_indices(&[*case; 4], if is_valid { &[] } else { &[0, 1, 2, 3] });
         invalid_indices.extend((!is_valid).then_some(index));
     }
     assert_invalid_indices(cases, &invalid_indices);
@@ -244,6 +246,16 @@ fn one_invalid_signature_is_found_at_each_index() {
 }
 
 #[test]
+fn sparse_and_dense_forgeries_are_found_in_a_large_batch() {
+    let valid_batch = create_valid_batch(700);
+    for forged_indices in [&[0][..], &[127, 128], &[255, 256, 699], &[5, 130, 300, 400, 698]] {
+        let mut batch = valid_batch.clone();
+        forged_indices.iter().for_each(|&index| batch[index].digest[0] ^= 1);
+        assert_invalid_indices(&batch, forged_indices);
+    }
+}
+
+#[test]
 fn many_signatures_by_few_keys_verify() {
     let mut rng = create_rng();
     let keys = [1, 2, 3].map(|byte| SigningKey::from_seed(&[byte; 32]));
@@ -304,7 +316,7 @@ fn missing_and_undecodable_prepared_keys_affect_only_their_own_signatures() {
     for backend in Backend::list_supported() {
         let keys = PreparedKeys::with_backend(backend, &[UNDECODABLE_KEY, public_key]);
         for prepared in batch {
-            assert_eq!(keys.verify_batch(&[prepared]), prepared.key_index == 1, "{backend:?}");
+            assert_eq!(keys.verify_batch(&[prepared; 4]), prepared.key_index == 1, "{backend:?}");
         }
         assert_eq!(keys.find_invalid(&batch), [0, 2, 4], "{backend:?}");
         assert_eq!(PreparedKeys::with_backend(backend, &[]).find_invalid(&batch), [0, 1, 2, 3, 4]);

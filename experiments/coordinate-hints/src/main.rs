@@ -4,14 +4,25 @@
 //! IFMA; see `journal/signature-verification.md`.
 #![allow(dead_code, reason = "the kernel's modules are included whole")]
 
-#[path = "../../../crates/ed25519-ifma/src/decompress.rs"]
+/// The kernel's functions carry this attribute.
+macro_rules! vectorized {
+    ($($function:tt)*) => { #[target_feature(enable = "avx512ifma,avx512dq")] $($function)* };
+}
+
+#[path = "../../../crates/ed25519-simd/src/common/decompress.rs"]
 mod decompress;
-#[path = "../../../crates/ed25519-ifma/src/field.rs"]
+#[path = "../../../crates/ed25519-simd/src/common/element.rs"]
+mod element;
+#[path = "../../../crates/ed25519-simd/src/ifma/field.rs"]
 mod field;
-#[path = "../../../crates/ed25519-ifma/src/point.rs"]
+#[path = "../../../crates/ed25519-simd/src/lanes.rs"]
+mod lanes;
+#[path = "../../../crates/ed25519-simd/src/common/point.rs"]
 mod point;
-#[path = "../../../crates/ed25519-ifma/src/simd.rs"]
-mod simd;
+#[path = "../../../crates/ed25519-simd/src/ifma/vector.rs"]
+mod vector;
+#[path = "../../../crates/ed25519-simd/src/common/words.rs"]
+mod words;
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -21,8 +32,9 @@ use foldhash::HashMap;
 use num_bigint::BigUint;
 
 use field::Element;
+use lanes::{ALL_LANES, LANE_COUNT};
 use point::AffinePoint;
-use simd::{ALL_LANES, LANE_COUNT, load_words};
+use words::load_words;
 
 type Bytes = [u8; 32];
 

@@ -16,7 +16,8 @@ use std::ops::{Add, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::simd::{Mask, Vector, extract_bits, unroll};
+use super::vector::{Vector, transpose_columns, transpose_rows, transpose_square};
+use crate::lanes::{LANE_COUNT, Mask, Row, limbs, unroll};
 
 const LIMB_BITS: u64 = 51;
 const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
@@ -25,63 +26,27 @@ const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 const SUBTRACTION_BIAS: [u64; 5] =
     [(LIMB_MASK - 18) << 9, LIMB_MASK << 9, LIMB_MASK << 9, LIMB_MASK << 9, LIMB_MASK << 9];
 
-/// Builds the five limbs of a value from an expression in the limb index.
-macro_rules! limbs {
-    ($index:ident => $limb:expr) => { unroll!($index in [0, 1, 2, 3, 4] => $limb) };
-}
-pub(crate) use limbs;
-
 /// Eight field elements that can be multiplied.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Element([Vector; 5]);
 
 /// Eight field elements with pending carries.
-#[derive(Clone, Copy)]
-pub struct Unreduced(pub [Vector; 5]);
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct Unreduced([Vector; 5]);
 
 impl Element {
-    pub const ZERO: Self = Self::from_limbs([0; 5]);
-    pub const ONE: Self = Self::from_limbs([1, 0, 0, 0, 0]);
-    pub const TWO: Self = Self::from_limbs([2, 0, 0, 0, 0]);
-    /// The curve parameter `d = -121665 / 121666`.
-    pub const D: Self = Self::from_limbs([
-        0x34dca135978a3,
-        0x1a8283b156ebd,
-        0x5e7a26001c029,
-        0x739c663a03cbb,
-        0x52036cee2b6ff,
-    ]);
-    /// `2 * d`.
-    pub const DOUBLE_D: Self = Self::from_limbs([
-        0x69b9426b2f159,
-        0x35050762add7a,
-        0x3cf44c0038052,
-        0x6738cc7407977,
-        0x2406d9dc56dff,
-    ]);
-    /// `2^((p - 1) / 4)`, a square root of -1.
-    pub const SQRT_MINUS_ONE: Self = Self::from_limbs([
-        0x61b274a0ea0b0,
-        0x0d5a5fc8f189d,
-        0x7ef5e9cbd0c60,
-        0x78595a6804c9e,
-        0x2b8324804fc1d,
-    ]);
-
-    const fn from_limbs(limbs: [u64; 5]) -> Self {
-        Self(limbs!(i => Vector::splat(limbs[i])))
-    }
-
-    #[cfg(test)]
-    pub fn from_vectors(limbs: [Vector; 5]) -> Self {
+    /// Takes five limbs below `2^51`.
+    #[inline(always)]
+    pub const fn from_radix_51(limbs: [Vector; 5]) -> Self {
         Self(limbs)
     }
 
-    /// Takes the low 255 bits of a little-endian integer, which may exceed `p`.
+    /// Returns five limbs below `2^51 + 2^18`.
     #[inline(always)]
-    pub fn from_words(words: &[Vector; 4]) -> Self {
-        Self(limbs!(i => extract_bits(words, 51 * i, 51)))
+    pub fn to_radix_51(self) -> [Vector; 5] {
+        self.0
     }
 
     #[inline(always)]
@@ -99,6 +64,21 @@ impl Element {
     #[inline(always)]
     pub fn blend(self, mask: Mask, other: Self) -> Self {
         Self(self.widen().blend(mask, other.widen()).0)
+    }
+
+    /// Sets lane `i` to lane `indices[i] % 8` of `self`.
+    #[inline(always)]
+    pub fn permute(self, indices: Vector) -> Self {
+        Self(self.widen().permute(indices).0)
+    }
+
+    /// Exchanges lane `i` of `elements[j]` with lane `j` of `elements[i]`, for all `i` and `j`.
+    #[inline(always)]
+    pub fn transpose(elements: [&mut Self; LANE_COUNT]) {
+        for i in 0..5 {
+            let rows = transpose_square(unroll!(j in [0, 1, 2, 3, 4, 5, 6, 7] => elements[j].0[i]));
+            unroll!(j in [0, 1, 2, 3, 4, 5, 6, 7] => elements[j].0[i] = rows[j]);
+        }
     }
 
     /// Computes each cross term once: 30 multiply-adds instead of 50.
@@ -126,32 +106,6 @@ impl Element {
         }
         fold_columns(columns)
     }
-
-    /// The lanes that are zero modulo `p`.
-    #[inline(always)]
-    pub fn test_zero(self) -> Mask {
-        let [a, b, c, d, e] = self.to_canonical_limbs();
-        (a | b | c | d | e).compare_equal(Vector::ZERO)
-    }
-
-    /// The lanes whose canonical value is odd.
-    #[inline(always)]
-    pub fn test_odd(self) -> Mask {
-        self.to_canonical_limbs()[0].test_bits(1)
-    }
-
-    /// The limbs of the representative below `p`.
-    #[inline(always)]
-    fn to_canonical_limbs(self) -> [Vector; 5] {
-        // The value is below 2p, and it is at least p exactly if adding 19 carries into bit 255.
-        let mut quotient = Vector::splat(19);
-        for limb in self.0 {
-            quotient = (limb + quotient) >> LIMB_BITS;
-        }
-        let mut limbs = self.0;
-        limbs[0] = limbs[0] + quotient * 19;
-        propagate_carries(limbs, LIMB_BITS)
-    }
 }
 
 impl Mul for Element {
@@ -175,15 +129,6 @@ impl Mul for Element {
         }
         fold_columns(columns)
     }
-}
-
-/// Returns the value modulo `2^(5 * limb_bits)`, with every limb below `2^limb_bits`.
-#[inline(always)]
-pub fn propagate_carries(mut limbs: [Vector; 5], limb_bits: u64) -> [Vector; 5] {
-    for i in 0..4 {
-        limbs[i + 1] = limbs[i + 1] + (limbs[i] >> limb_bits);
-    }
-    limbs!(i => limbs[i] & ((1 << limb_bits) - 1))
 }
 
 #[inline(always)]
@@ -215,19 +160,13 @@ impl Unreduced {
         ])
     }
 
-    /// Negates the lanes in `mask` of a product.
-    #[inline(always)]
-    pub fn negate_lanes(self, mask: Mask) -> Element {
-        self.blend(mask, Element::ZERO.widen() - self).reduce()
-    }
-
     /// Takes the lanes in `mask` from `other`, and the rest from `self`.
     #[inline(always)]
     pub fn blend(self, mask: Mask, other: Self) -> Self {
         Self(limbs!(i => self.0[i].blend(mask, other.0[i])))
     }
 
-    /// Sets lane `i` to lane `indices[i]` of `self`.
+    /// Sets lane `i` to lane `indices[i] % 8` of `self`.
     #[inline(always)]
     pub fn permute(self, indices: Vector) -> Self {
         Self(limbs!(i => self.0[i].permute(indices)))
@@ -253,41 +192,41 @@ impl Sub for Unreduced {
     }
 }
 
-/// Raises each element to the power `(p - 5) / 8 = 2^252 - 3`.
-///
-/// One chain of squarings is bound by latency, so `N` independent chains are interleaved.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn raise_to_p_minus_5_over_8<const N: usize>(base: &[Element; N]) -> [Element; N] {
-    // `ones_k` is the power whose exponent is k one bits.
-    let ones_2 = square_then_multiply(base, 1, base);
-    let ones_4 = square_then_multiply(&ones_2, 2, &ones_2);
-    let ones_5 = square_then_multiply(&ones_4, 1, base);
-    let ones_10 = square_then_multiply(&ones_5, 5, &ones_5);
-    let ones_20 = square_then_multiply(&ones_10, 10, &ones_10);
-    let ones_40 = square_then_multiply(&ones_20, 20, &ones_20);
-    let ones_50 = square_then_multiply(&ones_40, 10, &ones_10);
-    let ones_100 = square_then_multiply(&ones_50, 50, &ones_50);
-    let ones_200 = square_then_multiply(&ones_100, 100, &ones_100);
-    let ones_250 = square_then_multiply(&ones_200, 50, &ones_50);
-    square_then_multiply(&ones_250, 2, base)
+/// One lane of four products in contiguous memory: for each limb index, the four limbs.
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+pub struct PackedPoint([Row; 5]);
+
+impl PackedPoint {
+    /// The values 0, 1, 1 and 0.
+    pub const IDENTITY: Self = Self([[0, 1, 1, 0], [0; 4], [0; 4], [0; 4], [0; 4]]);
+
+    /// Loads lane `i` from `points[indices[i]]`.
+    #[inline(always)]
+    pub fn gather(points: &[Self], indices: &Vector) -> [Unreduced; 4] {
+        let indices = indices.as_lanes();
+        let limbs = limbs!(i => transpose_rows(
+            unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] => points[indices[lane] as usize].0[i])
+        ));
+        unroll!(j in [0, 1, 2, 3] => Unreduced(limbs!(i => limbs[i][j])))
+    }
+
+    /// Stores lane `i` to `points[indices[i]]`.
+    #[inline(always)]
+    pub fn scatter(values: [Unreduced; 4], points: &mut [Self], indices: &Vector) {
+        let rows = limbs!(i => transpose_columns(unroll!(j in [0, 1, 2, 3] => values[j].0[i])));
+        let indices = indices.as_lanes();
+        unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] => {
+            points[indices[lane] as usize] = Self(unroll!(i in [0, 1, 2, 3, 4] => rows[i][lane]));
+        });
+    }
 }
 
-/// Returns `values[i]^(2^squaring_count) * factors[i]` for each `i`.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-#[inline(never)]
-fn square_then_multiply<const N: usize>(
-    values: &[Element; N],
-    squaring_count: u32,
-    factors: &[Element; N],
-) -> [Element; N] {
-    let mut values = *values;
-    for _ in 0..squaring_count {
-        for value in &mut values {
-            *value = value.square().reduce();
-        }
-    }
-    for (value, factor) in values.iter_mut().zip(factors) {
-        *value = (*value * *factor).reduce();
-    }
-    values
+/// The limb format, for the tests in `common`.
+#[cfg(test)]
+pub mod format {
+    pub type Limb = u64;
+    pub const LIMB_OFFSETS: &[usize] = &[0, 51, 102, 153, 204, 255];
+    pub const MAX_ELEMENT_EXCESS: Limb = 1 << 18;
+    pub const MAX_PRODUCT_EXCESS: Limb = (1 << 59) - (1 << 51);
 }

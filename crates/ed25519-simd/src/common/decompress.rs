@@ -3,9 +3,13 @@
 //! An encoding is `y` in bits 0..255 and the parity of `x` in bit 255. Unlike RFC 8032, ZIP 215
 //! accepts `y >= p`, and a set parity bit with `x = 0`.
 
-use crate::field::{self, Element};
-use crate::point::AffinePoint;
-use crate::simd::{ALL_LANES, LANE_COUNT, Mask, load_words};
+use macro_rules_attribute::apply;
+
+use super::element::raise_to_p_minus_5_over_8;
+use super::field::Element;
+use super::point::AffinePoint;
+use super::words::load_words;
+use crate::lanes::{ALL_LANES, LANE_COUNT, Mask};
 
 /// The encoding of `-B`, the negated base point.
 pub const NEGATED_BASE_POINT: [u8; 32] = {
@@ -19,7 +23,7 @@ const CHAIN_COUNT: usize = 4;
 
 /// Decodes `encodings` and passes each group of eight points to `consume`, with the mask of the
 /// lanes that decoded. The other lanes are unspecified. Lanes past the end repeat the last point.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorized)]
 pub fn decompress_points(encodings: &[[u8; 32]], consume: &mut dyn FnMut(AffinePoint, Mask)) {
     for chunk in encodings.chunks(CHAIN_COUNT * LANE_COUNT) {
         match chunk.len().div_ceil(LANE_COUNT) {
@@ -32,7 +36,7 @@ pub fn decompress_points(encodings: &[[u8; 32]], consume: &mut dyn FnMut(AffineP
 }
 
 /// Appends the decoded `encodings` to `points`, and returns whether all of them decoded.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorized)]
 pub fn append_points(encodings: &[[u8; 32]], points: &mut Vec<AffinePoint>) -> bool {
     let mut all_decoded = true;
     decompress_points(encodings, &mut |point, decoded| {
@@ -52,7 +56,7 @@ struct Equation {
     odd_x: Mask,
 }
 
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorized)]
 fn decompress_groups<const N: usize>(
     encodings: &[[u8; 32]],
     consume: &mut dyn FnMut(AffinePoint, Mask),
@@ -63,7 +67,7 @@ fn decompress_groups<const N: usize>(
         equations[index] = Equation::new(group);
         products[index] = (equations[index].u * equations[index].v).reduce();
     }
-    for (equation, power) in equations.iter().zip(&field::raise_to_p_minus_5_over_8(&products)) {
+    for (equation, power) in equations.iter().zip(&raise_to_p_minus_5_over_8(&products)) {
         let (point, decoded) = equation.solve(power);
         consume(point, decoded);
     }
@@ -72,7 +76,7 @@ fn decompress_groups<const N: usize>(
 impl Equation {
     const EMPTY: Self = Self { y: Element::ZERO, u: Element::ZERO, v: Element::ZERO, odd_x: 0 };
 
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     fn new(encodings: &[[u8; 32]]) -> Self {
         let words = load_words(encodings, |encoding| encoding);
         let y = Element::from_words(&words);
@@ -86,7 +90,7 @@ impl Equation {
     }
 
     /// Given `power = (u * v)^((p - 5) / 8)`, returns the points and the lanes that have one.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     fn solve(&self, power: &Element) -> (AffinePoint, Mask) {
         // v * candidate^2 = u * (u * v)^((p - 1) / 4), which is u or -u exactly if u / v is a square.
         let candidate = (self.u * *power).reduce();

@@ -3,16 +3,20 @@
 //! `[k]A + [s](-B)` is computed by Straus's method with signed 4-bit digits. The cost does not
 //! depend on how many signatures are invalid.
 
+use macro_rules_attribute::apply;
+
+use super::challenge::compute_challenges;
+use super::decompress::{NEGATED_BASE_POINT, append_points, decompress_points};
+use super::msm::{MultipleTable, WINDOW_BITS};
+use super::point::{Addend, Point};
+use super::scalar::{Digits, reduce_wide};
+use super::vector::Vector;
+use super::words::{extract_bits, load_words};
 use crate::SignedDigest;
-use crate::challenge::compute_challenges;
-use crate::decompress::{NEGATED_BASE_POINT, append_points, decompress_points};
-use crate::msm::{MultipleTable, WINDOW_BITS};
-use crate::point::{Addend, Point};
-use crate::scalar::{Digits, reduce_wide};
-use crate::simd::{LANE_COUNT, Mask, Vector, extract_bits, load_words};
+use crate::lanes::{LANE_COUNT, Mask};
 
 /// Returns the indices of the invalid signatures, in ascending order.
-#[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
+#[apply(vectorized)]
 pub fn find_invalid(batch: &[SignedDigest]) -> Vec<usize> {
     let mut base_point = Vec::new();
     append_points(&[NEGATED_BASE_POINT], &mut base_point);
@@ -30,7 +34,7 @@ pub fn find_invalid(batch: &[SignedDigest]) -> Vec<usize> {
 }
 
 /// The lanes in which both points decode and the verification equation holds.
-#[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
+#[apply(vectorized)]
 fn check_equations(group: &[SignedDigest], base_multiples: &MultipleTable) -> Mask {
     let mut encodings = [[0; 32]; 2 * LANE_COUNT];
     for (lane, signed) in group.iter().enumerate() {
@@ -66,7 +70,7 @@ fn extract_digits(words: &[Vector; 4], offset: usize) -> Digits {
 }
 
 /// Takes each lane from the entry of `multiples` for its magnitude, 1 to 8, or from the identity.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorized)]
 fn select_multiples(multiples: &[Addend; 8], magnitudes: Vector) -> Addend {
     let mut selected = Addend::IDENTITY;
     for (index, multiple) in multiples.iter().enumerate() {

@@ -8,39 +8,38 @@ use bytemuck::{bytes_of, cast};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use macro_rules_attribute::apply;
 use num_bigint::BigUint;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use sha2::{Digest, Sha512};
 
-use crate::Kernel;
-use crate::decompress::{append_points, decompress_points};
-use crate::field::{Element, Unreduced};
-use crate::msm::{self, Buckets};
-use crate::scalar::{Multiplier, is_canonical};
-use crate::sha512::hash_96_bytes;
-use crate::simd::{LANE_COUNT, Vector};
+use super::decompress::{append_points, decompress_points};
+use super::field::format::{LIMB_OFFSETS, Limb, MAX_ELEMENT_EXCESS, MAX_PRODUCT_EXCESS};
+use super::field::{Element, Unreduced};
+use super::msm::{self, Buckets};
+use super::scalar::Multiplier;
+use super::sha512::hash_96_bytes;
+use super::vector::Vector;
+use crate::lanes::LANE_COUNT;
 
 /// Defines a test that runs with the kernel's target features and a seeded generator.
 macro_rules! kernel_test {
     (fn $name:ident($rng:ident) $body:block) => {
         #[test]
         fn $name() {
-            #[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
+            #[apply(vectorized)]
             fn run_test($rng: &mut StdRng) $body
 
-            if Kernel::detect().is_some() {
+            if super::super::is_supported() {
                 // SAFETY: the CPU has the target features.
                 unsafe { run_test(&mut StdRng::seed_from_u64(215)) }
             } else {
-                eprintln!("{} skipped: this CPU lacks AVX-512 IFMA", stringify!($name));
+                eprintln!("{}::{} skipped: unsupported CPU", module_path!(), stringify!($name));
             }
         }
     };
 }
-
-const MAX_ELEMENT_LIMB: u64 = (1 << 51) + (1 << 18) - 1;
-const MAX_PRODUCT_LIMB: u64 = (1 << 59) - 1;
 
 fn get_field_modulus() -> BigUint {
     (BigUint::from(1u8) << 255) - 19u8
@@ -50,46 +49,69 @@ fn get_group_order() -> BigUint {
     BigUint::from_bytes_le((-Scalar::ONE).as_bytes()) + 1u8
 }
 
-fn to_integer(limbs: &[Vector], lane: usize, limb_bits: usize) -> BigUint {
-    limbs.iter().rev().fold(BigUint::ZERO, |sum, limb| (sum << limb_bits) + limb.as_lanes()[lane])
+fn to_integer(words: &[Vector], lane: usize) -> BigUint {
+    words.iter().rev().fold(BigUint::ZERO, |sum, word| (sum << 64) + word.as_lanes()[lane])
+}
+
+/// A field value in the limb format of the instruction set.
+type RawLimbs = [[Limb; LANE_COUNT]; LIMB_OFFSETS.len() - 1];
+
+fn get_limb_mask(index: usize) -> Limb {
+    (1 << (LIMB_OFFSETS[index + 1] - LIMB_OFFSETS[index])) - 1
 }
 
 fn to_residue(value: Unreduced, lane: usize) -> BigUint {
-    to_integer(&value.0, lane, 51) % get_field_modulus()
+    let limbs: RawLimbs = cast(value);
+    let terms =
+        limbs.iter().zip(LIMB_OFFSETS).map(|(limb, offset)| BigUint::from(limb[lane]) << offset);
+    terms.sum::<BigUint>() % get_field_modulus()
 }
 
-fn get_largest_limb(value: Unreduced) -> u64 {
-    cast::<_, [u64; 40]>(value.0).into_iter().max().unwrap()
+/// The most by which a limb of `value` exceeds its mask.
+fn get_excess(value: Unreduced) -> Limb {
+    let limbs: RawLimbs = cast(value);
+    let excesses = limbs
+        .iter()
+        .enumerate()
+        .flat_map(|(index, lanes)| lanes.map(|limb| limb.saturating_sub(get_limb_mask(index))));
+    excesses.max().unwrap()
 }
 
-/// Limbs up to `maximum`, most of them at a carry boundary.
-fn draw_limbs<const N: usize>(rng: &mut StdRng, maximum: u64) -> [Vector; N] {
-    from_fn(|_| {
-        Vector::from_lanes(from_fn(|_| match rng.random_range(0..8) {
+/// Limbs that exceed their masks by at most `excess`, most of them at a boundary.
+fn draw_limbs(rng: &mut StdRng, excess: Limb) -> RawLimbs {
+    from_fn(|index| {
+        let maximum = get_limb_mask(index).saturating_add(excess);
+        from_fn(|_| match rng.random_range(0..8) {
             0 => 0,
-            1 => (1 << 51) - 1,
-            2..6 => maximum,
+            1 => get_limb_mask(index),
+            2..7 => maximum,
             _ => rng.random_range(0..=maximum),
-        }))
+        })
     })
+}
+
+fn draw_words<const N: usize>(rng: &mut StdRng) -> [Vector; N] {
+    let mut draw_word = || [0, u64::MAX, u64::MAX, rng.random()][rng.random_range(0..4)];
+    from_fn(|_| Vector::from_lanes(from_fn(|_| draw_word())))
 }
 
 kernel_test! {
     fn field_operations_match_big_integers_and_respect_limb_bounds(rng) {
         let p = get_field_modulus();
         for _ in 0..2_000 {
-            let [a, b] = from_fn(|_| Element::from_vectors(draw_limbs(rng, MAX_ELEMENT_LIMB)));
-            let [c, d] = from_fn(|_| Unreduced(draw_limbs(rng, MAX_PRODUCT_LIMB)));
-            let wide = Unreduced(draw_limbs(rng, u64::MAX));
-            assert!(get_largest_limb(a * b) <= MAX_PRODUCT_LIMB);
-            assert!(get_largest_limb(a.square()) <= MAX_PRODUCT_LIMB);
-            assert!(get_largest_limb(wide.reduce().widen()) <= MAX_ELEMENT_LIMB);
+            let [a, b]: [Element; 2] = from_fn(|_| cast(draw_limbs(rng, MAX_ELEMENT_EXCESS)));
+            let [c, d]: [Unreduced; 2] = from_fn(|_| cast(draw_limbs(rng, MAX_PRODUCT_EXCESS)));
+            let wide: Unreduced = cast(draw_limbs(rng, Limb::MAX));
+            assert!(get_excess(a * b) <= MAX_PRODUCT_EXCESS);
+            assert!(get_excess(a.square()) <= MAX_PRODUCT_EXCESS);
+            assert!(get_excess(wide.reduce().widen()) <= MAX_ELEMENT_EXCESS);
             for lane in 0..LANE_COUNT {
                 let evaluate = |value| to_residue(value, lane);
                 assert_eq!(evaluate(a * b), evaluate(a.widen()) * evaluate(b.widen()) % &p);
                 assert_eq!(evaluate(a.square()), evaluate(a.widen()).pow(2) % &p);
                 assert_eq!(evaluate(c + d), (evaluate(c) + evaluate(d)) % &p);
                 assert_eq!(evaluate(c - d), (evaluate(c) + &p - evaluate(d)) % &p);
+                assert_eq!(evaluate(c - d - d - d - d), (evaluate(c) + (&p - evaluate(d)) * 4u8) % &p);
                 assert_eq!(evaluate(wide.reduce().widen()), evaluate(wide));
                 assert_eq!(a.test_odd() >> lane & 1 == 1, evaluate(a.widen()).bit(0));
             }
@@ -102,8 +124,8 @@ kernel_test! {
         // Lane i holds p - 3 + i.
         let mut limbs = [Vector::splat((1 << 51) - 1); 5];
         limbs[0] = Vector::from_lanes(from_fn(|lane| (1 << 51) - 22 + lane as u64));
-        assert_eq!(Element::from_vectors(limbs).test_zero(), 0b0000_1000);
-        assert_eq!(Element::from_vectors(limbs).test_odd(), 0b0101_0010);
+        assert_eq!(Element::from_radix_51(limbs).test_zero(), 0b0000_1000);
+        assert_eq!(Element::from_radix_51(limbs).test_odd(), 0b0101_0010);
         assert_eq!(Element::ZERO.test_zero(), 0xff);
     }
 }
@@ -112,26 +134,16 @@ kernel_test! {
     fn scalar_multiplication_matches_big_integers(rng) {
         let order = get_group_order();
         for _ in 0..2_000 {
-            let (factor, words) = (draw_limbs::<2>(rng, u64::MAX), draw_limbs::<8>(rng, u64::MAX));
+            let (factor, words) = (draw_words::<2>(rng), draw_words::<8>(rng));
             let product = Multiplier::new(factor).multiply(&words);
             for lane in 0..LANE_COUNT {
-                let actual = to_integer(&product, lane, 64);
-                let expected = to_integer(&factor, lane, 64) * to_integer(&words, lane, 64);
+                let actual = to_integer(&product, lane);
+                let expected = to_integer(&factor, lane) * to_integer(&words, lane);
                 assert!(actual.bits() <= 254);
                 assert_eq!(actual % &order, expected % &order);
             }
         }
     }
-}
-
-#[test]
-fn canonical_scalars_end_below_the_group_order() {
-    let mut bytes = (-Scalar::ONE).to_bytes();
-    assert!(is_canonical(&bytes));
-    bytes[0] += 1;
-    assert!(!is_canonical(&bytes));
-    assert!(is_canonical(&[0; 32]));
-    assert!(!is_canonical(&[0xff; 32]));
 }
 
 kernel_test! {

@@ -1,6 +1,9 @@
 //! SHA-512 (FIPS 180-4) of eight 96-byte messages, one per lane. Each message pads to one block.
 
-use crate::simd::{Vector, unroll};
+use macro_rules_attribute::apply;
+
+use super::vector::Vector;
+use crate::lanes::unroll;
 
 #[rustfmt::skip]
 const INITIAL_STATE: [u64; 8] = [
@@ -33,7 +36,7 @@ const ROUND_CONSTANTS: [u64; 80] = [
 ];
 
 /// Hashes the concatenation of three 32-byte `parts`. Input and output are little-endian words.
-#[target_feature(enable = "avx512f,avx512bw")]
+#[apply(vectorized)]
 pub fn hash_96_bytes(parts: &[[Vector; 4]; 3]) -> [Vector; 8] {
     let mut schedule = [Vector::ZERO; 80];
     for (scheduled, word) in schedule.iter_mut().zip(parts.as_flattened()) {

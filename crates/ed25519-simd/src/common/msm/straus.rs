@@ -3,10 +3,13 @@
 //! The eight nonzero digit magnitudes match the eight lanes, so a point's table of multiples is one
 //! [`Addend`], and looking up eight digits is one permutation per limb.
 
+use macro_rules_attribute::apply;
+
+use super::super::point::{Addend, AffinePoint, Point};
+use super::super::scalar::Digits;
+use super::super::vector::Vector;
 use super::{PIECE_BITS, extract_digits};
-use crate::point::{Addend, AffinePoint, Point};
-use crate::scalar::Digits;
-use crate::simd::{LANE_COUNT, Vector};
+use crate::lanes::LANE_COUNT;
 
 pub const WINDOW_BITS: u64 = 4;
 
@@ -16,7 +19,7 @@ pub struct MultipleTable(Addend);
 
 impl MultipleTable {
     /// Returns the table for each lane of `points`.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn build(points: &Point) -> [Self; LANE_COUNT] {
         let mut multiples = points.compute_multiples();
         Addend::transpose(&mut multiples);
@@ -24,7 +27,7 @@ impl MultipleTable {
     }
 
     /// Adds the point multiplied by `digits` to `sum`.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn add_multiples(&self, sum: &mut Point, digits: Digits) {
         let zero_digits = digits.magnitudes.compare_equal(Vector::ZERO);
         let multiples = self.0.permute(digits.magnitudes - 1).blend(zero_digits, &Addend::IDENTITY);
@@ -39,7 +42,7 @@ impl WindowSums {
     pub const ZERO: Self = Self([Point::IDENTITY; _]);
 
     /// Adds the point of `table` multiplied by `scalar`.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn add_term(&mut self, table: &MultipleTable, scalar: i128) {
         for (window, sum) in (0..).zip(&mut self.0) {
             table.add_multiples(sum, extract_digits(scalar, window * WINDOW_BITS, WINDOW_BITS));
@@ -47,7 +50,7 @@ impl WindowSums {
     }
 
     /// Returns the piece sums.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn combine_windows(&self) -> Point {
         let [lower @ .., highest] = &self.0;
         lower
@@ -57,7 +60,7 @@ impl WindowSums {
 }
 
 /// [`super::multiply`] without buckets.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorized)]
 pub(super) fn multiply(points: &[AffinePoint], scalars: &[i128]) -> Point {
     let mut sums = WindowSums::ZERO;
     for (points, scalars) in points.iter().zip(scalars.chunks(LANE_COUNT)) {

@@ -4,13 +4,15 @@
 //! below `2^254` but not canonical: the verification equation is multiplied by the cofactor, so
 //! every representative of a scalar gives the same answer.
 
-use crate::field::{limbs, propagate_carries};
-use crate::simd::{Mask, Row, Vector, extract_bits, unroll};
+use macro_rules_attribute::apply;
+
+use super::vector::Vector;
+use super::words::{extract_bits, propagate_carries};
+use crate::lanes::{Mask, Row, limbs, unroll};
 
 const LIMB_BITS: u64 = 52;
 
-/// `L = 2^252 + 27742317777372353535851937790883648493`, as 64-bit words.
-const ORDER_WORDS: Row = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60];
+/// `L`.
 const ORDER_LIMBS: [u64; 5] =
     [0x2631a5cf5d3ed, 0xdea2f79cd6581, 0x000000014def9, 0x0000000000000, 0x0100000000000];
 /// `-1 / L` modulo `2^52`.
@@ -22,25 +24,19 @@ const MONTGOMERY_RADIX_CUBED: [u64; 5] =
 /// Five limbs below `2^52`.
 type Limbs = [Vector; 5];
 
-/// Returns whether the little-endian integer `bytes` is below `L`.
-pub fn is_canonical(bytes: &[u8; 32]) -> bool {
-    let words: Row = bytemuck::cast(*bytes);
-    words.iter().rev().lt(ORDER_WORDS.iter().rev())
-}
-
 /// Eight factors `z`, stored as `z * M^2` modulo `L` to cancel two Montgomery reductions.
 pub struct Multiplier(Limbs);
 
 impl Multiplier {
     /// Prepares the 128-bit little-endian integers `words`.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn new(words: [Vector; 2]) -> Self {
         let factor = limbs!(i => extract_bits(&words, 52 * i, 52));
         Self(multiply_limbs(factor, limbs!(i => Vector::splat(MONTGOMERY_RADIX_CUBED[i]))))
     }
 
     /// Returns `z * words` modulo `L`, for little-endian integers of at most 512 bits.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn multiply<const WORD_COUNT: usize>(&self, words: &[Vector; WORD_COUNT]) -> [Vector; 4] {
         const { assert!(WORD_COUNT <= 8) };
         let columns =
@@ -54,7 +50,7 @@ impl Multiplier {
 }
 
 /// Reduces 512-bit little-endian integers modulo `L`.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorized)]
 pub fn reduce_wide(words: &[Vector; 8]) -> [Vector; 4] {
     Multiplier::new([Vector::splat(1), Vector::ZERO]).multiply(words)
 }

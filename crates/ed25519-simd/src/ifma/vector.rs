@@ -1,13 +1,4 @@
-//! A vector of eight 64-bit lanes, and the only module that uses intrinsics.
-//!
-//! # Safety
-//! Every operation here requires AVX-512 F, DQ, BW and IFMA. The operations are nevertheless safe
-//! functions, because operator traits cannot carry `#[target_feature]`. The crate upholds the
-//! requirement instead: this module is private, and every public function that reaches it is a
-//! method of [`Kernel`](crate::Kernel), which exists only after those features were detected.
-//!
-//! An intrinsic compiles to one instruction only inside a function that enables its feature, so
-//! each function that handles a [`Vector`] is either `#[inline(always)]` or `#[target_feature]`.
+//! Eight 64-bit lanes in one AVX-512 register.
 #![allow(unsafe_code)]
 
 use std::arch::x86_64::*;
@@ -15,30 +6,7 @@ use std::ops::{Add, BitAnd, BitOr, BitXor, Mul, Shl, Shr, Sub};
 
 use bytemuck::{Pod, Zeroable, cast, cast_ref};
 
-pub const LANE_COUNT: usize = 8;
-
-/// One bit per lane; bit 0 is lane 0.
-pub type Mask = u8;
-
-/// The mask that selects every lane.
-pub const ALL_LANES: Mask = Mask::MAX;
-
-/// Builds an array by evaluating `$element` for each listed index. Unlike `array::from_fn` it has
-/// no closure, which would be compiled without the caller's target features.
-macro_rules! unroll {
-    ($index:ident in [$($value:literal),+] => $element:expr) => {
-        [$({ let $index: usize = $value; $element }),+]
-    };
-}
-pub(crate) use unroll;
-
-/// Evaluates an expression of intrinsics that access registers only.
-macro_rules! intrinsic {
-    ($expression:expr) => {
-        // SAFETY: the CPU has the required features; see the module documentation.
-        unsafe { $expression }
-    };
-}
+use crate::lanes::{LANE_COUNT, Mask, Row, intrinsic, unroll};
 
 /// Eight `u64` lanes. Arithmetic wraps.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -98,6 +66,12 @@ impl Vector {
         Self(intrinsic!(_mm512_cvtepu16_epi64(cast(value))))
     }
 
+    /// Moves each lane up by one, and zeroes lane 0.
+    #[inline(always)]
+    pub fn shift_lanes_up(self) -> Self {
+        self.shuffle(Self::ZERO, [8, 0, 1, 2, 3, 4, 5, 6])
+    }
+
     /// Adds bits 0..52 of the product of the low 52 bits of `a` and `b`.
     #[inline(always)]
     pub fn add_low_product(self, a: Self, b: Self) -> Self {
@@ -149,13 +123,10 @@ impl Vector {
 
     /// Sets lane `i` to lane `indices[i]` of the concatenation of `self` and `other`.
     #[inline(always)]
-    pub fn shuffle(self, other: Self, indices: [u64; LANE_COUNT]) -> Self {
+    fn shuffle(self, other: Self, indices: [u64; LANE_COUNT]) -> Self {
         Self(intrinsic!(_mm512_permutex2var_epi64(self.0, Self::from_lanes(indices).0, other.0)))
     }
 }
-
-/// Four words of one lane.
-pub type Row = [u64; 4];
 
 /// Returns four vectors in which lane `i` of vector `j` is `rows[i][j]`.
 #[inline(always)]
@@ -199,25 +170,4 @@ pub fn transpose_square(mut rows: [Vector; LANE_COUNT]) -> [Vector; LANE_COUNT] 
         });
     }
     rows
-}
-
-/// Loads 32 bytes from each of 1 to 8 `items` as four little-endian words, one item per lane.
-/// The remaining lanes repeat the last item, so they are valid exactly if that item is.
-#[inline(always)]
-pub fn load_words<T>(items: &[T], get_bytes: impl Fn(&T) -> &[u8; 32]) -> [Vector; 4] {
-    let last_index = items.len() - 1;
-    transpose_rows(unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] => {
-        cast(*get_bytes(&items[lane.min(last_index)]))
-    }))
-}
-
-/// Returns bits `offset..offset + bit_count` of the little-endian integer `words`, for `bit_count`
-/// below 64. Bits past the end of `words` are zero.
-#[inline(always)]
-pub fn extract_bits(words: &[Vector], offset: usize, bit_count: usize) -> Vector {
-    let (index, shift) = (offset / 64, offset as u64 % 64);
-    let low = *words.get(index).unwrap_or(&Vector::ZERO);
-    let high = *words.get(index + 1).unwrap_or(&Vector::ZERO);
-    // A vector shift by 64 yields zero.
-    (low >> shift | high << (64 - shift)) & ((1 << bit_count) - 1)
 }

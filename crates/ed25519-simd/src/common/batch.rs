@@ -8,19 +8,24 @@
 //! batch with an invalid signature passes with probability at most `2^-127`. A valid batch always
 //! passes.
 
+use std::cell::RefCell;
+
+use macro_rules_attribute::apply;
 use rand::Rng;
 
-use crate::challenge::compute_challenges;
-use crate::decompress::{NEGATED_BASE_POINT, append_points, decompress_points};
-use crate::msm::{self, Buckets, MultipleTable, WindowSums};
-use crate::point::AffinePoint;
-use crate::scalar::{Multiplier, ScalarSum, reduce_wide, split_scalar};
-use crate::simd::{LANE_COUNT, Row, Vector, load_words, transpose_columns};
+use super::challenge::compute_challenges;
+use super::decompress::{NEGATED_BASE_POINT, append_points, decompress_points};
+use super::msm::{self, Buckets, MultipleTable, WindowSums};
+use super::point::AffinePoint;
+use super::scalar::{Multiplier, ScalarSum, reduce_wide, split_scalar};
+use super::vector::{Vector, transpose_columns};
+use super::words::load_words;
+use crate::lanes::{LANE_COUNT, Row};
 use crate::{PreparedSignature, SignedDigest};
 
 /// Reusable working memory: 162 KiB of buckets and 352 bytes per signature.
 #[derive(Default)]
-pub struct Scratch {
+struct Scratch {
     encodings: Vec<[u8; 32]>,
     points: Vec<AffinePoint>,
     /// The scalars of `points`.
@@ -30,22 +35,30 @@ pub struct Scratch {
     buckets: Buckets,
 }
 
-impl Scratch {
-    fn clear(&mut self) {
-        self.encodings.clear();
-        self.points.clear();
-        self.scalars.clear();
-        self.high_scalars.clear();
+/// Calls `function` with this thread's scratch memory, emptied.
+#[inline(always)]
+fn with_scratch(function: impl FnOnce(&mut Scratch) -> bool) -> bool {
+    thread_local! {
+        static SCRATCH: RefCell<Scratch> = RefCell::default();
     }
+    SCRATCH.with_borrow_mut(|scratch| {
+        scratch.encodings.clear();
+        scratch.points.clear();
+        scratch.scalars.clear();
+        scratch.high_scalars.clear();
+        function(scratch)
+    })
 }
 
 /// Returns whether all signatures are valid.
-#[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
-pub fn verify_batch(batch: &[SignedDigest], scratch: &mut Scratch) -> bool {
-    if !batch.iter().all(SignedDigest::has_canonical_response) {
-        return false;
-    }
-    scratch.clear();
+#[apply(vectorized)]
+pub fn verify_batch(batch: &[SignedDigest]) -> bool {
+    batch.iter().all(SignedDigest::has_canonical_response)
+        && with_scratch(|scratch| check_equation(batch, scratch))
+}
+
+#[apply(vectorized)]
+fn check_equation(batch: &[SignedDigest], scratch: &mut Scratch) -> bool {
     let Scratch { encodings, points, scalars, high_scalars, buckets } = scratch;
 
     // The terms are every A, then -B, then every R.
@@ -79,8 +92,8 @@ pub struct KeyTable {
 }
 
 impl KeyTable {
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(crate) fn new(public_keys: &[[u8; 32]]) -> Self {
+    #[apply(vectorized)]
+    pub fn new(public_keys: &[[u8; 32]]) -> Self {
         let encodings = [public_keys, &[NEGATED_BASE_POINT]].concat();
         let mut multiples = Vec::with_capacity(encodings.len().next_multiple_of(LANE_COUNT));
         decompress_points(&encodings, &mut |points, decoded| {
@@ -97,17 +110,25 @@ impl KeyTable {
     }
 
     /// Returns whether all signatures are valid. The signatures of one key share one term.
-    #[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
-    pub(crate) fn verify_batch(&self, batch: &[PreparedSignature], scratch: &mut Scratch) -> bool {
+    #[apply(vectorized)]
+    pub fn verify_batch(&self, batch: &[PreparedSignature]) -> bool {
         let resolved: Vec<_> = batch
             .iter()
             .filter_map(|prepared| prepared.resolve_key(&self.public_keys))
             .filter(SignedDigest::has_canonical_response)
             .collect();
-        if resolved.len() < batch.len() {
-            return false;
-        }
-        scratch.clear();
+        resolved.len() == batch.len()
+            && with_scratch(|scratch| self.check_equation(batch, &resolved, scratch))
+    }
+
+    /// `resolved` is `batch` with its public keys.
+    #[apply(vectorized)]
+    fn check_equation(
+        &self,
+        batch: &[PreparedSignature],
+        resolved: &[SignedDigest],
+        scratch: &mut Scratch,
+    ) -> bool {
         let Scratch { encodings, points, scalars, buckets, .. } = scratch;
         encodings.extend(resolved.iter().map(SignedDigest::get_commitment));
         if !append_points(encodings, points) {
@@ -116,7 +137,7 @@ impl KeyTable {
 
         let mut sums = vec![ScalarSum::default(); self.multiples.len()];
         let base_index = self.public_keys.len();
-        sums[base_index] = compute_coefficients(&resolved, |index, randomizer, key_scalar| {
+        sums[base_index] = compute_coefficients(resolved, |index, randomizer, key_scalar| {
             sums[batch[index].key_index].add(key_scalar);
             scalars.push(randomizer);
         });
@@ -144,7 +165,7 @@ impl KeyTable {
 
 /// Draws the randomizers, calls `consume(i, z_i, z_i * k_i)` in index order, and returns the sum of
 /// all `z_i * s_i`.
-#[target_feature(enable = "avx512ifma,avx512dq,avx512bw")]
+#[apply(vectorized)]
 fn compute_coefficients(
     batch: &[SignedDigest],
     mut consume: impl FnMut(usize, i128, Row),
@@ -169,7 +190,7 @@ fn compute_coefficients(
 }
 
 /// Reduces 1 to 8 `sums` modulo `L`.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorized)]
 fn reduce_sums(sums: &[ScalarSum]) -> [Row; LANE_COUNT] {
     let words: [Vector; 8] =
         bytemuck::cast([load_words(sums, |sum| &sum.0[0]), load_words(sums, |sum| &sum.0[1])]);

@@ -7,12 +7,15 @@
 mod pippenger;
 mod straus;
 
+use macro_rules_attribute::apply;
+
 pub use pippenger::Buckets;
 pub use straus::{MultipleTable, WINDOW_BITS, WindowSums};
 
-use crate::point::{AffinePoint, Point};
-use crate::scalar::Digits;
-use crate::simd::{ALL_LANES, LANE_COUNT, Vector};
+use super::point::{AffinePoint, Point};
+use super::scalar::Digits;
+use super::vector::Vector;
+use crate::lanes::{ALL_LANES, LANE_COUNT};
 
 const PIECE_BITS: u64 = 16;
 
@@ -20,7 +23,7 @@ const PIECE_BITS: u64 = 16;
 ///
 /// The thresholds are measured. A bucket pass costs one addition per term, plus about 2.4 for each
 /// of its `2^(width - 1)` buckets.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorized)]
 pub fn multiply(points: &[AffinePoint], scalars: &[i128], buckets: &mut Buckets) -> Point {
     match scalars.len() {
         0..64 => straus::multiply(points, scalars),
@@ -31,7 +34,7 @@ pub fn multiply(points: &[AffinePoint], scalars: &[i128], buckets: &mut Buckets)
 
 /// Returns whether the cofactor annihilates the sum of `2^(128 * i)` times the piece sums
 /// `halves[i]`.
-#[target_feature(enable = "avx512ifma,avx512dq")]
+#[apply(vectorized)]
 pub fn is_small_order(halves: &[Point]) -> bool {
     let pieces =
         halves.iter().flat_map(|half| (0..LANE_COUNT).map(|lane| half.broadcast_lane(lane)));
@@ -45,6 +48,6 @@ pub fn is_small_order(halves: &[Point]) -> bool {
 #[inline(always)]
 fn extract_digits(scalar: i128, offset: u64, width: u64) -> Digits {
     let pieces = Vector::from_16_bit_pieces(scalar);
-    let lower_pieces = pieces.shuffle(Vector::ZERO, [8, 0, 1, 2, 3, 4, 5, 6]);
+    let lower_pieces = pieces.shift_lanes_up();
     Digits::from_window((pieces << 1 | lower_pieces >> (PIECE_BITS - 1)) >> offset, width)
 }

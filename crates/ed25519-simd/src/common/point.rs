@@ -4,11 +4,11 @@
 //! with their variable names. They are complete: no input on the curve is a special case.
 
 use bytemuck::{Pod, Zeroable, cast, cast_mut, cast_ref};
+use macro_rules_attribute::apply;
 
-use crate::field::{Element, Unreduced, limbs};
-use crate::simd::{
-    LANE_COUNT, Mask, Row, Vector, transpose_columns, transpose_rows, transpose_square, unroll,
-};
+use super::field::{Element, PackedPoint, Unreduced};
+use super::vector::Vector;
+use crate::lanes::{LANE_COUNT, Mask, unroll};
 
 /// Eight points in extended coordinates: `(x / z, y / z)` with `x * y = z * t`. Each coordinate
 /// satisfies the limb bound of a product.
@@ -39,15 +39,6 @@ pub struct Addend {
     double_z: Element,
 }
 
-/// One lane of a [`Point`] in contiguous memory: for each limb index, the limbs of x, y, z and t.
-#[derive(Clone, Copy)]
-#[repr(align(32))]
-pub struct PackedPoint([Row; 5]);
-
-impl PackedPoint {
-    pub const IDENTITY: Self = Self([[0, 1, 1, 0], [0; 4], [0; 4], [0; 4], [0; 4]]);
-}
-
 impl AffinePoint {
     #[inline(always)]
     pub fn new(x: Element, y: Element) -> Self {
@@ -73,14 +64,11 @@ impl AffinePoint {
         }
     }
 
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn to_extended(self) -> Point {
         Point::IDENTITY.add_affine(&self, 0)
     }
 }
-
-/// The limbs of all four coordinates of an [`Addend`].
-type AddendLimbs = [Vector; 20];
 
 impl Addend {
     pub const IDENTITY: Self = Self {
@@ -95,30 +83,23 @@ impl Addend {
     /// Takes the lanes in `mask` from `other`, and the rest from `self`.
     #[inline(always)]
     pub fn blend(self, mask: Mask, other: &Self) -> Self {
-        let mut limbs: AddendLimbs = cast(self);
-        for (limb, other_limb) in limbs.iter_mut().zip(cast_ref::<_, AddendLimbs>(other)) {
-            *limb = limb.blend(mask, *other_limb);
-        }
-        cast(limbs)
+        let (own, other): ([Element; 4], &[Element; 4]) = (cast(self), cast_ref(other));
+        cast(unroll!(i in [0, 1, 2, 3] => own[i].blend(mask, other[i])))
     }
 
     /// Sets lane `i` to lane `indices[i] % 8` of `self`.
     #[inline(always)]
     pub fn permute(self, indices: Vector) -> Self {
-        let mut limbs: AddendLimbs = cast(self);
-        for limb in &mut limbs {
-            *limb = limb.permute(indices);
-        }
-        cast(limbs)
+        let coordinates: [Element; 4] = cast(self);
+        cast(unroll!(i in [0, 1, 2, 3] => coordinates[i].permute(indices)))
     }
 
     /// Exchanges lane `i` of `addends[j]` with lane `j` of `addends[i]`, for all `i` and `j`.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn transpose(addends: &mut [Self; LANE_COUNT]) {
-        let addends: &mut [AddendLimbs; LANE_COUNT] = cast_mut(addends);
-        for limb_index in 0..addends[0].len() {
-            let rows = transpose_square(addends.each_ref().map(|limbs| limbs[limb_index]));
-            addends.iter_mut().zip(rows).for_each(|(limbs, row)| limbs[limb_index] = row);
+        let addends: &mut [[Element; 4]; LANE_COUNT] = cast_mut(addends);
+        for index in 0..4 {
+            Element::transpose(addends.each_mut().map(|coordinates| &mut coordinates[index]));
         }
     }
 }
@@ -145,13 +126,13 @@ impl Point {
     }
 
     /// Like [`Point::add_affine`], with 8 multiplications.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn add_signed(&mut self, other: &Addend, negative: Mask) {
         *self = self.add_numerators(&other.numerators, self.z.reduce() * other.double_z, negative);
     }
 
     /// 9 multiplications.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn add(mut self, other: &Self) -> Self {
         self.add_signed(&other.to_addend(), 0);
         self
@@ -185,7 +166,7 @@ impl Point {
     }
 
     /// Multiplies by `2^exponent`, for an `exponent` of at least 1.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn multiply_by_power_of_two(&self, exponent: u64) -> Self {
         let mut point = *self;
         for _ in 1..exponent {
@@ -199,7 +180,7 @@ impl Point {
     ///
     /// The lanes hold the four coordinates of that one point meanwhile, so a doubling takes one
     /// squaring and one multiplication.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn multiply_first_lane_by_power_of_two(&self, exponent: u64) -> Self {
         #[inline(always)]
         fn select(value: Unreduced, [a, b, c, d]: [u64; 4]) -> Unreduced {
@@ -223,14 +204,14 @@ impl Point {
     }
 
     /// The lanes whose order divides the cofactor, 8.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn test_small_order(&self) -> Mask {
         let Self { x, y, z, .. } = self.multiply_by_power_of_two(3);
         x.reduce().test_zero() & (y - z).reduce().test_zero()
     }
 
     /// Returns the points multiplied by 1 to 8.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub fn compute_multiples(&self) -> [Addend; 8] {
         let mut multiples = [self.to_addend(); 8];
         let mut multiple = *self;
@@ -253,22 +234,13 @@ impl Point {
     /// Loads lane `i` from `points[indices[i]]`.
     #[inline(always)]
     pub fn gather(points: &[PackedPoint], indices: &Vector) -> Self {
-        let indices = indices.as_lanes();
-        let limbs = limbs!(i => transpose_rows(
-            unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] => points[indices[lane] as usize].0[i])
-        ));
-        let [x, y, z, t] = unroll!(j in [0, 1, 2, 3] => Unreduced(limbs!(i => limbs[i][j])));
+        let [x, y, z, t] = PackedPoint::gather(points, indices);
         Self { x, y, z, t }
     }
 
     /// Stores lane `i` to `points[indices[i]]`.
     #[inline(always)]
     pub fn scatter(&self, points: &mut [PackedPoint], indices: &Vector) {
-        let indices = indices.as_lanes();
-        let Self { x, y, z, t } = self;
-        let rows = limbs!(i => transpose_columns([x.0[i], y.0[i], z.0[i], t.0[i]]));
-        unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] => {
-            points[indices[lane] as usize] = PackedPoint(limbs!(i => rows[i][lane]));
-        });
+        PackedPoint::scatter([self.x, self.y, self.z, self.t], points, indices);
     }
 }

@@ -3,9 +3,13 @@
 //! Each lane has its own buckets, so an addition broadcasts one point and gathers eight buckets that
 //! cannot conflict. One pass over the terms handles one window of each piece.
 
+use macro_rules_attribute::apply;
+
+use super::super::field::PackedPoint;
+use super::super::point::{AffinePoint, Point};
+use super::super::vector::Vector;
 use super::{PIECE_BITS, extract_digits};
-use crate::point::{AffinePoint, PackedPoint, Point};
-use crate::simd::{LANE_COUNT, Vector};
+use crate::lanes::LANE_COUNT;
 
 /// Bucket storage, at most 162 KiB. Lane `i` of the bucket for magnitude `m` has index `8 * m + i`.
 /// The bucket for magnitude 0 absorbs the additions of zero digits and is never summed.
@@ -15,7 +19,7 @@ pub struct Buckets(Vec<PackedPoint>);
 impl Buckets {
     /// [`super::multiply`] with windows of the given `widths`, most significant first, whose sum
     /// is [`PIECE_BITS`].
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     pub(super) fn multiply(
         &mut self,
         points: &[AffinePoint],
@@ -36,7 +40,7 @@ impl Buckets {
     }
 
     /// Fills the buckets for bits `offset..offset + width` of each piece.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     #[inline(never)]
     fn accumulate_window(
         &mut self,
@@ -64,7 +68,7 @@ impl Buckets {
     }
 
     /// Returns the sum over `m` of `m` times bucket `m`, as a sum of suffix sums.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[apply(vectorized)]
     fn compute_weighted_sum(&self) -> Point {
         let mut suffix_sum = Point::IDENTITY;
         let mut total = Point::IDENTITY;

@@ -1,0 +1,19 @@
+//! The verification algorithms. This module is compiled once per instruction set, on top of its
+//! parent's `vector` and `field` modules and `vectorized` macro.
+//!
+//! It is not generic code because `#[target_feature]` cannot depend on a type parameter.
+
+pub mod batch;
+mod challenge;
+mod decompress;
+mod element;
+pub mod individual;
+mod msm;
+mod point;
+mod scalar;
+mod sha512;
+#[cfg(test)]
+mod tests;
+mod words;
+
+use super::{field, vector};
