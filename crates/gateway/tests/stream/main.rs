@@ -3,4 +3,6 @@
 mod client;
 mod cluster;
 mod failover;
+mod http;
+mod http_limits;
 mod server;

@@ -41,7 +41,8 @@ pub struct SignedAccount {
 }
 
 impl SignedAccount {
-    pub(crate) fn new(reply: Signed<ReadReply>) -> Option<Self> {
+    /// Returns `None` if `reply` has no account.
+    pub fn new(reply: Signed<ReadReply>) -> Option<Self> {
         let account = (*reply.body.accounts.first()?).into();
         Some(Self { validator: reply.signer.0, account, signature: Signature(reply.signature) })
     }

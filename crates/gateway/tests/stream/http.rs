@@ -1,0 +1,201 @@
+//! The results of the HTTP API.
+
+use expect_test::expect_file;
+use quorumpay_client::ValidatorConnection;
+use quorumpay_gateway::{
+    Gateway,
+    http::{HttpConfig, build_openapi_document, schema},
+};
+use quorumpay_protocol::{Batch, SignedTransfer, message::Request, testing::TestNetwork};
+use reqwest::{Client, RequestBuilder, header::CONTENT_TYPE};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, TIMEOUT};
+
+/// A gateway with the HTTP API, its validators, and a client.
+pub struct Api {
+    pub cluster: Cluster,
+    pub gateway: Gateway,
+    pub client: Client,
+}
+
+impl Api {
+    pub fn start(configure: impl FnOnce(&mut HttpConfig)) -> Self {
+        let mut http = HttpConfig::new(([127, 0, 0, 1], 0).into());
+        configure(&mut http);
+        let cluster = Cluster::start();
+        let gateway = cluster.start_gateway_with(|config| config.http = Some(http));
+        Self { cluster, gateway, client: Client::builder().no_proxy().build().unwrap() }
+    }
+
+    pub fn build_url(&self, path: &str) -> String {
+        format!("http://{}/v1/{path}", self.gateway.get_http_address().unwrap())
+    }
+
+    pub async fn get_json(&self, path: &str) -> (u16, Value) {
+        send_until_answered(self.client.get(self.build_url(path))).await
+    }
+
+    pub async fn post_json(&self, path: &str, body: &Value) -> (u16, Value) {
+        send_until_answered(self.client.post(self.build_url(path)).json(body)).await
+    }
+
+    pub fn build_transfer(&self, sender: usize, sequence: u64, units: u64) -> Value {
+        self.encode_transfer(&self.cluster.test.sign_transfer(sender, sequence, &[(9, units)]))
+    }
+
+    fn encode_transfer(&self, signed: &SignedTransfer) -> Value {
+        json!(schema::SignedTransfer::new(&self.cluster.test.network, signed))
+    }
+
+    fn build_account_path(&self, account: usize) -> String {
+        let address = TestNetwork::derive_address(account);
+        format!("accounts/{}", self.cluster.test.network.format_address(&address))
+    }
+
+    /// Returns the id of the transfer that `certificate` proves.
+    fn verify_certificate(&self, certificate: &Value) -> Value {
+        let network = &self.cluster.test.network;
+        let certificate: schema::Certificate = serde_json::from_value(certificate.clone()).unwrap();
+        json!(certificate.parse(network).unwrap().verify(network).unwrap())
+    }
+}
+
+/// Returns the status and the body, and asserts that every error is a problem document.
+pub async fn send_request(request: RequestBuilder) -> (u16, Value) {
+    let response = request.send().await.unwrap();
+    let (status, headers) = (response.status().as_u16(), response.headers().clone());
+    let body: Value = if status == 204 { Value::Null } else { response.json().await.unwrap() };
+    if status >= 300 {
+        assert_eq!(headers[CONTENT_TYPE], "application/problem+json");
+        assert_eq!(body["status"], status);
+    }
+    assert_eq!(headers.contains_key("retry-after"), [429, 504].contains(&status));
+    (status, body)
+}
+
+/// Resends after a 504, which a loaded machine can cause.
+async fn send_until_answered(request: RequestBuilder) -> (u16, Value) {
+    let attempts = async {
+        loop {
+            match send_request(request.try_clone().unwrap()).await {
+                (504, _) => {}
+                answer => return answer,
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, attempts).await.unwrap()
+}
+
+#[test]
+fn committed_openapi_document_is_current() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
+    expect_file![path].assert_eq(&build_openapi_document());
+}
+
+#[tokio::test]
+async fn final_transfer_is_readable_and_its_resubmission_needs_no_validator() {
+    let mut api = Api::start(|_| {});
+    let transfer = api.build_transfer(0, 0, 2500);
+    let (status, result) = api.post_json("transfers", &transfer).await;
+    assert_eq!((status, &result["result"]), (200, &json!("final")));
+    assert_eq!(api.verify_certificate(&result["certificate"]), result["transfer_id"]);
+    assert_eq!(result["certificate"]["transfer"], transfer["transfer"]);
+
+    let path = api.build_account_path(0);
+    let account = json!({ "balance": "0.007500", "next_sequence": "1", "credit_count": "0" });
+    assert_eq!(api.get_json(&format!("{path}?min_sequence=1")).await, (200, account.clone()));
+    let (_, signed) = api.get_json(&format!("{path}/signed?sequence=1&nonce={:032}", 0)).await;
+    assert!(signed["replies"].as_array().unwrap().iter().any(|reply| reply["account"] == account));
+    let (_, slot) = api.get_json(&format!("{path}/slots/0")).await;
+    assert!(slot["applied_count"].as_u64().unwrap() >= 2, "{slot}");
+    let (status, problem) = api.get_json(&format!("{path}?min_sequence=2")).await;
+    assert_eq!((status, &problem["code"]), (409, &json!("sequence_not_reached")));
+
+    api.cluster.validators.clear();
+    assert_eq!(api.post_json("transfers", &transfer).await, (200, result));
+    let request = api.client.post(api.build_url("transfers")).json(&api.build_transfer(1, 0, 1));
+    let (status, problem) = send_request(request).await;
+    assert_eq!((status, &problem["result"]), (504, &json!("pending")));
+}
+
+#[tokio::test]
+async fn transfer_that_is_not_final_is_a_problem_with_its_result() {
+    let api = Api::start(|_| {});
+    let (_, first) = api.post_json("transfers", &api.build_transfer(0, 0, 1)).await;
+    api.get_json(&format!("{}?min_sequence=1", api.build_account_path(0))).await;
+    let mut forged = api.build_transfer(1, 0, 1);
+    forged["transfer"]["outputs"][0]["amount"] = json!("0.000002");
+    let cases = [
+        (api.build_transfer(0, 0, 2), 409, "superseded", "superseded"),
+        (forged, 422, "invalid", "invalid_transfer"),
+        (api.build_transfer(2, 0, 10_001), 409, "refused", "insufficient_funds"),
+        (api.build_transfer(3, 5, 1), 409, "pending", "sequence_gap"),
+    ];
+    for (transfer, expected_status, result, code) in cases {
+        let (status, problem) = api.post_json("transfers", &transfer).await;
+        assert_eq!(status, expected_status, "{problem}");
+        assert_eq!((&problem["result"], &problem["code"]), (&json!(result), &json!(code)));
+        if result == "superseded" {
+            assert_eq!(api.verify_certificate(&problem["certificate"]), first["transfer_id"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn equivocation_is_refused_with_the_locked_transfer() {
+    let api = Api::start(|_| {});
+    let network = &api.cluster.test.network;
+    let locked = api.cluster.test.sign_transfer(0, 0, &[(9, 1)]);
+    for validator in network.get_committee().iter_indexes() {
+        let connection = ValidatorConnection::connect(network, validator, None).await.unwrap();
+        let batch = Batch { transfers: vec![locked.clone()] };
+        connection.send_request(Request::Vote(batch.into())).await.unwrap();
+    }
+    let (_, slot) = api.get_json(&format!("{}/slots/0", api.build_account_path(0))).await;
+    assert_eq!(slot["transfers"], json!([api.encode_transfer(&locked)]));
+    let (status, problem) = api.post_json("transfers", &api.build_transfer(0, 0, 2)).await;
+    assert_eq!((status, &problem["reason"]), (409, &json!("equivocation")));
+    assert_eq!(problem["conflicting_transfer"], api.encode_transfer(&locked));
+}
+
+#[tokio::test]
+async fn bulk_results_are_independent_and_their_votes_can_be_fetched() {
+    let api = Api::start(|_| {});
+    let mut transfers: Vec<_> = (10..20).map(|sender| api.build_transfer(sender, 0, 1)).collect();
+    transfers[3]["transfer"]["outputs"][0]["recipient"] = json!("qpt1typo");
+    let body = json!({ "transfers": transfers });
+    let results = loop {
+        let (_, response) = api.post_json("transfers/bulk?votes=omit", &body).await;
+        let results = response["results"].as_array().unwrap().clone();
+        if results.iter().all(|result| result["result"] != "pending") {
+            break results;
+        }
+    };
+    assert_eq!(results.len(), transfers.len());
+    assert!(results[3]["message"].as_str().unwrap().starts_with("transfer.outputs[0].recipient"));
+    for index in (0..transfers.len()).filter(|index| *index != 3) {
+        let mut certificate = results[index]["certificate"].clone();
+        assert_eq!(certificate["transfer"], transfers[index]["transfer"]);
+        assert_eq!(certificate.get("votes"), None);
+        let url = api.build_url(&format!("votes/{}", certificate["votes_id"].as_str().unwrap()));
+        let response = api.client.get(url).send().await.unwrap();
+        assert!(response.headers()["cache-control"].to_str().unwrap().contains("immutable"));
+        certificate["votes"] = response.json::<Value>().await.unwrap()["votes"].take();
+        assert_eq!(api.verify_certificate(&certificate), results[index]["transfer_id"]);
+    }
+}
+
+#[tokio::test]
+async fn submitted_certificate_is_applied_unless_it_is_invalid() {
+    let api = Api::start(|_| {});
+    let test = &api.cluster.test;
+    let certificate = test.certify_transfer(&test.sign_transfer(0, 0, &[(1, 400)]));
+    let certificate = json!(schema::Certificate::new(&test.network, &certificate));
+    let mut forged = certificate.clone();
+    forged["transfer"]["sequence"] = json!("1");
+    let (status, problem) = api.post_json("certificates", &forged).await;
+    assert_eq!((status, &problem["code"]), (422, &json!("invalid_certificate")));
+    assert_eq!(api.post_json("certificates", &certificate).await.0, 204);
+    assert_eq!(api.get_json(&api.build_account_path(1)).await.1["balance"], "0.010400");
+}

@@ -1,0 +1,191 @@
+//! Certificate files: valid ones, well-formed ones that prove nothing, and malformed ones.
+
+use quorumpay_gateway::http::schema;
+use quorumpay_protocol::{
+    Amount, Ballot, BatchTree, Certificate, CertificateFile, Incarnation, Memo, Network,
+    NetworkFile, PaymentCertificate, Transfer, TransferId, ValidatorIndex, Vote, codec,
+    testing::TestNetwork,
+};
+use serde_json::{Value, json};
+
+use crate::{check_file, create_network, transfers::sign_outputs};
+
+const LEAF_COUNT: usize = 11;
+const INDEX: usize = 6;
+
+/// A transfer with three outputs, and the votes of some validators on its batch.
+struct Fixture {
+    test: TestNetwork,
+    transfer: Transfer,
+}
+
+impl Fixture {
+    fn new(test: TestNetwork) -> Self {
+        let outputs: [(u64, &[u8]); 3] = [(12_500_000, b"order 1047"), (7, b""), (300, b"\xff")];
+        Self { transfer: sign_outputs(&test, 4, &outputs).transfer, test }
+    }
+
+    fn certify_at(&self, leaf_count: usize, index: usize, ballots: &[Ballot]) -> Certificate {
+        let mut ids: Vec<_> = (0..leaf_count).map(|leaf| TransferId([leaf as u8; 32])).collect();
+        ids[index] = self.transfer.compute_id(self.test.network.get_id());
+        let tree = BatchTree::build(&ids);
+        let votes = ballots.iter().enumerate().map(|(validator, ballot)| {
+            self.test.sign_vote(validator, &tree.get_batch_id(), ballot.clone())
+        });
+        Certificate::new(self.transfer.clone(), &tree, index, votes.collect())
+    }
+
+    /// Certifies the transfer with `vote_count` votes, of which the first have the given ballots.
+    fn certify(&self, vote_count: usize, first_ballots: &[Ballot]) -> Certificate {
+        let mut ballots = first_ballots.to_vec();
+        ballots.resize(vote_count, build_ballot(&[], &[]));
+        self.certify_at(LEAF_COUNT, INDEX, &ballots)
+    }
+
+    fn change_certificate(&self, change: impl FnOnce(&mut Certificate)) -> Certificate {
+        let mut certificate = self.certify(5, &[]);
+        change(&mut certificate);
+        certificate
+    }
+
+    fn change_votes(&self, change: impl FnOnce(&mut Vec<Vote>)) -> Certificate {
+        self.change_certificate(|certificate| {
+            let mut votes = certificate.proof.votes.to_vec();
+            change(&mut votes);
+            certificate.proof.votes = votes.into();
+        })
+    }
+
+    fn change_payment(&self, change: impl FnOnce(&mut PaymentCertificate)) -> CertificateFile {
+        let mut payment = self.certify(5, &[]).iter_payments().next().unwrap();
+        change(&mut payment);
+        CertificateFile::Payment(payment)
+    }
+}
+
+fn build_ballot(refused: &[usize], view: &[(u8, u32)]) -> Ballot {
+    let view = view.iter().map(|(index, number)| (ValidatorIndex(*index), Incarnation(*number)));
+    let refused = refused.iter().copied().collect();
+    Ballot { refused, timestamp_ms: 1_800_000_000_000, log_position: 300, view: view.collect() }
+}
+
+fn list_valid(fixture: &Fixture) -> Vec<Value> {
+    let network = &fixture.test.network;
+    let refusals = [build_ballot(&[0, 1, 5, 7, 10], &[]), build_ballot(&[5, INDEX, 7], &[])];
+    let views = [build_ballot(&[], &[(1, 2), (6, 1)]), build_ballot(&[], &[(1, 3)])];
+    let plain = vec![Ballot::default(); 5];
+    let certificates = [
+        ("quorum", fixture.certify(5, &[])),
+        ("batch of one", fixture.certify_at(1, 0, &plain)),
+        ("unpaired last leaf", fixture.certify_at(LEAF_COUNT, LEAF_COUNT - 1, &plain)),
+        ("largest batch", fixture.certify_at(4096, 4095, &plain)),
+        ("one of six votes refuses", fixture.certify(6, &refusals)),
+        ("compatible views", fixture.certify(5, &views)),
+    ];
+    let describe = |(name, certificate): (&str, Certificate)| {
+        let transfer_id = certificate.verify(network).unwrap();
+        let payment_files = certificate.iter_payments().map(|payment| {
+            assert_eq!(payment.verify(network), Ok(transfer_id));
+            hex::encode(CertificateFile::Payment(payment).encode())
+        });
+        let batch_id =
+            certificate.to_record().unwrap().verify(network).unwrap().tree.get_batch_id();
+        json!({
+            "name": name,
+            "transfer_id": transfer_id,
+            "batch_id": batch_id,
+            "payment_files": payment_files.collect::<Vec<_>>(),
+            "json": schema::Certificate::new(network, &certificate),
+            "file": hex::encode(CertificateFile::Transfer(certificate).encode()),
+        })
+    };
+    certificates.map(describe).into()
+}
+
+fn list_invalid(fixture: &Fixture) -> Vec<Value> {
+    let network = &fixture.test.network;
+    let mut other = create_network();
+    other.network =
+        Network::new(NetworkFile { epoch: 1, ..network.get_file().clone() }).unwrap().into();
+    let other_transfer = sign_outputs(&fixture.test, 4, &[(1, b"")]).transfer;
+    let certificates = [
+        ("four votes", fixture.certify(4, &[])),
+        ("one of five votes refuses", fixture.certify(5, &[build_ballot(&[INDEX], &[])])),
+        ("refusal beyond the leaf count", fixture.certify(6, &[build_ballot(&[LEAF_COUNT], &[])])),
+        ("superseded vote", fixture.certify(6, &[build_ballot(&[], &[(1, 1)])])),
+        ("another epoch", Fixture::new(other).certify(5, &[])),
+        ("repeated signer", fixture.change_votes(|votes| votes[4] = votes[3].clone())),
+        ("descending signers", fixture.change_votes(|votes| votes.swap(0, 1))),
+        ("unknown signer", fixture.change_votes(|votes| votes[4].signer = ValidatorIndex(7))),
+        ("changed signature", fixture.change_votes(|votes| votes[2].signature[40] ^= 1)),
+        ("changed ballot", fixture.change_votes(|votes| votes[2].body.log_position += 1)),
+        (
+            "forged vote beside a quorum",
+            fixture.change_votes(|votes| {
+                votes.push(Vote { signer: ValidatorIndex(5), ..votes[4].clone() });
+            }),
+        ),
+        ("another transfer", fixture.change_certificate(|c| c.transfer = other_transfer)),
+        ("another index", fixture.change_certificate(|c| c.proof.index += 1)),
+        ("index beyond the leaf count", fixture.change_certificate(|c| c.proof.index += 16)),
+        ("another leaf count", fixture.change_certificate(|c| c.proof.leaf_count += 1)),
+        ("leaf count of zero", fixture.change_certificate(|c| c.proof.leaf_count = 0)),
+        (
+            "index beyond the batch limit",
+            fixture.certify_at(4097, 4096, &[(); 5].map(|()| Ballot::default())),
+        ),
+        ("short path", fixture.change_certificate(|c| c.proof.path.truncate(3))),
+        ("long path", fixture.change_certificate(|c| c.proof.path.push([0; 32]))),
+    ];
+    let payments = [
+        ("changed amount", fixture.change_payment(|p| p.output.amount = Amount(12_500_001))),
+        ("changed memo", fixture.change_payment(|p| p.output.memo = Memo::default())),
+        ("changed recipient", fixture.change_payment(|p| p.output.recipient.0[0] ^= 1)),
+        ("another output index", fixture.change_payment(|p| p.output_index = 1)),
+        ("output index beyond the count", fixture.change_payment(|p| p.output_index = 4)),
+        ("another output count", fixture.change_payment(|p| p.header.output_count = 4)),
+    ];
+    let files = certificates.map(|(name, c)| (name, CertificateFile::Transfer(c)));
+    let describe = |(name, file): (&str, CertificateFile)| {
+        let bytes = file.encode();
+        assert!(CertificateFile::decode(&bytes).unwrap().verify(network).is_err(), "{name}");
+        json!({ "name": name, "file": hex::encode(bytes) })
+    };
+    files.into_iter().chain(payments).map(describe).collect()
+}
+
+fn list_malformed(fixture: &Fixture) -> Vec<Value> {
+    let file = hex::encode(CertificateFile::Transfer(fixture.certify(5, &[])).encode());
+    let ballot = hex::encode(codec::encode(&build_ballot(&[], &[])));
+    let numbers = &ballot[2..ballot.len() - 2];
+    let replace_ballot =
+        |refused: &str, view: &str| file.replacen(&ballot, &format!("{refused}{numbers}{view}"), 1);
+    let files = [
+        ("another magic", file.replacen("51504346", "51504347", 1)),
+        ("another version", file.replacen("5150434601", "5150434602", 1)),
+        ("unknown variant", file.replacen("515043460100", "515043460102", 1)),
+        ("truncated", file[..file.len() - 2].into()),
+        ("trailing byte", format!("{file}00")),
+        ("empty run", replace_ballot("010100", "00")),
+        ("adjacent runs", replace_ballot("0200010001", "00")),
+        ("run beyond the batch limit", replace_ballot("01802001", "00")),
+        ("view entry of zero", replace_ballot("00", "010100000000")),
+        ("repeated view entry", replace_ballot("00", "0201010000000101000000")),
+    ];
+    let describe = |(name, file): (&str, String)| {
+        assert!(CertificateFile::decode(&hex::decode(&file).unwrap()).is_err(), "{name}");
+        json!({ "name": name, "file": file })
+    };
+    files.map(describe).into()
+}
+
+#[test]
+fn certificate_vectors_are_unchanged() {
+    let fixture = Fixture::new(create_network());
+    let vectors = json!({
+        "valid": list_valid(&fixture),
+        "invalid": list_invalid(&fixture),
+        "malformed": list_malformed(&fixture),
+    });
+    check_file("certificates", vectors);
+}

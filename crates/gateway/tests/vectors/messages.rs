@@ -1,0 +1,188 @@
+//! One example of each message of the validator protocol and of the gateway stream protocol.
+
+use std::fmt::Debug;
+
+use borsh::BorshSerialize;
+use quorumpay_client::{
+    Failure, Operation, Outcome, PendingReason, Refusal, Reply, SlotReport,
+    stream::{FinalTransfers, GatewayMessage},
+};
+use quorumpay_protocol::{
+    AccountState, Amount, Batch, BatchCertificate, BatchId, Certificate, EquivocationProof,
+    Incarnation, IndexSet, RecordId, Signed, SignedTransfer, ValidatorIndex,
+    message::{
+        ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
+        Rejection, Request, Response, SlotStatus, Status, VoteReply,
+    },
+    recovery::{
+        ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
+        ReportStep,
+    },
+};
+use serde_json::{Value, json};
+
+use crate::{check_file, create_network, encode_hex};
+
+const ID: u64 = 7;
+const SIGNER: ValidatorIndex = ValidatorIndex(2);
+const CHALLENGE: Challenge = Challenge { subject: SIGNER, nonce: [3; 16] };
+const STATE: AccountState =
+    AccountState { balance: Amount(300), next_sequence: 1, credit_count: 2 };
+
+/// Returns a statement with a placeholder signature: these vectors cover only the encoding.
+fn wrap_statement<T>(body: T) -> Signed<T> {
+    Signed { signer: SIGNER, body, signature: [9; 64] }
+}
+
+/// Labels `message` with the leading variant names of `value`.
+fn describe_message(value: &impl Debug, message: &impl BorshSerialize) -> Value {
+    let text = format!("{value:?}");
+    let name = text.split([' ', '[', ')']).next().unwrap().trim_end_matches('(').replace('(', ".");
+    json!({ "name": name, "encoding": encode_hex(message) })
+}
+
+fn describe_envelope(body: impl Debug + BorshSerialize) -> Value {
+    describe_message(&body, &Envelope { id: ID, body: &body })
+}
+
+fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Request> {
+    let (slot, votes) = (*signed.transfer.get_slot(), certificate.proof.votes.clone());
+    let announcements = vec![wrap_statement(Incarnation(1))];
+    let ids = vec![RecordId([5; 32])];
+    vec![
+        Request::Vote(Batch { transfers: vec![signed.clone()] }.into()),
+        Request::Certify(BatchCertificate { batch_id: BatchId([4; 32]), votes }),
+        Request::Apply(vec![certificate.to_record().unwrap().encode()]),
+        Request::Read(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
+        Request::QuerySlots(vec![slot]),
+        Request::GetCertificate(slot),
+        Request::SubmitProofs(vec![EquivocationProof([signed.clone(), signed.clone()])]),
+        Request::ListRecords { start: 1, limit: 2 },
+        Request::FetchRecords(vec![1, 2]),
+        Request::ListLocks { cursor: 1 },
+        Request::Announce(announcements.clone()),
+        Request::Attest(CHALLENGE),
+        Request::Report { challenge: CHALLENGE, announcements, start: 1 },
+        Request::Recover(RecoveryInput::Poll),
+        Request::Recover(RecoveryInput::Chain { reporter: SIGNER, start: 1, ids }),
+        Request::GetStatus,
+        Request::Audit { start: 1, seed: 2, bucket: Some(3) },
+    ]
+}
+
+fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Response> {
+    use {ApplyResult::*, RefusalReason as Reason, Rejection::*};
+    let (slot, vote) = (*signed.transfer.get_slot(), certificate.proof.votes[0].clone());
+    let (id, announcements) = (RecordId([5; 32]), vec![wrap_statement(Incarnation(1))]);
+    let mut archive = ArchiveCursor::default();
+    archive.advance(&BatchId([4; 32]).compute_record_id(&IndexSet::from_iter([0, 2, 3])));
+    let reasons =
+        vec![Reason::Applied, Reason::SequenceGap, Reason::InsufficientFunds, Reason::Conflict];
+    let open = SlotStatus::Open { lock: Some(signed.clone().into()), proof: None };
+    let attestation = Attestation {
+        phase: Phase::Recovering,
+        latest_vote: Some((BatchId([4; 32]), vote.clone())),
+        latest_announcement: None,
+    };
+    let locks = vec![signed.clone()];
+    let page = ReportPage { start: 1, next: Some(2), announcements: vec![], locks, archive };
+    let chain_step = ReportStep::Chain { start: 1, end: 2, missing: IndexSet::from_iter([0]) };
+    let steps = vec![(ValidatorIndex(0), ReportStep::Page { start: 1 }), (SIGNER, chain_step)];
+    let rejections =
+        [Overloaded, NotActive, DiskFull, InvalidSignature, UnknownBatch, Unauthorized, Unreadable];
+    let others = [
+        Response::Done,
+        Response::Vote(VoteReply { vote, reasons, announcements: announcements.clone() }),
+        Response::Applied(vec![Applied(id), Deferred(id), Declined, Invalid, Duplicate(id)]),
+        Response::Read(wrap_statement(ReadReply { accounts: vec![STATE] })),
+        Response::Slots(vec![SlotStatus::Applied, SlotStatus::SequenceGap, open]),
+        Response::Certificate(Some(certificate.clone().into())),
+        Response::RecordIds(RecordIds { start: archive, ids: vec![id], record_count: 2 }),
+        Response::Records(vec![certificate.to_record().unwrap().encode()]),
+        Response::Locks { slots: vec![slot], cursor: 1 },
+        Response::Attestation(wrap_statement(attestation).into()),
+        Response::Report(wrap_statement(page)),
+        Response::Task(RecoveryTask::Idle),
+        Response::Task(RecoveryTask::Attest { challenge: CHALLENGE, missing: vec![SIGNER] }),
+        Response::Task(RecoveryTask::Report { challenge: CHALLENGE, announcements, steps }),
+        Response::Status(Status {
+            phase: Phase::Active,
+            incarnation: Incarnation(1),
+            is_disk_full: false,
+            account_count: 2,
+            record_count: 3,
+            applied_count: 4,
+            deferred_count: 5,
+            lock_count: 6,
+            proof_count: 7,
+        }),
+        Response::Audit(AuditPage {
+            next: None,
+            applied_count: 1,
+            balance_sum: Amount(2),
+            checksums: [3; 256].into(),
+            accounts: vec![(slot.sender, STATE)],
+        }),
+    ];
+    rejections.map(Response::Rejected).into_iter().chain(others).collect()
+}
+
+fn list_replies(
+    signed: &SignedTransfer,
+    certificate: &Certificate,
+) -> Vec<Reply<Box<Certificate>>> {
+    use {Failure as F, PendingReason::*};
+    let outcomes = [
+        Outcome::Superseded(certificate.clone().into()),
+        Outcome::Invalid,
+        Outcome::Refused(Refusal::InsufficientFunds),
+        Outcome::Refused(Refusal::Equivocation(signed.clone().into())),
+        Outcome::Overloaded,
+    ];
+    let pending = [NoQuorum, SequenceGap, AlreadyApplied, Unreachable].map(Outcome::Pending);
+    let failures =
+        [F::Overloaded, F::NoQuorum, F::SequenceNotReached, F::InvalidCertificate, F::Unreachable];
+    let transfers = vec![signed.clone()];
+    let others = [
+        Reply::Spendable,
+        Reply::Account(STATE),
+        Reply::SignedAccounts(vec![wrap_statement(ReadReply { accounts: vec![STATE] })]),
+        Reply::Slot(SlotReport { reply_count: 7, applied_count: 1, gap_count: 2, transfers }),
+        Reply::Acknowledged,
+    ];
+    let outcomes = outcomes.into_iter().chain(pending).map(Reply::Outcome);
+    outcomes.chain(others).chain(failures.map(Reply::Failed)).collect()
+}
+
+#[test]
+fn message_vectors_are_unchanged() {
+    let test = create_network();
+    let signed = test.sign_transfer(0, 1, &[(1, 300)]);
+    let (certificate, slot) = (test.certify_transfer(&signed), *signed.transfer.get_slot());
+    let operations = [
+        Operation::Submit { transfer: signed.clone(), notify_spendable: true },
+        Operation::Read { address: slot.sender, min_sequence: 1 },
+        Operation::ReadSigned { address: slot.sender, sequence: 1, nonce: [3; 16] },
+        Operation::QuerySlot(slot),
+        Operation::SubmitCertificate(certificate.clone().into()),
+    ];
+    let finals = GatewayMessage::Final(FinalTransfers {
+        tags: vec![ID],
+        leaf_count: 2,
+        indexes: IndexSet::from_iter([1]),
+        cover: vec![[6; 32]],
+        votes: certificate.proof.votes.clone(),
+    });
+    let replies = list_replies(&signed, &certificate).into_iter().map(|reply| {
+        describe_message(&reply, &GatewayMessage::Reply { tag: ID, reply: reply.clone() })
+    });
+    let requests = list_requests(&signed, &certificate).into_iter().map(describe_envelope);
+    let responses = list_responses(&signed, &certificate).into_iter().map(describe_envelope);
+    let vectors = json!({
+        "validator_requests": requests.collect::<Value>(),
+        "validator_responses": responses.collect::<Value>(),
+        "gateway_operations": operations.map(|operation| describe_message(&operation, &(ID, &operation))),
+        "gateway_messages": replies.chain([describe_message(&finals, &finals)]).collect::<Value>(),
+    });
+    check_file("messages", vectors);
+}
