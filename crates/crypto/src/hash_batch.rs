@@ -17,7 +17,11 @@ pub(crate) const INITIAL_STATE: [u32; 8] = [
 pub(crate) type Block = [u8; 64];
 
 /// One pass over sixteen lanes costs about as much as this many messages with the SHA extensions.
-const MIN_SIMD_MESSAGES: usize = 6;
+#[cfg(target_arch = "x86_64")]
+const MIN_SIMD_MESSAGES: usize = 10;
+
+/// Fewer messages than this do not repay the allocation of the queues.
+const MIN_QUEUED_MESSAGES: usize = 6;
 
 /// Padding adds the byte `0x80` and the 8-byte message length.
 const MIN_PADDING_BYTES: usize = 9;
@@ -58,7 +62,7 @@ impl HashBatch {
         let length: usize = parts.iter().map(|part| part.len()).sum();
         let block_count = (length + MIN_PADDING_BYTES).div_ceil(size_of::<Block>());
         // The capacity bounds the message count so far, so a small batch never allocates queues.
-        if block_count > 2 || self.digests.capacity() < MIN_SIMD_MESSAGES {
+        if block_count > 2 || self.digests.capacity() < MIN_QUEUED_MESSAGES {
             return self.digests.push(sha256(parts));
         }
         let (one_block_queue, two_block_queue) = &mut **self.queues.get_or_insert_default();
