@@ -15,11 +15,13 @@ use crate::{
     deferred::DeferredPosition,
     log::{FORMAT_VERSION, LogEntry, RecordHeader},
     resolve::ResolvedTransfer,
+    table::PREFETCH_GROUP_LENGTH,
 };
 
-/// A missed batch blocks less than one transfer of a later batch on average. More than this many
-/// show a long gap, across which partial application would split every batch into small records.
-const MAX_BLOCKED_LIVE_TRANSFERS: usize = 16;
+/// A missed batch blocks less than one transfer of a later batch on average. More than this many in
+/// a sample show a long gap, across which partial application would split every batch.
+const MAX_BLOCKED_SAMPLES: usize = 8;
+const SAMPLE_LENGTH: usize = 2 * PREFETCH_GROUP_LENGTH;
 
 /// Where a record comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +45,6 @@ impl Ledger {
         certified: &IndexSet,
         votes: &Arc<[Vote]>,
     ) -> ApplyResult {
-        self.accounts.prefetch(resolution.iter_accounts());
         let transfers = resolution.attach(proposal.iter_transfers());
         let leaves: Vec<Leaf> = certified.iter().map(|index| (index, transfers[index])).collect();
         self.apply_leaves(tree, votes, &leaves, RecordSource::Live)
@@ -95,8 +96,10 @@ impl Ledger {
     /// deferred until catch-up has emptied the deferred set.
     fn decide_to_decline(&mut self, leaves: &[Leaf]) -> bool {
         let is_new = |leaf: &&Leaf| self.is_blocked(leaf) && !self.is_deferred(leaf);
-        let blocked_count = leaves.iter().filter(is_new).count();
-        self.is_far_behind = blocked_count > MAX_BLOCKED_LIVE_TRANSFERS
+        let sample = leaves.iter().take(SAMPLE_LENGTH);
+        self.accounts.prefetch(sample.clone().filter_map(|(_, resolved)| resolved.sender));
+        let blocked_count = sample.filter(is_new).count();
+        self.is_far_behind = blocked_count > MAX_BLOCKED_SAMPLES
             || self.deferred.is_full()
             || (self.is_far_behind && !self.deferred.is_empty());
         self.is_far_behind && blocked_count > 0
@@ -121,7 +124,11 @@ impl Ledger {
     ) -> Vec<Leaf<'a>> {
         let (mut indexes, mut blocked) = (IndexSet::default(), Vec::new());
         let mut compact_transfers = Vec::with_capacity(24 * leaves.len());
-        for leaf @ (index, resolved) in leaves {
+        for (position, leaf @ (index, resolved)) in leaves.iter().enumerate() {
+            if position % PREFETCH_GROUP_LENGTH == 0 {
+                let group = leaves[position..].iter().take(PREFETCH_GROUP_LENGTH);
+                self.accounts.prefetch(group.flat_map(|(_, resolved)| resolved.iter_accounts()));
+            }
             match self.execute_transfer(resolved, released) {
                 Ok(()) => {
                     indexes.push(*index);
@@ -166,9 +173,7 @@ impl Ledger {
             let recipient =
                 recipient.unwrap_or_else(|| self.accounts.find_or_create(&output.recipient));
             self.save_for_snapshot(recipient);
-            let account = &mut self.accounts[recipient];
-            account.balance += output.amount.0;
-            account.credit_count += 1;
+            self.accounts[recipient].add_credit(output.amount);
             if !self.deferred.is_empty() {
                 released.extend(self.find_next_deferred(recipient));
             }

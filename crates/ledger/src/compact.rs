@@ -14,7 +14,7 @@ use quorumpay_protocol::{
 use crate::{
     LoadError,
     resolve::{Resolution, ResolvedTransfer},
-    table::{AccountIndex, AccountTable},
+    table::{Account, AccountIndex, AccountTable},
 };
 
 fn push_varint(value: u64, bytes: &mut Vec<u8>) {
@@ -44,16 +44,15 @@ pub(crate) fn expand_transfers(
     table: &AccountTable,
     bytes: &[u8],
 ) -> Result<(Vec<Transfer>, Resolution), LoadError> {
-    // The first pass only collects the indexes, so that the cache misses of the second overlap.
+    // The first pass only collects the indexes, so that their cache misses can overlap.
     let mut resolution = Resolution::default();
     let transfer_count = decode_transfers(bytes, table.len(), drop, |account| {
         resolution.0.push(account);
         Address([0; 32])
     })?;
-    table.prefetch(resolution.iter_accounts());
+    let mut addresses = table.read_many(&resolution.0, Account::get_address).into_iter();
     let mut transfers = Vec::with_capacity(transfer_count);
-    let get_address =
-        |account: Option<_>| account.map_or(Address([0; 32]), |a| table[a].get_address());
+    let get_address = |_| addresses.next().flatten().unwrap_or(Address([0; 32]));
     decode_transfers(bytes, table.len(), |transfer| transfers.push(transfer), get_address)?;
     Ok((transfers, resolution))
 }

@@ -42,8 +42,8 @@ use crate::{deferred::DeferredSet, locks::Locks, snapshot::SnapshotScan, table::
 pub enum LoadError {
     #[error(transparent)]
     Genesis(#[from] GenesisError),
-    #[error("the genesis file lists the address {0:?} twice")]
-    RepeatedGenesisAddress(Address),
+    #[error("the genesis file or the snapshot lists the address {0:?} twice")]
+    RepeatedAddress(Address),
     #[error("stored data has format version {0}, expected {expected}", expected = log::FORMAT_VERSION)]
     UnsupportedVersion(u8),
     #[error("stored data is corrupt: {0}")]
@@ -80,22 +80,15 @@ impl Ledger {
     pub fn from_genesis(network: Arc<Network>, genesis: impl Read) -> Result<Self, LoadError> {
         let summary = &network.get_file().genesis;
         let mut accounts = AccountTable::with_capacity(summary.account_count as usize);
-        let mut repeated = None;
         read_genesis(genesis, summary, |chunk| {
-            // The lookup only warms the cache for the insertions.
-            accounts.find_many(chunk.iter().map(|(address, _)| address));
-            for (address, balance) in chunk {
-                let next = AccountIndex(accounts.len());
-                let account = accounts.find_or_create(address);
-                accounts[account].balance = balance.0;
-                if account != next {
-                    repeated = Some(*address);
-                }
+            let start = accounts.len();
+            accounts.grow(start + chunk.len() as u32);
+            for (index, (address, balance)) in (start..).zip(chunk) {
+                let account = &mut accounts[AccountIndex(index)];
+                (account.address, account.balance) = (address.0, balance.0);
             }
         })?;
-        if let Some(address) = repeated {
-            return Err(LoadError::RepeatedGenesisAddress(address));
-        }
+        accounts.index_loaded_accounts().map_err(LoadError::RepeatedAddress)?;
         Ok(Self {
             network,
             accounts,

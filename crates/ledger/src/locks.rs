@@ -13,6 +13,8 @@ use quorumpay_protocol::{
     compute_transfer_ids,
 };
 
+use slab::Slab;
+
 use crate::{
     AccountIndex, ArchiveEntry, Ledger,
     log::{FORMAT_VERSION, LogEntry},
@@ -45,17 +47,18 @@ impl Proposal {
 #[derive(Clone, Debug)]
 pub struct RecentLock {
     proposal: Arc<Proposal>,
-    position: usize,
+    position: u16,
+    pub(crate) account: AccountIndex,
     locked_at: Duration,
 }
 
 impl RecentLock {
     fn get_id(&self) -> TransferId {
-        self.proposal.ids[self.position]
+        self.proposal.ids[usize::from(self.position)]
     }
 
     pub fn get_transfer(&self) -> &SignedTransfer {
-        &self.proposal.batch.transfers[self.position]
+        &self.proposal.batch.transfers[usize::from(self.position)]
     }
 }
 
@@ -90,7 +93,8 @@ pub enum TransferLocation {
 
 #[derive(Default)]
 pub(crate) struct Locks {
-    pub recent: foldhash::HashMap<AccountIndex, RecentLock>,
+    /// Each account holds its key. Freed keys are reused first, so the live entries stay cached.
+    pub recent: Slab<RecentLock>,
     pub archived: BTreeMap<AccountIndex, ArchivedSlot>,
     /// The length of the lock archive.
     pub entry_count: u64,
@@ -120,7 +124,7 @@ impl Locks {
 impl Ledger {
     #[inline]
     pub(crate) fn get_recent_lock(&self, account: AccountIndex) -> Option<&RecentLock> {
-        self.accounts[account].has_flag(Flag::HasRecentLock).then(|| &self.locks.recent[&account])
+        self.accounts[account].get_recent_lock().map(|key| &self.locks.recent[key])
     }
 
     #[inline]
@@ -146,17 +150,24 @@ impl Ledger {
         position: usize,
         now: Duration,
     ) {
-        self.accounts[account].set_flag(Flag::HasRecentLock);
-        let lock = RecentLock { proposal: proposal.clone(), position, locked_at: now };
-        self.locks.recent.insert(account, lock);
+        let lock = RecentLock {
+            proposal: proposal.clone(),
+            position: position as u16,
+            account,
+            locked_at: now,
+        };
+        self.accounts[account].replace_recent_lock(Some(self.locks.recent.insert(lock)));
+    }
+
+    #[inline]
+    fn take_recent_lock(&mut self, account: AccountIndex) -> Option<RecentLock> {
+        self.accounts[account].replace_recent_lock(None).map(|key| self.locks.recent.remove(key))
     }
 
     /// Forgets everything about the slot of `account` that is being applied.
     #[inline]
     pub(crate) fn release_slot(&mut self, account: AccountIndex) {
-        if self.accounts[account].take_flag(Flag::HasRecentLock) {
-            self.locks.recent.remove(&account);
-        }
+        self.take_recent_lock(account);
         if self.accounts[account].take_flag(Flag::HasArchivedSlot) {
             self.locks.set_archived(account, None);
         }
@@ -167,7 +178,7 @@ impl Ledger {
     pub fn archive_old_locks(&mut self, now: Duration) -> bool {
         let old =
             self.locks.recent.iter().filter(|(_, lock)| lock.locked_at + MAX_RECENT_AGE <= now);
-        let mut old: Vec<_> = old.map(|(account, lock)| (lock.locked_at, *account)).collect();
+        let mut old: Vec<_> = old.map(|(_, lock)| (lock.locked_at, lock.account)).collect();
         let has_more = old.len() > MAX_ARCHIVED_PER_CALL;
         if has_more {
             old.select_nth_unstable(MAX_ARCHIVED_PER_CALL);
@@ -175,12 +186,12 @@ impl Ledger {
         }
         old.sort_unstable();
         old.into_iter().for_each(|(_, account)| self.archive_recent_lock(account));
+        self.locks.recent.shrink_to_fit();
         has_more
     }
 
     fn archive_recent_lock(&mut self, account: AccountIndex) {
-        let Some(lock) = self.locks.recent.remove(&account) else { return };
-        self.accounts[account].take_flag(Flag::HasRecentLock);
+        let Some(lock) = self.take_recent_lock(account) else { return };
         let (id, state) = (lock.get_id(), LockState::Locked(lock.get_id()));
         let entry = self.append_lock_entry(id, lock.get_transfer());
         // A slot that was archived while unlocked holds a proof, which stays as it is.

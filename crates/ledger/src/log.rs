@@ -7,7 +7,10 @@ use quorumpay_protocol::{
     Announcement, Batch, BatchId, Hash, IndexSet, Record, Signature, SignedTransfer, Vote, codec,
 };
 
-use crate::{Ledger, LoadError, Proposal, Resolution, compact};
+use crate::{
+    AccountIndex, Ledger, LoadError, Proposal, Resolution, compact, resolve::ResolvedTransfer,
+    table::PREFETCH_GROUP_LENGTH,
+};
 
 /// The first byte of each log payload, archive entry and snapshot chunk.
 pub(crate) const FORMAT_VERSION: u8 = 1;
@@ -110,11 +113,17 @@ impl Ledger {
         while !bytes.is_empty() {
             match LogEntry::deserialize(&mut bytes)? {
                 LogEntry::Lock { transfers, signatures } => {
-                    let (transfers, _) = compact::expand_transfers(&self.accounts, &transfers)?;
+                    let (transfers, resolution) =
+                        compact::expand_transfers(&self.accounts, &transfers)?;
+                    let resolved = resolution.attach(&transfers);
+                    let senders = resolved
+                        .iter()
+                        .map(|resolved| resolved.find_sender(&self.accounts))
+                        .collect();
                     let signed = transfers.into_iter().zip(signatures);
                     let signed =
                         signed.map(|(transfer, signature)| SignedTransfer { transfer, signature });
-                    self.restore_locks(signed.collect())?;
+                    self.restore_locks(signed.collect(), senders)?;
                     self.log_position += 1;
                 }
                 LogEntry::Apply { batch_id, record } => self.replay_record(&batch_id, record)?,
@@ -133,22 +142,29 @@ impl Ledger {
         let (record, resolution) = self.expand_and_resolve_record(&payload)?;
         // The log holds the release of each deferred transfer as a step of its own.
         let mut released = Vec::new();
-        for resolved in resolution.attach(&record.transfers) {
-            self.execute_transfer(&resolved, &mut released)
+        for group in resolution.attach(&record.transfers).chunks(PREFETCH_GROUP_LENGTH) {
+            self.accounts.prefetch(group.iter().flat_map(ResolvedTransfer::iter_accounts));
+            group
+                .iter()
+                .try_for_each(|resolved| self.execute_transfer(resolved, &mut released))
                 .map_err(|_| LoadError::Inconsistent("a logged transfer does not apply"))?;
         }
         self.archive_record(batch_id, &record.indexes, &record.votes, payload);
         Ok(())
     }
 
-    /// Locks `transfers` as the log or a snapshot lists them.
+    /// Locks `transfers` as the log or a snapshot lists them. `senders` has the account of each.
     pub(crate) fn restore_locks(
         &mut self,
         transfers: Vec<SignedTransfer>,
+        senders: Vec<Option<AccountIndex>>,
     ) -> Result<(), LoadError> {
         let proposal = Proposal::new(Arc::new(Batch { transfers }), self.network.get_id());
-        let senders = proposal.iter_transfers().map(|transfer| &transfer.get_slot().sender);
-        for (position, sender) in self.accounts.find_many(senders).into_iter().enumerate() {
+        for (position, sender) in senders.iter().enumerate().take(proposal.ids.len()) {
+            if position % PREFETCH_GROUP_LENGTH == 0 {
+                let group = senders[position..].iter().take(PREFETCH_GROUP_LENGTH);
+                self.accounts.prefetch(group.flatten().copied());
+            }
             let sender = sender.ok_or(LoadError::Inconsistent("a lock has an unknown sender"))?;
             self.insert_lock(sender, &proposal, position, Duration::ZERO);
         }

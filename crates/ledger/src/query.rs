@@ -6,7 +6,7 @@ use quorumpay_protocol::{
     message::{AuditPage, compute_audit_checksum},
 };
 
-use crate::{AccountIndex, Ledger, TransferLocation, locks::LockState};
+use crate::{AccountIndex, Ledger, TransferLocation, locks::LockState, table::Account};
 
 /// Accounts in one audit page: about 0.3 ms of work, and 64 accounts per bucket on average.
 const AUDIT_PAGE_ACCOUNTS: u32 = 1 << 14;
@@ -44,10 +44,9 @@ impl Ledger {
     }
 
     pub fn read_accounts(&self, addresses: &[Address]) -> Vec<AccountState> {
-        let accounts = self.accounts.find_many(addresses).into_iter();
-        accounts
-            .map(|account| account.map(|a| self.accounts[a].get_state()).unwrap_or_default())
-            .collect()
+        let states =
+            self.accounts.read_many(&self.accounts.find_many(addresses), Account::get_state);
+        states.into_iter().map(Option::unwrap_or_default).collect()
     }
 
     /// Returns the position of the only record in which a lookup of the applied `slot` can succeed.
@@ -107,7 +106,12 @@ impl Ledger {
         limit: usize,
     ) -> (Vec<(AccountIndex, Vec<TransferLocation>)>, Option<AccountIndex>) {
         let archived = self.locks.archived.range(start..).map(|(account, _)| account);
-        let recent = self.locks.recent.keys().filter(|account| **account >= start);
+        let recent = self
+            .locks
+            .recent
+            .iter()
+            .map(|(_, lock)| &lock.account)
+            .filter(|account| **account >= start);
         let mut accounts: Vec<_> = archived.take(limit + 1).chain(recent).copied().collect();
         accounts.sort_unstable();
         accounts.dedup();

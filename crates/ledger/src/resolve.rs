@@ -43,13 +43,13 @@ impl Resolution {
         };
         transfers.into_iter().map(attach).collect()
     }
-
-    pub(crate) fn iter_accounts(&self) -> impl Iterator<Item = AccountIndex> + '_ {
-        self.0.iter().flatten().copied()
-    }
 }
 
 impl ResolvedTransfer<'_> {
+    pub fn iter_accounts(&self) -> impl Iterator<Item = AccountIndex> {
+        self.sender.into_iter().chain(self.recipients.iter().flatten().copied())
+    }
+
     #[inline]
     pub fn find_sender(&self, table: &AccountTable) -> Option<AccountIndex> {
         self.sender.or_else(|| table.find(&self.transfer.get_slot().sender))

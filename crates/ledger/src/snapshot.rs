@@ -31,7 +31,9 @@ const CHUNK_BYTES: usize = 256 << 10;
 enum SnapshotItem {
     Header(Header),
     Account(AccountRow),
-    RecentLock(Box<SignedTransfer>),
+    /// No account follows. Each later chunk repeats it.
+    EndOfAccounts,
+    RecentLock(AccountIndex, Box<SignedTransfer>),
     Deferred(Box<Record>),
 }
 
@@ -59,7 +61,7 @@ struct AccountRow {
 pub(crate) struct SnapshotScan {
     /// The accounts that the scan has yet to reach.
     remaining: std::ops::Range<u32>,
-    recent_locks: Vec<(AccountIndex, RecentLock)>,
+    recent_locks: Vec<RecentLock>,
     deferred: Vec<Arc<HashedRecord>>,
     chunk: Vec<u8>,
 }
@@ -76,11 +78,9 @@ impl Ledger {
             lock_entry_count: self.locks.entry_count,
             roster: self.roster.clone(),
         };
-        let mut recent_locks = Vec::from_iter(self.locks.recent.clone());
-        recent_locks.sort_unstable_by_key(|(account, _)| *account);
         self.snapshot = Some(SnapshotScan {
             remaining: 0..self.accounts.len(),
-            recent_locks,
+            recent_locks: self.locks.recent.iter().map(|(_, lock)| lock.clone()).collect(),
             deferred: self.deferred.iter_records().cloned().collect(),
             chunk: codec::encode(&(FORMAT_VERSION, SnapshotItem::Header(header))),
         });
@@ -100,7 +100,7 @@ impl Ledger {
     fn write_account_row(&mut self, index: AccountIndex) {
         let (account, archived_slot) = (&self.accounts[index], self.get_archived_slot(index));
         let is_genesis = u64::from(index.0) < self.network.get_file().genesis.account_count;
-        let is_unused = account.next_sequence == 0 && account.credit_count == 0;
+        let is_unused = account.next_sequence == 0 && account.get_state().credit_count == 0;
         if let Some(scan) = &mut self.snapshot
             && !(is_genesis && is_unused && archived_slot.is_none())
         {
@@ -123,11 +123,15 @@ impl Ledger {
         }
         let mut scan = self.snapshot.take()?;
         scan.remaining.start = end;
+        if scan.remaining.is_empty() {
+            codec::encode_into(&SnapshotItem::EndOfAccounts, &mut scan.chunk);
+        }
         let mut is_complete = false;
         // Locks and deferred records follow the accounts, because loading them needs the accounts.
         while scan.remaining.is_empty() && !is_complete && scan.chunk.len() < CHUNK_BYTES {
-            if let Some((_, lock)) = scan.recent_locks.pop() {
-                let item = SnapshotItem::RecentLock(Box::new(lock.get_transfer().clone()));
+            if let Some(lock) = scan.recent_locks.pop() {
+                let item =
+                    SnapshotItem::RecentLock(lock.account, Box::new(lock.get_transfer().clone()));
                 codec::encode_into(&item, &mut scan.chunk);
             } else if let Some(hashed) = scan.deferred.pop() {
                 let item = SnapshotItem::Deferred(Box::new(hashed.record.clone()));
@@ -144,7 +148,7 @@ impl Ledger {
     /// Loads the next chunk of a snapshot into a ledger that started from the genesis.
     pub fn load_snapshot_chunk(&mut self, chunk: &[u8]) -> Result<(), LoadError> {
         let mut bytes = strip_version(chunk)?;
-        let mut locks = Vec::new();
+        let (mut locks, mut senders) = (Vec::new(), Vec::new());
         while !bytes.is_empty() {
             match SnapshotItem::deserialize(&mut bytes)? {
                 SnapshotItem::Header(header) => {
@@ -156,24 +160,26 @@ impl Ledger {
                     self.roster = header.roster;
                 }
                 SnapshotItem::Account(row) => self.load_account_row(row)?,
-                SnapshotItem::RecentLock(transfer) => locks.push(*transfer),
+                SnapshotItem::EndOfAccounts => {
+                    self.accounts.index_loaded_accounts().map_err(LoadError::RepeatedAddress)?;
+                }
+                SnapshotItem::RecentLock(sender, transfer) => {
+                    senders.push((sender.0 < self.accounts.len()).then_some(sender));
+                    locks.push(*transfer);
+                }
                 SnapshotItem::Deferred(record) => self.restore_deferred(*record)?,
             }
         }
-        self.restore_locks(locks)
+        self.restore_locks(locks, senders)
     }
 
     fn load_account_row(&mut self, row: AccountRow) -> Result<(), LoadError> {
         if row.index.0 >= self.accounts.len() {
             return Err(LoadError::Inconsistent("a snapshot row is beyond the account count"));
         }
-        if let Some(address) = row.address {
-            self.accounts.set_address(row.index, &address);
-        }
         let account = &mut self.accounts[row.index];
-        account.balance = row.state.balance.0;
-        account.next_sequence = row.state.next_sequence;
-        account.credit_count = row.state.credit_count;
+        account.address = row.address.map_or(account.address, |address| address.0);
+        account.set_state(&row.state);
         account.set_last_record(row.last_record);
         if row.archived_slot.is_some() {
             account.set_flag(Flag::HasArchivedSlot);

@@ -10,7 +10,7 @@ use quorumpay_protocol::{Batch, IndexSet, SignedTransfer, message::RefusalReason
 
 use crate::{
     AccountIndex, Ledger, Proposal, Resolution, compact, locks::LockState, log::LogEntry,
-    resolve::ResolvedTransfer,
+    resolve::ResolvedTransfer, table::PREFETCH_GROUP_LENGTH,
 };
 
 /// The result of the first pass over a batch.
@@ -49,8 +49,11 @@ impl Ledger {
     pub fn screen_batch(&self, batch: &Batch) -> Screening {
         let transfers = batch.transfers.iter().map(|signed| &signed.transfer);
         let resolution = Resolution::new(&self.accounts, transfers.clone());
-        let resolved = resolution.attach(transfers);
-        let refusals = resolved.iter().map(|resolved| self.check_debit(resolved).err()).collect();
+        let mut refusals = Vec::with_capacity(batch.transfers.len());
+        for group in resolution.attach(transfers).chunks(PREFETCH_GROUP_LENGTH) {
+            self.accounts.prefetch(group.iter().filter_map(|resolved| resolved.sender));
+            refusals.extend(group.iter().map(|resolved| self.check_debit(resolved).err()));
+        }
         Screening { resolution, refusals }
     }
 
@@ -63,12 +66,15 @@ impl Ledger {
         now: Duration,
     ) -> (IndexSet, Vec<RefusalReason>) {
         let transfers = screening.resolution.attach(proposal.iter_transfers());
-        self.accounts.prefetch(transfers.iter().filter_map(|resolved| resolved.sender));
         let (mut refused, mut reasons) = (IndexSet::default(), Vec::new());
         let mut compact_transfers = Vec::with_capacity(24 * transfers.len());
         let mut signatures = Vec::with_capacity(transfers.len());
         let mut conflicts = Vec::new();
         for (index, resolved) in transfers.iter().enumerate() {
+            if index % PREFETCH_GROUP_LENGTH == 0 {
+                let group = transfers[index..].iter().take(PREFETCH_GROUP_LENGTH);
+                self.accounts.prefetch(group.filter_map(|resolved| resolved.sender));
+            }
             let signed = &proposal.batch.transfers[index];
             let sender = screening.refusals[index].map_or_else(|| self.check_debit(resolved), Err);
             let reason = match sender.map(|sender| (sender, self.get_lock_state(sender))) {

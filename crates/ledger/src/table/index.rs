@@ -66,8 +66,11 @@ impl HashIndex {
     }
 
     #[inline]
-    pub fn prefetch(&self, hash: u32) {
-        prefetch(&self.shards[self.find_shard(hash)].slots[hash as usize % SLOT_COUNT]);
+    pub fn prefetch(&self, hashes: impl Iterator<Item = u32>) {
+        prefetch(
+            hashes
+                .map(|hash| &self.shards[self.find_shard(hash)].slots[hash as usize % SLOT_COUNT]),
+        );
     }
 
     /// Iterates over the accounts that were inserted with `hash`.

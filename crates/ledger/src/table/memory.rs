@@ -7,6 +7,7 @@ use std::{
 
 use bytemuck::Pod;
 use memmap2::MmapMut;
+use smallvec::SmallVec;
 
 /// One transparent huge page. With small pages, nearly every access would also miss the TLB.
 pub const BLOCK_BYTES: usize = 2 << 20;
@@ -48,16 +49,22 @@ impl<T: Pod> DerefMut for Block<T> {
     }
 }
 
-/// Starts to load the cache line of `item`, so that many cache misses overlap.
+/// The most items to prefetch before they are used. Under a hypervisor, the TLB often holds only
+/// 4 KiB entries, and those of a larger group would be evicted before their use.
+pub const PREFETCH_GROUP_LENGTH: usize = 128;
+
+/// Loads the cache lines of `items` together, so that their misses overlap.
+///
+/// A prefetch that misses the TLB stays in the reorder buffer, so the misses overlap only if hardly
+/// any instructions lie between them. That is why the addresses are computed first.
 #[inline]
 #[allow(unsafe_code)]
-pub fn prefetch<T>(item: &T) {
+pub fn prefetch<'a, T: 'a>(items: impl IntoIterator<Item = &'a T>) {
+    let items: SmallVec<[&T; 2 * PREFETCH_GROUP_LENGTH]> = items.into_iter().collect();
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has SSE, and a prefetch has no effect on program state.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(item).cast());
+    for item in items.iter() {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 processor has SSE, and a prefetch has no effect on program state.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(*item).cast()) };
     }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = item;
 }

@@ -1,5 +1,6 @@
 //! The account table: one cache line per account in creation order, and a hash index over it.
 
+mod account;
 mod index;
 mod memory;
 
@@ -9,19 +10,22 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytemuck::{Pod, Zeroable};
 use quorumpay_protocol::{
-    AccountState, Address, Amount,
+    Address,
     codec::{read_varint, write_varint},
 };
 
+pub use self::{
+    account::{Account, Flag},
+    memory::PREFETCH_GROUP_LENGTH,
+};
 use self::{
     index::HashIndex,
     memory::{Block, prefetch},
 };
 
-/// Lookups in flight: enough to saturate the memory system, and few enough to stay in the cache.
-const LOOKUP_GROUP_LENGTH: usize = 256;
+/// Accounts that are indexed in one pass over the shards, which takes 32 MB of scratch memory.
+const BULK_INDEX_LENGTH: usize = 4 << 20;
 /// Below this, huge pages would cost more memory and zeroing than they save in TLB misses.
 const MIN_HUGE_PAGE_ACCOUNTS: usize = 1 << 15;
 
@@ -33,66 +37,11 @@ pub struct AccountIndex(
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")] pub u32,
 );
 
-/// Properties of an account that would otherwise cost a lookup in another structure.
-#[derive(Clone, Copy)]
-pub enum Flag {
-    HasRecentLock = 1,
-    HasArchivedSlot = 2,
-    /// The snapshot in progress already holds the account, ahead of its scan.
-    IsSaved = 4,
-}
-
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-pub struct Account {
-    address: [u8; 32],
-    pub balance: u64,
-    pub next_sequence: u64,
-    pub credit_count: u64,
-    /// The [`Flag`] bits in the low byte, and the last record's position above them.
-    packed: u64,
-}
-
-impl Account {
-    pub fn get_address(&self) -> Address {
-        Address(self.address)
-    }
-
-    pub fn get_state(&self) -> AccountState {
-        let Self { balance, next_sequence, credit_count, .. } = *self;
-        AccountState { balance: Amount(balance), next_sequence, credit_count }
-    }
-
-    /// Returns the archive position of the record with the account's last debit, if it has one.
-    pub fn get_last_record(&self) -> u64 {
-        self.packed >> 8
-    }
-
-    pub fn set_last_record(&mut self, position: u64) {
-        self.packed = position << 8 | self.packed & 0xff;
-    }
-
-    pub fn has_flag(&self, flag: Flag) -> bool {
-        self.packed & flag as u64 != 0
-    }
-
-    pub fn set_flag(&mut self, flag: Flag) {
-        self.packed |= flag as u64;
-    }
-
-    /// Clears `flag`, and returns whether it was set.
-    pub fn take_flag(&mut self, flag: Flag) -> bool {
-        let was_set = self.has_flag(flag);
-        if was_set {
-            self.packed &= !(flag as u64);
-        }
-        was_set
-    }
-}
-
 pub struct AccountTable {
     blocks: Vec<Block<Account>>,
     length: u32,
+    /// The accounts from here on are being loaded, and are not in `index` yet.
+    indexed_length: u32,
     index: HashIndex,
     /// Secret, because senders choose recipient addresses. No output depends on it.
     hasher: foldhash::quality::RandomState,
@@ -103,7 +52,14 @@ impl AccountTable {
     pub fn with_capacity(capacity: usize) -> Self {
         let is_huge = capacity >= MIN_HUGE_PAGE_ACCOUNTS;
         let index = HashIndex::with_capacity(capacity, is_huge);
-        Self { blocks: Vec::new(), length: 0, index, hasher: Default::default(), is_huge }
+        Self {
+            blocks: Vec::new(),
+            length: 0,
+            indexed_length: 0,
+            index,
+            hasher: Default::default(),
+            is_huge,
+        }
     }
 
     pub fn len(&self) -> u32 {
@@ -132,41 +88,56 @@ impl AccountTable {
     ) -> Vec<Option<AccountIndex>> {
         let mut addresses = addresses.into_iter();
         let mut accounts = Vec::with_capacity(addresses.size_hint().0);
-        let mut group = Vec::new();
+        let mut group = Vec::with_capacity(PREFETCH_GROUP_LENGTH);
         loop {
-            group.clear();
-            for address in addresses.by_ref().take(LOOKUP_GROUP_LENGTH) {
-                let hash = self.hash_address(address);
-                self.index.prefetch(hash);
-                group.push((hash, address));
-            }
+            let next = addresses.by_ref().take(PREFETCH_GROUP_LENGTH);
+            group.extend(next.map(|address| (self.hash_address(address), address)));
             if group.is_empty() {
                 return accounts;
             }
+            self.index.prefetch(group.iter().map(|(hash, _)| *hash));
             self.prefetch(
                 group.iter().filter_map(|(hash, _)| self.index.iter_candidates(*hash).next()),
             );
-            accounts.extend(group.iter().map(|(hash, address)| self.find_hashed(*hash, address)));
+            accounts.extend(group.drain(..).map(|(hash, address)| self.find_hashed(hash, address)));
         }
     }
 
-    /// Starts to load `accounts`, each of which is in the table.
+    /// Loads a group of `accounts` into the cache. See [`PREFETCH_GROUP_LENGTH`].
     #[inline]
     pub fn prefetch(&self, accounts: impl IntoIterator<Item = AccountIndex>) {
-        accounts.into_iter().for_each(|account| prefetch(&self[account]));
+        prefetch(accounts.into_iter().map(|account| &self[account]));
+    }
+
+    /// Returns `read` of each of `accounts` that exists.
+    pub fn read_many<T>(
+        &self,
+        accounts: &[Option<AccountIndex>],
+        read: impl Fn(&Account) -> T,
+    ) -> Vec<Option<T>> {
+        let mut values = Vec::with_capacity(accounts.len());
+        for group in accounts.chunks(PREFETCH_GROUP_LENGTH) {
+            self.prefetch(group.iter().flatten().copied());
+            values.extend(group.iter().map(|account| account.map(|account| read(&self[account]))));
+        }
+        values
     }
 
     /// Returns the account of `address`, which it creates with an empty state if needed.
     pub fn find_or_create(&mut self, address: &Address) -> AccountIndex {
-        self.find(address).unwrap_or_else(|| {
+        let hash = self.hash_address(address);
+        self.find_hashed(hash, address).unwrap_or_else(|| {
             let account = AccountIndex(self.length);
             self.grow(self.length + 1);
-            self.set_address(account, address);
+            self[account].address = address.0;
+            self.index.insert(hash, account);
+            self.indexed_length = self.length;
             account
         })
     }
 
-    /// Appends accounts without an address, up to a total of `length`.
+    /// Appends accounts up to a total of `length`. A loader then sets the address of each, and calls
+    /// [`Self::index_loaded_accounts`].
     pub fn grow(&mut self, length: u32) {
         while self.blocks.len() * Block::<Account>::LENGTH < length as usize {
             self.blocks.push(Block::new(self.is_huge || !self.blocks.is_empty()));
@@ -174,10 +145,31 @@ impl AccountTable {
         self.length = self.length.max(length);
     }
 
-    /// Gives `address`, which is not in the table, to an account that [`Self::grow`] appended.
-    pub fn set_address(&mut self, account: AccountIndex, address: &Address) {
-        self[account].address = address.0;
-        self.index.insert(self.hash_address(address), account);
+    /// Makes the loaded accounts findable, or returns an address that occurs twice. It inserts them
+    /// grouped by shard, which is several times faster than in random order.
+    pub fn index_loaded_accounts(&mut self) -> Result<(), Address> {
+        let mut groups = vec![Vec::new(); 256];
+        while self.indexed_length < self.length {
+            for account in
+                (self.indexed_length..self.length).take(BULK_INDEX_LENGTH).map(AccountIndex)
+            {
+                let hash = self.hash_address(&self[account].get_address());
+                groups[hash as usize >> 24].push((hash, account));
+                self.indexed_length += 1;
+            }
+            for entries in groups.iter().flat_map(|group| group.chunks(PREFETCH_GROUP_LENGTH)) {
+                self.index.prefetch(entries.iter().map(|(hash, _)| *hash));
+                for &(hash, account) in entries {
+                    let is_repeated = |other| self[other].address == self[account].address;
+                    if self.index.iter_candidates(hash).any(is_repeated) {
+                        return Err(self[account].get_address());
+                    }
+                    self.index.insert(hash, account);
+                }
+            }
+            groups.iter_mut().for_each(Vec::clear);
+        }
+        Ok(())
     }
 }
 
