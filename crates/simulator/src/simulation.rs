@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumpay_protocol::{
     codec,
-    message::{Envelope, Request},
+    message::{Envelope, Rejection, Request, Response},
     recovery::Phase,
 };
 use quorumpay_validator::{Client, Role};
@@ -196,11 +196,10 @@ impl Simulation {
         client: Client,
         request: Envelope<Request>,
     ) -> Checked {
-        if self.attacks.iter().any(|attack| attack.is_blocking(validator, &request.body)) {
-            return Ok(());
-        }
         let scenario = &self.environment.scenario;
-        let verdict = if scenario.is_honest(validator) || client.role == Role::Relay {
+let verdict = if self.attacks.iter().any(|attack| attack.is_blocking(validator, &request.body)) {
+Verdict::Respond(Response::Rejected(Rejection::Overloaded))
+} else if scenario.is_honest(validator) || client.role == Role::Relay {
             Verdict::Forward
         } else {
             let is_faulty =

@@ -92,17 +92,22 @@ impl Builder<'_> {
     }
 
     /// Makes one voter for A abstain, and then lets a second one recover from that abstention and
-    /// from the voters for B alone. A decoy proof may have taken the slot's place for evidence first.
+    /// from the voters for B alone. The slot's stored proof may be a decoy of two overdrafts.
     fn hide_conflict(&mut self) {
         let (mut transfers, honest) = (self.add_equivocation(), self.shuffle_honest());
         let (voters, others) = honest.split_at(self.environment.scenario.get_honest_quorum());
         if self.get_random().random() {
             transfers = [OVERDRAFT_AMOUNT; 2].map(|amount| self.sign_transfer(0, 0, amount));
         }
-        self.submit_proof(transfers, &honest);
+        self.submit_proof(transfers.clone(), &honest);
         self.request_votes(A, voters);
         self.request_votes(B, others);
-        self.wipe_and_recover(voters[0]);
+        self.push_step(Step::RestrictReports { subject: voters[0], reporters: Vec::new() });
+        self.push_step(Step::Inject(Fault::Damage(voters[0], Damage::WipeData)));
+        self.push_step(Step::Sleep(Duration::from_millis(500)));
+        self.submit_proof(transfers, &voters[..1]);
+        self.push_step(Step::RestrictReports { subject: voters[0], reporters: honest.clone() });
+        self.push_step(Step::WaitUntilRecovered(voters[0]));
         self.push_step(Step::RestrictReports {
             subject: voters[1],
             reporters: [&voters[..1], others].concat(),
@@ -128,8 +133,7 @@ impl Builder<'_> {
         self.push_step(Step::RestrictReports { subject: first, reporters: Vec::new() });
         self.wipe_and_recover(second);
         self.push_step(Step::RestrictReports { subject: first, reporters: reporters.to_vec() });
-        // The relay asks again only after its blocked requests have timed out.
-        self.push_step(Step::Sleep(Duration::from_secs(2)));
+        
         self.push_step(Step::WaitUntilRecovered(first));
         self.request_votes(A, &[&[second], uninformed].concat());
         self.request_votes(B, &[&[first], reporters].concat());

@@ -5,7 +5,7 @@
 
 use foldhash::HashMap;
 use quorumpay_ledger::Ledger;
-use quorumpay_protocol::{AccountState, Address, Amount, Hash, Transfer};
+use quorumpay_protocol::{AccountState, Address, Amount, Hash, Slot, Transfer};
 
 use super::{Checked, require};
 use crate::scenario::Scenario;
@@ -142,7 +142,11 @@ impl History {
         )
     }
 
-    pub fn get_maxima(&self, address: &Address) -> AccountState {
+    pub fn is_applied(&self, slot: &Slot) -> bool {
+self.get_account(self.durable, &slot.sender).next_sequence > slot.sequence
+}
+
+pub fn get_maxima(&self, address: &Address) -> AccountState {
         self.maxima[self.account_indexes[address]]
     }
 

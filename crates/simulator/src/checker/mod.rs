@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use quorumpay_ledger::{Ledger, SlotLocation};
 use quorumpay_protocol::{
     AccountState, Address, Batch, Memo, Network, Signature, SignedTransfer, Slot, Transfer,
-    TransferId, Vote, message::ReadRequest,
+    TransferId, Vote, message::ReadRequest, Signed, ValidatorIndex, View, recovery::ReportPage,
 };
 
 pub use self::history::StateId;
@@ -26,6 +26,8 @@ pub enum Invariant {
     OneVotePerSlot,
     #[error("a certificate needs compatible votes of a quorum")]
     QuorumOfVotes,
+    #[error("a report reveals each vote that the new incarnation does not fence")]
+    CompleteReports,
     #[error("only the owner's signature moves money")]
     OwnerSignature,
     #[error("debits follow the sequence and never exceed the balance, and the supply is constant")]
@@ -74,8 +76,8 @@ struct SlotState {
 struct ValidatorState {
     history: History,
     loss_count: u32,
-    /// The slots for which it has sent an accepting vote since its last disk loss.
-    accepted_slots: Vec<Slot>,
+    /// Each transfer that it has accepted since its last disk loss, with the view of the vote.
+    accepted: Vec<(Transfer, View)>,
     /// For each account, the highest sequence that it has reported since its last disk loss.
     reported_sequences: HashMap<Address, u64>,
 }
@@ -97,7 +99,7 @@ impl Checker {
         let create_state = |_| ValidatorState {
             history: History::new(scenario),
             loss_count: 0,
-            accepted_slots: Vec::new(),
+            accepted: Vec::new(),
             reported_sequences: HashMap::default(),
         };
         Self {
@@ -125,7 +127,7 @@ impl Checker {
     pub fn record_disk_loss(&mut self, validator: usize) {
         let state = &mut self.validators[validator];
         state.loss_count += 1;
-        state.accepted_slots.clear();
+        state.accepted.clear();
         state.reported_sequences.clear();
         state.history.forget_durable_state();
     }
@@ -150,7 +152,7 @@ impl Checker {
                 LedgerRules,
                 "validator {signer} accepted {id}, which was never next and funded on its disk"
             );
-            validator.accepted_slots.push(slot);
+            validator.accepted.push((signed.transfer.clone(), vote.body.view.clone()));
             state.votes.add_vote(id, vote, validator.loss_count, &mut self.coverage)?;
             state.votes.check_quorums(id, &self.is_compromised, self.honest_quorum)?;
         }
@@ -203,9 +205,10 @@ impl Checker {
 
     /// Checks that a restarted validator has every durable record, and every lock that it voted for.
     pub fn check_restart(&mut self, validator: usize, ledger: &Ledger) -> Checked {
-        let ValidatorState { history, accepted_slots, .. } = &mut self.validators[validator];
+        let ValidatorState { history, accepted, .. } = &mut self.validators[validator];
+let slots: Vec<Slot> = accepted.iter().map(|(transfer, _)| *transfer.get_slot()).collect();
         history.restore_state(validator, ledger)?;
-        for (slot, location) in accepted_slots.iter().zip(ledger.locate_slots(accepted_slots)) {
+        for (slot, location) in slots.iter().zip(ledger.locate_slots(&slots)) {
             require!(
                 matches!(
                     location,
@@ -213,6 +216,26 @@ impl Checker {
                 ),
                 OneVotePerSlot,
                 "validator {validator} restarted without its lock on {slot:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks a report of one page as it leaves an honest validator. It must reveal every pending vote
+    /// that the subject's announcement does not fence, and hold only locks that the subject can adopt.
+    pub fn check_report(&self, subject: ValidatorIndex, report: &Signed<ReportPage>) -> Checked {
+        let (reporter, ReportPage { announcements, locks, .. }) = (report.signer, &report.body);
+        let ValidatorState { history, accepted, .. } = &self.validators[usize::from(reporter)];
+        let unfunded = locks.iter().find(|lock| !history.was_spendable(&lock.transfer));
+        require!(unfunded.is_none(), CompleteReports, "validator {reporter} reported {unfunded:?}");
+        let announced = announcements.iter().find(|a| a.signer == subject).map(|a| a.body);
+        for (transfer, view) in accepted {
+            require!(
+                Some(view.get_incarnation(subject)) >= announced
+                    || history.is_applied(transfer.get_slot())
+                    || locks.iter().any(|lock| lock.transfer == *transfer),
+                CompleteReports,
+                "validator {reporter} did not report {transfer:?}"
             );
         }
         Ok(())

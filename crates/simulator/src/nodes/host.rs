@@ -52,7 +52,7 @@ struct Process {
     is_snapshot_running: bool,
     /// How many of the ledger's uncommitted records the checker has seen.
     checked_record_count: usize,
-    /// The votes and reads that were requested, by connection and request id.
+    /// The votes, reads and reports that were requested, by connection and request id.
     requests: HashMap<(ConnectionId, u64), Request>,
 }
 
@@ -218,7 +218,7 @@ impl Host {
         request: Envelope<Request>,
     ) -> Checked {
         let Some(process) = &mut self.process else { return Ok(()) };
-        if matches!(request.body, Request::Vote(_) | Request::Read(_)) {
+        if matches!(request.body, Request::Vote(_) | Request::Read(_) | Request::Report { start: 0, .. }) {
             process.requests.insert((client.connection, request.id), request.body.clone());
         }
         let frame_bytes = codec::get_encoded_length(&request);
@@ -387,9 +387,9 @@ impl Host {
                         .add(Counter::DeclinedRecords, (*result == ApplyResult::Declined).into());
                 }
             }
-            (_, Response::Report(page)) => {
-                coverage.add(Counter::ReportedLocks, page.body.locks.len() as u64)
-            }
+            (Some(Request::Report { challenge, .. }), Response::Report(page)) => {
+checker.check_report(challenge.subject, page)?;
+coverage.add(Counter::ReportedLocks, page.body.locks.len() as u64); }
             (_, Response::Task(RecoveryTask::Report { announcements, .. })) => {
                 let own = announcements
                     .iter()
