@@ -79,7 +79,7 @@ pub(crate) struct ArchivedSlot {
     pub state: LockState,
     /// The transfer that was locked.
     pub entry: Option<u64>,
-    /// Two conflicting transfers. A slot with an abstention always has them.
+    /// Two conflicting transfers. A slot with an abstention always has them, and both are funded.
     pub proof: Option<[u64; 2]>,
 }
 
@@ -228,20 +228,24 @@ impl Ledger {
         else {
             return;
         };
-        if !abstains && self.get_archived_slot(account).is_some_and(|slot| slot.proof.is_some()) {
+        // A report holds the proof of an abstention in place of the lock, and its receiver ignores
+        // unfunded transfers. So an abstention replaces an earlier proof, which anyone can submit.
+        let is_known = |slot: ArchivedSlot| match abstains {
+            true => slot.state == LockState::Abstaining,
+            false => slot.proof.is_some(),
+        };
+        if self.get_archived_slot(account).is_some_and(is_known) {
             return;
         }
         self.archive_recent_lock(account);
         let mut archived = self.get_archived_slot(account).unwrap_or_default();
-        if archived.proof.is_none() {
-            let ids =
-                compute_transfer_ids(self.network.get_id(), transfers.iter().map(|s| &s.transfer));
-            let others = ids.into_iter().zip(&transfers);
-            let others = others.filter(|(id, _)| archived.state != LockState::Locked(*id));
-            let others = others.map(|(id, transfer)| self.append_lock_entry(id, transfer));
-            let entries: Vec<u64> = archived.entry.into_iter().chain(others).take(2).collect();
-            archived.proof = entries.try_into().ok();
-        }
+        let ids =
+            compute_transfer_ids(self.network.get_id(), transfers.iter().map(|s| &s.transfer));
+        let others = ids.into_iter().zip(&transfers);
+        let others = others.filter(|(id, _)| archived.state != LockState::Locked(*id));
+        let others = others.map(|(id, transfer)| self.append_lock_entry(id, transfer));
+        let entries: Vec<u64> = archived.entry.into_iter().chain(others).take(2).collect();
+        archived.proof = entries.try_into().ok();
         if abstains {
             archived.state = LockState::Abstaining;
         }
