@@ -113,6 +113,11 @@ impl Ledger {
         self.archive
     }
 
+    /// Returns the end of the lock archive. Its entries after a snapshot may differ after a restart.
+    pub fn get_lock_archive_cursor(&self) -> ArchiveCursor {
+        self.locks.archive
+    }
+
     /// Returns the number of lock entries in the log.
     pub fn get_log_position(&self) -> u64 {
         self.log_position

@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Batch, EquivocationProof, NetworkId, SignedTransfer, Transfer, TransferId, codec,
-    compute_transfer_ids,
+    Batch, EquivocationProof, NetworkId, RecordId, SignedTransfer, Transfer, TransferId, codec,
+    compute_transfer_ids, recovery::ArchiveCursor,
 };
 
 use slab::Slab;
@@ -96,8 +96,8 @@ pub(crate) struct Locks {
     /// Each account holds its key. Freed keys are reused first, so the live entries stay cached.
     pub recent: Slab<RecentLock>,
     pub archived: BTreeMap<AccountIndex, ArchivedSlot>,
-    /// The length of the lock archive.
-    pub entry_count: u64,
+    /// The end of the lock archive, with a chain hash over the transfer ids of its entries.
+    pub archive: ArchiveCursor,
     /// The number of archived slots that are not unlocked.
     pub archived_lock_count: u64,
     pub proof_count: u64,
@@ -201,9 +201,10 @@ impl Ledger {
 
     fn append_lock_entry(&mut self, id: TransferId, transfer: &SignedTransfer) -> u64 {
         let payload = codec::encode(&(FORMAT_VERSION, transfer));
-        self.changes.locks.push(ArchiveEntry { id: id.0, chain: [0; 32], payload });
-        self.locks.entry_count += 1;
-        self.locks.entry_count - 1
+        let archive = &mut self.locks.archive;
+        archive.advance(&RecordId(id.0));
+        self.changes.locks.push(ArchiveEntry { id: id.0, chain: archive.chain.0, payload });
+        archive.record_count - 1
     }
 
     fn set_archived_slot(&mut self, account: AccountIndex, slot: ArchivedSlot) {

@@ -29,7 +29,7 @@ pub(crate) fn strip_version(bytes: &[u8]) -> Result<&[u8], LoadError> {
 pub struct ArchiveEntry {
     /// The record id, or the id of the locked transfer.
     pub id: Hash,
-    /// The chain hash up to and including this record. The lock archive has none.
+    /// The chain hash up to and including this entry.
     pub chain: Hash,
     pub payload: Vec<u8>,
 }

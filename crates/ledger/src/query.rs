@@ -27,8 +27,6 @@ pub struct Counts {
     pub deferred_transfers: u64,
     pub locks: u64,
     pub proofs: u64,
-    /// The length of the lock archive.
-    pub lock_entries: u64,
 }
 
 impl Ledger {
@@ -39,7 +37,6 @@ impl Ledger {
             deferred_transfers: self.deferred.len() as u64,
             locks: self.locks.recent.len() as u64 + self.locks.archived_lock_count,
             proofs: self.locks.proof_count,
-            lock_entries: self.locks.entry_count,
         }
     }
 

@@ -43,7 +43,7 @@ struct Header {
     applied_count: u64,
     log_position: u64,
     archive: ArchiveCursor,
-    lock_entry_count: u64,
+    lock_archive: ArchiveCursor,
     roster: Roster,
 }
 
@@ -75,7 +75,7 @@ impl Ledger {
             applied_count: self.applied_count,
             log_position: self.log_position,
             archive: self.archive,
-            lock_entry_count: self.locks.entry_count,
+            lock_archive: self.locks.archive,
             roster: self.roster.clone(),
         };
         self.snapshot = Some(SnapshotScan {
@@ -156,7 +156,7 @@ impl Ledger {
                     self.applied_count = header.applied_count;
                     self.log_position = header.log_position;
                     self.archive = header.archive;
-                    self.locks.entry_count = header.lock_entry_count;
+                    self.locks.archive = header.lock_archive;
                     self.roster = header.roster;
                 }
                 SnapshotItem::Account(row) => self.load_account_row(row)?,

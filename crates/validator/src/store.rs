@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use quorumpay_ledger::{Changes, Ledger, LoadError};
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{Network, recovery::ArchiveCursor};
 use quorumpay_storage::{
     Archive, ArchiveReader, Disk, Integrity, Log, LogConfig, LogDisks, LogPosition, StorageError,
 };
@@ -43,8 +43,8 @@ pub enum OpenError {
     Storage(#[from] StorageError),
     #[error(transparent)]
     Ledger(#[from] LoadError),
-    #[error("the record archive does not belong to the snapshot")]
-    ForeignArchive,
+    #[error("the archive {0:?} does not belong to the snapshot")]
+    ForeignArchive(&'static str),
 }
 
 impl OpenError {
@@ -52,7 +52,7 @@ impl OpenError {
     fn is_data_loss(&self) -> bool {
         match self {
             Self::Storage(error) => error.is_data_loss(),
-            Self::ForeignArchive => true,
+            Self::ForeignArchive(_) => true,
             _ => false,
         }
     }
@@ -136,14 +136,8 @@ impl Store {
                 ledger.load_snapshot_chunk(chunk)?;
             }
         }
-        let (cursor, lock_count) = (ledger.get_archive_cursor(), ledger.get_counts().lock_entries);
-        let mut records =
-            Archive::open(disks.archive.clone(), RECORD_ARCHIVE, cursor.record_count)?;
-        let mut locks = Archive::open(disks.archive.clone(), LOCK_ARCHIVE, lock_count)?;
-        let last = records.get_reader().read_index(cursor.record_count.saturating_sub(1), 1)?;
-        if last.first().is_some_and(|(_, chain)| *chain != cursor.chain.0) {
-            return Err(OpenError::ForeignArchive);
-        }
+        let mut records = open_archive(disks, RECORD_ARCHIVE, ledger.get_archive_cursor())?;
+        let mut locks = open_archive(disks, LOCK_ARCHIVE, ledger.get_lock_archive_cursor())?;
         let mut log_bytes = 0;
         while let Some(payload) = replay.read_payload()? {
             log_bytes += payload.len() as u64;
@@ -180,6 +174,20 @@ impl Store {
             archives: [&self.records, &self.locks].map(|a| (a.get_reader(), a.get_length())),
         });
         Ok(Committed { outputs: durable.into_inner(), snapshot })
+    }
+}
+
+/// Opens the archive `name` at the `end` that the snapshot has recorded.
+fn open_archive(
+    disks: &Disks,
+    name: &'static str,
+    end: ArchiveCursor,
+) -> Result<Archive, OpenError> {
+    let archive = Archive::open(disks.archive.clone(), name, end.record_count)?;
+    let last = archive.get_reader().read_index(end.record_count.saturating_sub(1), 1)?;
+    match last.first() {
+        Some((_, chain)) if *chain != end.chain.0 => Err(OpenError::ForeignArchive(name)),
+        _ => Ok(archive),
     }
 }
 

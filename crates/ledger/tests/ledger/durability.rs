@@ -31,7 +31,7 @@ fn describe_state(
     mut ledger: Ledger,
     probes: &[SignedTransfer],
 ) -> impl PartialEq + std::fmt::Debug + use<> {
-    let counts = quorumpay_ledger::Counts { lock_entries: 0, ..ledger.get_counts() };
+    let counts = ledger.get_counts();
     let positions = (ledger.get_archive_cursor(), ledger.get_log_position());
     let records: Vec<_> =
         probes.iter().map(|p| ledger.find_last_record(p.transfer.get_slot())).collect();
