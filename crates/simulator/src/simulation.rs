@@ -197,17 +197,18 @@ impl Simulation {
         request: Envelope<Request>,
     ) -> Checked {
         let scenario = &self.environment.scenario;
-let verdict = if self.attacks.iter().any(|attack| attack.is_blocking(validator, &request.body)) {
-Verdict::Respond(Response::Rejected(Rejection::Overloaded))
-} else if scenario.is_honest(validator) || client.role == Role::Relay {
-            Verdict::Forward
-        } else {
-            let is_faulty =
-                |index: &usize| !scenario.is_honest(*index) || self.hosts[*index].is_impaired();
-            let must_assist =
-                (0..self.hosts.len()).filter(is_faulty).count() > scenario.get_max_faulty();
-            intercept_request(&mut self.environment, validator, &request.body, must_assist)
-        };
+        let verdict =
+            if self.attacks.iter().any(|attack| attack.is_blocking(validator, &request.body)) {
+                Verdict::Respond(Response::Rejected(Rejection::Overloaded))
+            } else if scenario.is_honest(validator) || client.role == Role::Relay {
+                Verdict::Forward
+            } else {
+                let is_faulty =
+                    |index: &usize| !scenario.is_honest(*index) || self.hosts[*index].is_impaired();
+                let must_assist =
+                    (0..self.hosts.len()).filter(is_faulty).count() > scenario.get_max_faulty();
+                intercept_request(&mut self.environment, validator, &request.body, must_assist)
+            };
         let environment = &mut self.environment;
         match verdict {
             Verdict::Forward => {

@@ -133,7 +133,7 @@ impl Builder<'_> {
         self.push_step(Step::RestrictReports { subject: first, reporters: Vec::new() });
         self.wipe_and_recover(second);
         self.push_step(Step::RestrictReports { subject: first, reporters: reporters.to_vec() });
-        
+
         self.push_step(Step::WaitUntilRecovered(first));
         self.request_votes(A, &[&[second], uninformed].concat());
         self.request_votes(B, &[&[first], reporters].concat());

@@ -143,10 +143,10 @@ impl History {
     }
 
     pub fn is_applied(&self, slot: &Slot) -> bool {
-self.get_account(self.durable, &slot.sender).next_sequence > slot.sequence
-}
+        self.get_account(self.durable, &slot.sender).next_sequence > slot.sequence
+    }
 
-pub fn get_maxima(&self, address: &Address) -> AccountState {
+    pub fn get_maxima(&self, address: &Address) -> AccountState {
         self.maxima[self.account_indexes[address]]
     }
 

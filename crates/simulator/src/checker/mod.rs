@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashMap;
 use quorumpay_ledger::{Ledger, SlotLocation};
 use quorumpay_protocol::{
-    AccountState, Address, Batch, Memo, Network, Signature, SignedTransfer, Slot, Transfer,
-    TransferId, Vote, message::ReadRequest, Signed, ValidatorIndex, View, recovery::ReportPage,
+    AccountState, Address, Batch, Memo, Network, Signature, Signed, SignedTransfer, Slot, Transfer,
+    TransferId, ValidatorIndex, View, Vote, message::ReadRequest, recovery::ReportPage,
 };
 
 pub use self::history::StateId;
@@ -206,7 +206,7 @@ impl Checker {
     /// Checks that a restarted validator has every durable record, and every lock that it voted for.
     pub fn check_restart(&mut self, validator: usize, ledger: &Ledger) -> Checked {
         let ValidatorState { history, accepted, .. } = &mut self.validators[validator];
-let slots: Vec<Slot> = accepted.iter().map(|(transfer, _)| *transfer.get_slot()).collect();
+        let slots: Vec<Slot> = accepted.iter().map(|(transfer, _)| *transfer.get_slot()).collect();
         history.restore_state(validator, ledger)?;
         for (slot, location) in slots.iter().zip(ledger.locate_slots(&slots)) {
             require!(

@@ -218,7 +218,10 @@ impl Host {
         request: Envelope<Request>,
     ) -> Checked {
         let Some(process) = &mut self.process else { return Ok(()) };
-        if matches!(request.body, Request::Vote(_) | Request::Read(_) | Request::Report { start: 0, .. }) {
+        if matches!(
+            request.body,
+            Request::Vote(_) | Request::Read(_) | Request::Report { start: 0, .. }
+        ) {
             process.requests.insert((client.connection, request.id), request.body.clone());
         }
         let frame_bytes = codec::get_encoded_length(&request);
@@ -388,8 +391,9 @@ impl Host {
                 }
             }
             (Some(Request::Report { challenge, .. }), Response::Report(page)) => {
-checker.check_report(challenge.subject, page)?;
-coverage.add(Counter::ReportedLocks, page.body.locks.len() as u64); }
+                checker.check_report(challenge.subject, page)?;
+                coverage.add(Counter::ReportedLocks, page.body.locks.len() as u64);
+            }
             (_, Response::Task(RecoveryTask::Report { announcements, .. })) => {
                 let own = announcements
                     .iter()

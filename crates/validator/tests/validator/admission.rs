@@ -1,0 +1,125 @@
+//! Overload, invalid signatures, unauthorized requests and a full disk.
+
+use quorumpay_protocol::{
+    message::{Rejection, Request, Response},
+    recovery::RecoveryInput,
+};
+use quorumpay_validator::{Client, Role};
+
+use crate::support::{Cluster, build_vote_request};
+
+const GATEWAY: Client = Client { connection: 1, role: Role::Gateway };
+const UNLISTED: Client = Client { connection: 2, role: Role::Public };
+const OTHER_UNLISTED: Client = Client { connection: 3, role: Role::Public };
+/// About three times what the budget of unlisted connections admits.
+const FLOOD_LENGTH: usize = 10_000;
+
+/// Sends the requests to validator 0 together, and returns the responses in the requests' order.
+fn send_together(cluster: &mut Cluster, requests: Vec<(Client, Request)>) -> Vec<Response> {
+    let mut replies = cluster.exchange_requests(0, requests);
+    replies.sort_by_key(|reply| reply.response.id);
+    replies.into_iter().map(|reply| reply.response.body).collect()
+}
+
+#[test]
+fn flood_starves_neither_a_listed_gateway_nor_another_unlisted_connection() {
+    let mut cluster = Cluster::start(4, 3);
+    let [flood, other, listed] =
+        [0, 1, 2].map(|account| build_vote_request(vec![cluster.sign_transfer(account, 1)]));
+    let mut requests = vec![(UNLISTED, flood); FLOOD_LENGTH];
+    requests.extend([(OTHER_UNLISTED, other), (GATEWAY, listed)]);
+    let replies = cluster.exchange_requests(0, requests);
+
+    assert_eq!(replies.len(), FLOOD_LENGTH + 2);
+    let (votes, refusals): (Vec<_>, Vec<_>) =
+        replies.iter().partition(|reply| matches!(reply.response.body, Response::Vote(_)));
+    assert!(refusals.len() > FLOOD_LENGTH / 2);
+    for refusal in refusals {
+        assert_eq!(refusal.connection, UNLISTED.connection);
+        assert_eq!(refusal.response.body, Response::Rejected(Rejection::Overloaded));
+    }
+    assert_eq!(votes[0].connection, GATEWAY.connection, "the last request overtakes the flood");
+}
+
+#[test]
+fn flood_from_many_connections_does_not_starve_a_listed_gateway() {
+    let mut cluster = Cluster::start(4, 1);
+    let request = build_vote_request(vec![cluster.sign_transfer(0, 1)]);
+    let clients = (10..).take(FLOOD_LENGTH).map(|connection| Client { connection, ..UNLISTED });
+    let requests = clients.chain([GATEWAY]).map(|client| (client, request.clone())).collect();
+    let responses = send_together(&mut cluster, requests);
+
+    assert!(matches!(
+        responses[..],
+        [.., Response::Rejected(Rejection::Overloaded), Response::Vote(_)]
+    ));
+}
+
+#[test]
+fn invalid_signature_refuses_its_whole_batch_and_penalizes_only_its_connection() {
+    let mut cluster = Cluster::start(4, 3);
+    let [valid, mut forged, other] = [0, 1, 2].map(|account| cluster.sign_transfer(account, 1));
+    forged.signature = valid.signature;
+    let mixed = build_vote_request(vec![valid.clone(), forged]);
+    // One job verifies the signatures of both batches together.
+    let responses = send_together(
+        &mut cluster,
+        vec![(UNLISTED, mixed), (OTHER_UNLISTED, build_vote_request(vec![other]))],
+    );
+    assert!(matches!(
+        responses[..],
+        [Response::Rejected(Rejection::InvalidSignature), Response::Vote(_)]
+    ));
+    assert_eq!(cluster.get_status(0).lock_count, 1);
+
+    let request = build_vote_request(vec![valid]);
+    let responses = send_together(
+        &mut cluster,
+        vec![(UNLISTED, request.clone()), (OTHER_UNLISTED, request.clone())],
+    );
+    assert!(matches!(
+        responses[..],
+        [Response::Rejected(Rejection::Overloaded), Response::Vote(_)]
+    ));
+
+    cluster.advance_time();
+    assert!(matches!(
+        send_together(&mut cluster, vec![(UNLISTED, request)])[..],
+        [Response::Vote(_)]
+    ));
+}
+
+#[test]
+fn only_the_own_relay_may_send_recovery_inputs() {
+    let mut cluster = Cluster::start(4, 1);
+    let requests =
+        [GATEWAY, UNLISTED].map(|client| (client, Request::Recover(RecoveryInput::Poll)));
+
+    assert_eq!(
+        send_together(&mut cluster, requests.into()),
+        vec![Response::Rejected(Rejection::Unauthorized); 2]
+    );
+}
+
+#[test]
+fn full_disk_stops_votes_and_certificates_until_space_is_freed() {
+    let mut cluster = Cluster::start(4, 2);
+    for (account, disk) in
+        [cluster.nodes[0].data.clone(), cluster.nodes[0].archive.clone()].iter().enumerate()
+    {
+        let transfer = cluster.sign_transfer(account, 1);
+        let record = cluster.test.certify_batch(std::slice::from_ref(&transfer)).encode();
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        for request in [build_vote_request(vec![transfer.clone()]), Request::Apply(vec![record])] {
+            assert_eq!(cluster.send_request(0, request), Response::Rejected(Rejection::DiskFull));
+        }
+        let response = cluster.send_request(0, Request::GetStatus);
+        assert!(
+            matches!(response, Response::Status(status) if status.is_disk_full && status.lock_count == 0)
+        );
+
+        disk.set_capacity(None);
+        cluster.collect_votes(&[0, 1], &transfer);
+        cluster.apply_certificate(0, &transfer);
+    }
+}

@@ -1,0 +1,281 @@
+//! One test for each rule of recovery. Each follows the schedule with which the model certifies two
+//! transfers, `a` and `b`, for one slot when that rule is removed (journal/recovery-model.md).
+
+use quorumpay_protocol::{
+    Incarnation, RecordId, ValidatorIndex,
+    message::{Rejection, Request, Response},
+    recovery::{Phase, RecoveryInput, RecoveryTask, ReportStep},
+};
+
+use crate::support::{BALANCE, Cluster, build_vote_request};
+
+/// More locked accounts than one page of a report holds.
+const MULTI_PAGE_ACCOUNT_COUNT: usize = 2100;
+
+/// Locks every account except 0 at `index`, so that its report has two pages.
+fn lock_other_accounts(cluster: &mut Cluster, index: usize) {
+    let transfers = (1..MULTI_PAGE_ACCOUNT_COUNT).map(|account| cluster.sign_transfer(account, 1));
+    let response = cluster.send_request(index, build_vote_request(transfers.collect()));
+    assert!(matches!(response, Response::Vote(reply) if reply.reasons.is_empty()));
+}
+
+#[test]
+fn forgotten_vote_is_incompatible_with_later_votes() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, b] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0], &a);
+    assert_eq!(cluster.wipe_and_recover(0, &[1, 2]), Incarnation(1));
+    cluster.collect_votes(&[1], &a);
+    cluster.collect_votes(&[0, 2], &b);
+
+    assert!(cluster.assemble_certificate(&b).is_some());
+    assert_eq!(cluster.assemble_certificate(&a), None);
+}
+
+#[test]
+fn watermark_covers_a_recorded_announcement() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, _] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0], &a);
+    cluster.wipe_and_announce(0, &[2]);
+    let image = cluster.nodes[1].data.save_image();
+    cluster.deliver_reports(0, &[1]);
+    cluster.nodes[1].data.load_image(&image);
+    cluster.restart_node(1);
+
+    assert_eq!(cluster.get_phase(1), Phase::Recovering);
+    assert_eq!(cluster.request_vote(1, &a), None);
+}
+
+#[test]
+fn recovery_applies_the_archive_of_each_reporter() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, b] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0, 2], &a);
+    cluster.apply_certificate(2, &a);
+    cluster.wipe_and_announce(0, &[1]);
+    cluster.deliver_reports(0, &[1, 3]);
+    let page = cluster.fetch_page(0, 2, 0);
+    assert_eq!(page.body.locks, []);
+    cluster.submit_input(0, RecoveryInput::Page(page));
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
+
+    cluster.deliver_reports(0, &[2]);
+    assert_eq!((cluster.get_phase(0), cluster.get_status(0).applied_count), (Phase::Active, 1));
+    assert_eq!(cluster.request_vote(0, &b), None);
+}
+
+#[test]
+fn relay_cannot_substitute_the_record_ids_of_a_report() {
+    let mut cluster = Cluster::start(4, 2);
+    let (a, other) = (cluster.sign_transfer(0, 1), cluster.sign_transfer(1, 1));
+    cluster.collect_votes(&[0, 2], &a);
+    cluster.collect_votes(&[1, 2], &other);
+    cluster.apply_certificate(2, &a);
+    cluster.apply_certificate(1, &other);
+    cluster.wipe_and_announce(0, &[1]);
+    cluster.deliver_reports(0, &[1, 3]);
+
+    // The id in validator 2's archive is not applied, and that in validator 1's has another chain hash.
+    for source in [2, 1] {
+        let page = cluster.fetch_page(0, 2, 0);
+        cluster.submit_input(0, RecoveryInput::Page(page));
+        let ids: Vec<RecordId> =
+            match cluster.send_request(source, Request::ListRecords { start: 0, limit: 1 }) {
+                Response::RecordIds(list) => list.ids,
+                response => panic!("expected record ids, got {response:?}"),
+            };
+        cluster
+            .submit_input(0, RecoveryInput::Chain { reporter: ValidatorIndex(2), start: 0, ids });
+        assert_eq!(cluster.get_phase(0), Phase::Recovering);
+    }
+}
+
+#[test]
+fn pages_signed_out_of_order_do_not_hide_an_applied_slot() {
+    let mut cluster = Cluster::start(4, MULTI_PAGE_ACCOUNT_COUNT);
+    let [a, b] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0, 2], &a);
+    lock_other_accounts(&mut cluster, 2);
+    cluster.wipe_and_announce(0, &[1]);
+    cluster.deliver_reports(0, &[1, 3]);
+
+    // Without the lock on `a`, the first page ends one account later.
+    let last_start = cluster.fetch_page(0, 2, 0).body.next.unwrap() + 1;
+    let last_page = cluster.fetch_page(0, 2, last_start);
+    cluster.apply_certificate(2, &a);
+    let first_page = cluster.fetch_page(0, 2, 0);
+    assert_eq!(first_page.body.next, Some(last_start));
+    cluster.submit_input(0, RecoveryInput::Page(first_page));
+    cluster.submit_input(0, RecoveryInput::Page(last_page));
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
+
+    cluster.recover_node(0, &[2]);
+    assert_eq!(cluster.request_vote(0, &b), None);
+}
+
+#[test]
+fn recovered_validator_adopts_the_views_of_its_reporters() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, _] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0], &a);
+    cluster.wipe_and_recover(0, &[1, 2]);
+    cluster.wipe_and_recover(1, &[0, 2]);
+
+    let vote = cluster.request_vote(1, &a).unwrap();
+    assert_eq!(vote.body.view.get_incarnation(ValidatorIndex(0)), Incarnation(1));
+    assert_eq!(cluster.assemble_certificate(&a), None);
+}
+
+#[test]
+fn superseded_report_is_requested_again() {
+    let mut cluster = Cluster::start(7, 1);
+    let [a, _] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0], &a);
+    cluster.wipe_and_announce(0, &[1, 2]);
+    cluster.deliver_reports(0, &[1]);
+    cluster.wipe_and_recover(1, &[2, 3, 4]);
+    cluster.collect_votes(&[1, 4], &a);
+    assert!(cluster.assemble_certificate(&a).is_some());
+
+    cluster.deliver_reports(0, &[2, 3, 5, 6]);
+    assert_eq!(cluster.find_step(0, 1), Some(ReportStep::Page { start: 0 }));
+    cluster.recover_node(0, &[1]);
+    assert_eq!(cluster.get_status(0).lock_count, 1);
+}
+
+#[test]
+fn attestation_of_a_recovering_validator_does_not_count() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.wipe_and_recover(0, &[1, 2]);
+    cluster.wipe_and_announce(1, &[2]);
+    cluster.wipe_node(0);
+    cluster.deliver_attestations(0, &[1]);
+    assert!(matches!(cluster.get_task(0), RecoveryTask::Attest { .. }));
+
+    cluster.deliver_attestations(0, &[2]);
+    assert_eq!(cluster.get_status(0).incarnation, Incarnation(2));
+}
+
+#[test]
+fn recovering_validator_signs_no_report() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, _] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0, 2], &a);
+    cluster.wipe_node(2);
+    cluster.wipe_and_announce(0, &[1]);
+
+    assert_eq!(cluster.request_page(0, 2, 0), Response::Rejected(Rejection::NotActive));
+}
+
+/// Validator 0 abstains, and is then the only source of `a` for validator 1, which voted for it.
+fn check_that_abstention_is_inherited(has_decoy_proof: bool) {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, b] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0, 1], &a);
+    cluster.collect_votes(&[2], &b);
+    cluster.wipe_node(0);
+    if has_decoy_proof {
+        cluster.submit_proof(0, [1, 2].map(|excess| cluster.sign_transfer(0, BALANCE + excess)));
+    }
+    cluster.recover_node(0, &[1, 2]);
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+    cluster.wipe_and_recover(1, &[0, 2]);
+
+    assert!(cluster.assemble_certificate(&a).is_some());
+    for voter in [0, 1] {
+        assert_eq!(cluster.request_vote(voter, &a).or(cluster.request_vote(voter, &b)), None);
+    }
+}
+
+#[test]
+fn abstaining_validator_reports_both_transfers() {
+    check_that_abstention_is_inherited(false);
+}
+
+#[test]
+fn proof_of_two_overdrafts_does_not_replace_the_evidence_of_an_abstention() {
+    check_that_abstention_is_inherited(true);
+}
+
+#[test]
+fn pages_of_one_report_have_one_incarnation() {
+    let mut cluster = Cluster::start(7, MULTI_PAGE_ACCOUNT_COUNT);
+    let [a, _] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0], &a);
+    lock_other_accounts(&mut cluster, 1);
+    cluster.wipe_and_announce(0, &[1, 2]);
+    let first_page = cluster.fetch_page(0, 1, 0);
+    let last_start = first_page.body.next.unwrap();
+    cluster.submit_input(0, RecoveryInput::Page(first_page));
+    cluster.wipe_and_recover(1, &[2, 3, 4]);
+    cluster.collect_votes(&[1], &a);
+
+    let last_page = cluster.fetch_page(0, 1, last_start);
+    cluster.submit_input(0, RecoveryInput::Page(last_page));
+    assert_eq!(cluster.find_step(0, 1), Some(ReportStep::Page { start: 0 }));
+}
+
+/// Leaves validator 0 in incarnation 1 of a new attempt, after an abandoned announcement of
+/// incarnation 2. Returns the request that shows the abandoned one.
+fn abandon_higher_announcement(cluster: &mut Cluster) -> Request {
+    let first = cluster.wipe_and_announce(0, &[2]);
+    cluster.wipe_node(0);
+    let attestation = cluster.forge_attestation(0, 3, Some(first));
+    cluster.submit_input(0, attestation);
+    cluster.deliver_attestations(0, &[2]);
+    let (_, abandoned) = cluster.get_challenge(0);
+    assert_eq!(abandoned[0].body, Incarnation(2));
+    assert_eq!(cluster.wipe_and_announce(0, &[2]).body, Incarnation(1));
+    Request::Announce(abandoned)
+}
+
+#[test]
+fn higher_own_incarnation_in_a_report_starts_a_new_attempt() {
+    let mut cluster = Cluster::start(4, 1);
+    let announce = abandon_higher_announcement(&mut cluster);
+    cluster.send_request(1, announce);
+    cluster.deliver_reports(0, &[1, 2, 3]);
+
+    assert!(matches!(cluster.get_task(0), RecoveryTask::Attest { .. }));
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(3));
+}
+
+#[test]
+fn higher_own_announcement_stops_an_active_validator() {
+    let mut cluster = Cluster::start(4, 1);
+    let announce = abandon_higher_announcement(&mut cluster);
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(1));
+    cluster.send_request(0, announce);
+
+    assert_eq!(cluster.request_vote(0, &cluster.sign_transfer(0, 1)), None);
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(3));
+}
+
+#[test]
+fn attestation_of_an_earlier_attempt_does_not_count() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.wipe_node(0);
+    let stale = cluster.fetch_attestation(0, 1);
+    cluster.recover_node(0, &[1, 2]);
+    cluster.wipe_node(0);
+    cluster.submit_input(0, stale);
+    cluster.deliver_attestations(0, &[]);
+
+    assert!(matches!(cluster.get_task(0), RecoveryTask::Attest { .. }));
+}
+
+#[test]
+fn restart_does_not_end_a_recovery() {
+    let mut cluster = Cluster::start(4, 1);
+    let image = cluster.nodes[0].data.save_image();
+    cluster.collect_votes(&[0], &cluster.sign_transfer(0, 1));
+    cluster.nodes[0].data.load_image(&image);
+    cluster.restart_node(0);
+    // The announcement's commit moves the watermark back to the old log.
+    cluster.deliver_attestations(0, &[1]);
+    cluster.restart_node(0);
+
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
+}

@@ -1,0 +1,6 @@
+//! Tests of the real state machine and store on in-memory disks.
+
+mod admission;
+mod counterexamples;
+mod restart;
+mod support;

@@ -1,0 +1,111 @@
+//! What a validator keeps across a power loss, and the damage that it notices at start-up.
+
+use quorumpay_protocol::{
+    Incarnation,
+    message::{ReadRequest, Rejection, Request, Response},
+    recovery::Phase,
+};
+
+use crate::support::{Cluster, build_vote_request};
+
+/// Restarts validator 0 so that it writes a snapshot after each commit.
+fn enable_snapshots(cluster: &mut Cluster) {
+    cluster.nodes[0].settings.snapshot_interval_bytes = 1;
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+}
+
+#[test]
+fn locks_survive_a_power_loss_in_the_log_and_in_a_snapshot() {
+    let mut cluster = Cluster::start(4, 2);
+    cluster.collect_votes(&[0], &cluster.sign_transfer(0, 1));
+    enable_snapshots(&mut cluster);
+    cluster.collect_votes(&[0], &cluster.sign_transfer(1, 1));
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+
+    for account in [0, 1] {
+        assert_eq!(cluster.request_vote(0, &cluster.sign_transfer(account, 2)), None);
+        cluster.collect_votes(&[0], &cluster.sign_transfer(account, 1));
+    }
+    assert_eq!(cluster.get_status(0).incarnation, Incarnation(0));
+}
+
+#[test]
+fn validator_signs_no_vote_or_read_before_its_start_up_check() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.restart_node(0);
+    cluster.deliver_attestations(0, &[]);
+
+    let read = Request::Read(ReadRequest { nonce: [0; 16], addresses: Vec::new() });
+    for request in [read, build_vote_request(vec![cluster.sign_transfer(0, 1)])] {
+        assert_eq!(cluster.send_request(0, request), Response::Rejected(Rejection::NotActive));
+    }
+}
+
+/// Runs `actions`, and then restores all three disks of validator 0 and restarts it.
+fn roll_back_machine(cluster: &mut Cluster, actions: impl FnOnce(&mut Cluster)) {
+    let node = &cluster.nodes[0];
+    let disks =
+        [&node.data, &node.archive, &node.watermark].map(|disk| (disk.clone(), disk.save_image()));
+    actions(cluster);
+    disks.iter().for_each(|(disk, image)| disk.load_image(image));
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_phase(0), Phase::Checking);
+}
+
+#[test]
+fn attested_vote_reveals_a_rollback_of_the_whole_machine() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, b] = cluster.sign_equivocation();
+    roll_back_machine(&mut cluster, |cluster| {
+        cluster.collect_votes(&[0, 1], &a);
+        cluster.apply_certificate(1, &a);
+    });
+    cluster.deliver_attestations(0, &[1]);
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
+
+    cluster.recover_node(0, &[1, 2]);
+    assert_eq!(cluster.request_vote(0, &b), None);
+}
+
+#[test]
+fn attested_announcement_reveals_a_rollback_of_the_whole_machine() {
+    let mut cluster = Cluster::start(4, 1);
+    roll_back_machine(&mut cluster, |cluster| {
+        cluster.wipe_and_recover(0, &[1, 2]);
+    });
+    cluster.deliver_attestations(0, &[1]);
+
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(2));
+}
+
+#[test]
+fn applied_certificate_reveals_a_rollback_that_no_attester_knew() {
+    let mut cluster = Cluster::start(4, 1);
+    let transfer = cluster.sign_transfer(0, 1);
+    roll_back_machine(&mut cluster, |cluster| cluster.collect_votes(&[0, 1], &transfer));
+    cluster.pass_start_up_check(0);
+    cluster.apply_certificate(0, &transfer);
+
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
+}
+
+/// A restart renumbers the entries of the lock archive that follow the snapshot. An older copy can
+/// thus have the expected length and other contents, and a report from it would omit a lock.
+#[test]
+fn old_copy_of_the_lock_archive_starts_a_recovery() {
+    let mut cluster = Cluster::start(4, 4);
+    let transfers = [0, 1, 2, 3].map(|account| cluster.sign_transfer(account, 1));
+    cluster.collect_votes(&[0, 1], &transfers[0]);
+    cluster.collect_votes(&[0], &transfers[1]);
+    cluster.apply_certificate(0, &transfers[0]);
+    let image = cluster.nodes[0].archive.save_image();
+    enable_snapshots(&mut cluster);
+    cluster.collect_votes(&[0], &transfers[2]);
+    cluster.collect_votes(&[0], &transfers[3]);
+    cluster.nodes[0].archive.load_image(&image);
+    cluster.restart_node(0);
+
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
+}

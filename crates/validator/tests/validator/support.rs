@@ -1,0 +1,373 @@
+//! A committee in which the test is every relay, every gateway and the last f validators.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_protocol::{
+    Announcement, Ballot, Batch, BatchId, BatchTree, EquivocationProof, Incarnation, Signed,
+    SignedTransfer, Statement, ValidatorIndex, Vote,
+    message::{Envelope, Request, Response, Status},
+    recovery::{
+        Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage, ReportStep,
+    },
+    testing::TestNetwork,
+    verify_votes,
+};
+use quorumpay_storage::{MemoryDisk, MemoryMachine};
+use quorumpay_validator::{Client, Disks, InlineValidator, Reply, Role, Settings, Store};
+
+pub const BALANCE: u64 = 100;
+/// The time before each request. It exceeds the rate limit of announcements, and the age at which a
+/// lock moves to the lock archive.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+/// Longer than any delay of a batch or of a commit.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct Node {
+    machine: MemoryMachine,
+    pub data: MemoryDisk,
+    pub archive: MemoryDisk,
+    pub watermark: MemoryDisk,
+    /// They take effect at the next restart.
+    pub settings: Settings,
+    validator: Option<InlineValidator>,
+}
+
+impl Node {
+    fn get_disks(&self) -> Disks {
+        Disks {
+            data: Arc::new(self.data.clone()),
+            archive: Arc::new(self.archive.clone()),
+            watermark: Arc::new(self.watermark.clone()),
+        }
+    }
+}
+
+pub struct Cluster {
+    pub test: TestNetwork,
+    /// The q honest validators. The Byzantine ones follow them in the committee.
+    pub nodes: Vec<Node>,
+    now: Duration,
+    start_count: u8,
+    /// Every accepting vote so far, as an adversary would keep them.
+    votes: Vec<(BatchId, Vote)>,
+}
+
+impl Cluster {
+    /// Starts a committee whose honest validators are active.
+    pub fn start(validator_count: usize, account_count: usize) -> Self {
+        let test = TestNetwork::new(validator_count, &vec![BALANCE; account_count]);
+        let create_node = |index: usize| {
+            let machine = MemoryMachine::new(index as u64);
+            let [data, archive, watermark] = [(); 3].map(|()| machine.create_disk());
+            let settings = Settings::new(&test.network, test.validator_keys[index].clone());
+            let node = Node { machine, data, archive, watermark, settings, validator: None };
+            Store::create(&node.get_disks(), index as u64).unwrap();
+            node
+        };
+        let nodes = (0..test.network.get_committee().get_quorum()).map(create_node).collect();
+        let mut cluster =
+            Self { test, nodes, now: Duration::ZERO, start_count: 0, votes: Vec::new() };
+        (0..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
+        (0..cluster.nodes.len()).for_each(|index| cluster.pass_start_up_check(index));
+        cluster
+    }
+
+    /// Cuts the power, and opens whatever the disks now hold.
+    pub fn restart_node(&mut self, index: usize) {
+        self.start_count += 1;
+        let (network, node) = (self.test.network.clone(), &mut self.nodes[index]);
+        node.machine.power_cycle();
+        let (disks, settings, seed) =
+            (node.get_disks(), node.settings.clone(), [self.start_count; 32]);
+        node.validator = Some(
+            InlineValidator::open(network, &self.test.genesis, &disks, settings, seed).unwrap(),
+        );
+    }
+
+    pub fn wipe_node(&mut self, index: usize) {
+        self.nodes[index].data.wipe();
+        self.nodes[index].archive.wipe();
+        self.restart_node(index);
+    }
+
+    pub fn get_status(&self, index: usize) -> Status {
+        self.nodes[index].validator.as_ref().unwrap().0.validator.get_status()
+    }
+
+    pub fn get_phase(&self, index: usize) -> Phase {
+        self.get_status(index).phase
+    }
+
+    pub fn advance_time(&mut self) {
+        self.now += REQUEST_INTERVAL;
+    }
+
+    /// Submits all `requests` at the current time, and returns the replies in their order of departure.
+    pub fn exchange_requests(
+        &mut self,
+        index: usize,
+        requests: Vec<(Client, Request)>,
+    ) -> Vec<Reply> {
+        let validator = self.nodes[index].validator.as_mut().unwrap();
+        for (id, (client, body)) in (0..).zip(requests) {
+            validator.submit_request(self.now, client, Envelope { id, body });
+        }
+        let mut replies = Vec::new();
+        while !validator.0.validator.is_idle() {
+            replies.extend(validator.run_until_idle(self.now).unwrap());
+            self.now += POLL_INTERVAL;
+        }
+        replies
+    }
+
+    /// Sends one request as the validator's relay.
+    pub fn send_request(&mut self, index: usize, request: Request) -> Response {
+        self.advance_time();
+        let client = Client { connection: 0, role: Role::Relay };
+        self.exchange_requests(index, vec![(client, request)]).remove(0).response.body
+    }
+
+    /// Signs a transfer of `amount` for the first slot of `account`.
+    pub fn sign_transfer(&self, account: usize, amount: u64) -> SignedTransfer {
+        self.test.sign_transfer(account, 0, &[(account, amount)])
+    }
+
+    /// Signs two funded transfers for the first slot of account 0.
+    pub fn sign_equivocation(&self) -> [SignedTransfer; 2] {
+        [1, 2].map(|amount| self.sign_transfer(0, amount))
+    }
+
+    /// Returns the validator's vote if it accepts `transfer`.
+    pub fn request_vote(&mut self, index: usize, transfer: &SignedTransfer) -> Option<Vote> {
+        let response = self.send_request(index, build_vote_request(vec![transfer.clone()]));
+        let Response::Vote(reply) = response else { return None };
+        let vote = Some(reply.vote).filter(|vote| vote.body.refused.is_empty())?;
+        self.votes.push((self.compute_batch_id(transfer), vote.clone()));
+        Some(vote)
+    }
+
+    /// Requires each of `voters` to accept `transfer`.
+    pub fn collect_votes(&mut self, voters: &[usize], transfer: &SignedTransfer) {
+        for voter in voters {
+            assert!(self.request_vote(*voter, transfer).is_some(), "validator {voter} refused");
+        }
+    }
+
+    fn compute_batch_id(&self, transfer: &SignedTransfer) -> BatchId {
+        BatchTree::build(&[transfer.transfer.compute_id(self.test.network.get_id())]).get_batch_id()
+    }
+
+    /// Returns a subset of the kept votes that certifies `transfer` along with the Byzantine votes.
+    pub fn assemble_certificate(&self, transfer: &SignedTransfer) -> Option<Vec<Vote>> {
+        let batch_id = self.compute_batch_id(transfer);
+        let kept = Vec::from_iter(
+            self.votes.iter().filter(|(id, _)| *id == batch_id).map(|(_, vote)| vote),
+        );
+        let byzantine = self
+            .list_byzantine()
+            .into_iter()
+            .map(|index| self.test.sign_vote(index, &batch_id, Ballot::default()));
+        let byzantine: Vec<Vote> = byzantine.collect();
+        (0..1u32 << kept.len()).find_map(|mask| {
+            let chosen = (0..kept.len()).filter(|bit| mask >> bit & 1 == 1).map(|bit| kept[bit]);
+            let mut votes: Vec<Vote> = chosen.chain(&byzantine).cloned().collect();
+            votes.sort_by_key(|vote| vote.signer);
+            verify_votes(self.test.network.get_committee(), &batch_id, 1, &votes)
+                .is_ok()
+                .then_some(votes)
+        })
+    }
+
+    pub fn apply_certificate(&mut self, index: usize, transfer: &SignedTransfer) {
+        let mut record = self.test.certify_batch(std::slice::from_ref(transfer));
+        record.votes = self.assemble_certificate(transfer).expect("a quorum has voted").into();
+        let response = self.send_request(index, Request::Apply(vec![record.encode()]));
+        assert!(
+            matches!(&response, Response::Applied(results) if results[0].get_applied_id().is_some())
+        );
+    }
+
+    pub fn submit_proof(&mut self, index: usize, transfers: [SignedTransfer; 2]) {
+        let request = Request::SubmitProofs(vec![EquivocationProof(transfers)]);
+        assert_eq!(self.send_request(index, request), Response::Done);
+    }
+
+    pub fn list_byzantine(&self) -> Vec<usize> {
+        (self.nodes.len()..self.test.validator_keys.len()).collect()
+    }
+
+    fn forge_statement<T: Statement>(
+        &self,
+        index: usize,
+        context: &T::Context,
+        body: T,
+    ) -> Signed<T> {
+        let (committee, key) =
+            (self.test.network.get_committee(), &self.test.validator_keys[index]);
+        Signed::sign(committee, ValidatorIndex(index as u8), key, context, body)
+    }
+
+    pub fn submit_input(&mut self, subject: usize, input: RecoveryInput) -> RecoveryTask {
+        match self.send_request(subject, Request::Recover(input)) {
+            Response::Task(task) => task,
+            response => panic!("expected a task, got {response:?}"),
+        }
+    }
+
+    pub fn get_task(&mut self, subject: usize) -> RecoveryTask {
+        self.submit_input(subject, RecoveryInput::Poll)
+    }
+
+    /// Returns the current challenge of `subject`, and the announcements of its report requests.
+    pub fn get_challenge(&mut self, subject: usize) -> (Challenge, Vec<Announcement>) {
+        match self.get_task(subject) {
+            RecoveryTask::Attest { challenge, .. } => (challenge, Vec::new()),
+            RecoveryTask::Report { challenge, announcements, .. } => (challenge, announcements),
+            RecoveryTask::Idle => panic!("validator {subject} is active"),
+        }
+    }
+
+    /// Returns an attestation of a Byzantine validator that shows only `latest_announcement`.
+    pub fn forge_attestation(
+        &mut self,
+        subject: usize,
+        attester: usize,
+        latest_announcement: Option<Announcement>,
+    ) -> RecoveryInput {
+        let (challenge, _) = self.get_challenge(subject);
+        let attestation =
+            Attestation { phase: Phase::Active, latest_vote: None, latest_announcement };
+        RecoveryInput::Attestation(Box::new(self.forge_statement(
+            attester,
+            &challenge,
+            attestation,
+        )))
+    }
+
+    pub fn fetch_attestation(&mut self, subject: usize, attester: usize) -> RecoveryInput {
+        if attester >= self.nodes.len() {
+            return self.forge_attestation(subject, attester, None);
+        }
+        let (challenge, _) = self.get_challenge(subject);
+        match self.send_request(attester, Request::Attest(challenge)) {
+            Response::Attestation(attestation) => RecoveryInput::Attestation(attestation),
+            response => panic!("expected an attestation, got {response:?}"),
+        }
+    }
+
+    /// Hands over the attestations of the Byzantine validators and then of `attesters`, for as long
+    /// as `subject` asks for any.
+    pub fn deliver_attestations(&mut self, subject: usize, attesters: &[usize]) {
+        for attester in [&self.list_byzantine(), attesters].concat() {
+            if matches!(self.get_task(subject), RecoveryTask::Attest { .. }) {
+                let input = self.fetch_attestation(subject, attester);
+                self.submit_input(subject, input);
+            }
+        }
+    }
+
+    pub fn pass_start_up_check(&mut self, subject: usize) {
+        let others = Vec::from_iter((0..self.nodes.len()).filter(|index| *index != subject));
+        self.deliver_attestations(subject, &others);
+        assert_eq!(self.get_phase(subject), Phase::Active);
+    }
+
+    /// Wipes `subject`, lets it choose an incarnation from `attesters`, and returns its announcement.
+    pub fn wipe_and_announce(&mut self, subject: usize, attesters: &[usize]) -> Announcement {
+        self.wipe_node(subject);
+        self.deliver_attestations(subject, attesters);
+        self.get_challenge(subject).1.pop().expect("the attestations suffice")
+    }
+
+    /// A Byzantine page shows no lock, no record, and no announcement except the subject's.
+    pub fn request_page(&mut self, subject: usize, reporter: usize, start: u32) -> Response {
+        let (challenge, mut announcements) = self.get_challenge(subject);
+        if reporter < self.nodes.len() {
+            return self
+                .send_request(reporter, Request::Report { challenge, announcements, start });
+        }
+        announcements.retain(|announcement| announcement.signer == challenge.subject);
+        let page = ReportPage {
+            start,
+            next: None,
+            announcements,
+            locks: Vec::new(),
+            archive: Default::default(),
+        };
+        Response::Report(self.forge_statement(reporter, &challenge, page))
+    }
+
+    pub fn fetch_page(
+        &mut self,
+        subject: usize,
+        reporter: usize,
+        start: u32,
+    ) -> Signed<ReportPage> {
+        match self.request_page(subject, reporter, start) {
+            Response::Report(page) => page,
+            response => panic!("expected a page, got {response:?}"),
+        }
+    }
+
+    /// Returns what `subject` needs next from `reporter`.
+    pub fn find_step(&mut self, subject: usize, reporter: usize) -> Option<ReportStep> {
+        let RecoveryTask::Report { steps, .. } = self.get_task(subject) else { return None };
+        steps.into_iter().find(|(index, _)| usize::from(*index) == reporter).map(|(_, step)| step)
+    }
+
+    /// Performs each step that `subject` asks for from each of `reporters`, as an honest relay does.
+    pub fn deliver_reports(&mut self, subject: usize, reporters: &[usize]) {
+        for &reporter in reporters {
+            while let Some(step) = self.find_step(subject, reporter) {
+                let input = match step {
+                    ReportStep::Page { start } => {
+                        RecoveryInput::Page(self.fetch_page(subject, reporter, start))
+                    }
+                    ReportStep::Chain { start, end, .. } => {
+                        self.copy_records(subject, reporter, start..end)
+                    }
+                };
+                self.submit_input(subject, input);
+            }
+        }
+    }
+
+    fn copy_records(
+        &mut self,
+        subject: usize,
+        reporter: usize,
+        positions: std::ops::Range<u64>,
+    ) -> RecoveryInput {
+        let start = positions.start;
+        let (Response::RecordIds(list), Response::Records(records)) = (
+            self.send_request(reporter, Request::ListRecords { start, limit: u16::MAX }),
+            self.send_request(reporter, Request::FetchRecords(positions.collect())),
+        ) else {
+            panic!("validator {reporter} does not serve its archive");
+        };
+        self.send_request(subject, Request::Apply(records));
+        RecoveryInput::Chain { reporter: ValidatorIndex(reporter as u8), start, ids: list.ids }
+    }
+
+    pub fn deliver_byzantine_reports(&mut self, subject: usize) {
+        self.deliver_reports(subject, &self.list_byzantine());
+    }
+
+    /// Completes the recovery of `subject` from `reporters` and the Byzantine validators.
+    pub fn recover_node(&mut self, subject: usize, reporters: &[usize]) -> Incarnation {
+        self.deliver_attestations(subject, reporters);
+        self.deliver_byzantine_reports(subject);
+        self.deliver_reports(subject, reporters);
+        assert_eq!(self.get_phase(subject), Phase::Active);
+        self.get_status(subject).incarnation
+    }
+
+    pub fn wipe_and_recover(&mut self, subject: usize, reporters: &[usize]) -> Incarnation {
+        self.wipe_node(subject);
+        self.recover_node(subject, reporters)
+    }
+}
+
+pub fn build_vote_request(transfers: Vec<SignedTransfer>) -> Request {
+    Request::Vote(Arc::new(Batch { transfers }))
+}
