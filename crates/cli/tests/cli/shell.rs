@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
+    process::{Child, Command, ExitStatus, Stdio},
     time::{Duration, Instant},
 };
 
@@ -40,13 +40,25 @@ impl Shell {
     /// Starts four validators. The funded wallet is `devnet/wallets/treasury`.
     pub fn start_devnet() -> Self {
         let mut shell = Self::new();
-        let mut command = shell.build_command("devnet --directory devnet");
+        shell.run_devnet();
+        shell
+    }
+
+    /// Starts or resumes the devnet, and waits until it is ready.
+    pub fn run_devnet(&mut self) {
+        let mut command = self.build_command("devnet --directory devnet");
         let mut devnet = Background(spawn_child(command.stdout(Stdio::piped())).unwrap());
         let line = BufReader::new(devnet.0.stdout.as_mut().unwrap()).lines().next();
         let document: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
         assert_eq!(document["status"], "ready", "{document}");
-        shell.devnet = Some((devnet, document["processes"].clone()));
-        shell
+        self.devnet = Some((devnet, document["processes"].clone()));
+    }
+
+    /// Sends `signal` to the `devnet` process alone, and waits for its exit.
+    pub fn stop_devnet(&mut self, signal: Signal) -> ExitStatus {
+        let (mut devnet, _) = self.devnet.take().unwrap();
+        kill_process(Pid::from_child(&devnet.0), signal).unwrap();
+        devnet.0.wait().unwrap()
     }
 
     pub fn get_path(&self, name: impl AsRef<Path>) -> PathBuf {
@@ -117,14 +129,18 @@ impl Shell {
         }
     }
 
-    /// Sends `signal` to each process of the devnet whose name starts with `name_prefix`.
-    pub fn signal_processes(&self, name_prefix: &str, signal: Signal) {
+    /// Returns the id of each process of the devnet whose name starts with `name_prefix`.
+    pub fn list_pids(&self, name_prefix: &str) -> Vec<i32> {
         let processes = self.devnet.as_ref().unwrap().1.as_array().unwrap().iter();
-        for process in
-            processes.filter(|process| process["name"].as_str().unwrap().starts_with(name_prefix))
-        {
-            let pid = Pid::from_raw(process["pid"].as_i64().unwrap() as i32).unwrap();
-            kill_process(pid, signal).unwrap();
+        let named =
+            processes.filter(|entry| entry["name"].as_str().unwrap().starts_with(name_prefix));
+        named.map(|entry| entry["pid"].as_i64().unwrap() as i32).collect()
+    }
+
+    /// Sends `signal` to each process of [`Shell::list_pids`].
+    pub fn signal_processes(&self, name_prefix: &str, signal: Signal) {
+        for pid in self.list_pids(name_prefix) {
+            kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
         }
     }
 }

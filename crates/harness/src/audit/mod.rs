@@ -18,7 +18,10 @@ use tokio::time::{Instant, sleep};
 
 pub use self::differences::AccountDifference;
 use self::{differences::find_differences, scan::scan_validator};
-use crate::{expectation::LedgerSummary, status::fetch_status};
+use crate::{
+    expectation::LedgerSummary,
+    status::{fetch_status, find_honest_maximum},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The network is at rest when no validator has applied a transfer for this long.
@@ -127,7 +130,14 @@ impl Audit<'_> {
         let fetch = async |validator: &ValidatorIndex| {
             Some(fetch_status(self.network, *validator).await.ok()?.applied_count)
         };
-        join_all(self.validators.iter().map(fetch)).await
+        let counts = join_all(self.validators.iter().map(fetch)).await;
+        if self.expected.is_some() {
+            return counts;
+        }
+        // Up to f liars must not make a network at rest look as if it were moving.
+        let max_faulty = self.network.get_committee().get_max_faulty();
+        let ceiling = find_honest_maximum(counts.iter().flatten().copied().collect(), max_faulty);
+        counts.into_iter().map(|count| Some(count?.min(ceiling))).collect()
     }
 
     fn has_converged(&self, counts: &[Option<u64>]) -> bool {
@@ -204,6 +214,13 @@ impl Audit<'_> {
                 report.applied_count
             ));
         }
+        let unreachable = report.unreachable.iter().map(|(validator, _)| validator);
+        let answered: Vec<_> =
+            unreachable.chain(summaries.iter().map(|(validator, _)| validator)).collect();
+        let unstable = self.validators.iter().filter(|validator| !answered.contains(validator));
+        let describe =
+            |validator| format!("validator {validator} changes while the others are at rest");
+        report.violations.extend(unstable.map(describe));
         if let Some(reference) = matching.first() {
             report.differences = find_differences(self.network, reference, &differing).await;
         }

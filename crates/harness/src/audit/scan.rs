@@ -38,9 +38,8 @@ pub(super) async fn scan_validator(
     bucket: Option<u8>,
 ) -> Result<Option<Scan>> {
     let connection = &ValidatorConnection::connect(network, validator, None).await?;
-    let status = request_status(connection).await?;
-    let summary = LedgerSummary { applied_count: status.applied_count, ..LedgerSummary::new(seed) };
-    let mut scan = Scan { summary, accounts: BTreeMap::new() };
+    let account_count = request_status(connection).await?.account_count;
+    let mut scan = Scan { summary: LedgerSummary::new(seed), accounts: BTreeMap::new() };
     let fetch_page = |start| async move {
         match query_validator(connection, Request::Audit { start, seed, bucket }).await? {
             Response::Audit(page) => Ok((start, page)),
@@ -53,11 +52,13 @@ pub(super) async fn scan_validator(
     loop {
         let starts = (cursor..=u32::MAX).step_by(page_length as usize);
         let first = cursor;
-        let starts = starts
-            .take_while(move |start| *start == first || u64::from(*start) < status.account_count);
+        let starts =
+            starts.take_while(move |start| *start == first || u64::from(*start) < account_count);
         let mut pages = stream::iter(starts).map(fetch_page).buffered(PIPELINE_DEPTH);
         while let Some((start, page)) = pages.next().await.transpose()? {
-            if page.applied_count != status.applied_count {
+            if start == 0 {
+                scan.summary.applied_count = page.applied_count;
+            } else if page.applied_count != scan.summary.applied_count {
                 return Ok(None);
             }
             let Some(next) = scan.add_page(page)? else { return Ok(Some(scan)) };
