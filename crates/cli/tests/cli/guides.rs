@@ -32,6 +32,11 @@ fn payroll_guide_runs() {
     run_page("guides/payroll.md", &Shell::start_devnet());
 }
 
+#[test]
+fn status_and_audit_page_runs() {
+    run_page("status-and-audit.md", &Shell::start_devnet());
+}
+
 fn run_page(name: &str, shell: &Shell) {
     let page =
         fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(name))

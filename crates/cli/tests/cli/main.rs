@@ -1,7 +1,7 @@
 //! Tests of the `quorumpay` binary, with real processes, sockets and files.
 
-mod bench;
 mod audit;
+mod bench;
 mod byzantine;
 mod devnet;
 mod genesis;
@@ -12,3 +12,4 @@ mod payroll;
 mod shell;
 mod validator;
 mod wallet;
+mod workloads;

@@ -1,0 +1,134 @@
+//! Small versions of the fault workloads. `bench` exits with an error on any violation.
+
+use serde_json::Value;
+
+use crate::shell::Shell;
+
+const RETAIL: &str =
+    "{ name = 'retail', kind = 'payment', rate = 200, senders = { count = 5_000 } },";
+const EQUIVOCATION: &str =
+    "{ name = 'equivocation', kind = 'equivocation', rate = 50, senders = { first = 9_000 } },";
+
+/// Runs a workload, checks its history, and returns its report.
+fn run_workload(validator_count: usize, duration_s: u32, traffic: &[&str], faults: &str) -> Value {
+    let shell = Shell::new();
+    let workload = format!(
+        "name = 'test'\nseed = 1\nvalidators = {validator_count}\naccounts = 10_000\nwarmup_s = 1\n\
+         duration_s = {duration_s}\ntraffic = [{}]\nfaults = [{faults}]",
+        traffic.concat()
+    );
+    shell.write_file("workload.toml", workload);
+    let report = shell.run_command("bench --workload workload.toml --history history");
+    shell.run_command("bench check history");
+    assert_eq!(report["audit"]["passed"], true);
+    report
+}
+
+#[track_caller]
+fn assert_all_completed(report: &Value, name: &str) {
+    let source = &report["sources"][name];
+    assert!(source["offered"].as_u64() > Some(0), "{name}: {source}");
+    assert_eq!(source["completed"], source["offered"], "{name}: {source}");
+}
+
+/// Asserts that exactly the `expected` faults were recovered from, and returns what each missed.
+#[track_caller]
+fn assert_recovered<const N: usize>(report: &Value, expected: [(u64, &str); N]) -> [u64; N] {
+    let recoveries = report["recoveries"].as_array().unwrap();
+    assert_eq!(recoveries.len(), N, "{recoveries:?}");
+    expected.map(|(validator, fault)| {
+        let is_match = |entry: &&Value| entry["validator"] == validator && entry["fault"] == fault;
+        let recovery = recoveries.iter().find(is_match).expect("the fault has a recovery");
+        assert!(recovery["catch_up_s"].is_number(), "{recovery}");
+        recovery["missed_transfers"].as_u64().unwrap()
+    })
+}
+
+#[test]
+fn validators_catch_up_after_an_outage_and_then_replace_others() {
+    let faults = "
+        { kind = 'kill', at_s = 0, duration_s = 2, indexes = [0, 1] },
+        { kind = 'partition', at_s = 4, duration_s = 2, indexes = [2, 3] }";
+    let report = run_workload(7, 7, &[RETAIL], faults);
+    assert_all_completed(&report, "retail");
+    let missed =
+        assert_recovered(&report, [(0, "kill"), (1, "kill"), (2, "partition"), (3, "partition")]);
+    assert!(missed.iter().all(|count| *count > 0), "{missed:?}");
+}
+
+#[test]
+fn equivocations_are_locked_and_never_certified() {
+    let report = run_workload(7, 3, &[RETAIL, EQUIVOCATION], "");
+    assert_all_completed(&report, "retail");
+    let equivocation = &report["equivocation"];
+    assert!(equivocation["locked_at_quorum"].as_u64() > Some(0), "{equivocation}");
+    assert_eq!(
+        (&equivocation["certified_once"], &equivocation["certified_twice"]),
+        (&0.into(), &0.into())
+    );
+}
+
+#[test]
+fn payments_complete_beside_byzantine_validators_and_a_gateway_crash() {
+    let others = "
+        { name = 'reads', kind = 'balance_read', rate = 100 },
+        { name = 'direct', kind = 'payment', rate = 10, interface = 'direct', senders = { first = 5_000, count = 1_000 } },
+        { name = 'abandoned', kind = 'abandoned', rate = 5, deliver_to = 0, senders = { first = 6_000, count = 1_000 } },";
+    let faults = "
+        { kind = 'byzantine', behavior = 'mixed', at_s = 0, count = 2 },
+        { kind = 'kill', role = 'gateway', at_s = 2, duration_s = 1, count = 1 }";
+    let report = run_workload(7, 6, &[RETAIL, EQUIVOCATION, others], faults);
+    for name in ["retail", "reads", "direct", "abandoned"] {
+        assert_all_completed(&report, name);
+    }
+    // Both liars sign both transfers, so one of the two reaches a quorum.
+    assert!(report["equivocation"]["certified_once"].as_u64() > Some(0));
+    assert_eq!(report["equivocation"]["certified_twice"], 0);
+    assert_eq!(report["audit"]["validator_count"], 5);
+}
+
+#[test]
+fn validators_with_lost_disks_recover_and_then_replace_others() {
+    let faults = "
+        { kind = 'byzantine', behavior = 'sign_everything', at_s = 0, indexes = [0] },
+        { kind = 'wipe', at_s = 1, duration_s = 0.5, indexes = [1] },
+        { kind = 'rollback', at_s = 1.5, duration_s = 0.5, age_s = 1, indexes = [2] },
+        { kind = 'pause', at_s = 8, indexes = [3, 4] }";
+    let report = run_workload(10, 9, &[RETAIL, EQUIVOCATION], faults);
+    assert_all_completed(&report, "retail");
+    let missed =
+        assert_recovered(&report, [(1, "wipe"), (2, "rollback"), (3, "pause"), (4, "pause")]);
+    assert!(missed.iter().all(|count| *count > 0), "{missed:?}");
+    assert_eq!(report["equivocation"]["certified_twice"], 0);
+}
+
+#[test]
+fn repeated_and_overlapping_faults_of_every_role_end_with_the_run() {
+    let faults = "
+        { kind = 'kill', at_s = 0, duration_s = 0.5, repeat_every_s = 4, indexes = [0] },
+        { kind = 'delay', at_s = 0, delay_ms = 20, indexes = [0] },
+        { kind = 'pause', role = 'relay', at_s = 0, duration_s = 1, repeat_every_s = 2, count = 1 },
+        { kind = 'partition', role = 'relay', at_s = 1, duration_s = 2, count = 1 },
+        { kind = 'partition', role = 'gateway', at_s = 1, duration_s = 1, count = 1 }";
+    let report = run_workload(4, 3, &[RETAIL], faults);
+    assert_all_completed(&report, "retail");
+    assert_recovered(&report, [(0, "kill"), (0, "kill"), (0, "delay")]);
+}
+
+#[test]
+fn overload_is_refused_and_loses_nothing() {
+    // While there is no quorum, more arrives than one gateway admits, however fast the machine is.
+    let workload = "
+        name = 'overload'\nseed = 1\nvalidators = 4\ngateways = 1\naccounts = 300_000\nwarmup_s = 0
+        duration_s = 5
+        traffic = [{ name = 'retail', kind = 'payment', rate = [[0, 25_000], [4, 25_000], [4.1, 100]] }]
+        faults = [{ kind = 'pause', at_s = 0, duration_s = 4, indexes = [0, 1] }]";
+    let shell = Shell::new();
+    shell.write_file("workload.toml", workload);
+    let report = shell.run_command("bench --workload workload.toml");
+    let source = &report["sources"]["retail"];
+    // The generator resends a refused transfer, so a refusal is not the arrival's outcome.
+    assert!(source["overload_refusal_ms"]["count"].as_u64() > Some(0), "{source}");
+    assert!(source["completed"].as_u64() > Some(0), "{source}");
+    assert_eq!(report["audit"]["passed"], true);
+}
