@@ -135,3 +135,29 @@ pub fn decode_frame<M: BorshDeserialize>(mut frame: &[u8]) -> Result<Vec<M>, Dec
     }
     Ok(messages)
 }
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::Address;
+
+    use super::*;
+    use crate::{Failure, PendingReason};
+
+    /// A round trip alone would miss a change to both the encoder and the decoder.
+    #[test]
+    fn messages_have_their_documented_bytes() {
+        let mut builder = FrameBuilder::default();
+        let read = Operation::Read { address: Address([9; 32]), min_sequence: 3 };
+        builder.push_operation(7, &read);
+        let expected = [&7u64.to_le_bytes()[..], &[1], &[9; 32], &3u64.to_le_bytes()].concat();
+        assert_eq!(builder.take_frames(), [&expected]);
+        assert_eq!(decode_frame(&expected), Ok(vec![(7u64, read)]));
+        assert!(decode_frame::<TaggedOperation>(&expected[..48]).is_err());
+
+        let pending = Reply::Outcome(Outcome::Pending(PendingReason::SequenceGap));
+        builder.push_replies([(7, pending), (8, Reply::Failed(Failure::NoQuorum))]);
+        let expected =
+            [&[1][..], &7u64.to_le_bytes(), &[0, 4, 1], &[1], &8u64.to_le_bytes(), &[6, 1]];
+        assert_eq!(builder.take_frames(), [expected.concat()]);
+    }
+}

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::http::HttpConfig;
 
-/// Three threads carry 350,000 transfers/s. Each further one adds wake-ups at every rate.
+/// Three threads carry well over 250,000 transfers/s. Each one adds wake-ups at every rate.
 const MAX_DEFAULT_WORKER_THREADS: usize = 3;
 /// Without AVX-512 IFMA a thread verifies 45,000 signatures/s. An idle thread costs nothing.
 const MAX_DEFAULT_VERIFIER_THREADS: usize = 8;

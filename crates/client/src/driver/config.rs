@@ -32,9 +32,9 @@ impl Default for DriverConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", expecting = "a number from 0 to 255, or \"all\"")]
 pub enum SpareVotes {
-    /// Ask every validator. At n = 40 it costs a third more signature checks than the default, and
-    /// saves one round trip at the moment when more than three validators fail
-    /// (journal/thrifty-voting.md).
+    /// Ask every validator. It saves one round trip at the moment when more than three validators
+    /// fail, and at n = 40 costs a third more signature checks than the default. Use it where
+    /// validators have CPU to spare (journal/thrifty-voting.md).
     All,
     #[serde(untagged)]
     Count(u8),
