@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Reads a CSV file, and returns its accounts by ascending address, without those of zero balance.
-/// It holds 48 bytes for each row: 1.9 GB for 40 million.
+/// It keeps 48 bytes of each row in memory.
 pub fn read_balances(
     path: &Path,
     options: TableOptions,
