@@ -43,6 +43,18 @@ At a load average of 20, the best run of the IFMA kernel took 1.25 µs at batch 
 Alternating with Commonware's IFMA verifier (`experiments/signature-libraries`, loaded machine, medians), it took 2.9 against
 6.0 µs at batch 32, 1.67 against 5.0 at 256, and 1.42 against 3.7 at 1024.
 
+No quiet machine with IFMA was available. On a **quiet** 32-vCPU Zen 3, which has none, median and (range) of 3 runs:
+
+| µs | batch 32 | batch 256 | batch 1024 | certificate |
+| --- | --: | --: | --: | --: |
+| `avx2` | 17.4 (17.3-17.7) | 10.8 (10.7-11.7) | 9.0 (8.7-12.8) | 401 (376-406) |
+| `portable` | 26.7 (25.7-26.8) | 21.8 (20.9-22.1) | 19.9 (19.9-20.6) | 648 (637-648) |
+| Commonware, which has no AVX2 path | 43 (40-63) | 27 (27-28) | 24 (24-24) | |
+| `avx2`, median of 32 simultaneous processes | | 19.7 (19.6-19.9) | 15.7 (15.5-15.7) | |
+
+The last row is 1.8 times the first, which suggests that two vCPUs share one core's vector units. That machine verifies
+2.0 million signatures per second in total.
+
 ## Roofline of the IFMA kernel at batch 1024
 
 Zen 5 retires one 512-bit multiply instruction per 0.166 ns. Including its carry pass, a field multiplication has 56 and a
