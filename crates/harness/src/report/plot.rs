@@ -11,10 +11,10 @@ const LEGEND_WIDTH: u32 = 210;
 const FONT: (&str, u32) = ("sans-serif", 15);
 /// Rows over which the labels of faults alternate, so that neighbors do not overlap.
 const LABEL_ROWS: usize = 3;
-/// The Tableau 10 palette.
-const COLORS: [u32; 10] = [
+/// The Tableau 10 palette, and five darker colors for workloads with many sources.
+const COLORS: [u32; 15] = [
     0x4e79a7, 0xf28e2b, 0x59a14f, 0xb07aa1, 0x76b7b2, 0xedc948, 0xe15759, 0x9c755f, 0xff9da7,
-    0xbab0ac,
+    0xbab0ac, 0x1b2a49, 0x7f3b08, 0x00441b, 0x6a00a8, 0x000000,
 ];
 
 struct Series {
