@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use quorumpay_client::{Client, ClientConfig, Route, ValidatorConnection};
 use quorumpay_protocol::{
@@ -16,7 +17,7 @@ use crate::{
     accounts::Accounts,
     audit::fetch_summary,
     expectation::LedgerSummary,
-    generator::{InitialState, Partition},
+    generator::Partition,
     status::{fetch_network_status, is_voting, query_validator},
     workload::{TrafficKind, Workload},
 };
@@ -32,7 +33,10 @@ pub struct Baseline {
     pub applied_count: u64,
     /// Only the first shard fetches it, because it costs every validator a pass over its accounts.
     pub ledger: Option<LedgerSummary>,
-    pub state: InitialState,
+    /// `(balance, next_sequence)` by position in the shard, unless they are those of the genesis.
+    pub senders: Option<Vec<(u64, u64)>>,
+    /// For each equivocation source, the number of senders that earlier runs have used.
+    pub used_sender_counts: HashMap<usize, u32>,
 }
 
 impl Baseline {
@@ -49,19 +53,18 @@ impl Baseline {
             (0, _) => Some(fetch_ledger(network, &current, audit_seed).await?),
             _ => None,
         };
-        let mut state = InitialState::default();
+        let (mut senders, mut used_sender_counts) = (None, HashMap::default());
         if applied_count > 0 {
-            state.senders =
-                Some(fetch_senders(workload, network, accounts, shard, &current).await?);
+            senders = Some(fetch_senders(workload, network, accounts, shard, &current).await?);
         }
         for (index, traffic) in workload.traffic.iter().enumerate() {
             if let TrafficKind::Equivocation { .. } = traffic.kind {
                 let count =
                     count_used_senders(network, accounts, traffic.senders.get_range()).await?;
-                state.used_sender_counts.insert(index, count);
+                used_sender_counts.insert(index, count);
             }
         }
-        Ok(Self { applied_count, ledger, state })
+        Ok(Self { applied_count, ledger, senders, used_sender_counts })
     }
 }
 

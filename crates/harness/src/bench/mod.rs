@@ -24,7 +24,7 @@ use self::baseline::Baseline;
 use crate::{
     accounts::Accounts,
     audit::{audit_validators, fetch_summary},
-    generator::{Partition, Plan, generate_load},
+    generator::{AccountBook, Partition, Plan, generate_load},
     history::{Event, HistoryWriter},
     report::{Machines, Measurements, Report, RunDescription},
     workload::Workload,
@@ -108,6 +108,7 @@ impl<'a> Bench<'a> {
                     .chain(baseline.ledger.clone().map(Event::Baseline)),
             )?;
         }
+        let book = AccountBook::new(&workload, accounts.clone(), shard, baseline.senders);
         let start_time = self.start_time.unwrap_or(SystemTime::now() + CONNECT_TIME);
         let delay = start_time.duration_since(SystemTime::now()).map_err(|error| {
             anyhow!("the set-up ended {:.1?} after --start-at", error.duration())
@@ -142,7 +143,8 @@ impl<'a> Bench<'a> {
             // A later run on one network draws other traffic, so that caches gain nothing.
             traffic_seed: workload.seed ^ baseline.applied_count.rotate_left(32),
             start: Instant::now() + delay,
-            initial_state: baseline.state,
+            used_sender_counts: baseline.used_sender_counts,
+            book,
             progress: Default::default(),
             workload,
             network,

@@ -1,122 +1,135 @@
 //! What the generator knows about each account: enough to sign only funded transfers, and to bound
 //! the result of a read.
 //!
-//! The tables are zeroed allocations, so an account takes memory only once its page is touched: at
-//! most 16 bytes per sender of this shard, and 16 per account for credits.
+//! Any thread adds credits, and only a sender's own thread touches its activity. The tables are
+//! filled in the set-up: page faults during the run stalled it for seconds at 40 million accounts.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{
+            AtomicU32, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
+    },
+};
 
-use bytemuck::{Zeroable, zeroed_vec};
 use quorumpay_protocol::{AccountState, Amount};
+use rayon::prelude::*;
 
-use super::{Partition, Plan};
-use crate::workload::TrafficKind;
+use super::Partition;
+use crate::{
+    accounts::Accounts,
+    workload::{TrafficKind, Workload},
+};
 
-/// The network before the run. The default is the genesis.
+/// What one sender has done in this run.
 #[derive(Default)]
-pub struct InitialState {
-    /// `(balance, next_sequence)` of each sender by its position in the shard.
-    pub senders: Option<Vec<(u64, u64)>>,
-    /// For each equivocation source, the number of senders that earlier runs have used.
-    pub used_sender_counts: foldhash::HashMap<usize, u32>,
+struct Activity {
+    signed_debit: AtomicU64,
+    signed_count: AtomicU32,
+    certified_count: AtomicU32,
 }
 
-/// The sums that this shard has paid to each genesis account. All threads add to them.
-pub struct Credits {
-    certified: Vec<AtomicU64>,
+/// Methods that take a sender require one of the shard's.
+pub struct AccountBook {
+    accounts: Arc<Accounts>,
+    shard: Partition,
+    /// `(balance, next_sequence)` before the run, by position in the shard. `None` is the genesis.
+    initial_senders: Option<Vec<(u64, u64)>>,
+    /// By position in the shard.
+    activities: Vec<Activity>,
+    /// The sum that this shard has paid to each genesis account.
+    certified_credits: Vec<AtomicU64>,
     /// Kept only if there are reads to check and no other shard pays.
-    signed: Option<Vec<AtomicU64>>,
+    signed_credits: Option<Vec<AtomicU64>>,
 }
 
-impl Credits {
-    pub fn new(plan: &Plan) -> Self {
-        let create_table = || zeroed_vec(plan.workload.account_count as usize);
-        let has_reads =
-            plan.workload.traffic.iter().any(|each| each.kind == TrafficKind::BalanceRead);
-        let signed = (has_reads && plan.shard.count == 1).then(create_table);
-        Self { certified: create_table(), signed }
-    }
+fn create_table<T: Default + Send>(length: usize) -> Vec<T> {
+    (0..length).into_par_iter().map(|_| T::default()).collect()
+}
 
-    /// Must be called before the transfer is sent, so that no read can reflect it earlier.
-    pub fn add_signed(&self, account: u32, amount: Amount) {
-        if let Some(signed) = &self.signed {
-            signed[account as usize].fetch_add(amount.0, Ordering::SeqCst);
+impl AccountBook {
+    pub fn new(
+        workload: &Workload,
+        accounts: Arc<Accounts>,
+        shard: Partition,
+        initial_senders: Option<Vec<(u64, u64)>>,
+    ) -> Self {
+        let count = workload.account_count;
+        let has_reads = workload.traffic.iter().any(|each| each.kind == TrafficKind::BalanceRead);
+        Self {
+            accounts,
+            shard,
+            initial_senders,
+            activities: create_table(shard.get_position(count) + 1),
+            certified_credits: create_table(count as usize),
+            signed_credits: (has_reads && shard.count == 1).then(|| create_table(count as usize)),
         }
     }
 
-    pub fn add_certified(&self, account: u32, amount: Amount) {
-        self.certified[account as usize].fetch_add(amount.0, Ordering::Relaxed);
-    }
-}
-
-#[derive(Clone, Copy, Zeroable)]
-struct Activity {
-    signed_debit: u64,
-    signed_count: u32,
-    certified_count: u32,
-}
-
-/// The senders of one thread.
-pub struct SenderBook<'a> {
-    plan: &'a Plan,
-    credits: &'a Credits,
-    partition: Partition,
-    activities: Vec<Activity>,
-}
-
-impl<'a> SenderBook<'a> {
-    pub fn new(plan: &'a Plan, credits: &'a Credits, partition: Partition) -> Self {
-        let activities = zeroed_vec(partition.get_position(plan.workload.account_count) + 1);
-        Self { plan, credits, partition, activities }
+    /// Returns a sender's balance and next sequence before the run.
+    pub fn get_initial_state(&self, sender: u32) -> (u64, u64) {
+        match &self.initial_senders {
+            Some(senders) => senders[self.shard.get_position(sender)],
+            None => (self.accounts.get_entry(sender).1, 0),
+        }
     }
 
-    /// Returns the sequence after the sender's last certified transfer.
+    /// Returns the sequence after a sender's last certified transfer.
     pub fn get_next_sequence(&self, sender: u32) -> u64 {
-        let activity = self.activities[self.partition.get_position(sender)];
-        self.plan.get_initial_account(sender).1 + u64::from(activity.certified_count)
+        let certified_count = self.get_activity(sender).certified_count.load(Relaxed);
+        self.get_initial_state(sender).1 + u64::from(certified_count)
     }
 
     /// Records a transfer that is about to be signed, unless certificates do not fund it.
-    pub fn try_debit(&mut self, sender: u32, total: Amount) -> bool {
-        let activity = &mut self.activities[self.partition.get_position(sender)];
-        let balance = self.plan.get_initial_account(sender).0;
-        let Some(debit) = activity.signed_debit.checked_add(total.0) else { return false };
+    pub fn try_debit(&self, sender: u32, total: Amount) -> bool {
+        let (activity, (balance, _)) = (self.get_activity(sender), self.get_initial_state(sender));
+        let Some(debit) = activity.signed_debit.load(Relaxed).checked_add(total.0) else {
+            return false;
+        };
         // The credits are a cache miss, which nearly all senders avoid.
-        let get_credit = || self.credits.certified[sender as usize].load(Ordering::Relaxed);
-        let is_funded = debit <= balance || debit - balance <= get_credit();
+        let is_funded = debit <= balance
+            || debit - balance <= self.certified_credits[sender as usize].load(Relaxed);
         if is_funded {
-            activity.signed_debit = debit;
-            activity.signed_count += 1;
+            activity.signed_debit.store(debit, Relaxed);
+            activity.signed_count.fetch_add(1, Relaxed);
         }
         is_funded
     }
 
-    pub fn record_certificate(&mut self, sender: u32) {
-        self.activities[self.partition.get_position(sender)].certified_count += 1;
+    pub fn record_certificate(&self, sender: u32) {
+        self.get_activity(sender).certified_count.fetch_add(1, Relaxed);
     }
 
-    /// Returns the range of states that an honest validator can report for `account` now.
-    pub fn get_read_bounds(&self, account: u32, min_sequence: u64) -> ReadBounds {
-        let activity = self.activities[self.partition.get_position(account)];
-        let (balance, sequence) = self.plan.get_initial_account(account);
-        let max_balance = match &self.credits.signed {
-            Some(signed) => balance.saturating_add(signed[account as usize].load(Ordering::SeqCst)),
-            None => self.plan.accounts.get_summary().supply.0,
+    /// Must be called before the transfer is sent, so that no read can reflect it earlier.
+    pub fn add_signed_credit(&self, account: u32, amount: Amount) {
+        if let Some(credits) = &self.signed_credits {
+            credits[account as usize].fetch_add(amount.0, SeqCst);
+        }
+    }
+
+    pub fn add_certified_credit(&self, account: u32, amount: Amount) {
+        self.certified_credits[account as usize].fetch_add(amount.0, Relaxed);
+    }
+
+    /// Returns the range of states that an honest validator can report for `sender` now.
+    pub fn get_read_bounds(&self, sender: u32, min_sequence: u64) -> ReadBounds {
+        let (activity, (balance, sequence)) =
+            (self.get_activity(sender), self.get_initial_state(sender));
+        let max_balance = match &self.signed_credits {
+            Some(credits) => balance.saturating_add(credits[sender as usize].load(SeqCst)),
+            None => self.accounts.get_summary().supply.0,
         };
         ReadBounds {
-            sequences: min_sequence..=sequence + u64::from(activity.signed_count),
-            balances: balance.saturating_sub(activity.signed_debit)..=max_balance,
+            sequences: min_sequence..=sequence + u64::from(activity.signed_count.load(Relaxed)),
+            balances: balance.saturating_sub(activity.signed_debit.load(Relaxed))..=max_balance,
         }
     }
-}
 
-impl Plan {
-    /// Returns the balance and the next sequence of one of this shard's senders before the run.
-    pub(super) fn get_initial_account(&self, account: u32) -> (u64, u64) {
-        match &self.initial_state.senders {
-            Some(senders) => senders[self.shard.get_position(account)],
-            None => (self.workload.get_genesis_balance(account), 0),
-        }
+    fn get_activity(&self, sender: u32) -> &Activity {
+        &self.activities[self.shard.get_position(sender)]
     }
 }
 
@@ -124,12 +137,37 @@ impl Plan {
 /// every signed credit and no debit.
 #[derive(Debug)]
 pub struct ReadBounds {
-    sequences: std::ops::RangeInclusive<u64>,
-    balances: std::ops::RangeInclusive<u64>,
+    sequences: RangeInclusive<u64>,
+    balances: RangeInclusive<u64>,
 }
 
 impl ReadBounds {
     pub fn contains(&self, state: &AccountState) -> bool {
         self.sequences.contains(&state.next_sequence) && self.balances.contains(&state.balance.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_certified_credits_fund_and_signed_ones_bound_reads() {
+        let text = "name = 'a'\nseed = 1\naccounts = 9\nduration_s = 1\ninitial_balance = 10\n\
+                    traffic = [{ name = 'reads', kind = 'balance_read', rate = 1 }]";
+        let (workload, directory) =
+            (Workload::from_toml(text).unwrap(), tempfile::tempdir().unwrap());
+        let accounts =
+            Accounts::open_or_create(&workload, &directory.path().join("genesis")).unwrap();
+        let book = AccountBook::new(&workload, Arc::new(accounts), Partition::ALL, None);
+
+        assert!(book.try_debit(8, Amount(7)));
+        book.add_signed_credit(8, Amount(5));
+        let bounds = book.get_read_bounds(8, 0);
+        assert_eq!((bounds.balances, bounds.sequences), (3..=15, 0..=1));
+        assert!(!book.try_debit(8, Amount(4)));
+        book.add_certified_credit(8, Amount(5));
+        assert!(!book.try_debit(8, Amount(9)));
+        assert!(book.try_debit(8, Amount(8)));
     }
 }

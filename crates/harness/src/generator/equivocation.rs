@@ -14,7 +14,6 @@ use rand::seq::SliceRandom;
 
 use super::{
     Partition, Plan,
-    book::Credits,
     connections::Connections,
     is_equivocation,
     outputs::OutputSampler,
@@ -58,7 +57,6 @@ struct OpenAttack {
 
 pub struct Equivocator<'a> {
     plan: &'a Plan,
-    credits: &'a Credits,
     schedule: Schedule<'a>,
     recorder: Recorder<'a>,
     client: VoteClient,
@@ -70,11 +68,11 @@ pub struct Equivocator<'a> {
 }
 
 impl<'a> Equivocator<'a> {
-    pub fn new(plan: &'a Plan, credits: &'a Credits, partition: Partition) -> Result<Self> {
+    pub fn new(plan: &'a Plan, partition: Partition) -> Result<Self> {
         let traffic = &plan.workload.traffic;
         let sources = traffic.iter().enumerate().filter(|(_, each)| is_equivocation(each));
         let sources = sources.map(|(index, each)| {
-            let used_count = plan.initial_state.used_sender_counts.get(&index);
+            let used_count = plan.used_sender_counts.get(&index);
             (index, each.senders.first + used_count.unwrap_or(&0))
         });
         let mut gateways = Connections::default();
@@ -87,7 +85,6 @@ impl<'a> Equivocator<'a> {
         }
         Ok(Self {
             plan,
-            credits,
             schedule: Schedule::new(&plan.workload, plan.traffic_seed, partition, sources),
             recorder: Recorder::new(plan),
             client: VoteClient::connect(plan.network.clone()),
@@ -153,7 +150,7 @@ impl<'a> Equivocator<'a> {
         };
         if let Some(history) = self.recorder.get_history() {
             let address = plan.accounts.get_address(arrival.sender);
-            history.record_account(address, plan.get_initial_account(arrival.sender));
+            history.record_account(address, plan.book.get_initial_state(arrival.sender));
         }
         let validators = plan.network.get_committee().iter_indexes();
         let mut honest: Vec<_> = validators.filter(|index| !byzantine.contains(index)).collect();
@@ -165,7 +162,7 @@ impl<'a> Equivocator<'a> {
             sign_conflicts(plan, &arrival).into_iter().zip(split_groups(&honest, split));
         for (position, ((signed, recipient), group)) in conflicts.enumerate() {
             if let Some(account) = recipient {
-                self.credits.add_signed(account, signed.transfer.get_total());
+                self.plan.book.add_signed_credit(account, signed.transfer.get_total());
             }
             self.recorder.record_event(|| Event::Sent { signed: signed.clone(), is_honest: false });
             let id = signed.transfer.compute_id(plan.network.get_id());
@@ -271,7 +268,7 @@ impl Plan {
     pub(super) fn get_attacked_slot(&self, sender: u32) -> Slot {
         Slot {
             sender: self.accounts.get_address(sender),
-            sequence: self.get_initial_account(sender).1,
+            sequence: self.book.get_initial_state(sender).1,
         }
     }
 }

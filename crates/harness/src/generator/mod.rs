@@ -24,14 +24,15 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-pub use book::InitialState;
+pub use book::AccountBook;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use quorumpay_protocol::{Network, ValidatorIndex};
 pub use recorder::Progress;
 pub use schedule::Partition;
 pub(crate) use votes::Acceptances;
 
-use self::{book::Credits, equivocation::Equivocator, worker::Worker};
+use self::{equivocation::Equivocator, worker::Worker};
 use crate::{
     accounts::Accounts,
     history::HistoryWriter,
@@ -57,7 +58,9 @@ pub struct Plan {
     /// Seeds the traffic. It is equal in all shards.
     pub traffic_seed: u64,
     pub audit_seed: u64,
-    pub initial_state: InitialState,
+    pub book: AccountBook,
+    /// For each equivocation source, the number of senders that earlier runs have used.
+    pub used_sender_counts: HashMap<usize, u32>,
     /// The start of the warm-up. Every time in the generator counts from it.
     pub start: Instant,
     /// Returns the validators that are Byzantine now. Equivocators send them every transfer.
@@ -115,19 +118,18 @@ fn is_equivocation(traffic: &Traffic) -> bool {
 /// Generates the traffic of `plan`, and blocks until every slot that it signed for is resolved.
 pub fn generate_load(plan: &Plan) -> Result<Measurements> {
     let (worker_count, equivocator_count) = plan.choose_thread_counts();
-    let credits = &Credits::new(plan);
     thread::scope(|scope| {
         let mut threads = Vec::new();
         for index in 0..worker_count {
             let partition = plan.shard.split(index, worker_count);
             threads.push(spawn_thread(scope, "load", async move || {
-                Worker::new(plan, credits, partition)?.run().await
+                Worker::new(plan, partition)?.run().await
             })?);
         }
         for index in 0..equivocator_count {
             let partition = plan.shard.split(index, equivocator_count);
             threads.push(spawn_thread(scope, "equivocation", async move || {
-                Equivocator::new(plan, credits, partition)?.run().await
+                Equivocator::new(plan, partition)?.run().await
             })?);
         }
         let mut total = Measurements::new(&plan.workload, plan.audit_seed);

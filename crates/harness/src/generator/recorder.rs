@@ -95,7 +95,7 @@ impl<'a> Recorder<'a> {
             ArrivalResult::Unfinished => second.unfinished += 1,
         }
         if result != ArrivalResult::Refused {
-            second.latency.record(latency);
+            second.record_latency(latency);
             source.latency.record(latency);
         }
     }

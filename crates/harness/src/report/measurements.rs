@@ -4,11 +4,14 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::Latency;
+use super::{Latency, Quantiles};
 use crate::{expectation::LedgerSummary, workload::Workload};
 
 /// Violations that are kept as text. One defect in the product can cause millions.
 const MAX_VIOLATIONS: usize = 20;
+/// The significant bits of a latency in the histogram of one second: an error of at most 1.6%, and
+/// 1.2 MB for a shard's result with 15 minutes of four busy sources.
+const SECOND_LATENCY_BITS: u32 = 7;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Measurements {
@@ -45,8 +48,7 @@ pub struct SecondMeasurements {
     pub completed: u64,
     pub refused: u64,
     pub unfinished: u64,
-    /// Two digits keep the result of a 15-minute run under 1 MB.
-    pub latency: Latency<2>,
+    latency: Latency<2>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +112,17 @@ impl Measurements {
 }
 
 impl SecondMeasurements {
+    /// Records `latency`, moved to the middle of a bucket of [`SECOND_LATENCY_BITS`].
+    pub fn record_latency(&mut self, latency: Duration) {
+        let micros = latency.as_micros() as u64;
+        let shift = (u64::BITS - micros.leading_zeros()).saturating_sub(SECOND_LATENCY_BITS);
+        self.latency.record(Duration::from_micros((micros >> shift << shift) | (1 << shift >> 1)));
+    }
+
+    pub fn get_quantiles(&self) -> Option<Quantiles> {
+        self.latency.get_quantiles()
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.completed += other.completed;
         self.refused += other.refused;

@@ -202,7 +202,7 @@ impl From<&SourceMeasurements> for SourceReport {
 impl Interval {
     fn new(time_s: usize, seconds: &[SecondMeasurements]) -> Self {
         let sum = SecondMeasurements::sum(seconds);
-        let quantiles = sum.latency.get_quantiles();
+        let quantiles = sum.get_quantiles();
         Self {
             time_s,
             offered: sum.get_offered_count(),

@@ -17,7 +17,7 @@ pub fn build_measurements(get_latency_ms: impl Fn(usize) -> u64) -> Measurements
     for (index, second) in source.seconds.iter_mut().enumerate() {
         let latency = Duration::from_millis(get_latency_ms(index));
         second.completed = 1;
-        second.latency.record(latency);
+        second.record_latency(latency);
         source.latency.record(latency);
     }
     measurements
@@ -52,7 +52,7 @@ fn merged_measurements_give_the_quantiles_of_all_samples() {
     assert_eq!((latency.p50, latency.max.round()), (1.0, 900.0));
     let worst = source.worst_10_s.unwrap();
     assert_eq!((worst.time_s, worst.offered), (3, 20));
-    assert!((900.0..909.0).contains(&source.timeline[3].p99_ms.unwrap()));
+    assert!((886.0..914.0).contains(&source.timeline[3].p99_ms.unwrap()));
     assert!(source.timeline[4].p99_ms.unwrap() < 2.1);
 }
 

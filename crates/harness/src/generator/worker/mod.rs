@@ -15,7 +15,6 @@ use quorumpay_protocol::{HashedRecord, SignedTransfer};
 use super::{
     Partition, Plan,
     abandoned::Abandoner,
-    book::{Credits, SenderBook},
     connections::Connections,
     is_equivocation,
     job::{Job, RetryQueue, Task},
@@ -49,12 +48,10 @@ struct Source<'a> {
 
 pub struct Worker<'a> {
     plan: &'a Plan,
-    credits: &'a Credits,
     partition: Partition,
     random: Random,
     schedule: Schedule<'a>,
     sources: Vec<Source<'a>>,
-    book: SenderBook<'a>,
     recorder: Recorder<'a>,
     connections: Connections,
     abandoner: Option<Abandoner>,
@@ -72,7 +69,7 @@ pub struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(plan: &'a Plan, credits: &'a Credits, partition: Partition) -> Result<Self> {
+    pub fn new(plan: &'a Plan, partition: Partition) -> Result<Self> {
         let traffic = &plan.workload.traffic;
         let mut connections = Connections::default();
         let mut sources: Vec<Source> = Vec::new();
@@ -95,12 +92,10 @@ impl<'a> Worker<'a> {
         let replays = traffic.iter().any(|each| each.kind == TrafficKind::Replay);
         Ok(Self {
             plan,
-            credits,
             partition,
             random: create_random(plan.traffic_seed, "outputs", partition.index.into()),
             schedule: Schedule::new(&plan.workload, plan.traffic_seed, partition, scheduled),
             sources,
-            book: SenderBook::new(plan, credits, partition),
             recorder: Recorder::new(plan),
             connections,
             abandoner: abandons.then(|| Abandoner::connect(plan.network.clone())),

@@ -76,7 +76,7 @@ impl Worker<'_> {
             }
             (&Task::Read { address, min_sequence }, &Reply::Account(state)) => {
                 self.recorder.record_event(|| Event::Read { address, min_sequence, state });
-                let bounds = self.book.get_read_bounds(arrival.sender, min_sequence);
+                let bounds = self.plan.book.get_read_bounds(arrival.sender, min_sequence);
                 let violation = (!bounds.contains(&state))
                     .then(|| format!("false read of {address:?}: {state:?} is outside {bounds:?}"));
                 (ArrivalResult::Completed, violation)
@@ -128,10 +128,10 @@ impl Worker<'_> {
         self.last_certificate_time = now;
         self.recorder.record_certified(transfer, now);
         for (account, output) in payment.recipients.iter().zip(transfer.get_outputs()) {
-            self.credits.add_certified(*account, output.amount);
+            self.plan.book.add_certified_credit(*account, output.amount);
         }
         if let Some(sender) = payment.sender {
-            self.book.record_certificate(sender);
+            self.plan.book.record_certificate(sender);
         }
         let mut is_sender_busy = false;
         if now > self.plan.get_drain_end() {
