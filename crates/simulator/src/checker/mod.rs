@@ -2,6 +2,7 @@
 //! validator, and every record that one applies. It has its own implementation of each rule.
 
 mod history;
+mod reads;
 mod votes;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -9,12 +10,14 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashMap;
 use quorumpay_ledger::{Ledger, SlotLocation};
 use quorumpay_protocol::{
-    AccountState, Address, Batch, Memo, Network, Signature, Signed, SignedTransfer, Slot, Transfer,
-    TransferId, ValidatorIndex, View, Vote, message::ReadRequest, recovery::ReportPage,
+    Address, Batch, Memo, Network, Signature, Signed, SignedTransfer, Slot, Transfer, TransferId,
+    ValidatorIndex, View, Vote, recovery::ReportPage,
 };
 
-pub use self::history::StateId;
-use self::{history::History, votes::SlotVotes};
+use self::{
+    history::{History, StateId},
+    votes::SlotVotes,
+};
 use crate::{Counter, Coverage, scenario::Scenario};
 
 /// A promise of the network.
@@ -78,8 +81,19 @@ struct ValidatorState {
     loss_count: u32,
     /// Each transfer that it has accepted since its last disk loss, with the view of the vote.
     accepted: Vec<(Transfer, View)>,
+    /// The announcements that its reports have confirmed since its last disk loss.
+    reported_view: View,
+    /// The transfers that were applied or deferred at its last commit.
+    stored_count: u64,
     /// For each account, the highest sequence that it has reported since its last disk loss.
     reported_sequences: HashMap<Address, u64>,
+}
+
+/// The state of a validator at the start of a commit.
+#[derive(Clone, Copy)]
+pub struct CommitPoint {
+    state: StateId,
+    stored_count: u64,
 }
 
 pub struct Checker {
@@ -100,6 +114,8 @@ impl Checker {
             history: History::new(scenario),
             loss_count: 0,
             accepted: Vec::new(),
+            reported_view: View::default(),
+            stored_count: 0,
             reported_sequences: HashMap::default(),
         };
         Self {
@@ -128,6 +144,7 @@ impl Checker {
         let state = &mut self.validators[validator];
         state.loss_count += 1;
         state.accepted.clear();
+        (state.reported_view, state.stored_count) = Default::default();
         state.reported_sequences.clear();
         state.history.forget_durable_state();
     }
@@ -136,6 +153,16 @@ impl Checker {
     pub fn check_vote(&mut self, batch: &Batch, vote: &Vote) -> Checked {
         let signer = usize::from(vote.signer);
         let validator = &mut self.validators[signer];
+        let view = &vote.body.view;
+        require!(
+            validator
+                .reported_view
+                .iter()
+                .all(|(index, reported)| view.get_incarnation(index) >= reported),
+            Durability,
+            "validator {signer} voted with {view:?} after it reported {:?}",
+            validator.reported_view
+        );
         let transfers = batch.transfers.iter().zip(batch.compute_ids(self.network.get_id()));
         for (_, (signed, id)) in
             transfers.enumerate().filter(|(i, _)| !vote.body.refused.contains(*i))
@@ -178,6 +205,10 @@ impl Checker {
         Ok(())
     }
 
+    pub fn is_certified(&self, slot: &Slot) -> bool {
+        self.slots.get(slot).is_some_and(|state| state.certified.is_some())
+    }
+
     /// Returns the certified transfer and output index of the payment with `memo`.
     pub fn find_payment(&self, memo: &Memo) -> Option<(TransferId, usize)> {
         self.payments.get(memo).copied()
@@ -194,18 +225,29 @@ impl Checker {
         self.validators[validator].history.compare_ledger(validator, ledger)
     }
 
-    /// Returns the state that a commit which starts now makes durable.
-    pub fn get_current_state(&self, validator: usize) -> StateId {
-        self.validators[validator].history.get_current_state()
+    /// Returns what a commit that starts now makes durable.
+    pub fn start_commit(&self, validator: usize, ledger: &Ledger) -> CommitPoint {
+        CommitPoint {
+            state: self.validators[validator].history.get_current_state(),
+            stored_count: count_stored_transfers(ledger),
+        }
     }
 
-    pub fn record_commit(&mut self, validator: usize, state: StateId) {
-        self.validators[validator].history.set_durable_state(state);
+    pub fn finish_commit(&mut self, validator: usize, point: CommitPoint) {
+        self.validators[validator].history.set_durable_state(point.state);
+        self.validators[validator].stored_count = point.stored_count;
     }
 
     /// Checks that a restarted validator has every durable record, and every lock that it voted for.
     pub fn check_restart(&mut self, validator: usize, ledger: &Ledger) -> Checked {
-        let ValidatorState { history, accepted, .. } = &mut self.validators[validator];
+        let ValidatorState { history, accepted, stored_count, .. } =
+            &mut self.validators[validator];
+        let restored_count = count_stored_transfers(ledger);
+        require!(
+            restored_count >= *stored_count,
+            Durability,
+            "validator {validator} restarted with {restored_count} of {stored_count} transfers"
+        );
         let slots: Vec<Slot> = accepted.iter().map(|(transfer, _)| *transfer.get_slot()).collect();
         history.restore_state(validator, ledger)?;
         for (slot, location) in slots.iter().zip(ledger.locate_slots(&slots)) {
@@ -223,9 +265,15 @@ impl Checker {
 
     /// Checks a report of one page as it leaves an honest validator. It must reveal every pending vote
     /// that the subject's announcement does not fence, and hold only locks that the subject can adopt.
-    pub fn check_report(&self, subject: ValidatorIndex, report: &Signed<ReportPage>) -> Checked {
+    pub fn check_report(
+        &mut self,
+        subject: ValidatorIndex,
+        report: &Signed<ReportPage>,
+    ) -> Checked {
         let (reporter, ReportPage { announcements, locks, .. }) = (report.signer, &report.body);
-        let ValidatorState { history, accepted, .. } = &self.validators[usize::from(reporter)];
+        let ValidatorState { history, accepted, reported_view, .. } =
+            &mut self.validators[usize::from(reporter)];
+        announcements.iter().for_each(|a| reported_view.raise_incarnation(a.signer, a.body));
         let unfunded = locks.iter().find(|lock| !history.was_spendable(&lock.transfer));
         require!(unfunded.is_none(), CompleteReports, "validator {reporter} reported {unfunded:?}");
         let announced = announcements.iter().find(|a| a.signer == subject).map(|a| a.body);
@@ -241,68 +289,6 @@ impl Checker {
         Ok(())
     }
 
-    /// Checks a read as it leaves an honest validator.
-    pub fn check_read(
-        &mut self,
-        validator: usize,
-        request: &ReadRequest,
-        accounts: &[AccountState],
-    ) -> Checked {
-        let state = &mut self.validators[validator];
-        require!(
-            state.history.has_durable_state(&request.addresses, accounts),
-            DurableReads,
-            "validator {validator} reported {accounts:?}, which is no state on its disk"
-        );
-        for (address, account) in request.addresses.iter().zip(accounts) {
-            let previous = state.reported_sequences.insert(*address, account.next_sequence);
-            require!(
-                previous <= Some(account.next_sequence),
-                DurableReads,
-                "validator {validator} reported {account:?} after sequence {previous:?}"
-            );
-        }
-        self.coverage.increment(Counter::CheckedReads);
-        Ok(())
-    }
-
-    /// Checks that no field of a quorum read exceeds what an honest validator has stored.
-    pub fn check_quorum_read(
-        &mut self,
-        address: &Address,
-        min_sequence: u64,
-        read: &AccountState,
-    ) -> Checked {
-        let maxima = || self.validators.iter().map(|state| state.history.get_maxima(address));
-        require!(
-            read.next_sequence >= min_sequence
-                && maxima().any(|maximum| read.next_sequence <= maximum.next_sequence)
-                && maxima().any(|maximum| read.balance <= maximum.balance)
-                && maxima().any(|maximum| read.credit_count <= maximum.credit_count),
-            DurableReads,
-            "a quorum read of {address:?} with min_sequence {min_sequence} returned {read:?}"
-        );
-        self.coverage.increment(Counter::QuorumReads);
-        Ok(())
-    }
-
-    /// Checks that a quorum can have applied `slot`, if every compromised validator claims so.
-    pub fn check_spendable(&mut self, slot: &Slot) -> Checked {
-        let validators = self.validators.iter().zip(&self.is_compromised);
-        let applied = validators.filter(|(state, is_compromised)| {
-            !**is_compromised
-                && state.history.get_maxima(&slot.sender).next_sequence > slot.sequence
-        });
-        let applied_count = applied.count();
-        require!(
-            applied_count >= self.honest_quorum,
-            DurableReads,
-            "{slot:?} is called spendable, and {applied_count} honest validators have applied it"
-        );
-        self.coverage.increment(Counter::SpendableNotifications);
-        Ok(())
-    }
-
     /// Returns a slot without an equivocation that is certified but not applied in `ledger`, or that
     /// is still locked there.
     pub fn find_unsettled_slot(&self, ledger: &Ledger) -> Option<Slot> {
@@ -314,4 +300,9 @@ impl Checker {
         });
         unsettled.map(|(slot, _)| *slot)
     }
+}
+
+fn count_stored_transfers(ledger: &Ledger) -> u64 {
+    let counts = ledger.get_counts();
+    counts.applied_transfers + counts.deferred_transfers
 }

@@ -87,13 +87,12 @@ impl SlotVotes {
         let votes: Vec<&Acceptance> = (self.acceptances.iter())
             .filter(|vote| vote.transfer == transfer && !is_compromised[usize::from(vote.signer)])
             .collect();
-        if has_compatible_subset(&votes, honest_quorum)
-            && let Some(other) = self.certifiable.replace(transfer)
-        {
+        if has_compatible_subset(&votes, honest_quorum) {
+            let other = self.certifiable.replace(transfer);
             require!(
-                false,
+                other.is_none(),
                 OneCertificatePerSlot,
-                "{other} and {transfer} each have a quorum of votes"
+                "{other:?} and {transfer} each have a quorum of votes"
             );
         }
         Ok(())

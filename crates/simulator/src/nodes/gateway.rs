@@ -178,6 +178,13 @@ fn check_reply(environment: &mut Environment, tag: &Tag, reply: &Reply<Certifica
             );
             checker.check_certified(&certificate.transfer)
         }
+        (
+            Tag::Sender { slot, .. },
+            Reply::Outcome(Outcome::Pending(PendingReason::AlreadyApplied)),
+        ) => {
+            require!(checker.is_certified(slot), Liveness, "the open {slot:?} is called applied");
+            Ok(())
+        }
         (Tag::Sender { slot, .. }, Reply::Spendable) => checker.check_spendable(slot),
         (Tag::Read { address, min_sequence }, Reply::Account(account)) => {
             checker.check_quorum_read(address, *min_sequence, account)

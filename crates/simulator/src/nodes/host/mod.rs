@@ -1,26 +1,28 @@
 //! One validator's machine. It does the work of the server's threads, each piece after a random delay,
 //! so jobs, commits and snapshot steps finish in any order and a crash can fall between any two.
 
+mod replies;
+
 use std::time::Duration;
 
 use foldhash::HashMap;
-use quorumpay_ledger::{AccountIndex, Ledger};
 use quorumpay_protocol::{
     Incarnation, codec,
-    message::{ApplyResult, Envelope, Rejection, Request, Response},
-    recovery::{Phase, RecoveryTask},
+    message::{Envelope, Request},
+    recovery::Phase,
 };
 use quorumpay_storage::{BLOCK_SIZE, LogConfig, StorageError};
 use quorumpay_validator::{
     self as validator, Client, Commit, Completion, ConnectionId, Effect, Job, Opened, Output,
-    Reply, Settings, SnapshotRequest, Store, Validator,
+    Settings, SnapshotRequest, Store, Validator,
 };
 use rand::Rng;
 
 use super::{Damage, DiskFault, disks::SimulatedDisks};
 use crate::{
     Counter,
-    checker::{Checked, StateId, require},
+    adversary::tamper_with_response,
+    checker::{Checked, CommitPoint, require},
     environment::{Clock, Draw, Environment, Event, Timer, trace},
 };
 
@@ -33,8 +35,8 @@ pub enum HostEvent {
     Start,
     RunJob(Job),
     CompleteJob(Completion),
-    /// A commit, and the reference state that it makes durable.
-    Commit(Commit, StateId),
+    /// A commit, and what it makes durable.
+    Commit(Commit, CommitPoint),
     Maintain,
 }
 
@@ -244,7 +246,7 @@ impl Host {
             HostEvent::CompleteJob(completion) => {
                 self.deliver_event(environment, validator::Event::Completed(completion))
             }
-            HostEvent::Commit(commit, state) => self.write_commit(environment, commit, state),
+            HostEvent::Commit(commit, point) => self.write_commit(environment, commit, point),
             HostEvent::Maintain => self.run_maintenance(environment),
         }
     }
@@ -285,6 +287,7 @@ impl Host {
             let effects: Vec<Effect> = std::iter::from_fn(|| validator.poll_effect(now)).collect();
             process.checked_record_count = validator.get_ledger().get_changes().records.len();
             let timeout = process.clock.to_true_time(validator.get_next_timeout());
+            let point = environment.checker.start_commit(index, validator.get_ledger());
             for effect in effects {
                 match effect {
                     Effect::Output(output) => self.route_output(environment, output)?,
@@ -294,8 +297,8 @@ impl Host {
                         } else {
                             self.job_delay
                         };
-                        let state = environment.checker.get_current_state(index);
-                        self.schedule_event(environment, delay, HostEvent::Commit(commit, state));
+
+                        self.schedule_event(environment, delay, HostEvent::Commit(commit, point));
                     }
                 }
             }
@@ -313,7 +316,7 @@ impl Host {
         &mut self,
         environment: &mut Environment,
         commit: Commit,
-        state: StateId,
+        point: CommitPoint,
     ) -> Checked {
         let Some(process) = &mut self.process else { return Ok(()) };
         let committed = match process.parts.store.commit(commit) {
@@ -324,7 +327,7 @@ impl Host {
                 return Ok(());
             }
         };
-        environment.checker.record_commit(self.index, state);
+        environment.checker.finish_commit(self.index, point);
         process.snapshot_request = committed.snapshot.or(process.snapshot_request.take());
         committed
             .outputs
@@ -357,7 +360,7 @@ impl Host {
                 if environment.scenario.is_honest(self.index) {
                     self.observe_reply(environment, &reply)?;
                 } else {
-                    crate::adversary::tamper_with_response(environment, self.index, &mut reply);
+                    tamper_with_response(environment, self.index, &mut reply);
                 }
                 environment.links.send_response(
                     &mut environment.scheduler,
@@ -365,67 +368,6 @@ impl Host {
                     &reply.response,
                 );
             }
-        }
-        Ok(())
-    }
-
-    /// Checks and counts a reply that leaves an honest validator.
-    fn observe_reply(&mut self, environment: &mut Environment, reply: &Reply) -> Checked {
-        let Some(process) = &self.process else { return Ok(()) };
-        let is_fault_period = environment.is_fault_period();
-        let (checker, coverage) = (&mut environment.checker, &mut environment.scheduler.coverage);
-        let request = process.requests.get(&(reply.connection, reply.response.id));
-        match (request, &reply.response.body) {
-            (Some(Request::Vote(batch)), Response::Vote(reply)) => {
-                checker.check_vote(batch, &reply.vote)?
-            }
-            (Some(Request::Read(request)), Response::Read(reply)) => {
-                checker.check_read(self.index, request, &reply.body.accounts)?;
-            }
-            (_, Response::Applied(results)) => {
-                for result in results {
-                    coverage
-                        .add(Counter::Deferrals, matches!(result, ApplyResult::Deferred(_)).into());
-                    coverage
-                        .add(Counter::DeclinedRecords, (*result == ApplyResult::Declined).into());
-                }
-            }
-            (Some(Request::Report { challenge, .. }), Response::Report(page)) => {
-                checker.check_report(challenge.subject, page)?;
-                coverage.add(Counter::ReportedLocks, page.body.locks.len() as u64);
-            }
-            (_, Response::Task(RecoveryTask::Report { announcements, .. })) => {
-                let own = announcements
-                    .iter()
-                    .filter(|announced| usize::from(announced.signer) == self.index);
-                self.highest_announced =
-                    own.map(|announced| announced.body).fold(self.highest_announced, Ord::max);
-            }
-            (_, Response::Task(RecoveryTask::Idle)) => {
-                let validator = &process.parts.validator;
-                let status = validator.get_status();
-                // Being shown an abandoned, higher announcement would start another recovery.
-                self.is_recovery_due &=
-                    status.phase != Phase::Active || status.incarnation < self.highest_announced;
-                if status.phase == Phase::Active && std::mem::take(&mut self.was_recovering) {
-                    coverage.increment(Counter::RecoveriesCompleted);
-                    coverage.add(Counter::Abstentions, count_abstentions(validator.get_ledger()));
-                }
-            }
-            (_, Response::Rejected(Rejection::DiskFull)) => {
-                coverage.increment(Counter::DiskFullRejections)
-            }
-            (_, Response::Rejected(Rejection::InvalidSignature)) => {
-                coverage.increment(Counter::InvalidSignatureRejections);
-            }
-            // The operator answers the read error's alert by replacing the disks.
-            (_, Response::Rejected(Rejection::Unreadable))
-                if self.disks.has_corrupt_archive && !is_fault_period =>
-            {
-                coverage.increment(Counter::ReplacedArchives);
-                self.damage_disks(environment, Damage::WipeData);
-            }
-            _ => {}
         }
         Ok(())
     }
@@ -448,10 +390,4 @@ impl Process {
         let is_busy = has_segment_work || self.is_snapshot_running;
         Ok((is_disk_full, if is_busy { MAINTENANCE_PAUSE } else { MAINTENANCE_INTERVAL }))
     }
-}
-
-/// A report lists two transfers for a slot on which the validator abstains.
-fn count_abstentions(ledger: &Ledger) -> u64 {
-    let (accounts, _) = ledger.list_locks(AccountIndex(0), crate::scenario::ACCOUNT_COUNT);
-    accounts.iter().filter(|(_, transfers)| transfers.len() > 1).count() as u64
 }

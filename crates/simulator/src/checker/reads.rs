@@ -1,0 +1,70 @@
+//! Checks of what validators and gateways tell clients about accounts.
+
+use quorumpay_protocol::{AccountState, Address, Slot, message::ReadRequest};
+
+use super::{Checked, Checker, require};
+use crate::Counter;
+
+impl Checker {
+    /// Checks a read as it leaves an honest validator.
+    pub fn check_read(
+        &mut self,
+        validator: usize,
+        request: &ReadRequest,
+        accounts: &[AccountState],
+    ) -> Checked {
+        let state = &mut self.validators[validator];
+        require!(
+            state.history.has_durable_state(&request.addresses, accounts),
+            DurableReads,
+            "validator {validator} reported {accounts:?}, which is no state on its disk"
+        );
+        for (address, account) in request.addresses.iter().zip(accounts) {
+            let previous = state.reported_sequences.insert(*address, account.next_sequence);
+            require!(
+                previous <= Some(account.next_sequence),
+                DurableReads,
+                "validator {validator} reported {account:?} after sequence {previous:?}"
+            );
+        }
+        self.coverage.increment(Counter::CheckedReads);
+        Ok(())
+    }
+
+    /// Checks that no field of a quorum read exceeds what an honest validator has stored.
+    pub fn check_quorum_read(
+        &mut self,
+        address: &Address,
+        min_sequence: u64,
+        read: &AccountState,
+    ) -> Checked {
+        let maxima = || self.validators.iter().map(|state| state.history.get_maxima(address));
+        require!(
+            read.next_sequence >= min_sequence
+                && maxima().any(|maximum| read.next_sequence <= maximum.next_sequence)
+                && maxima().any(|maximum| read.balance <= maximum.balance)
+                && maxima().any(|maximum| read.credit_count <= maximum.credit_count),
+            DurableReads,
+            "a quorum read of {address:?} with min_sequence {min_sequence} returned {read:?}"
+        );
+        self.coverage.increment(Counter::QuorumReads);
+        Ok(())
+    }
+
+    /// Checks that a quorum can have applied `slot`, if every compromised validator claims so.
+    pub fn check_spendable(&mut self, slot: &Slot) -> Checked {
+        let validators = self.validators.iter().zip(&self.is_compromised);
+        let applied = validators.filter(|(state, is_compromised)| {
+            !**is_compromised
+                && state.history.get_maxima(&slot.sender).next_sequence > slot.sequence
+        });
+        let applied_count = applied.count();
+        require!(
+            applied_count >= self.honest_quorum,
+            DurableReads,
+            "{slot:?} is called spendable, and {applied_count} honest validators have applied it"
+        );
+        self.coverage.increment(Counter::SpendableNotifications);
+        Ok(())
+    }
+}
