@@ -43,7 +43,8 @@ workload's. They have a budget of a quarter of the peak rate. This was reasoned,
 
 The per-account tables began as zeroed allocations, so that untouched accounts would cost nothing. Wrong guess: with huge
 pages a uniform source touches everything within a second anyway, and at 40 million accounts one of two runs had a pacing
-delay of 2 s at p99 in its first seconds. The tables are now filled in the set-up.
+delay of 2 s at p99 in its first seconds. The tables are now filled in the set-up, and the next run had 1.07 ms. That is
+one run on a loaded machine, and the cause of the stall was inferred, not traced.
 
 ## Size of a shard's result
 

@@ -2,7 +2,7 @@
 //! the result of a read.
 //!
 //! Any thread adds credits, and only a sender's own thread touches its activity. The tables are
-//! filled in the set-up: page faults during the run stalled it for seconds at 40 million accounts.
+//! filled in the set-up, so that no page fault on them delays an arrival.
 
 use std::{
     ops::RangeInclusive,
