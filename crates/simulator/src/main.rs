@@ -5,10 +5,6 @@ use std::{process::ExitCode, time::Instant};
 use clap::Parser;
 use quorumpay_simulator::run_seeds;
 
-/// With the system allocator, threads spend much of their time on returning pages to the kernel.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Simulates one network with faults for each seed, on all cores. RAYON_NUM_THREADS sets a limit.
 #[derive(Parser)]
 #[command(version)]

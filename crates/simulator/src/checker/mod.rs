@@ -8,7 +8,7 @@ mod votes;
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
-use quorumpay_ledger::{Ledger, SlotLocation};
+use quorumpay_ledger::{AccountIndex, Ledger, SlotLocation};
 use quorumpay_protocol::{
     Address, Batch, Memo, Network, Signature, Signed, SignedTransfer, Slot, Transfer, TransferId,
     ValidatorIndex, View, Vote, recovery::ReportPage,
@@ -18,7 +18,10 @@ use self::{
     history::{History, StateId},
     votes::SlotVotes,
 };
-use crate::{Counter, Coverage, scenario::Scenario};
+use crate::{
+    Counter, Coverage,
+    scenario::{ACCOUNT_COUNT, Scenario},
+};
 
 /// A promise of the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,7 +32,7 @@ pub enum Invariant {
     OneVotePerSlot,
     #[error("a certificate needs compatible votes of a quorum")]
     QuorumOfVotes,
-    #[error("a report reveals each vote that the new incarnation does not fence")]
+    #[error("a recovery learns of each vote that its incarnation does not fence")]
     CompleteReports,
     #[error("only the owner's signature moves money")]
     OwnerSignature,
@@ -260,6 +263,35 @@ impl Checker {
                 "validator {validator} restarted without its lock on {slot:?}"
             );
         }
+        Ok(())
+    }
+
+    /// Checks that a validator which has just recovered knows each slot that earlier votes certify.
+    pub fn check_recovery(&mut self, validator: ValidatorIndex, ledger: &Ledger) -> Checked {
+        let incarnation = ledger.get_roster().get_incarnation(validator);
+        for (slot, state) in &self.slots {
+            let unfenced = state.votes.find_unfenced_transfer(
+                validator,
+                incarnation,
+                &self.is_compromised,
+                self.honest_quorum,
+            );
+            let is_known = match &ledger.locate_slots(&[*slot])[0] {
+                SlotLocation::Applied => true,
+                SlotLocation::SequenceGap => false,
+                SlotLocation::Open { lock, proof } => lock.is_some() || proof.is_some(),
+            };
+            require!(
+                is_known || unfenced.is_none(),
+                CompleteReports,
+                "validator {validator} recovered without {unfenced:?} for {slot:?}"
+            );
+        }
+        // A report lists two transfers for a slot on which the validator abstains.
+        let (accounts, _) = ledger.list_locks(AccountIndex(0), ACCOUNT_COUNT);
+        let abstentions = accounts.iter().filter(|(_, transfers)| transfers.len() > 1);
+        self.coverage.add(Counter::Abstentions, abstentions.count() as u64);
+        self.coverage.increment(Counter::RecoveriesCompleted);
         Ok(())
     }
 

@@ -84,9 +84,7 @@ impl SlotVotes {
         if self.has_quorum(transfer) {
             return Ok(());
         }
-        let votes: Vec<&Acceptance> = (self.acceptances.iter())
-            .filter(|vote| vote.transfer == transfer && !is_compromised[usize::from(vote.signer)])
-            .collect();
+        let votes = self.list_votes(transfer, is_compromised);
         if has_compatible_subset(&votes, honest_quorum) {
             let other = self.certifiable.replace(transfer);
             require!(
@@ -96,6 +94,24 @@ impl SlotVotes {
             );
         }
         Ok(())
+    }
+
+    /// Returns the transfer that has a quorum of votes from before `validator` announced `incarnation`.
+    pub fn find_unfenced_transfer(
+        &self,
+        validator: ValidatorIndex,
+        incarnation: Incarnation,
+        is_compromised: &[bool],
+        honest_quorum: usize,
+    ) -> Option<TransferId> {
+        let mut votes = self.list_votes(self.certifiable?, is_compromised);
+        votes.retain(|vote| vote.view.get_incarnation(validator) < incarnation);
+        self.certifiable.filter(|_| has_compatible_subset(&votes, honest_quorum))
+    }
+
+    fn list_votes(&self, transfer: TransferId, is_compromised: &[bool]) -> Vec<&Acceptance> {
+        let votes = self.acceptances.iter().filter(|vote| vote.transfer == transfer);
+        votes.filter(|vote| !is_compromised[usize::from(vote.signer)]).collect()
     }
 
     pub fn has_quorum(&self, transfer: TransferId) -> bool {

@@ -110,14 +110,19 @@ fn start_relay(
     (Relay::new(environment.scenario.network.clone(), options, checkpoint), Clock::draw(random))
 }
 
-/// Returns a replacement for some of the recovery inputs: an old one, or one that hides something.
+/// Withholds some records, and replaces some recovery inputs with old ones or with edited ones.
 fn tamper_with_request(
     scheduler: &mut Scheduler,
     recorded: &mut Vec<RecoveryInput>,
     frame: &[u8],
 ) -> Option<Bytes> {
-    let Ok(Envelope { id, body: Request::Recover(mut input) }) = codec::decode(frame) else {
-        return None;
+    let Envelope { id, body } = codec::decode(frame).ok()?;
+    let mut input = match body {
+        Request::Recover(input) => input,
+        Request::Apply(_) if scheduler.random.random() => {
+            return Some(codec::encode(&Envelope { id, body: Request::Apply(Vec::new()) }).into());
+        }
+        _ => return None,
     };
     if input != RecoveryInput::Poll {
         recorded.push(input.clone());

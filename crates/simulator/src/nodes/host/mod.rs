@@ -24,6 +24,7 @@ use crate::{
     adversary::tamper_with_response,
     checker::{Checked, CommitPoint, require},
     environment::{Clock, Draw, Environment, Event, Timer, trace},
+    scenario::to_validator_index,
 };
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,6 +53,7 @@ struct Process {
     clock: Clock,
     snapshot_request: Option<SnapshotRequest>,
     is_snapshot_running: bool,
+    was_recovering: bool,
     /// How many of the ledger's uncommitted records the checker has seen.
     checked_record_count: usize,
     /// The votes, reads and reports that were requested, by connection and request id.
@@ -67,7 +69,7 @@ pub struct Host {
     commit_delay: Duration,
     /// From a disk loss until the validator is active in the highest incarnation that it announced.
     is_recovery_due: bool,
-    was_recovering: bool,
+
     highest_announced: Incarnation,
 }
 
@@ -82,7 +84,7 @@ impl Host {
             job_delay: random.draw_ms(0..1),
             commit_delay: Duration::from_micros(random.draw_item(&[200, 1000, 5000])),
             is_recovery_due: false,
-            was_recovering: false,
+
             highest_announced: Incarnation(0),
         };
         host.schedule_event(environment, Duration::ZERO, HostEvent::Start);
@@ -205,6 +207,7 @@ impl Host {
             clock: Clock::draw(&mut scheduler.random),
             snapshot_request: None,
             is_snapshot_running: false,
+            was_recovering: false,
             checked_record_count: 0,
             requests: HashMap::default(),
         });
@@ -277,7 +280,14 @@ impl Host {
                 environment.checker.check_records(index, validator.get_ledger(), start)?;
             }
             let is_recovering = validator.get_ledger().get_roster().is_recovering();
-            self.was_recovering |= is_recovering;
+            if std::mem::replace(&mut process.was_recovering, is_recovering)
+                && !is_recovering
+                && is_honest
+            {
+                environment
+                    .checker
+                    .check_recovery(to_validator_index(index), validator.get_ledger())?;
+            }
             require!(
                 !(is_honest && is_recovering) || self.is_recovery_due,
                 Durability,

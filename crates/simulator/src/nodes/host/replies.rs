@@ -1,6 +1,5 @@
 //! What the checker, the coverage counters and the operator learn from an honest validator's replies.
 
-use quorumpay_ledger::{AccountIndex, Ledger};
 use quorumpay_protocol::{
     message::{ApplyResult, Rejection, Request, Response},
     recovery::{Phase, RecoveryTask},
@@ -8,9 +7,7 @@ use quorumpay_protocol::{
 use quorumpay_validator::Reply;
 
 use super::Host;
-use crate::{
-    Counter, checker::Checked, environment::Environment, nodes::Damage, scenario::ACCOUNT_COUNT,
-};
+use crate::{Counter, checker::Checked, environment::Environment, nodes::Damage};
 
 impl Host {
     /// Checks and counts a reply that leaves an honest validator.
@@ -50,15 +47,10 @@ impl Host {
                     own.map(|announced| announced.body).fold(self.highest_announced, Ord::max);
             }
             (_, Response::Task(RecoveryTask::Idle)) => {
-                let validator = &process.parts.validator;
-                let status = validator.get_status();
+                let status = process.parts.validator.get_status();
                 // Being shown an abandoned, higher announcement would start another recovery.
                 self.is_recovery_due &=
                     status.phase != Phase::Active || status.incarnation < self.highest_announced;
-                if status.phase == Phase::Active && std::mem::take(&mut self.was_recovering) {
-                    coverage.increment(Counter::RecoveriesCompleted);
-                    coverage.add(Counter::Abstentions, count_abstentions(validator.get_ledger()));
-                }
             }
             (_, Response::Rejected(Rejection::DiskFull)) => {
                 coverage.increment(Counter::DiskFullRejections)
@@ -77,10 +69,4 @@ impl Host {
         }
         Ok(())
     }
-}
-
-/// A report lists two transfers for a slot on which the validator abstains.
-fn count_abstentions(ledger: &Ledger) -> u64 {
-    let (accounts, _) = ledger.list_locks(AccountIndex(0), ACCOUNT_COUNT);
-    accounts.iter().filter(|(_, transfers)| transfers.len() > 1).count() as u64
 }
