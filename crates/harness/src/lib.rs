@@ -10,6 +10,7 @@ pub mod expectation;
 pub mod faults;
 pub mod generator;
 pub mod history;
+mod http_identity;
 pub mod process_id;
 pub mod report;
 pub mod status;

@@ -33,6 +33,7 @@ pub use listener::{ACCEPT_ERROR_BACKOFF, AcceptedConnection, Listener, bind_sock
 pub use options::{ConnectionOptions, ListenerOptions};
 pub use receiver::FrameReceiver;
 pub use sender::FrameSender;
+pub use tls::PRIVATE_KEY_PREFIX;
 
 /// An Ed25519 public key.
 pub type PublicKey = [u8; 32];

@@ -27,7 +27,7 @@ use crate::{PublicKey, TransportError};
 /// The DER bytes that precede the key in an Ed25519 SubjectPublicKeyInfo (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The DER bytes that precede the seed in an Ed25519 PKCS #8 key (RFC 8410, section 7).
-const PRIVATE_KEY_PREFIX: &[u8] =
+pub const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// AES-128-GCM is first because it costs the least CPU per byte on processors with AES

@@ -35,6 +35,8 @@ fn assert_all_arrivals(report: &Value, result: &str, sources: &[&str]) {
 fn every_traffic_kind_passes_the_audit_and_the_checker() {
     let others = "
         { name = 'direct', kind = 'payment', rate = 20, interface = 'direct' },
+        { name = 'http', kind = 'payment', rate = 20, interface = 'http', connections = 8 },
+        { name = 'http_reads', kind = 'balance_read', rate = 20, interface = 'http', connections = 2 },
         { name = 'signups', kind = 'payment', rate = 20, recipients = { distribution = 'new' } },
         { name = 'payroll', kind = 'payroll', rate = 3, outputs = 4_100, amount = [1, 9] },
         { name = 'chain', kind = 'chain', rate = 10, hops = 3 },
@@ -49,7 +51,17 @@ fn every_traffic_kind_passes_the_audit_and_the_checker() {
     let report =
         shell.run_command("bench --workload workload.toml --history history --report report.json");
 
-    let honest = ["retail", "reads", "direct", "signups", "payroll", "chain", "abandoned"];
+    let honest = [
+        "retail",
+        "reads",
+        "direct",
+        "http",
+        "http_reads",
+        "signups",
+        "payroll",
+        "chain",
+        "abandoned",
+    ];
     assert_all_arrivals(&report, "completed", &honest);
     assert_all_arrivals(&report, "refused", &["forgery", "overdraft", "unfunded"]);
     assert!(report["sources"]["replay"]["completed"].as_u64() > Some(0));

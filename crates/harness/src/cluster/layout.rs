@@ -17,6 +17,7 @@ use super::{ClusterOptions, NETWORK_FILE_NAME, Process, links::Links, ports::Por
 use crate::{
     deployment::{ProcessSetup, ValidatorSetup, build_network_file, write_file},
     faults::is_possible_target,
+    http_identity::HttpIdentity,
     process_id::ProcessId,
     workload::{Fault, FaultKind, Role},
 };
@@ -93,10 +94,13 @@ impl<'a> Layout<'a> {
         );
         self.write_validators(is_new)?;
         let addresses: Vec<_> = self.validators.iter().map(|(_, listen)| *listen).collect();
+        let identity = self.options.http_tls_seed.map(HttpIdentity::derive).transpose()?;
         for ((gateway, listen), http_address) in self.gateways.iter_mut().zip(&self.http_addresses)
         {
             router.reroute_member(gateway, &network, &addresses)?;
-            gateway.setup.write_gateway_config(*listen, Some(build_http_config(*http_address)))?;
+            let tls = identity.as_ref().map(|each| each.write_files(&gateway.setup.directory));
+            let http = HttpConfig { tls: tls.transpose()?, ..build_http_config(*http_address) };
+            gateway.setup.write_gateway_config(*listen, Some(http))?;
         }
         for (index, relay) in self.relays.iter_mut().enumerate() {
             router.reroute_member(relay, &network, &addresses)?;
@@ -151,11 +155,12 @@ impl<'a> Layout<'a> {
             self.validators.iter().map(&mut describe).collect::<Result<_>>()?;
         let gateways: Vec<_> = self.gateways.iter().map(describe).collect::<Result<_>>()?;
         let mut file = build_network_file(self.options.genesis, validators, gateways);
+        let scheme = if self.options.http_tls_seed.is_some() { "https" } else { "http" };
         for (index, (entry, address)) in
             file.gateways.iter_mut().zip(&self.http_addresses).enumerate()
         {
             entry.http_url =
-                Some(format!("http://{}", route(ProcessId::gateway(index), *address)?));
+                Some(format!("{scheme}://{}", route(ProcessId::gateway(index), *address)?));
         }
         Ok(file)
     }

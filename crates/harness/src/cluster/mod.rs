@@ -71,6 +71,8 @@ pub struct ClusterOptions {
     pub faults: Vec<Fault>,
     /// Seeds the choice of the faults' targets.
     pub fault_seed: u64,
+    /// Serves the HTTP APIs over TLS, with the certificate that the generator derives from this seed.
+    pub http_tls_seed: Option<u64>,
 }
 
 impl ClusterOptions {
@@ -93,6 +95,7 @@ impl ClusterOptions {
             base_port: None,
             faults: Vec::new(),
             fault_seed: 0,
+            http_tls_seed: None,
         }
     }
 

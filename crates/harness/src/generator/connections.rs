@@ -2,16 +2,25 @@
 
 use std::ops::Range;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use futures::{FutureExt, StreamExt, stream::SelectAll};
 use quorumpay_client::{ClientConfig, Completion, Operation, Pipeline, Route};
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
-use super::{Partition, Plan};
+use super::{Partition, Plan, http::HttpPool};
 use crate::workload::Interface;
 
+/// The HTTP connections of one thread: its highest rate at a latency of 80 ms.
+const DEFAULT_HTTP_CONNECTIONS: usize = 256;
+
+enum Sender {
+    Pipeline(Pipeline),
+    Http(HttpPool),
+}
+
 struct Connection {
-    pipeline: Pipeline,
+    sender: Sender,
     /// The operations of the next frame.
     queued: Vec<(u64, Operation)>,
 }
@@ -27,7 +36,8 @@ pub struct Connections {
 
 impl Connections {
     /// Opens the share of `partition` of `total` connections, at least one, and returns their
-    /// indexes. By default the total is the least that loads all gateways evenly.
+    /// indexes. By default the total is the least that loads all gateways evenly. The HTTP
+    /// connections share one index.
     pub fn open_pool(
         &mut self,
         plan: &Plan,
@@ -39,38 +49,41 @@ impl Connections {
         let (index, thread_count) = (partition.index as usize, partition.count as usize);
         let total = total.unwrap_or_else(|| match interface {
             Interface::Direct => thread_count,
-            _ => num_integer::lcm(thread_count, gateway_count),
+            Interface::Stream => num_integer::lcm(thread_count, gateway_count),
+            Interface::Http => thread_count * DEFAULT_HTTP_CONNECTIONS,
         });
         let first = self.connections.len();
-        let numbers = index * total / thread_count..(index + 1) * total / thread_count;
-        for number in numbers.start..numbers.end.max(numbers.start + 1) {
-            self.open_connection(plan, interface, number)?;
+        let start = index * total / thread_count;
+        let numbers = start..((index + 1) * total / thread_count).max(start + 1);
+        match interface {
+            Interface::Direct => {
+                numbers.for_each(|_| self.open_pipeline(plan, Route::Direct, None))
+            }
+            Interface::Stream => {
+                ensure!(gateway_count > 0, "`interface` is \"stream\", and there is no gateway");
+                for number in numbers {
+                    self.open_pipeline(plan, Route::Gateways, Some(number % gateway_count));
+                }
+            }
+            Interface::Http => {
+                let (pool, replies) = HttpPool::connect(plan, numbers)?;
+                self.add_connection(Sender::Http(pool), replies);
+            }
         }
         Ok(first..self.connections.len())
     }
 
-    /// Opens a connection that prefers gateway `number`, modulo their count, and returns its index.
-    pub fn open_connection(
-        &mut self,
-        plan: &Plan,
-        interface: Interface,
-        number: usize,
-    ) -> Result<usize> {
-        let gateway_count = plan.network.get_file().gateways.len();
-        let mut config = match interface {
-            Interface::Direct => ClientConfig::new(Route::Direct),
-            Interface::Stream => {
-                ensure!(gateway_count > 0, "`interface` is \"stream\", and there is no gateway");
-                let home_gateway = Some(number % gateway_count);
-                ClientConfig { home_gateway, ..ClientConfig::new(Route::Gateways) }
-            }
-            Interface::Http => bail!("the generator does not support `interface = \"http\"`"),
-        };
-        config.resend_overloaded = false;
+    /// Opens a connection with the next index.
+    pub fn open_pipeline(&mut self, plan: &Plan, route: Route, home_gateway: Option<usize>) {
+        let config =
+            ClientConfig { home_gateway, resend_overloaded: false, ..ClientConfig::new(route) };
         let (pipeline, replies) = Pipeline::connect(plan.network.clone(), config);
+        self.add_connection(Sender::Pipeline(pipeline), replies);
+    }
+
+    fn add_connection(&mut self, sender: Sender, replies: UnboundedReceiver<Vec<Completion>>) {
         self.replies.push(UnboundedReceiverStream::new(replies));
-        self.connections.push(Connection { pipeline, queued: Vec::new() });
-        Ok(self.connections.len() - 1)
+        self.connections.push(Connection { sender, queued: Vec::new() });
     }
 
     /// Adds `operation` to the frame that [`Self::flush`] sends on connection `index`.
@@ -84,8 +97,12 @@ impl Connections {
 
     pub fn flush(&mut self) {
         for index in self.unflushed.drain(..) {
-            let Connection { pipeline, queued } = &mut self.connections[index];
-            pipeline.send(std::mem::replace(queued, Vec::with_capacity(queued.len())));
+            let Connection { sender, queued } = &mut self.connections[index];
+            let operations = std::mem::replace(queued, Vec::with_capacity(queued.len()));
+            match sender {
+                Sender::Pipeline(pipeline) => pipeline.send(operations),
+                Sender::Http(pool) => pool.send(operations),
+            }
         }
     }
 

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
-use quorumpay_client::{Completion, Operation, Outcome, Reply};
+use quorumpay_client::{Completion, Operation, Outcome, Reply, Route};
 use quorumpay_protocol::{
     SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, limits::MAX_VALIDATORS,
 };
@@ -26,7 +26,7 @@ use super::{
 use crate::{
     history::Event,
     report::Measurements,
-    workload::{DRAIN, Interface, TrafficKind},
+    workload::{DRAIN, TrafficKind},
 };
 
 /// The least time between two rounds of attacks. A round costs a frame for every validator, and no
@@ -79,8 +79,10 @@ impl<'a> Equivocator<'a> {
         let uses_gateways = (traffic.iter())
             .any(|each| matches!(each.kind, TrafficKind::Equivocation { via_gateways: true, .. }));
         if uses_gateways {
-            for number in 0..plan.network.get_file().gateways.len().max(1) {
-                gateways.open_connection(plan, Interface::Stream, number)?;
+            let gateway_count = plan.network.get_file().gateways.len();
+            anyhow::ensure!(gateway_count > 0, "`via_gateways` is set, and there is no gateway");
+            for number in 0..gateway_count {
+                gateways.open_pipeline(plan, Route::Gateways, Some(number));
             }
         }
         Ok(Self {

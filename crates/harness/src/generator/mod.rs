@@ -8,6 +8,7 @@ mod abandoned;
 mod book;
 mod connections;
 mod equivocation;
+mod http;
 mod job;
 mod outputs;
 mod recorder;
@@ -37,7 +38,7 @@ use crate::{
     accounts::Accounts,
     history::HistoryWriter,
     report::Measurements,
-    workload::{DRAIN, Traffic, TrafficKind, Workload},
+    workload::{DRAIN, Interface, Traffic, TrafficKind, Workload},
 };
 
 /// Honest arrivals per second of one thread. At 14 us each they take a third of a core, so a
@@ -47,6 +48,8 @@ const RATE_PER_WORKER: f64 = 25_000.0;
 const RATE_PER_EQUIVOCATOR: f64 = 1_250.0;
 /// A balance read costs about this fraction of a transfer, because it is not signed.
 const READ_COST: f64 = 0.1;
+/// An HTTP request, with the verification of its own certificate, costs about this many transfers.
+const HTTP_COST: f64 = 8.0;
 
 /// Everything that the threads of one run share.
 pub struct Plan {
@@ -96,6 +99,7 @@ impl Plan {
         let core_count = thread::available_parallelism().map_or(1, usize::from) as u32;
         let honest_load = self.get_peak_load(|traffic| match traffic.kind {
             TrafficKind::Equivocation { .. } => 0.0,
+            _ if traffic.interface == Interface::Http => HTTP_COST,
             TrafficKind::BalanceRead => READ_COST,
             _ => 1.0,
         });

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use quorumpay_client::{Operation, Outcome, Reply, ValidatorConnection};
+use quorumpay_client::{Operation, Outcome, Reply, Route, ValidatorConnection};
 use quorumpay_protocol::{
     EquivocationProof, Slot,
     message::{Request, Response, SlotStatus},
@@ -21,7 +21,6 @@ use super::{
     equivocation::{AttackedSlot, sign_conflicts},
     recorder::Recorder,
 };
-use crate::workload::Interface;
 
 /// Slots per request. With a lock and a proof each, the reply stays below the list size target.
 const SLOTS_PER_REQUEST: usize = 512;
@@ -126,7 +125,7 @@ async fn apply_completed(
     slots: &mut [AttackedSlot],
 ) -> Result<()> {
     let mut connections = Connections::default();
-    connections.open_connection(plan, Interface::Direct, 0)?;
+    connections.open_pipeline(plan, Route::Direct, None);
     for chunk in slots.chunks_mut(OPERATIONS_PER_ROUND) {
         // By position in the chunk, the next operation of each slot that is not resolved.
         let mut operations = Vec::from_iter(chunk.iter().map(|slot| {
