@@ -172,11 +172,15 @@ impl<'a> Injector<'a> {
     ) -> Result<()> {
         let ProcessId { role, index } = target.process.get_id();
         let is_measured = role == Role::Validator && !matches!(kind, FaultKind::Byzantine { .. });
-        let fetch_own_count = async || {
-            if is_measured { self.monitor.fetch_applied_count(&[index]).await } else { None }
-        };
-        // What the validator will still have at the end of the fault.
-        let mut kept_count = if kind == FaultKind::Wipe { None } else { fetch_own_count().await };
+        // What the validator will still have at the end of the fault. If it does not answer in time,
+        // the others' count is the best estimate.
+        let mut kept_count = None;
+        if is_measured && kind != FaultKind::Wipe {
+            let own_index = [index];
+            let own_count = self.monitor.fetch_applied_count(&own_index);
+            let (own_count, reference) = tokio::join!(own_count, self.fetch_reference_count());
+            kept_count = own_count.or(reference);
+        }
         let copy = match kind {
             FaultKind::Rollback { .. } => Some(DataCopy::create(target.process.get_setup()).await?),
             _ => None,
@@ -184,8 +188,8 @@ impl<'a> Injector<'a> {
         sleep_until(start).await;
         target.begin_fault(kind, copy).await?;
         sleep_until(stop).await;
-        if matches!(kind, FaultKind::Partition | FaultKind::Delay { .. }) {
-            kept_count = fetch_own_count().await.or(kept_count);
+        if is_measured && matches!(kind, FaultKind::Partition | FaultKind::Delay { .. }) {
+            kept_count = self.monitor.fetch_applied_count(&[index]).await.or(kept_count);
         }
         target.end_fault(kind).await?;
         if is_measured {
