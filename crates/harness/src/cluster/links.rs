@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::process_id::ProcessId;
 
-/// 40 validators at 200,000 transfers/s receive 1.2 GB/s, which one core copies.
+/// 40 validators at 200,000 transfers/s receive about 1.1 GB/s, all of which may pass through here.
 const MAX_THREAD_COUNT: usize = 4;
 const CHUNK_BYTES: usize = 64 << 10;
 /// Chunks in flight in one direction: a second of delay at 30 MB/s.

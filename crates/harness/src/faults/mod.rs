@@ -225,13 +225,15 @@ impl<'a> Injector<'a> {
         Ok(Recovery { validator, fault: kind.to_string(), missed_transfers, catch_up_s })
     }
 
-    /// Returns the applied count of healthy validators or, without any, of those that are back.
+    /// Returns the applied count of healthy validators or, without any, of those that are back. A
+    /// Byzantine validator notices the end of its fault with a delay, so it is never a reference.
     async fn fetch_reference_count(&self) -> Option<u64> {
-        let mut indexes =
-            self.list_indexes(Role::Validator, |condition| condition.claim_count == 0);
+        let is_back = |condition: Condition| condition.fault_count == 0 && !condition.has_lied;
+        let is_healthy = |condition: Condition| condition.claim_count == 0 && is_back(condition);
+        let mut indexes = self.list_indexes(Role::Validator, is_healthy);
         indexes.truncate(REFERENCE_COUNT);
         if indexes.is_empty() {
-            indexes = self.list_indexes(Role::Validator, |condition| condition.fault_count == 0);
+            indexes = self.list_indexes(Role::Validator, is_back);
         }
         self.monitor.fetch_applied_count(&indexes).await
     }
