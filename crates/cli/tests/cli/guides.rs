@@ -23,6 +23,11 @@ fn genesis_guide_runs() {
 }
 
 #[test]
+fn http_api_reference_runs() {
+    run_page("http-api.md", &Shell::start_devnet());
+}
+
+#[test]
 fn issuer_guide_runs() {
     run_page("guides/issuer.md", &Shell::start_devnet());
 }
@@ -62,7 +67,7 @@ fn run_page(name: &str, shell: &Shell) {
     }
 }
 
-fn extract_blocks(page: &str, language: &str) -> String {
+pub fn extract_blocks(page: &str, language: &str) -> String {
     let blocks = page.split("```").skip(1).step_by(2);
     blocks.filter_map(|block| block.strip_prefix(language)?.strip_prefix('\n')).collect()
 }
