@@ -1,0 +1,48 @@
+"""A QuorumPay wallet that pays exactly once, and offline verification of payments."""
+
+from .amount import format_amount, parse_amount
+from .certificate import (
+    Certificate,
+    PaymentCertificate,
+    VerifiedPayment,
+    decode_certificate_file,
+    verify_payment,
+)
+from .client import Account, Client, SlotReport, SupersededError
+from .crypto import SigningKey
+from .errors import FormatError, GatewayError, QuorumPayError, VerificationError, WalletError
+from .network import Network
+from .state import Payment, Receipt
+from .store import SqliteStore, Store
+from .transfer import Output, SignedTransfer, Transfer
+from .wallet import Progress, Wallet
+
+__all__ = [
+    "Account",
+    "Certificate",
+    "Client",
+    "FormatError",
+    "GatewayError",
+    "Network",
+    "Output",
+    "Payment",
+    "PaymentCertificate",
+    "Progress",
+    "QuorumPayError",
+    "Receipt",
+    "SignedTransfer",
+    "SigningKey",
+    "SlotReport",
+    "SqliteStore",
+    "Store",
+    "SupersededError",
+    "Transfer",
+    "VerificationError",
+    "VerifiedPayment",
+    "Wallet",
+    "WalletError",
+    "decode_certificate_file",
+    "format_amount",
+    "parse_amount",
+    "verify_payment",
+]

@@ -1,0 +1,169 @@
+"""Certificates of one transfer or one payment, which verify offline."""
+
+import base64
+from dataclasses import dataclass
+from typing import Any, Self
+
+from .amount import format_amount
+from .codec import Reader, check_bytes, check_integer, decode, encode_integer, encode_list
+from .crypto import Domain, compute_hash, compute_root, get_path
+from .errors import FormatError, VerificationError, report_malformed
+from .network import Network
+from .transfer import Output, Transfer, TransferHeader
+from .vote import Vote, read_votes, verify_votes
+
+# The magic bytes, format version 1, and the variant.
+_TRANSFER_FILE_HEADER = b"QPCF\x01\x00"
+_PAYMENT_FILE_HEADER = b"QPCF\x01\x01"
+
+
+@dataclass(frozen=True)
+class FinalityProof:
+    """A transfer id's Merkle path in a batch, and that batch's votes."""
+
+    leaf_count: int
+    index: int
+    path: tuple[bytes, ...]
+    votes: tuple[Vote, ...]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        leaf_count, index = reader.read_integer(2), reader.read_integer(2)
+        return cls(leaf_count, index, reader.read_list(Reader.read_hash), read_votes(reader))
+
+    def encode(self) -> bytes:
+        numbers = encode_integer(self.leaf_count, 2) + encode_integer(self.index, 2)
+        return numbers + encode_list(self.path) + self.encode_votes()
+
+    def encode_votes(self) -> bytes:
+        return encode_list([vote.encode() for vote in self.votes])
+
+    def verify(self, network: Network, transfer_id: bytes) -> bytes:
+        root = compute_root(Domain.BATCH_NODE, transfer_id, self.index, self.leaf_count, self.path)
+        batch_id = compute_hash(Domain.BATCH, encode_integer(self.leaf_count, 2), root)
+        verify_votes(network, self.votes, batch_id, self.leaf_count, self.index)
+        return transfer_id
+
+
+@dataclass(frozen=True)
+class PaymentCertificate:
+    """One output of a final transfer, without the other outputs."""
+
+    header: TransferHeader
+    output_index: int
+    output: Output
+    output_path: tuple[bytes, ...]
+    proof: FinalityProof
+
+    def encode_file(self) -> bytes:
+        return (
+            _PAYMENT_FILE_HEADER
+            + self.header.encode()
+            + encode_integer(self.output_index, 2)
+            + self.output.encode()
+            + encode_list(self.output_path)
+            + self.proof.encode()
+        )
+
+    def verify(self, network: Network) -> bytes:
+        """Returns the transfer id, or raises `VerificationError`."""
+        leaf, count = self.output.compute_leaf(), self.header.output_count
+        root = compute_root(Domain.OUTPUT_NODE, leaf, self.output_index, count, self.output_path)
+        return self.proof.verify(network, self.header.compute_id(network, root))
+
+
+@dataclass(frozen=True)
+class Certificate:
+    """One final transfer. Any validator applies it."""
+
+    transfer: Transfer
+    proof: FinalityProof
+
+    @classmethod
+    def from_json(cls, network: Network, value: Any) -> Self:
+        """Converts the JSON form of the HTTP API, without verifying it."""
+        with report_malformed("certificate"):
+            proof = FinalityProof(
+                check_integer("leaf_count", value["leaf_count"], 0, 0xFFFF),
+                check_integer("index", value["index"], 0, 0xFFFF),
+                tuple(check_bytes("path hash", bytes.fromhex(text), 32) for text in value["path"]),
+                decode(base64.b64decode(value["votes"], validate=True), read_votes),
+            )
+            return cls(Transfer.from_json(network, value["transfer"]), proof)
+
+    def to_json(self, network: Network) -> dict[str, Any]:
+        return {
+            "transfer": self.transfer.to_json(network),
+            "leaf_count": self.proof.leaf_count,
+            "index": self.proof.index,
+            "path": [node.hex() for node in self.proof.path],
+            "votes": base64.b64encode(self.proof.encode_votes()).decode(),
+        }
+
+    def encode_file(self) -> bytes:
+        return _TRANSFER_FILE_HEADER + self.transfer.encode() + self.proof.encode()
+
+    def verify(self, network: Network) -> bytes:
+        """Returns the transfer id, or raises `VerificationError`."""
+        return self.proof.verify(network, self.transfer.compute_id(network))
+
+    def extract_payments(self) -> list[PaymentCertificate]:
+        """Returns a certificate for each output that discloses that output alone."""
+        header, levels = self.transfer.get_header(), self.transfer.build_output_tree()
+        return [
+            PaymentCertificate(header, index, output, get_path(levels, index), self.proof)
+            for index, output in enumerate(self.transfer.outputs)
+        ]
+
+
+@dataclass(frozen=True)
+class VerifiedPayment:
+    """A final payment. Record `(transfer_id, output_index)` to credit it only once."""
+
+    transfer_id: bytes
+    output_index: int
+    sender: str
+
+
+def decode_certificate_file(contents: bytes) -> Certificate | PaymentCertificate:
+    """Decodes a certificate file, without verifying it."""
+    return decode(contents, _read_file)
+
+
+def verify_payment(
+    network: Network,
+    certificate: Certificate | PaymentCertificate,
+    *,
+    recipient: str,
+    amount: int,
+    memo: bytes = b"",
+) -> VerifiedPayment:
+    """Returns the first output with exactly these values if its transfer is final on `network`.
+
+    Raises `VerificationError` otherwise. It needs no connection.
+    """
+    expected = Output(network.parse_address(recipient), amount, memo)
+    if isinstance(certificate, Certificate):
+        sender, outputs = certificate.transfer.sender, dict(enumerate(certificate.transfer.outputs))
+    else:
+        sender, outputs = certificate.header.sender, {certificate.output_index: certificate.output}
+    for index, output in outputs.items():
+        if output == expected:
+            transfer_id = certificate.verify(network)
+            return VerifiedPayment(transfer_id, index, network.format_address(sender))
+    raise VerificationError(f"no output pays {format_amount(amount)} to {recipient}, memo {memo!r}")
+
+
+def _read_file(reader: Reader) -> Certificate | PaymentCertificate:
+    file_header = reader.read_bytes(len(_TRANSFER_FILE_HEADER))
+    if file_header == _TRANSFER_FILE_HEADER:
+        return Certificate(Transfer.read(reader), FinalityProof.read(reader))
+    if file_header != _PAYMENT_FILE_HEADER:
+        raise FormatError(f"{file_header!r} is not the header of a certificate file of version 1")
+    return PaymentCertificate(
+        TransferHeader.read(reader),
+        reader.read_integer(2),
+        Output.read(reader),
+        reader.read_list(Reader.read_hash),
+        FinalityProof.read(reader),
+    )

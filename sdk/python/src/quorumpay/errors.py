@@ -1,0 +1,63 @@
+"""The package's exceptions."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Literal
+
+WalletErrorCode = Literal[
+    "in_use",
+    "indeterminate",
+    "insufficient_funds",
+    "key_conflict",
+    "needs_restore",
+    "not_recipient",
+    "queue_full",
+    "restore_unconfirmed",
+    "stopped",
+    "timeout",
+    "wrong_store",
+]
+
+
+_SHAPE_ERRORS = ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError
+
+
+class QuorumPayError(Exception):
+    """The base class of the package's exceptions."""
+
+
+class FormatError(QuorumPayError, ValueError):
+    """Text, bytes or a value that violates a rule of the format."""
+
+
+class VerificationError(QuorumPayError):
+    """Well-formed evidence that does not prove what it claims."""
+
+
+class GatewayError(QuorumPayError):
+    """A request without a result. A transfer that it carried stays valid and may become final.
+
+    `code` is the code of the gateway's problem document, `unreachable` or `invalid_reply`.
+    """
+
+    def __init__(self, code: str, detail: str, retry_after_s: float = 0) -> None:
+        super().__init__(f"{code}: {detail}")
+        self.code = code
+        self.retry_after_s = retry_after_s
+
+
+class WalletError(QuorumPayError):
+    """A failed wallet operation. `code` names the cause."""
+
+    def __init__(self, code: WalletErrorCode, detail: str) -> None:
+        super().__init__(f"{code}: {detail}")
+        self.code = code
+
+
+@contextmanager
+def report_malformed(subject: str) -> Iterator[None]:
+    """Converts what reading a JSON or TOML value of the wrong shape raises into `FormatError`."""
+    try:
+        yield
+    except _SHAPE_ERRORS as error:
+        raise FormatError(f"malformed {subject}: {error!r}") from error

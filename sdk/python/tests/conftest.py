@@ -1,0 +1,108 @@
+"""A real devnet, from the binary in QUORUMPAY_BINARY, and a proxy that misbehaves on demand."""
+
+import json
+import os
+import subprocess
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import httpx
+import pytest
+
+import quorumpay as qp
+
+TIMEOUT_S = 60
+
+
+def wait_until(is_done):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not is_done():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+class Devnet:
+    def __init__(self, binary, description):
+        self.network_path = description["network"]
+        self.network = qp.Network.load(self.network_path)
+        self.client = qp.Client(self.network)
+        self._pay_command = [binary, "wallet", "pay", "--network", self.network_path]
+        self._pay_command += ["--wallet", description["treasury"]]
+
+    def create_address(self):
+        return self.network.format_address(qp.SigningKey.generate().public_key)
+
+    def create_funded_key(self, units):
+        key = qp.SigningKey.generate()
+        address = self.network.format_address(key.public_key)
+        arguments = ["--to", address, "--amount", qp.format_amount(units)]
+        subprocess.run(self._pay_command + arguments, check=True, capture_output=True)
+        self.wait_for_account(address, qp.Account(units, 0, 1))
+        return key
+
+    def wait_for_account(self, address, expected):
+        wait_until(lambda: self.client.read_account(address) == expected)
+
+
+class Proxy(ThreadingHTTPServer):
+    """Forwards to a gateway. `intercept(path, forward)` returns a body, or `None` to close."""
+
+    def __init__(self, gateway_url):
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.url, self.gateway_url = f"http://127.0.0.1:{self.server_port}", gateway_url
+        self.intercept = lambda _, forward: forward()
+        self.submissions = []
+        self.http = httpx.Client()
+
+    def drop_submissions(self, *, is_forwarded):
+        def intercept(path, forward):
+            body = forward() if is_forwarded or path != "/v1/transfers" else None
+            return None if path == "/v1/transfers" else body
+
+        self.intercept = intercept
+
+    def change_replies(self, path_part, change):
+        self.intercept = lambda path, forward: change(forward()) if path_part in path else forward()
+
+
+class ProxyHandler(BaseHTTPRequestHandler):
+    def handle_request(self):
+        content = self.rfile.read(int(self.headers.get("content-length", 0)))
+        status = 200
+
+        def forward():
+            nonlocal status
+            url, headers = self.server.gateway_url + self.path, {"content-type": "application/json"}
+            response = self.server.http.request(self.command, url, content=content, headers=headers)
+            status = 200 if response.is_success else response.status_code
+            return response.json() if response.content else {}
+
+        body = self.server.intercept(self.path, forward)
+        if self.path == "/v1/transfers":
+            self.server.submissions.append(content)
+        if body is not None:
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    do_GET = do_POST = handle_request  # noqa: N815
+
+
+@pytest.fixture(scope="session")
+def devnet(tmp_path_factory):
+    binary = os.environ["QUORUMPAY_BINARY"]
+    command = [binary, "devnet", "--json", "--directory", tmp_path_factory.mktemp("devnet")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            yield Devnet(binary, json.loads(process.stdout.readline()))
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def proxy(devnet):
+    with Proxy(devnet.network.gateway_urls[0]) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()

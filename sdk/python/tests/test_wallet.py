@@ -1,0 +1,213 @@
+"""The wallet against a real devnet."""
+
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import pytest
+from conftest import TIMEOUT_S, wait_until
+
+import quorumpay as qp
+
+BALANCE = 1000
+PAYER_SCRIPT = """
+import sys, quorumpay as qp
+network, url, seed, path, recipient = sys.argv[1:]
+client, key = qp.Client(qp.Network.load(network), [url]), qp.SigningKey(bytes.fromhex(seed))
+wallet = qp.Wallet(client, key, qp.SqliteStore(path), origin="generated")
+wallet.pay(qp.Payment(key="order", recipient=recipient, amount=100))
+"""
+
+
+@pytest.fixture
+def key(devnet):
+    return devnet.create_funded_key(BALANCE)
+
+
+@pytest.fixture
+def payment(devnet):
+    return qp.Payment(key="order", recipient=devnet.create_address(), amount=100)
+
+
+@pytest.fixture
+def open_wallet(devnet, key, tmp_path):
+    def open_store(name="wallet", urls=None, origin="generated", store_class=qp.SqliteStore):
+        client = qp.Client(devnet.network, urls)
+        return qp.Wallet(client, key, store_class(tmp_path / name), origin=origin)
+
+    return open_store
+
+
+def expect_error(code):
+    return pytest.raises(qp.WalletError, match=f"^{code}:")
+
+
+def sign_payment(devnet, key, payment):
+    output = qp.Output(devnet.network.parse_address(payment.recipient), payment.amount)
+    return qp.Transfer(key.public_key, 0, (output,)).sign(devnet.network, key)
+
+
+def test_key_is_paid_once_across_restarts(devnet, open_wallet, payment):
+    with open_wallet() as wallet:
+        receipt = wallet.pay(payment, TIMEOUT_S)
+    with open_wallet() as wallet:
+        assert wallet.pay(payment) == receipt
+        with expect_error("key_conflict"):
+            wallet.enqueue([replace(payment, key="other"), replace(payment, amount=101)])
+        wallet.deliver_certificates(TIMEOUT_S)
+        assert wallet.synchronize(TIMEOUT_S) == qp.Progress(1, 900, 0, 0, False, None)
+    qp.verify_payment(devnet.network, receipt.certificate, recipient=payment.recipient, amount=100)
+    devnet.wait_for_account(payment.recipient, qp.Account(100, 0, 1))
+
+
+def test_payments_behind_a_pending_transfer_leave_as_one(devnet, open_wallet, payment, proxy):
+    payments = [replace(payment, key=str(index), amount=1) for index in range(20)]
+    proxy.drop_submissions(is_forwarded=False)
+    with open_wallet(urls=[proxy.url]) as wallet, ThreadPoolExecutor(len(payments)) as pool:
+        with expect_error("timeout"):
+            wallet.pay(payment, timeout_s=0.01)
+        wait_until(lambda: len(proxy.submissions) >= 2)
+        receipts = pool.map(lambda each: wallet.pay(each, TIMEOUT_S), payments)
+        wait_until(lambda: wallet.get_progress().unfinished_count == 21)
+        assert len(set(proxy.submissions)) == 1
+        proxy.intercept = lambda _, forward: forward()
+        positions = {(each.certificate.transfer.sequence, each.output_index) for each in receipts}
+    assert positions == {(1, index) for index in range(20)}
+    devnet.wait_for_account(payment.recipient, qp.Account(120, 0, 21))
+
+
+def test_unfunded_payment_is_refused_before_signing(open_wallet, payment, proxy):
+    with open_wallet(urls=[proxy.url]) as wallet:
+        for amount in (1.5, 0, True):
+            with pytest.raises(qp.FormatError):
+                wallet.pay(replace(payment, amount=amount))
+        with expect_error("insufficient_funds"):
+            wallet.pay(replace(payment, amount=BALANCE + 1), TIMEOUT_S)
+        assert proxy.submissions == []
+        assert wallet.pay(payment, TIMEOUT_S).certificate.transfer.sequence == 0
+
+
+@pytest.mark.parametrize("is_forwarded", [False, True])
+def test_payment_survives_a_kill(devnet, key, open_wallet, payment, proxy, tmp_path, is_forwarded):
+    proxy.drop_submissions(is_forwarded=is_forwarded)
+    path = tmp_path / "wallet"
+    arguments = [devnet.network_path, proxy.url, key.seed.hex(), path, payment.recipient]
+    with subprocess.Popen([sys.executable, "-c", PAYER_SCRIPT, *arguments]) as payer:
+        try:
+            wait_until(lambda: proxy.submissions)
+            with expect_error("in_use"):
+                qp.SqliteStore(path)
+        finally:
+            payer.kill()
+    proxy.intercept = lambda _, forward: forward()
+    with open_wallet(urls=[proxy.url]) as wallet:
+        # The wallet resumes by itself, before the payment is repeated.
+        assert wallet.synchronize(TIMEOUT_S).next_sequence == 1
+        assert wallet.pay(payment).certificate.transfer.sequence == 0
+    assert len(set(proxy.submissions)) == 1
+    devnet.wait_for_account(payment.recipient, qp.Account(100, 0, 1))
+
+
+def test_transfer_is_not_sent_unless_it_is_durable(open_wallet, payment, proxy):
+    class FailingStore(qp.SqliteStore):
+        def commit_batch(self, batch):
+            if batch.get("pending"):
+                raise OSError("no space left on device")
+            super().commit_batch(batch)
+
+    with open_wallet(urls=[proxy.url], store_class=FailingStore) as wallet, expect_error("stopped"):
+        wallet.pay(payment, TIMEOUT_S)
+    assert proxy.submissions == []
+
+
+def test_false_replies_cause_a_failover(devnet, open_wallet, payment, proxy):
+    def inflate_balances(body):
+        for reply in body["replies"]:
+            reply["account"]["balance"] = "5"
+        return body
+
+    def change_index(body):
+        body["certificate"]["index"] += 1
+        return body
+
+    urls = [proxy.url, devnet.network.gateway_urls[1]]
+    proxy.change_replies("/signed", inflate_balances)
+    with open_wallet(urls=urls) as wallet, expect_error("insufficient_funds"):
+        wallet.pay(replace(payment, amount=BALANCE + 1), TIMEOUT_S)
+    proxy.change_replies("/transfers", change_index)
+    with open_wallet(urls=urls) as wallet:
+        receipt = wallet.pay(payment, TIMEOUT_S)
+    assert proxy.submissions
+    assert receipt.certificate.verify(devnet.network) == receipt.transfer_id
+
+
+def test_store_of_another_key_is_refused(devnet, open_wallet, tmp_path):
+    open_wallet().close()
+    with expect_error("wrong_store"):
+        qp.Wallet(devnet.client, qp.SigningKey.generate(), qp.SqliteStore(tmp_path / "wallet"))
+
+
+def test_outdated_copy_signs_nothing_until_restored(devnet, open_wallet, payment, proxy, tmp_path):
+    proxy.intercept = lambda *_: None
+    with open_wallet(urls=[proxy.url]) as wallet:
+        wallet.enqueue([payment])
+    shutil.copy(tmp_path / "wallet", tmp_path / "backup")
+    with open_wallet() as wallet:
+        wallet.synchronize(TIMEOUT_S)
+    with open_wallet("backup") as wallet:
+        with expect_error("indeterminate"):
+            wallet.pay(payment, TIMEOUT_S)
+        with expect_error("needs_restore"):
+            wallet.pay(replace(payment, key="next"))
+        assert wallet.restore(timeout_s=TIMEOUT_S).next_sequence == 1
+        wallet.pay(replace(payment, key="next"), TIMEOUT_S)
+    devnet.wait_for_account(payment.recipient, qp.Account(200, 0, 2))
+
+
+def test_superseded_transfer_is_indeterminate(devnet, key, open_wallet, payment, proxy):
+    proxy.drop_submissions(is_forwarded=False)
+    with open_wallet(urls=[proxy.url]) as wallet:
+        [future] = wallet.enqueue([payment])
+        wait_until(lambda: proxy.submissions)
+        devnet.client.submit_transfer(sign_payment(devnet, key, replace(payment, amount=7)))
+        proxy.intercept = lambda _, forward: forward()
+        with expect_error("indeterminate"):
+            future.result(TIMEOUT_S)
+
+
+def test_restore_completes_a_lock_that_one_gateway_shows(devnet, key, open_wallet, payment, proxy):
+    locked = sign_payment(devnet, key, payment).to_json(devnet.network)
+    proxy.change_replies("/slots/0", lambda body: body | {"transfers": [locked]})
+    with open_wallet(urls=[devnet.network.gateway_urls[1], proxy.url], origin="imported") as wallet:
+        progress = wallet.restore(timeout_s=TIMEOUT_S)
+    assert (progress.next_sequence, progress.proven_balance) == (1, 900)
+
+
+def test_restore_without_all_validators_needs_confirmation(open_wallet, payment, proxy):
+    proxy.change_replies("/slots/", lambda body: body | {"reply_count": 3})
+    with open_wallet(urls=[proxy.url], origin="imported") as wallet:
+        with expect_error("restore_unconfirmed"):
+            wallet.restore(timeout_s=TIMEOUT_S)
+        with expect_error("needs_restore"):
+            wallet.pay(payment)
+        assert wallet.restore(accept_quorum=True, timeout_s=TIMEOUT_S).proven_balance == BALANCE
+
+
+def test_received_certificate_is_resubmitted_after_a_restart(devnet, open_wallet, payment, proxy):
+    with open_wallet() as wallet:
+        own_payment = replace(payment, recipient=wallet.address)
+    payer_key = devnet.create_funded_key(BALANCE)
+    certificate = devnet.client.submit_transfer(sign_payment(devnet, payer_key, own_payment))
+    proxy.intercept = lambda *_: None
+    with open_wallet(urls=[proxy.url]) as wallet, expect_error("timeout"):
+        wallet.receive_certificate(certificate, timeout_s=0.05)
+    paths = []
+    proxy.intercept = lambda path, forward: paths.append(path) or forward()
+    with open_wallet(urls=[proxy.url]) as wallet:
+        wait_until(lambda: wallet.get_progress().undelivered_count == 0)
+        assert "/v1/certificates" in paths
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE + 100
+        with expect_error("not_recipient"):
+            wallet.receive_certificate(wallet.pay(payment, TIMEOUT_S).certificate)
