@@ -1,0 +1,197 @@
+/** Certificates of one transfer or one payment, which verify offline. */
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { base64, hex } from "@scure/base";
+
+import { formatAmount } from "./amount.js";
+import { decode, encodeInteger, encodeList, joinBytes, type Reader } from "./codec.js";
+import { computeHash, computeRoot, Domain } from "./crypto.js";
+import { FormatError, reportMalformed, VerificationError } from "./errors.js";
+import { Field } from "./json.js";
+import type { Network } from "./network.js";
+import {
+  buildOutput,
+  buildOutputTree,
+  computeIdFromRoot,
+  computeLeaf,
+  computeTransferId,
+  type Credit,
+  encodeHeader,
+  encodeOutput,
+  encodeTransfer,
+  formatTransferJson,
+  getHeader,
+  type Output,
+  parseTransferJson,
+  readHeader,
+  readOutput,
+  readTransfer,
+  type Transfer,
+  type TransferHeader,
+} from "./transfer.js";
+import { encodeVotes, readVotes, verifyVotes, type Vote } from "./vote.js";
+
+// The magic bytes, format version 1, and the variant.
+const TRANSFER_FILE_HEADER = utf8ToBytes("QPCF\x01\x00");
+const PAYMENT_FILE_HEADER = utf8ToBytes("QPCF\x01\x01");
+/** The height of a tree whose leaf count has 16 bits. */
+const MAX_PATH_LENGTH = 16;
+
+/** A transfer id's Merkle path in a batch, and that batch's votes. */
+export interface FinalityProof {
+  readonly leafCount: number;
+  readonly index: number;
+  readonly path: readonly Uint8Array[];
+  readonly votes: readonly Vote[];
+}
+
+/** One final transfer. Any validator applies it. */
+export interface Certificate {
+  readonly transfer: Transfer;
+  readonly proof: FinalityProof;
+}
+
+/** One output of a final transfer, without the other outputs. */
+export interface PaymentCertificate {
+  readonly header: TransferHeader;
+  readonly outputIndex: number;
+  readonly output: Output;
+  readonly outputPath: readonly Uint8Array[];
+  readonly proof: FinalityProof;
+}
+
+/** A final payment. Record `transferId` and `outputIndex` to credit it only once. */
+export interface VerifiedPayment {
+  /** In hexadecimal. */
+  readonly transferId: string;
+  readonly outputIndex: number;
+  readonly sender: string;
+}
+
+/** Returns the transfer id in hexadecimal, or throws a `VerificationError`. */
+export function verifyCertificate(
+  network: Network,
+  certificate: Certificate | PaymentCertificate,
+): string {
+  const id =
+    "transfer" in certificate
+      ? computeTransferId(network, certificate.transfer)
+      : computeIdFromPayment(network, certificate);
+  const { leafCount, index, path, votes } = certificate.proof;
+  const root = computeRoot(Domain.BatchNode, id, index, leafCount, path);
+  const batchId = computeHash(Domain.Batch, encodeInteger(leafCount, 2), root);
+  verifyVotes(network, votes, batchId, leafCount, index);
+  return hex.encode(id);
+}
+
+/**
+ * Returns the first output with exactly the `expected` values if its transfer is final on `network`,
+ * and throws a `VerificationError` otherwise. It needs no connection.
+ */
+export function verifyPayment(
+  network: Network,
+  certificate: Certificate | PaymentCertificate,
+  expected: Credit,
+): VerifiedPayment {
+  const encoding = encodeOutput(buildOutput(network, expected));
+  const [{ sender }, firstIndex, outputs] =
+    "transfer" in certificate
+      ? [certificate.transfer, 0, certificate.transfer.outputs]
+      : [certificate.header, certificate.outputIndex, [certificate.output]];
+  const offset = outputs.findIndex((output) => equalBytes(encodeOutput(output), encoding));
+  if (offset < 0) {
+    const amount = formatAmount(expected.amount);
+    throw new VerificationError(`no output pays ${amount} to ${expected.recipient} with that memo`);
+  }
+  const transferId = verifyCertificate(network, certificate);
+  return { transferId, outputIndex: firstIndex + offset, sender: network.formatAddress(sender) };
+}
+
+/** Returns a certificate for each output that discloses that output alone. */
+export function extractPayments({ transfer, proof }: Certificate): PaymentCertificate[] {
+  const [header, tree] = [getHeader(transfer), buildOutputTree(transfer)];
+  return transfer.outputs.map((output, outputIndex) => {
+    return { header, outputIndex, output, outputPath: tree.getPath(outputIndex), proof };
+  });
+}
+
+/** Returns the bytes that `quorumpay certificate verify` reads. */
+export function encodeCertificateFile(certificate: Certificate | PaymentCertificate): Uint8Array {
+  const subject =
+    "transfer" in certificate
+      ? [TRANSFER_FILE_HEADER, encodeTransfer(certificate.transfer)]
+      : [
+          PAYMENT_FILE_HEADER,
+          encodeHeader(certificate.header),
+          encodeInteger(certificate.outputIndex, 2),
+          encodeOutput(certificate.output),
+          encodeList(certificate.outputPath),
+        ];
+  const { leafCount, index, path, votes } = certificate.proof;
+  const numbers = [encodeInteger(leafCount, 2), encodeInteger(index, 2)];
+  return joinBytes([...subject, ...numbers, encodeList(path), encodeVotes(votes)]);
+}
+
+/** Decodes a certificate file, without verifying it. */
+export function decodeCertificateFile(contents: Uint8Array): Certificate | PaymentCertificate {
+  return decode(contents, (reader) => {
+    const fileHeader = reader.readBytes(TRANSFER_FILE_HEADER.length);
+    if (equalBytes(fileHeader, TRANSFER_FILE_HEADER)) {
+      return { transfer: readTransfer(reader), proof: readProof(reader) };
+    }
+    if (!equalBytes(fileHeader, PAYMENT_FILE_HEADER)) {
+      throw new FormatError(
+        `${hex.encode(fileHeader)} does not start a certificate file of version 1`,
+      );
+    }
+    return {
+      header: readHeader(reader),
+      outputIndex: reader.readInteger(2),
+      output: readOutput(reader),
+      outputPath: readPath(reader),
+      proof: readProof(reader),
+    };
+  });
+}
+
+/** Returns the JSON form of the HTTP API. */
+export function formatCertificateJson(network: Network, { transfer, proof }: Certificate): object {
+  return {
+    transfer: formatTransferJson(network, transfer),
+    leaf_count: proof.leafCount,
+    index: proof.index,
+    path: proof.path.map((node) => hex.encode(node)),
+    votes: base64.encode(encodeVotes(proof.votes)),
+  };
+}
+
+/** Converts the JSON form of the HTTP API, without verifying it. */
+export function parseCertificateJson(network: Network, value: unknown): Certificate {
+  const json = new Field(value, "certificate");
+  const votes = reportMalformed("votes", () => base64.decode(json.getMember("votes").getString()));
+  const path = json.getMember("path").getItems(MAX_PATH_LENGTH);
+  const proof = {
+    leafCount: json.getMember("leaf_count").getInteger(0xffff),
+    index: json.getMember("index").getInteger(0xffff),
+    path: path.map((node) => node.getBytes(32)),
+    votes: decode(votes, readVotes),
+  };
+  return { transfer: parseTransferJson(network, json.getMember("transfer")), proof };
+}
+
+function computeIdFromPayment(network: Network, payment: PaymentCertificate): Uint8Array {
+  const { header, outputIndex, output, outputPath } = payment;
+  const leaf = computeLeaf(output);
+  const root = computeRoot(Domain.OutputNode, leaf, outputIndex, header.outputCount, outputPath);
+  return computeIdFromRoot(network, header, root);
+}
+
+function readProof(reader: Reader): FinalityProof {
+  const [leafCount, index] = [reader.readInteger(2), reader.readInteger(2)];
+  return { leafCount, index, path: readPath(reader), votes: readVotes(reader) };
+}
+
+function readPath(reader: Reader): Uint8Array[] {
+  return reader.readList(() => reader.readBytes(32));
+}

@@ -1,0 +1,64 @@
+/** The package's errors. */
+
+/** The base class of the package's errors. */
+export class QuorumPayError extends Error {
+  override name = "QuorumPayError";
+}
+
+/** Text, bytes or a value that violates a rule of the format. */
+export class FormatError extends QuorumPayError {
+  override name = "FormatError";
+}
+
+/** Well-formed evidence that does not prove what it claims. */
+export class VerificationError extends QuorumPayError {
+  override name = "VerificationError";
+}
+
+/** A request without a result. A transfer that it carried stays valid and may become final. */
+export class GatewayError extends QuorumPayError {
+  override name = "GatewayError";
+
+  /** @param code The code of the gateway's problem document, `unreachable` or `invalid_reply`. */
+  constructor(
+    readonly code: string,
+    detail: string,
+    readonly retryAfterMs = 0,
+  ) {
+    super(`${code}: ${detail}`);
+  }
+}
+
+export type WalletErrorCode =
+  | "in_use"
+  | "indeterminate"
+  | "insufficient_funds"
+  | "key_conflict"
+  | "needs_restore"
+  | "not_recipient"
+  | "queue_full"
+  | "restore_unconfirmed"
+  | "stopped"
+  | "timeout"
+  | "wrong_store";
+
+/** A failed wallet operation. */
+export class WalletError extends QuorumPayError {
+  override name = "WalletError";
+
+  constructor(
+    readonly code: WalletErrorCode,
+    detail: string,
+  ) {
+    super(`${code}: ${detail}`);
+  }
+}
+
+/** Runs a library's parser, and converts whatever it throws into a `FormatError`. */
+export function reportMalformed<T>(subject: string, parse: () => T): T {
+  try {
+    return parse();
+  } catch (cause) {
+    throw new FormatError(`malformed ${subject}: ${String(cause)}`, { cause });
+  }
+}

@@ -1,0 +1,34 @@
+/**
+ * A QuorumPay wallet that pays exactly once, and offline verification of payments.
+ *
+ * The stores are in `quorumpay/node` and `quorumpay/browser`.
+ */
+
+export { formatAmount, parseAmount } from "./amount.js";
+export {
+  decodeCertificateFile,
+  encodeCertificateFile,
+  extractPayments,
+  formatCertificateJson,
+  parseCertificateJson,
+  verifyCertificate,
+  verifyPayment,
+} from "./certificate.js";
+export type { Certificate, PaymentCertificate, VerifiedPayment } from "./certificate.js";
+export { Client, SupersededError } from "./client.js";
+export type { Account, ClientOptions, SlotReport } from "./client.js";
+export { SigningKey } from "./crypto.js";
+export {
+  FormatError,
+  GatewayError,
+  QuorumPayError,
+  VerificationError,
+  WalletError,
+} from "./errors.js";
+export type { WalletErrorCode } from "./errors.js";
+export { Network } from "./network.js";
+export type { KeyOrigin, Payment, Receipt, Store } from "./state.js";
+export { computeTransferId, signTransfer } from "./transfer.js";
+export type { Credit, Output, SignedTransfer, Transfer } from "./transfer.js";
+export { Wallet } from "./wallet.js";
+export type { Progress, WaitOptions } from "./wallet.js";

@@ -1,0 +1,108 @@
+/** The network file, which is a client's root of trust, and the network's addresses. */
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { bech32m } from "@scure/base";
+import { parse as parseToml } from "smol-toml";
+
+import { parseAmount } from "./amount.js";
+import { checkInteger, encodeInteger, encodeList, encodeString, encodeVarint } from "./codec.js";
+import { computeHash, Domain, isValidPublicKey, verifySignature } from "./crypto.js";
+import { FormatError, reportMalformed } from "./errors.js";
+import { Field } from "./json.js";
+
+export const MAX_VALIDATORS = 256;
+const MIN_VALIDATORS = 4;
+const ED25519_SCHEME = 0;
+
+/** A committee of validators, and the URLs of its gateways. */
+export class Network {
+  readonly name: string;
+  readonly addressPrefix: string;
+  readonly id: Uint8Array;
+  readonly committeeId: Uint8Array;
+  readonly validatorKeys: readonly Uint8Array[];
+  readonly maxFaulty: number;
+  readonly quorum: number;
+  readonly gatewayUrls: readonly string[];
+
+  /** Takes a parsed network file. For the body of `/v1/network`, also compare `id`. */
+  constructor(description: unknown) {
+    const file = new Field(description, "network");
+    checkInteger("network.version", file.getMember("version").getInteger(2 ** 32), 1, 1);
+    this.name = file.getMember("name").getString();
+    this.addressPrefix = file.getMember("address_prefix").getString();
+    if (!/^[a-z]{1,30}$/.test(this.addressPrefix)) {
+      throw new FormatError("network.address_prefix is not 1 to 30 lowercase ASCII letters");
+    }
+    this.validatorKeys = parseValidatorKeys(file.getMember("validators"));
+    this.maxFaulty = Math.floor((this.validatorKeys.length - 1) / 3);
+    this.quorum = this.validatorKeys.length - this.maxFaulty;
+    const [genesis, keys] = [file.getMember("genesis"), encodeList(this.validatorKeys)];
+    this.id = computeHash(
+      Domain.Network,
+      encodeString(this.name),
+      encodeString(this.addressPrefix),
+      encodeInteger(genesis.getMember("account_count").getU64(), 8),
+      encodeVarint(parseAmount(genesis.getMember("supply").getString())),
+      genesis.getMember("file_hash").getBytes(32),
+      keys,
+    );
+    const epoch = encodeInteger(file.getMember("epoch").getU64(), 8);
+    this.committeeId = computeHash(Domain.Committee, this.id, epoch, keys);
+    const gateways = file.getMember("gateways");
+    this.gatewayUrls = (gateways.value === undefined ? [] : gateways.getItems(Infinity))
+      .map((gateway) => gateway.getMember("http_url"))
+      .flatMap((url) => (url.value === undefined ? [] : [url.getString()]));
+  }
+
+  /** Takes the text of a `network.toml`. */
+  static parse(text: string): Network {
+    const parse = () => parseToml(text, { integersAsBigInt: true });
+    return new Network(reportMalformed("network file", parse));
+  }
+
+  formatAddress(publicKey: Uint8Array): string {
+    checkInteger("public key length", publicKey.length, 32, 32);
+    const words = bech32m.toWords(Uint8Array.of(ED25519_SCHEME, ...publicKey));
+    return bech32m.encode(this.addressPrefix, words);
+  }
+
+  /** Returns the public key of an address in lowercase or, as QR codes have it, uppercase. */
+  parseAddress(text: string): Uint8Array {
+    const reject = (cause: string) => new FormatError(`address ${JSON.stringify(text)} ${cause}`);
+    const decoded = /^[0-9a-zA-Z]+$/.test(text) ? bech32m.decodeUnsafe(text) : undefined;
+    if (!decoded) throw reject("has an invalid character or checksum");
+    if (decoded.prefix !== this.addressPrefix)
+      throw reject(`lacks the prefix ${this.addressPrefix}`);
+    const payload = bech32m.fromWordsUnsafe(decoded.words);
+    if (!payload || payload.length !== 33 || payload[0] !== ED25519_SCHEME) {
+      throw reject("has another scheme tag or length than Ed25519");
+    }
+    return payload.slice(1);
+  }
+
+  /** Returns whether the validator at index `signer` has signed `body` in `context`. */
+  verifyStatement(
+    domain: Domain,
+    context: Uint8Array,
+    signer: number,
+    body: Uint8Array,
+    signature: Uint8Array,
+  ): boolean {
+    const key = this.validatorKeys[signer];
+    const digest = computeHash(domain, this.committeeId, context, Uint8Array.of(signer), body);
+    return key !== undefined && verifySignature(key, digest, signature);
+  }
+}
+
+function parseValidatorKeys(validators: Field): Uint8Array[] {
+  const items = validators.getItems(MAX_VALIDATORS);
+  checkInteger("validator count", items.length, MIN_VALIDATORS, MAX_VALIDATORS);
+  const keys = items.map((validator) => validator.getMember("public_key").getBytes(32));
+  for (const [index, key] of keys.entries()) {
+    if (keys.findIndex((other) => equalBytes(other, key)) < index || !isValidPublicKey(key)) {
+      throw new FormatError(`network.validators[${index}].public_key is invalid or repeated`);
+    }
+  }
+  return keys;
+}

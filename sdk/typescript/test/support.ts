@@ -1,0 +1,122 @@
+/** A real devnet, from the binary in QUORUMPAY_BINARY, and a proxy that misbehaves on demand. */
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
+import { after, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual, promisify } from "node:util";
+
+import * as qp from "../src/index.js";
+
+export const WAIT = { timeoutMs: 60_000 };
+
+export async function waitUntil(isDone: () => boolean | Promise<boolean>): Promise<void> {
+  const deadline = performance.now() + WAIT.timeoutMs;
+  while (!(await isDone())) {
+    assert(performance.now() < deadline);
+    await sleep(10);
+  }
+}
+
+/** Starts a devnet that ends with the test file. */
+export async function startDevnet() {
+  const binary = process.env.QUORUMPAY_BINARY;
+  assert(binary, "QUORUMPAY_BINARY is not set");
+  const directory = mkdtempSync(`${tmpdir()}/quorumpay-`);
+  const child = spawn(binary, ["devnet", "--json", "--directory", directory], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exit = once(child, "exit");
+  after(async () => {
+    child.kill();
+    await exit;
+    rmSync(directory, { recursive: true });
+  });
+  await Promise.race([once(createInterface(child.stdout), "line"), exit]);
+  const networkPath = `${directory}/network.toml`;
+  const network = qp.Network.parse(readFileSync(networkPath, "utf8"));
+  const client = new qp.Client(network);
+
+  const createAddress = () => network.formatAddress(qp.SigningKey.generate().publicKey);
+  const waitForCredits = (address: string, balance: bigint, creditCount: bigint) =>
+    waitUntil(async () =>
+      isDeepStrictEqual(await client.readAccount(address), {
+        balance,
+        nextSequence: 0n,
+        creditCount,
+      }),
+    );
+  async function createFundedKey(units: bigint): Promise<qp.SigningKey> {
+    const key = qp.SigningKey.generate();
+    const address = network.formatAddress(key.publicKey);
+    await promisify(execFile)(child.spawnfile, [
+      ...["wallet", "pay", "--network", networkPath, "--wallet", `${directory}/wallets/treasury`],
+      ...["--to", address, "--amount", qp.formatAmount(units)],
+    ]);
+    await waitForCredits(address, units, 1n);
+    return key;
+  }
+  return {
+    directory,
+    networkPath,
+    network,
+    client,
+    createAddress,
+    createFundedKey,
+    waitForCredits,
+  };
+}
+
+/** Serves on a free loopback port until the test ends, and returns the URL. */
+export async function startServer(
+  context: TestContext,
+  listener: RequestListener,
+): Promise<string> {
+  const server = createServer(listener).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+/** Forwards to a gateway, except as its fields say. */
+export class Proxy {
+  url = "";
+  /** Requests whose path has this text get no response. */
+  droppedPath: string | undefined;
+  isDroppedForwarded = false;
+  changeResponse = (body: string) => body;
+  readonly paths: string[] = [];
+  readonly submissions: string[] = [];
+
+  static async start(context: TestContext, gatewayUrl: string): Promise<Proxy> {
+    const proxy = new Proxy();
+    proxy.url = await startServer(context, (request, response) => {
+      text(request)
+        .then((body) => proxy.forwardRequest(gatewayUrl, request.url ?? "", body))
+        .then(
+          (reply) =>
+            reply ? response.writeHead(reply.status).end(reply.body) : response.destroy(),
+          () => response.destroy(),
+        );
+    });
+    return proxy;
+  }
+
+  private async forwardRequest(gatewayUrl: string, path: string, body: string) {
+    const isDropped = this.droppedPath !== undefined && path.includes(this.droppedPath);
+    const post = { method: "POST", headers: { "content-type": "application/json" }, body };
+    const isForwarded = !isDropped || this.isDroppedForwarded;
+    const response = isForwarded ? await fetch(gatewayUrl + path, body ? post : {}) : undefined;
+    this.paths.push(path);
+    if (path === "/v1/transfers") this.submissions.push(body);
+    if (isDropped || !response) return undefined;
+    return { status: response.status, body: this.changeResponse(await response.text()) };
+  }
+}

@@ -1,0 +1,249 @@
+/** The wallet against a real devnet. */
+
+import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { cpSync, mkdtempSync } from "node:fs";
+import { test, type TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
+
+import { hex } from "@scure/base";
+
+import * as qp from "../src/index.js";
+import { FileStore } from "../src/node.js";
+import { buildOutput, formatSignedTransferJson } from "../src/transfer.js";
+import { Proxy, startDevnet, WAIT, waitUntil } from "./support.js";
+
+const BALANCE = 1000n;
+const devnet = await startDevnet();
+const { network } = devnet;
+const [firstUrl = "", secondUrl = ""] = network.gatewayUrls;
+
+/** Returns a funded key, a payment to a new address, and a proxy through which wallets connect. */
+async function createFixture(context: TestContext) {
+  const key = await devnet.createFundedKey(BALANCE);
+  const payment = { key: "order", recipient: devnet.createAddress(), amount: 100n };
+  const proxy = await Proxy.start(context, firstUrl);
+  const directory = mkdtempSync(`${devnet.directory}/test-`);
+  async function openWallet({ name = "wallet", urls = [proxy.url], isImported = false } = {}) {
+    const store = await FileStore.open(`${directory}/${name}`);
+    const client = new qp.Client(network, { gatewayUrls: urls });
+    const wallet = await qp.Wallet.open(client, key, store, {
+      origin: isImported ? "imported" : "generated",
+    });
+    context.after(() => wallet.close());
+    return wallet;
+  }
+  const seed = hex.encode(key.exportSeed());
+  const payerArguments = [
+    fileURLToPath(new URL("payer.js", import.meta.url)),
+    ...[devnet.networkPath, proxy.url, seed, `${directory}/wallet`, payment.recipient],
+  ];
+  return { key, payment, proxy, directory, openWallet, payerArguments };
+}
+
+function signPayment(key: qp.SigningKey, credit: qp.Credit): qp.SignedTransfer {
+  const transfer = { sender: key.publicKey, sequence: 0n, outputs: [buildOutput(network, credit)] };
+  return qp.signTransfer(network, transfer, key);
+}
+
+test("key is paid once across restarts", async (context) => {
+  const { payment, openWallet } = await createFixture(context);
+  const first = await openWallet();
+  const receipt = await first.pay(payment, WAIT);
+  await first.close();
+  const wallet = await openWallet();
+  assert.deepEqual(await wallet.pay(payment), receipt);
+  const conflicting = [
+    { ...payment, key: "other" },
+    { ...payment, amount: 101n },
+  ];
+  await assert.rejects(wallet.enqueue(conflicting), { code: "key_conflict" });
+  await wallet.deliverCertificates(WAIT);
+  const { nextSequence, provenBalance, undeliveredCount } = await wallet.synchronize(WAIT);
+  assert.deepEqual([nextSequence, provenBalance, undeliveredCount], [1n, 900n, 0]);
+  assert.equal(
+    qp.verifyPayment(network, receipt.certificate, payment).transferId,
+    receipt.transferId,
+  );
+  await devnet.waitForCredits(payment.recipient, 100n, 1n);
+});
+
+test("payments behind a pending transfer leave as one", async (context) => {
+  const { payment, proxy, openWallet } = await createFixture(context);
+  proxy.droppedPath = "/transfers";
+  const wallet = await openWallet();
+  await assert.rejects(wallet.pay(payment, { timeoutMs: 10 }), { code: "timeout" });
+  await waitUntil(() => proxy.submissions.length >= 2);
+  const indexes = [...Array(20).keys()];
+  const receipts = indexes.map((index) =>
+    wallet.pay({ ...payment, key: `${index}`, amount: 1n }, WAIT),
+  );
+  assert.equal((await wallet.getProgress()).unfinishedCount, 21);
+  assert.equal(new Set(proxy.submissions).size, 1);
+  proxy.droppedPath = undefined;
+  assert.deepEqual(
+    (await Promise.all(receipts)).map((each) => [
+      each.certificate.transfer.sequence,
+      each.outputIndex,
+    ]),
+    indexes.map((index) => [1n, index]),
+  );
+  await devnet.waitForCredits(payment.recipient, 120n, 21n);
+});
+
+test("unfunded or malformed payment is refused before signing", async (context) => {
+  const { payment, proxy, openWallet } = await createFixture(context);
+  const wallet = await openWallet();
+  for (const change of [
+    { amount: 0n },
+    { amount: 1 },
+    { key: "" },
+    { key: "\ud800" },
+    { key: 7 },
+    { memo: 7 },
+  ]) {
+    await assert.rejects(wallet.pay({ ...payment, ...change } as qp.Payment), qp.FormatError);
+  }
+  await assert.rejects(wallet.pay({ ...payment, amount: BALANCE + 1n }, WAIT), {
+    code: "insufficient_funds",
+  });
+  assert.deepEqual(proxy.submissions, []);
+  assert.equal((await wallet.pay(payment, WAIT)).certificate.transfer.sequence, 0n);
+});
+
+for (const isDroppedForwarded of [false, true]) {
+  test(`payment survives a kill ${isDroppedForwarded ? "after" : "before"} it is final`, async (context) => {
+    const { payment, proxy, openWallet, payerArguments } = await createFixture(context);
+    Object.assign(proxy, { droppedPath: "/transfers", isDroppedForwarded });
+    const payer = spawn(process.execPath, payerArguments, { stdio: "inherit" });
+    const exit = once(payer, "exit");
+    try {
+      await waitUntil(() => proxy.submissions.length > 0);
+      await assert.rejects(openWallet(), { code: "in_use" });
+    } finally {
+      payer.kill("SIGKILL");
+    }
+    await exit;
+    proxy.droppedPath = undefined;
+    const wallet = await openWallet();
+    // The wallet resumes by itself, before the payment is repeated.
+    assert.equal((await wallet.synchronize(WAIT)).nextSequence, 1n);
+    assert.equal((await wallet.pay(payment)).certificate.transfer.sequence, 0n);
+    assert.equal(new Set(proxy.submissions).size, 1);
+    await devnet.waitForCredits(payment.recipient, 100n, 1n);
+  });
+}
+
+test("refused second opening does not release the lock", async (context) => {
+  const { openWallet, payerArguments } = await createFixture(context);
+  await openWallet();
+  await assert.rejects(openWallet(), { code: "in_use" });
+  const payer = spawnSync(process.execPath, payerArguments, { timeout: WAIT.timeoutMs });
+  assert.match(String(payer.stderr), /in_use/);
+});
+
+test("transfer is not sent unless it is durable", async (context) => {
+  const { key, payment, proxy } = await createFixture(context);
+  const store: qp.Store = {
+    readValue: () => Promise.resolve(undefined),
+    commitBatch: (batch) =>
+      batch.get("pending") ? Promise.reject(new Error("no space left")) : Promise.resolve(),
+    close: () => Promise.resolve(),
+  };
+  const client = new qp.Client(network, { gatewayUrls: [proxy.url] });
+  const wallet = await qp.Wallet.open(client, key, store, { origin: "generated" });
+  await assert.rejects(wallet.pay(payment, WAIT), { code: "stopped", message: /no space left/ });
+  await wallet.close();
+  assert.deepEqual(proxy.submissions, []);
+});
+
+test("false replies cause a failover", async (context) => {
+  const { payment, proxy, openWallet } = await createFixture(context);
+  const urls = [proxy.url, secondUrl];
+  proxy.changeResponse = (body) => body.replaceAll('"0.001000"', '"5"');
+  const first = await openWallet({ urls });
+  await assert.rejects(first.pay({ ...payment, amount: BALANCE + 1n }, WAIT), {
+    code: "insufficient_funds",
+  });
+  await first.close();
+  proxy.changeResponse = (body) => body.replace('"leaf_count":', '"leaf_count":1');
+  const receipt = await (await openWallet({ urls })).pay(payment, WAIT);
+  assert(proxy.submissions.length > 0);
+  assert.equal(qp.verifyCertificate(network, receipt.certificate), receipt.transferId);
+});
+
+test("store of another key is refused", async (context) => {
+  const { directory, openWallet } = await createFixture(context);
+  await (await openWallet()).close();
+  const store = await FileStore.open(`${directory}/wallet`);
+  await assert.rejects(qp.Wallet.open(devnet.client, qp.SigningKey.generate(), store), {
+    code: "wrong_store",
+  });
+});
+
+test("outdated copy signs nothing until it is restored", async (context) => {
+  const { payment, proxy, directory, openWallet } = await createFixture(context);
+  proxy.droppedPath = "/";
+  const first = await openWallet();
+  await assert.rejects(first.pay(payment, { timeoutMs: 10 }), { code: "timeout" });
+  await first.close();
+  cpSync(`${directory}/wallet`, `${directory}/backup`, { recursive: true });
+  proxy.droppedPath = undefined;
+  await (await openWallet()).synchronize(WAIT);
+  const wallet = await openWallet({ name: "backup" });
+  await assert.rejects(wallet.pay(payment, WAIT), { code: "indeterminate" });
+  await assert.rejects(wallet.pay({ ...payment, key: "next" }), { code: "needs_restore" });
+  assert.equal((await wallet.restore(WAIT)).nextSequence, 1n);
+  await wallet.pay({ ...payment, key: "next" }, WAIT);
+  await devnet.waitForCredits(payment.recipient, 200n, 2n);
+});
+
+test("superseded transfer is indeterminate", async (context) => {
+  const { key, payment, proxy, openWallet } = await createFixture(context);
+  proxy.droppedPath = "/transfers";
+  const receipts = await (await openWallet()).enqueue([payment]);
+  await waitUntil(() => proxy.submissions.length > 0);
+  await devnet.client.submitTransfer(signPayment(key, { ...payment, amount: 7n }));
+  proxy.droppedPath = undefined;
+  await assert.rejects(Promise.all(receipts), { code: "indeterminate" });
+});
+
+test("restore completes a lock that one gateway shows", async (context) => {
+  const { key, payment, proxy, openWallet } = await createFixture(context);
+  const locked = JSON.stringify(formatSignedTransferJson(network, signPayment(key, payment)));
+  proxy.changeResponse = (body) =>
+    proxy.paths.at(-1)?.endsWith("/slots/0") ? body.replace("[]", `[${locked}]`) : body;
+  const wallet = await openWallet({ urls: [secondUrl, proxy.url], isImported: true });
+  const { nextSequence, provenBalance } = await wallet.restore(WAIT);
+  assert.deepEqual([nextSequence, provenBalance], [1n, 900n]);
+});
+
+test("restore without all validators needs confirmation", async (context) => {
+  const { payment, proxy, openWallet } = await createFixture(context);
+  proxy.changeResponse = (body) => body.replace('"reply_count":4', '"reply_count":3');
+  const wallet = await openWallet({ isImported: true });
+  await assert.rejects(wallet.restore(WAIT), { code: "restore_unconfirmed" });
+  await assert.rejects(wallet.pay(payment), { code: "needs_restore" });
+  assert.equal((await wallet.restore({ acceptQuorum: true, ...WAIT })).provenBalance, BALANCE);
+});
+
+test("received certificate is resubmitted after a restart", async (context) => {
+  const { payment, proxy, openWallet } = await createFixture(context);
+  proxy.droppedPath = "/";
+  const first = await openWallet();
+  const credit = { recipient: first.address, amount: 100n };
+  const signed = signPayment(await devnet.createFundedKey(BALANCE), credit);
+  const certificate = await devnet.client.submitTransfer(signed);
+  await assert.rejects(first.receiveCertificate(certificate, { timeoutMs: 50 }), {
+    code: "timeout",
+  });
+  await first.close();
+  [proxy.droppedPath, proxy.paths.length] = [undefined, 0];
+  const wallet = await openWallet();
+  await waitUntil(async () => (await wallet.getProgress()).undeliveredCount === 0);
+  assert(proxy.paths.includes("/v1/certificates"));
+  assert.equal((await wallet.synchronize(WAIT)).provenBalance, BALANCE + 100n);
+  const receipt = await wallet.pay(payment, WAIT);
+  await assert.rejects(wallet.receiveCertificate(receipt.certificate), { code: "not_recipient" });
+});
