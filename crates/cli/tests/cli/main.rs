@@ -12,4 +12,5 @@ mod payroll;
 mod shell;
 mod validator;
 mod wallet;
+mod wallet_backend;
 mod workloads;
