@@ -30,7 +30,7 @@ pub struct Archive {
     reader: ArchiveReader,
     data_file_size: u64,
     /// The last data file that exists.
-    data_file: Option<Box<dyn File>>,
+    data_file: Option<Arc<dyn File>>,
     /// Where the next payload goes, unless it starts a new file.
     end: DataLocation,
     unflushed_records: Vec<u8>,
@@ -56,6 +56,7 @@ impl Archive {
             index,
             length: durable_count.into(),
             file_count: 0.into(),
+            written_files: Mutex::default(),
             unsynced_bytes: 0.into(),
             synced_file_count: Mutex::new(Some(0)),
         }));
@@ -92,7 +93,7 @@ impl Archive {
             let file =
                 disk.open_file(&names.get_data_name(self.end.file_number), OpenMode::Write)?;
             file.set_length(self.end.offset)?;
-            self.data_file = Some(file);
+            shared.written_files.lock().push(self.data_file.insert(file.into()).clone());
         }
         shared.index.set_length(get_record_offset(entry_count))?;
         for &file_number in file_numbers.range(u64::from(file_count)..=u32::MAX.into()) {
@@ -151,7 +152,9 @@ impl Archive {
                 Some(file) if start.file_number < shared.file_count.load(SeqCst) => file,
                 data_file => {
                     let name = shared.names.get_data_name(start.file_number);
-                    let file = data_file.insert(shared.disk.open_file(&name, OpenMode::Create)?);
+                    let file =
+                        data_file.insert(shared.disk.open_file(&name, OpenMode::Create)?.into());
+                    shared.written_files.lock().push(file.clone());
                     shared.file_count.store(start.file_number + 1, SeqCst);
                     file
                 }

@@ -29,6 +29,9 @@ pub(super) struct Shared {
     pub(super) length: AtomicU64,
     /// The data files below this number exist.
     pub(super) file_count: AtomicU32,
+    /// The writer's handles of the data files that may have unsynced writes, in file order. Linux
+    /// guarantees to report a write-back error only on descriptors that were open when it occurred.
+    pub(super) written_files: Mutex<Vec<Arc<dyn File>>>,
     pub(super) unsynced_bytes: AtomicU64,
     /// The value of `file_count` at the last sync, or `None` after a failed sync.
     pub(super) synced_file_count: Mutex<Option<u32>>,
@@ -71,14 +74,15 @@ impl ArchiveReader {
     /// Makes every entry that was flushed before this call durable. After a failure, all later
     /// syncs fail until the archive is reopened.
     pub fn sync(&self) -> Result<()> {
-        let Shared { disk, names, index, .. } = &*self.0;
+        let Shared { disk, index, written_files, .. } = &*self.0;
         let mut synced_file_count = self.0.synced_file_count.lock();
         let old_count = synced_file_count.take().ok_or(StorageError::Poisoned("archive"))?;
         self.0.unsynced_bytes.store(0, SeqCst);
         let new_count = self.0.file_count.load(SeqCst);
-        for file_number in old_count.saturating_sub(1)..new_count {
-            disk.open_file(&names.get_data_name(file_number), OpenMode::Write)?.sync()?;
-        }
+        let files = written_files.lock().clone();
+        files.iter().try_for_each(|file| file.sync())?;
+        // The last file may receive more writes.
+        written_files.lock().drain(..files.len().saturating_sub(1));
         index.sync()?;
         if new_count > old_count {
             disk.sync_directory()?;
