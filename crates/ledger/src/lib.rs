@@ -19,7 +19,7 @@ mod vote;
 use std::{io::Read, sync::Arc};
 
 use quorumpay_protocol::{
-    Address, Network,
+    Address, Network, NetworkId,
     codec::DecodeError,
     genesis::{GenesisError, read_genesis},
     recovery::ArchiveCursor,
@@ -46,6 +46,10 @@ pub enum LoadError {
     RepeatedAddress(Address),
     #[error("stored data has format version {0}, expected {expected}", expected = log::FORMAT_VERSION)]
     UnsupportedVersion(u8),
+    #[error(
+        "stored data belongs to the network {actual}, but the network file has the id {expected}"
+    )]
+    WrongNetwork { expected: NetworkId, actual: NetworkId },
     #[error("stored data is corrupt: {0}")]
     Malformed(#[from] DecodeError),
     #[error("stored data does not fit the state before it: {0}")]

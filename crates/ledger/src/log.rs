@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Announcement, Batch, BatchId, Hash, IndexSet, Record, Signature, SignedTransfer, Vote, codec,
+    Announcement, Batch, BatchId, Hash, IndexSet, NetworkId, Record, Signature, SignedTransfer,
+    Vote, codec,
 };
 
 use crate::{
@@ -77,6 +78,8 @@ pub(crate) enum LogEntry {
     },
     Announcement(Announcement),
     Recovering(bool),
+    /// The first entry of a log.
+    Network(NetworkId),
 }
 
 /// The payload of a record's archive entry is the version byte, this, and the compact transfers.
@@ -107,6 +110,17 @@ impl Ledger {
         Ok((Record { leaf_count, indexes, cover, votes, transfers }, resolution))
     }
 
+    /// Starts an empty log. Later entries refer to genesis accounts by index, so they would replay
+    /// on another network's genesis without an error.
+    pub fn record_network_id(&mut self) {
+        self.changes.append_entry(&LogEntry::Network(*self.network.get_id()));
+    }
+
+    pub(crate) fn check_network_id(&self, actual: NetworkId) -> Result<(), LoadError> {
+        let expected = *self.network.get_id();
+        (actual == expected).then_some(()).ok_or(LoadError::WrongNetwork { expected, actual })
+    }
+
     /// Repeats the changes of one log payload, and returns their archive entries.
     pub fn replay(&mut self, payload: &[u8]) -> Result<Changes, LoadError> {
         let mut bytes = strip_version(payload)?;
@@ -133,6 +147,7 @@ impl Ledger {
                 }
                 LogEntry::Announcement(announcement) => self.record_announcement(announcement),
                 LogEntry::Recovering(is_recovering) => self.set_recovering(is_recovering),
+                LogEntry::Network(id) => self.check_network_id(id)?,
             }
         }
         Ok(Changes { log: Vec::new(), ..self.take_changes() })

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    AccountState, Address, HashedRecord, Record, SignedTransfer,
+    AccountState, Address, HashedRecord, NetworkId, Record, SignedTransfer,
     codec::{self, read_varint, write_varint},
     recovery::ArchiveCursor,
 };
@@ -39,6 +39,7 @@ enum SnapshotItem {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
+    network_id: NetworkId,
     account_count: u32,
     applied_count: u64,
     log_position: u64,
@@ -71,6 +72,7 @@ impl Ledger {
     pub fn start_snapshot(&mut self) {
         assert!(self.snapshot.is_none() && self.changes.is_empty());
         let header = Header {
+            network_id: *self.network.get_id(),
             account_count: self.accounts.len(),
             applied_count: self.applied_count,
             log_position: self.log_position,
@@ -152,6 +154,7 @@ impl Ledger {
         while !bytes.is_empty() {
             match SnapshotItem::deserialize(&mut bytes)? {
                 SnapshotItem::Header(header) => {
+                    self.check_network_id(header.network_id)?;
                     self.accounts.grow(header.account_count);
                     self.applied_count = header.applied_count;
                     self.log_position = header.log_position;

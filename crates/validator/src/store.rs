@@ -131,6 +131,7 @@ impl Store {
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
         let (snapshot, mut replay) = Log::open(&disks.get_log_disks(), config, nonce)?;
+        let has_snapshot = snapshot.is_some();
         if let Some(mut snapshot) = snapshot {
             while let Some(chunk) = snapshot.read_chunk()? {
                 ledger.load_snapshot_chunk(chunk)?;
@@ -144,9 +145,12 @@ impl Store {
             append_entries(&mut records, &mut locks, &ledger.replay(payload)?)?;
         }
         let (log, integrity) = replay.finish()?;
+        if !has_snapshot && log_bytes == 0 {
+            ledger.record_network_id();
+        }
         if let Integrity::Lost(reason) = integrity {
             tracing::warn!(%reason, "the log may lack votes that were sent; recovering");
-            // This is the first entry of the first commit, which also replaces the watermark.
+            // This is in the first commit, which also replaces the watermark.
             ledger.set_recovering(true);
         }
         Ok((ledger, Self { log, records, locks }, log_bytes))
@@ -161,6 +165,7 @@ impl Store {
         let log = Log::reset(&disks.get_log_disks(), config, nonce)?;
         let records = Archive::reset(disks.archive.clone(), RECORD_ARCHIVE)?;
         let locks = Archive::reset(disks.archive.clone(), LOCK_ARCHIVE)?;
+        ledger.record_network_id();
         ledger.set_recovering(true);
         Ok((ledger, Self { log, records, locks }, 0))
     }

@@ -1,12 +1,15 @@
 //! What a validator keeps across a power loss, and the damage that it notices at start-up.
 
+use quorumpay_ledger::LoadError;
 use quorumpay_protocol::{
     Incarnation,
     message::{ReadRequest, Rejection, Request, Response},
     recovery::Phase,
+    testing::TestNetwork,
 };
+use quorumpay_validator::{InlineValidator, OpenError};
 
-use crate::support::{Cluster, build_vote_request};
+use crate::support::{BALANCE, Cluster, build_vote_request};
 
 /// Restarts validator 0 so that it writes a snapshot after each commit.
 fn enable_snapshots(cluster: &mut Cluster) {
@@ -29,6 +32,22 @@ fn locks_survive_a_power_loss_in_the_log_and_in_a_snapshot() {
         cluster.collect_votes(&[0], &cluster.sign_transfer(account, 1));
     }
     assert_eq!(cluster.get_status(0).incarnation, Incarnation(0));
+}
+
+#[test]
+fn log_and_snapshot_of_another_network_are_refused() {
+    let mut cluster = Cluster::start(4, 1);
+    // It has the same validators and accounts, and another balance.
+    let other = TestNetwork::new(4, &[BALANCE + 1]);
+    enable_snapshots(&mut cluster);
+    cluster.collect_votes(&[0, 1], &cluster.sign_transfer(0, 1));
+
+    for node in &cluster.nodes[..2] {
+        let (network, settings) = (other.network.clone(), node.settings.clone());
+        let result =
+            InlineValidator::open(network, &other.genesis, &node.get_disks(), settings, [0; 32]);
+        assert!(matches!(result, Err(OpenError::Ledger(LoadError::WrongNetwork { .. }))));
+    }
 }
 
 #[test]

@@ -33,7 +33,7 @@ pub struct Node {
 }
 
 impl Node {
-    fn get_disks(&self) -> Disks {
+    pub fn get_disks(&self) -> Disks {
         Disks {
             data: Arc::new(self.data.clone()),
             archive: Arc::new(self.archive.clone()),
