@@ -36,8 +36,8 @@ const FLUSH_DELAY: Duration = Duration::from_millis(50);
 /// Runs a gateway until SIGINT or SIGTERM. The paths in `config` must be resolved.
 pub fn run(config: Config) -> anyhow::Result<()> {
     init_logging(&config.log)?;
-    let network = Arc::new(Network::load(&config.network)?);
-    let key = load_key_file(&config.key)?;
+    let network = Arc::new(Network::load(&config.network).context("configuration key `network`")?);
+    let key = load_key_file(&config.key).context("configuration key `key`")?;
     let open_file_limit = raise_open_file_limit().context("cannot raise the open file limit")?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(config.get_worker_threads()).enable_all().build()?.block_on(async {
@@ -74,7 +74,8 @@ impl Gateway {
         key: &SigningKey,
         readiness: Readiness,
     ) -> anyhow::Result<Self> {
-        let listener = Listener::bind(config.listen, key, ListenerOptions::new(GATEWAY_OPTIONS))?;
+        let listener = Listener::bind(config.listen, key, ListenerOptions::new(GATEWAY_OPTIONS))
+            .context("configuration key `listen`")?;
         let admission = Admission::new(config.get_max_in_flight());
         let shared = Arc::new(Shared { admission, telemetry: Telemetry::new() });
         let (job_sender, jobs) = start_verifiers(config.get_verifier_threads(), &network, &shared)

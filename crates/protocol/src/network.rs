@@ -67,7 +67,7 @@ pub enum NetworkError {
     #[error("cannot read the network file {path}: {error}")]
     Unreadable { path: PathBuf, error: io::Error },
     #[error("invalid network file: {0}")]
-    Malformed(#[from] toml::de::Error),
+    Malformed(toml::de::Error),
     #[error("network file has version {0}, expected {expected}", expected = NetworkFile::VERSION)]
     UnsupportedVersion(u32),
     #[error("network has {0} validators, expected {MIN_VALIDATORS} to {MAX_VALIDATORS}")]
@@ -108,7 +108,7 @@ impl Network {
     }
 
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
-        Self::new(toml::from_str(text)?)
+        Self::new(toml::from_str(text).map_err(NetworkError::Malformed)?)
     }
 
     pub fn load(path: &Path) -> Result<Self, NetworkError> {

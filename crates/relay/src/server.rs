@@ -11,7 +11,7 @@ use quorumpay_service::{
     wait_for_shutdown,
 };
 use quorumpay_storage::OsDisk;
-use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer};
+use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer, TransportError};
 use tokio::sync::watch;
 
 use crate::{Checkpoint, Config, Frame, Options, Relay};
@@ -36,9 +36,9 @@ const LINK_OPTIONS: ConnectionOptions = ConnectionOptions {
 pub enum ServerError {
     #[error(transparent)]
     Log(#[from] LogError),
-    #[error(transparent)]
+    #[error("configuration key `network`")]
     Network(#[from] NetworkError),
-    #[error(transparent)]
+    #[error("configuration key `key`")]
     Key(#[from] KeyFileError),
     #[error(transparent)]
     Admin(#[from] AdminError),
@@ -64,6 +64,7 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
     let network = Arc::new(Network::load(&config.network)?);
     let key = load_key_file(&config.key)?;
     let peers = list_peers(&network, &config)?;
+    let validator_count = peers.len();
     let directory = &config.state_directory;
     let disk = OsDisk::open(directory)
         .map_err(|error| ServerError::StateDirectory { path: directory.clone(), error })?;
@@ -94,10 +95,11 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
         for frame in relay.poll(now) {
             send_frame(&links, config.validator, frame);
         }
-        update_readiness(&readiness, &relay);
+        update_readiness(&readiness, &relay, links.get_last_error(config.validator.into()));
         if now >= report_time {
             report_time = now + REPORT_INTERVAL;
             relay.get_statistics().export_metrics();
+            export_connected_count(&links, validator_count);
         }
         if now >= checkpoint_time {
             checkpoint_time = now + CHECKPOINT_INTERVAL;
@@ -120,12 +122,26 @@ async fn save_checkpoints(disk: Arc<OsDisk>, mut checkpoints: watch::Receiver<Ch
     }
 }
 
-fn update_readiness(readiness: &Readiness, relay: &Relay) {
-    if relay.is_validator_active() {
-        readiness.set_ready();
-    } else {
-        readiness.set_not_ready("the validator is unreachable, starting or recovering");
+/// `link_error` is why the own validator is unreachable. It is logged when it changes.
+fn update_readiness(readiness: &Readiness, relay: &Relay, link_error: Option<TransportError>) {
+    match link_error {
+        _ if relay.is_validator_active() => readiness.set_ready(),
+        None => readiness.set_not_ready("the validator is starting or recovering"),
+        Some(error) => {
+            let reason = format!(
+                "the validator is down, or `validator` or `validator_endpoint` is wrong: {error}"
+            );
+            if readiness.get_not_ready_reason().as_ref() != Some(&reason) {
+                tracing::warn!("{reason}");
+                readiness.set_not_ready(reason);
+            }
+        }
     }
+}
+
+fn export_connected_count(links: &Links, validator_count: usize) {
+    let connected = (0..validator_count).filter_map(|index| links.get_sender(index));
+    metrics::gauge!("quorumpay_relay_connected_validators").set(connected.count() as f64);
 }
 
 fn list_peers(network: &Network, config: &Config) -> Result<Vec<Peer>, ServerError> {

@@ -1,9 +1,10 @@
-//! Operations on a validator's directories: locking, initialization, backup and restore.
+//! Operations on a validator's directories: locking, checks, initialization, backup and restore.
 
-use std::{collections::BTreeSet, path::Path, sync::Arc};
+use std::{collections::BTreeSet, fs::File, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use quorumpay_storage::{BackupSummary, FileLock, OsDisk};
+use quorumpay_protocol::genesis::{GenesisError, read_genesis};
+use quorumpay_storage::{BackupSummary, Disk, FileLock, OsDisk};
 
 use crate::{Config, Disks, Store};
 
@@ -22,8 +23,8 @@ impl LockedDisks {
         let data = data.into_iter().map(Path::canonicalize).collect::<Result<BTreeSet<_>, _>>()?;
         ensure!(
             !data.iter().any(|directory| key.starts_with(directory)),
-            "key {} must be outside data_directory and archive_directory: the watermark beside it \
-             detects their rollback",
+            "configuration key `key`: {} must be outside `data_directory` and \
+             `archive_directory`, because the watermark beside it detects their rollback",
             key.display()
         );
         let paths = data.iter().map(AsRef::as_ref).chain([key_directory]);
@@ -33,12 +34,27 @@ impl LockedDisks {
 
 fn open_disks(config: &Config) -> Result<Disks> {
     let key = config.key.canonicalize();
-    let key = key.with_context(|| format!("cannot find the key file {}", config.key.display()))?;
+    let key = key.with_context(|| {
+        format!("configuration key `key`: cannot find {}", config.key.display())
+    })?;
+    let open_directory = |name: &str, path: &Path| {
+        OsDisk::open(path).map(Arc::new).with_context(|| format!("configuration key `{name}`"))
+    };
     Ok(Disks {
-        data: Arc::new(OsDisk::open(&config.data_directory)?),
-        archive: Arc::new(OsDisk::open(config.get_archive_directory())?),
-        watermark: Arc::new(OsDisk::open(key.parent().context("the key file has no directory")?)?),
+        data: open_directory("data_directory", &config.data_directory)?,
+        archive: open_directory("archive_directory", config.get_archive_directory())?,
+        watermark: open_directory("key", key.parent().context("the key file has no directory")?)?,
     })
+}
+
+/// Checks that the network file, the key and the genesis file belong together. It changes nothing,
+/// so the validator may be running.
+pub fn check_config(config: &Config) -> Result<()> {
+    let (network, _) = config.load_identity()?;
+    File::open(&config.genesis)
+        .map_err(GenesisError::from)
+        .and_then(|file| read_genesis(file, &network.get_file().genesis, |_| ()))
+        .with_context(|| format!("configuration key `genesis`: {}", config.genesis.display()))
 }
 
 /// Creates the log and the watermark of a validator that has never run.
@@ -52,8 +68,11 @@ pub fn initialize(config: &Config) -> Result<()> {
 /// Copies the state of a validator, which may be running, into the empty directory `destination`.
 pub fn create_backup(config: &Config, destination: &Path) -> Result<BackupSummary> {
     let disks = open_disks(config)?;
+    let (data, path) = (config.data_directory.display(), destination.display());
     let destination = OsDisk::open(destination)?;
-    Ok(quorumpay_storage::create_backup(&disks.data, &disks.get_archives(), &destination)?)
+    ensure!(destination.list_files()?.is_empty(), "the destination {path} is not empty");
+    quorumpay_storage::create_backup(&disks.data, &disks.get_archives(), &destination)
+        .with_context(|| format!("cannot back up `data_directory` {data} into {path}"))
 }
 
 /// Replaces the state of a stopped validator with a backup. Its next start is a recovery.
@@ -61,5 +80,6 @@ pub fn restore_backup(config: &Config, backup: &Path) -> Result<BackupSummary> {
     ensure!(backup.is_dir(), "backup {} is not a directory", backup.display());
     let locked = LockedDisks::open(config)?;
     let (log_disks, archives) = (locked.disks.get_log_disks(), locked.disks.get_archives());
-    Ok(quorumpay_storage::restore_backup(&OsDisk::open(backup)?, &log_disks, &archives)?)
+    quorumpay_storage::restore_backup(&OsDisk::open(backup)?, &log_disks, &archives)
+        .with_context(|| format!("cannot restore the backup {}", backup.display()))
 }

@@ -6,12 +6,24 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, ensure};
+use quorumpay_protocol::{Network, SigningKey};
+use quorumpay_service::{
+    AdminConfig, ConfigError, LogConfig, load_config, load_key_file, resolve_path,
+};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 /// An Ed25519 public key, in hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+pub struct PublicKey(
+    #[serde(serialize_with = "hex::serialize", deserialize_with = "parse_public_key")] pub [u8; 32],
+);
+
+fn parse_public_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+    hex::deserialize(deserializer).map_err(|_: D::Error| {
+        Error::custom("expected a public key of 64 hexadecimal digits, as `genesis keygen` prints")
+    })
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,7 +48,7 @@ pub struct Config {
     /// Threads that verify the batches of listed gateways. The default is the number of cores.
     pub worker_threads: Option<NonZero<usize>>,
     /// The log size between two snapshots. The default grows with the number of accounts.
-    pub snapshot_interval_bytes: Option<u64>,
+    pub snapshot_interval_bytes: Option<NonZero<u64>>,
     /// The validator stops voting and applying while a disk has less free space than this.
     pub min_free_bytes: Option<u64>,
     #[serde(default)]
@@ -54,6 +66,20 @@ impl Config {
             *field = resolve_path(path, field);
         }
         Ok(config)
+    }
+
+    /// Reads the network file and the key, which must be in its committee.
+    pub(crate) fn load_identity(&self) -> anyhow::Result<(Network, SigningKey)> {
+        let network = Network::load(&self.network).context("configuration key `network`")?;
+        let key = load_key_file(&self.key).context("configuration key `key`")?;
+        ensure!(
+            network.get_committee().find_index(&key.public_key()).is_some(),
+            "configuration key `key`: the public key {} of {} belongs to no validator in {}",
+            hex::encode(key.public_key()),
+            self.key.display(),
+            self.network.display()
+        );
+        Ok((network, key))
     }
 
     pub(crate) fn get_archive_directory(&self) -> &Path {

@@ -12,7 +12,7 @@ mod maintenance;
 mod server;
 mod store;
 
-pub use admin::{create_backup, initialize, restore_backup};
+pub use admin::{check_config, create_backup, initialize, restore_backup};
 pub use config::{Config, PublicKey};
 pub use inline::InlineValidator;
 pub use machine::{

@@ -73,7 +73,7 @@ impl Maintenance {
                     commit = request.position.get_commit_count(),
                     "completed a snapshot"
                 );
-                metrics::counter!("validator_snapshots_total").increment(1);
+                metrics::counter!("quorumpay_validator_snapshots_total").increment(1);
             }
         }
         Ok(())

@@ -19,7 +19,9 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Create the log of a validator that has never run.
+    /// Check that the configuration, the network file, the key and the genesis file belong together.
+    Check,
+    /// Create the log of a validator whose key has never voted. Never run it after a disk loss.
     Init,
     /// Run the validator until SIGINT or SIGTERM.
     Run,
@@ -37,7 +39,13 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         Ok(console.print_result(&result, &text)?)
     };
     match arguments.command {
+        Command::Check => {
+            quorumpay_validator::check_config(&config)?;
+            let text = format!("{} is valid.", arguments.config.display());
+            Ok(console.print_result(&json!({ "config": arguments.config }), &text)?)
+        }
         Command::Init => {
+            quorumpay_validator::check_config(&config)?;
             quorumpay_validator::initialize(&config)?;
             let text = format!("Created the log in {}.", config.data_directory.display());
             Ok(console.print_result(&json!({ "data_directory": config.data_directory }), &text)?)

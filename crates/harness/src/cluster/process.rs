@@ -180,7 +180,10 @@ impl Process {
             && let Ok(page) = fetch_page(self.setup.admin, "/metrics").await
             && self.get_pid() == pid
         {
-            let names = ["validator_received_bytes_total", "validator_sent_bytes_total"];
+            let names = [
+                "quorumpay_validator_received_bytes_total",
+                "quorumpay_validator_sent_bytes_total",
+            ];
             let byte_count: f64 = names.iter().map(|name| sum_metric(&page, name)).sum();
             self.state.lock().current_usage.network_bytes = byte_count as u64;
         }

@@ -27,7 +27,7 @@ pub(super) struct ExpandTask {
 /// Logs a failed archive read, and returns the response for it.
 fn report_unreadable(error: impl Display) -> Response {
     tracing::error!(%error, "cannot read the archive");
-    metrics::counter!("validator_archive_read_errors_total").increment(1);
+    metrics::counter!("quorumpay_validator_archive_read_errors_total").increment(1);
     Response::Rejected(Rejection::Unreadable)
 }
 

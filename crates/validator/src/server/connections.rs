@@ -39,8 +39,8 @@ impl Connections {
         options.connection.max_queued_bytes = MAX_QUEUED_REPLY_BYTES;
         options.listed_keys =
             config.gateway_keys.iter().chain([&config.relay_key]).map(|key| key.0).collect();
-        let mut listener = Listener::bind(config.listen, key, options)
-            .with_context(|| format!("cannot listen on {}", config.listen))?;
+        let mut listener =
+            Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
         tracing::info!(address = %listener.local_address(), "listening");
         for connection in 0.. {
             let AcceptedConnection { peer_key, peer_address, receiver, sender } =
@@ -65,7 +65,7 @@ impl Connections {
     fn update_senders<T>(&self, update: impl FnOnce(&mut HashMap<ConnectionId, FrameSender>) -> T) {
         let mut senders = self.senders.write();
         update(&mut senders);
-        metrics::gauge!("validator_connections").set(senders.len() as f64);
+        metrics::gauge!("quorumpay_validator_connections").set(senders.len() as f64);
     }
 
     async fn read_requests(
@@ -74,7 +74,7 @@ impl Connections {
         mut receiver: FrameReceiver,
         inbox: &Sender<Input>,
     ) -> Result<std::convert::Infallible> {
-        let received_bytes = metrics::counter!("validator_received_bytes_total");
+        let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
         loop {
             let frame = receiver.receive().await?;
             received_bytes.increment(frame.len() as u64);

@@ -14,9 +14,9 @@ mod threads;
 use std::{fs::File, num::NonZero, sync::Arc, thread, time::Instant};
 
 use anyhow::{Context, Result};
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::{
-    AdminServer, Readiness, init_logging, load_key_file, raise_open_file_limit, wait_for_shutdown,
+    AdminServer, Readiness, init_logging, raise_open_file_limit, wait_for_shutdown,
 };
 
 use self::{connections::Connections, threads::Threads};
@@ -30,22 +30,29 @@ pub fn run(config: &Config) -> Result<()> {
     init_logging(&config.log)?;
     raise_open_file_limit()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let network = Arc::new(Network::load(&config.network)?);
-    let settings = build_settings(config, &network)?;
+    let (network, key) = config.load_identity()?;
+    let settings = build_settings(config, &network, key)?;
     let locked = LockedDisks::open(config)?;
     let readiness = Readiness::new();
     let _admin = runtime.block_on(AdminServer::start(&config.admin, readiness.clone()))?;
+    monitoring::register_counters();
 
     let started_at = Instant::now();
     let (disks, genesis, opened_settings) =
         (locked.disks.clone(), config.genesis.clone(), settings.clone());
     let open = move || {
-        Store::open(network, || File::open(&genesis), &disks, opened_settings, rand::random())
+        Store::open(
+            Arc::new(network),
+            || File::open(&genesis),
+            &disks,
+            opened_settings,
+            rand::random(),
+        )
     };
     // The runtime answers health checks meanwhile.
     let opened = runtime.block_on(runtime.spawn_blocking(open))?.with_context(|| {
         let (data, genesis) = (config.data_directory.display(), config.genesis.display());
-        format!("cannot load the state from {data} and {genesis}")
+        format!("cannot load the state from `genesis` {genesis} and `data_directory` {data}")
     })?;
     let status = opened.validator.get_status();
     tracing::info!(?status, duration = ?started_at.elapsed(), "loaded the state");
@@ -55,19 +62,20 @@ pub fn run(config: &Config) -> Result<()> {
     runtime.block_on(async {
         tokio::select! {
             result = connections.serve(config, &settings.key, threads.get_inbox()) => result?,
-            () = wait_for_shutdown() => tracing::info!("shutting down"),
+            () = wait_for_shutdown() => {}
         }
         // The connections stay open for the replies to admitted requests.
         Ok(tokio::task::spawn_blocking(|| threads.stop()).await?)
     })
 }
 
-fn build_settings(config: &Config, network: &Network) -> Result<Settings> {
-    let mut settings = Settings::new(network, load_key_file(&config.key)?);
+fn build_settings(config: &Config, network: &Network, key: SigningKey) -> Result<Settings> {
+    let mut settings = Settings::new(network, key);
     let core_count = thread::available_parallelism()?.get().min(MAX_DEFAULT_WORKERS);
     settings.worker_count = config.worker_threads.map_or(core_count, NonZero::get);
     settings.min_free_bytes = config.min_free_bytes.unwrap_or(settings.min_free_bytes);
-    let interval = config.snapshot_interval_bytes.unwrap_or(settings.snapshot_interval_bytes);
+    let interval =
+        config.snapshot_interval_bytes.map_or(settings.snapshot_interval_bytes, NonZero::get);
     settings.snapshot_interval_bytes = interval;
     // The log also grows while a snapshot is written.
     settings.log.recycled_segment_limit = interval.div_ceil(settings.log.segment_size) * 2;

@@ -1,45 +1,73 @@
 //! The validator's metrics and readiness.
 
-use metrics::{counter, gauge};
+use metrics::{Counter, counter, gauge};
 use quorumpay_protocol::{
-    message::{ApplyResult, Response, Status},
+    message::{ApplyResult, Rejection, Response, Status},
     recovery::Phase,
 };
 use quorumpay_service::Readiness;
 
+/// Exports the counters of rare events as 0. Prometheus computes no increase from a series' first
+/// sample, so an alert would otherwise miss the first event.
+pub fn register_counters() {
+    for name in [
+        "quorumpay_validator_archive_read_errors_total",
+        "quorumpay_validator_declined_requests_total",
+        "quorumpay_validator_refused_transfers_total",
+        "quorumpay_validator_snapshots_total",
+        "quorumpay_validator_votes_total",
+    ] {
+        counter!(name).increment(0);
+    }
+    get_rejection_counter(Rejection::Overloaded).increment(0);
+}
+
+fn get_rejection_counter(rejection: Rejection) -> Counter {
+    let reason = match rejection {
+        Rejection::Overloaded => "overloaded",
+        Rejection::NotActive => "not_active",
+        Rejection::DiskFull => "disk_full",
+        Rejection::InvalidSignature => "invalid_signature",
+        Rejection::UnknownBatch => "unknown_batch",
+        Rejection::Unauthorized => "unauthorized",
+        Rejection::Unreadable => "unreadable",
+    };
+    counter!("quorumpay_validator_rejected_requests_total", "reason" => reason)
+}
+
 pub fn record_reply(response: &Response, frame_bytes: usize) {
-    counter!("validator_sent_bytes_total").increment(frame_bytes as u64);
+    counter!("quorumpay_validator_sent_bytes_total").increment(frame_bytes as u64);
     match response {
         Response::Vote(reply) => {
-            counter!("validator_votes_total").increment(1);
-            counter!("validator_refused_transfers_total").increment(reply.reasons.len() as u64);
+            counter!("quorumpay_validator_votes_total").increment(1);
+            counter!("quorumpay_validator_refused_transfers_total")
+                .increment(reply.reasons.len() as u64);
         }
         Response::Applied(results) if results.contains(&ApplyResult::Declined) => {
-            counter!("validator_declined_requests_total").increment(1);
+            counter!("quorumpay_validator_declined_requests_total").increment(1);
         }
-        Response::Rejected(rejection) => {
-            let reason = format!("{rejection:?}");
-            counter!("validator_rejected_requests_total", "reason" => reason).increment(1);
-        }
+        Response::Rejected(rejection) => get_rejection_counter(*rejection).increment(1),
         _ => {}
     }
 }
 
 pub fn record_status(status: &Status, readiness: &Readiness) {
     match status.phase {
-        _ if status.is_disk_full => readiness.set_not_ready("the disk is full"),
+        _ if status.is_disk_full => {
+            readiness.set_not_ready("a disk has less than `min_free_bytes` free")
+        }
         Phase::Checking => readiness.set_not_ready("waiting for its relay to fetch attestations"),
         Phase::Recovering => readiness.set_not_ready("recovering from an old or empty disk"),
         Phase::Active => readiness.set_ready(),
     }
-    gauge!("validator_active").set(u8::from(status.phase == Phase::Active));
-    gauge!("validator_recovering").set(u8::from(status.phase == Phase::Recovering));
-    gauge!("validator_disk_full").set(u8::from(status.is_disk_full));
-    gauge!("validator_incarnation").set(status.incarnation.0);
-    gauge!("validator_accounts").set(status.account_count as f64);
-    gauge!("validator_deferred_transfers").set(status.deferred_count as f64);
-    gauge!("validator_locks").set(status.lock_count as f64);
-    gauge!("validator_equivocation_proofs").set(status.proof_count as f64);
-    counter!("validator_records_total").absolute(status.record_count);
-    counter!("validator_applied_transfers_total").absolute(status.applied_count);
+    gauge!("quorumpay_validator_active").set(u8::from(status.phase == Phase::Active));
+    gauge!("quorumpay_validator_recovering").set(u8::from(status.phase == Phase::Recovering));
+    gauge!("quorumpay_validator_disk_full").set(u8::from(status.is_disk_full));
+    gauge!("quorumpay_validator_incarnation").set(status.incarnation.0);
+    gauge!("quorumpay_validator_accounts").set(status.account_count as f64);
+    gauge!("quorumpay_validator_deferred_transfers").set(status.deferred_count as f64);
+    gauge!("quorumpay_validator_locks").set(status.lock_count as f64);
+    gauge!("quorumpay_validator_equivocation_proofs").set(status.proof_count as f64);
+    counter!("quorumpay_validator_records_total").absolute(status.record_count);
+    counter!("quorumpay_validator_applied_transfers_total").absolute(status.applied_count);
 }

@@ -164,8 +164,8 @@ fn run_store(
     snapshots: &Sender<SnapshotRequest>,
     inbox: &Sender<Input>,
 ) -> Result<()> {
-    let sync_seconds = metrics::histogram!("validator_commit_seconds");
-    let written_bytes = metrics::counter!("validator_log_bytes_total");
+    let sync_seconds = metrics::histogram!("quorumpay_validator_commit_seconds");
+    let written_bytes = metrics::counter!("quorumpay_validator_log_bytes_total");
     for commit in commits {
         let (started_at, log_bytes) = (Instant::now(), commit.get_log_bytes());
         let committed = store.commit(commit)?;
@@ -210,11 +210,15 @@ fn run_maintenance(
     let (mut is_snapshot_running, mut was_full) = (false, false);
     loop {
         let is_full = maintenance.is_disk_full()?;
-        metrics::gauge!("validator_disk_headroom_bytes").set(maintenance.get_headroom()? as f64);
+        let headroom_bytes = maintenance.get_headroom()?;
+        metrics::gauge!("quorumpay_validator_disk_headroom_bytes").set(headroom_bytes as f64);
         if is_full != std::mem::replace(&mut was_full, is_full) {
             match is_full {
-                true => tracing::error!("a disk has less than min_free_bytes free; not voting"),
-                false => tracing::info!("the disks have free space again"),
+                true => tracing::error!(
+                    headroom_bytes,
+                    "a disk has less than `min_free_bytes` free; not voting until it has more"
+                ),
+                false => tracing::info!(headroom_bytes, "the disks have free space again"),
             }
             inbox.send(Input::Event(Event::DiskFull(is_full))).ok();
         }
