@@ -19,7 +19,7 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{
     EquivocationProof, SignedTransfer, Slot, ValidatorIndex, codec,
-    limits::{MAX_BATCH_OUTPUTS, MAX_LIST_LENGTH, TARGET_LIST_BYTES},
+    limits::{MAX_BATCH_OUTPUTS, TARGET_LIST_BYTES},
     message::{Request, Response},
 };
 use rand::Rng;
@@ -32,12 +32,15 @@ use crate::context::{Context, Frame, Reply};
 
 /// Slots wait this long for others to share the query's 2n requests with.
 const QUERY_INTERVAL: Duration = Duration::from_millis(250);
-/// Replies of about 150 KB, and at most 1 MiB of the own validator's locks for each query.
-const MAX_QUERY_SLOTS: usize = 1024;
+/// The slots of one query of every relay together: 12,800 per second, which covers 5,000
+/// equivocations with a third of the relays down. Each slot costs every validator a read, and an
+/// overloaded network has far more old locks than that, most of which their gateways will finish.
+const MAX_NETWORK_QUERY_SLOTS: usize = 3200;
 /// Enough for queries that all wait for a silent peer.
 const MAX_QUERIES: usize = 4;
-/// Four seconds of full queries. A slot beyond the bound waits for its next round.
-const MAX_DUE_SLOTS: usize = 4 * MAX_LIST_LENGTH;
+/// The due slots fill at most this many queries, or four seconds. A slot beyond that waits for its
+/// next round, or for the rescan.
+const MAX_DUE_QUERIES: usize = 16;
 /// Outputs of the transfers in the driver. A transfer beyond the bound waits for its next round.
 const MAX_COMPLETING_OUTPUTS: usize = 4 * MAX_BATCH_OUTPUTS;
 
@@ -102,7 +105,7 @@ impl Completer {
             && self.driver.get_connected().len() >= committee.get_quorum()
             && self.query_time.take_if(|time| context.is_due(*time)).is_some()
         {
-            let count = self.due_slots.len().min(MAX_QUERY_SLOTS);
+            let count = self.due_slots.len().min(get_max_query_slots(context));
             let due: Vec<_> = self.due_slots.drain(..count).collect();
             let request = Request::QuerySlots(due.iter().map(|due| due.slot).collect());
             context.send_own_request(&request, Purpose::QueryOwn(due));
@@ -158,7 +161,7 @@ impl Completer {
             Purpose::SubmitProofs => return,
         };
         self.due_slots.extend(due);
-        self.due_slots.truncate(MAX_DUE_SLOTS);
+        self.due_slots.truncate(MAX_DUE_QUERIES * get_max_query_slots(context));
     }
 
     /// Queries the peers about the slots that the own validator has answered for, and returns the
@@ -217,6 +220,10 @@ impl Completer {
             context.send_request(reply.validator, &Request::QuerySlots(remaining), purpose);
         }
     }
+}
+
+fn get_max_query_slots(context: &Context) -> usize {
+    MAX_NETWORK_QUERY_SLOTS / context.network.get_committee().get_size()
 }
 
 /// Hands `proofs` to every validator, which ends the other relays' interest in their slots.

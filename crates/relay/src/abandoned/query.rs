@@ -7,7 +7,7 @@
 use std::{mem, time::Duration};
 
 use quorumpay_protocol::{
-    Committee, EquivocationProof, NetworkId, SignedTransfer, Slot, codec,
+    Committee, EquivocationProof, NetworkId, SignedTransfer, Slot, codec, compute_transfer_ids,
     limits::TARGET_LIST_BYTES, message::SlotStatus,
 };
 
@@ -78,6 +78,7 @@ impl Query {
         offset: usize,
         statuses: Vec<SlotStatus>,
     ) -> Result<(), InvalidTransfer> {
+        let mut conflicts = Vec::new();
         for (evidence, status) in self.slots.iter_mut().skip(offset).zip(statuses) {
             evidence.applied_count += usize::from(status == SlotStatus::Applied);
             let (SlotStatus::Open { lock, proof }, Some(own_lock)) = (status, &evidence.lock)
@@ -88,10 +89,22 @@ impl Query {
             evidence.lock_count += usize::from(lock.as_deref().is_some_and(is_same));
             let proven = proof.into_iter().flat_map(|proof| proof.0);
             let mut shown = lock.map(|lock| *lock).into_iter().chain(proven);
-            let Some(other) = shown.find(|other| !is_same(other)) else { continue };
-            if *other.transfer.get_slot() != evidence.slot || other.verify(network_id).is_none() {
-                return Err(InvalidTransfer);
+            match shown.find(|other| !is_same(other)) {
+                Some(other) if *other.transfer.get_slot() == evidence.slot => {
+                    conflicts.push((evidence, other));
+                }
+                Some(_) => return Err(InvalidTransfer),
+                None => {}
             }
+        }
+        let others = conflicts.iter().map(|(_, other)| other);
+        let ids = compute_transfer_ids(network_id, others.clone().map(|other| &other.transfer));
+        let digests: Vec<_> =
+            others.zip(&ids).map(|(other, id)| other.to_signed_digest(id)).collect();
+        if !quorumpay_crypto::verify_batch(&digests) {
+            return Err(InvalidTransfer);
+        }
+        for (evidence, other) in conflicts {
             let proof = evidence.lock.take().map(|lock| EquivocationProof([lock, other]));
             self.proof_bytes += codec::get_encoded_length(&proof);
             self.proofs.extend(proof);

@@ -61,6 +61,27 @@ impl ArchiveReader {
         Ok(Some(ArchiveEntry { id: record.id, chain: record.chain, payload }))
     }
 
+    /// Calls `visit` with the payloads of up to `limit` entries, beginning with entry `start`.
+    /// Payloads that start in the same MiB of a data file share one read.
+    pub fn visit_payloads<E: From<StorageError>>(
+        &self,
+        start: u64,
+        limit: usize,
+        mut visit: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let get_block =
+            |record: &IndexRecord| (record.start.file_number, record.start.offset >> 20);
+        let is_adjacent = |left: &IndexRecord, right: &IndexRecord| {
+            get_block(left) == get_block(right)
+                && left.start.offset + u64::from(left.payload_length) == right.start.offset
+        };
+        for records in self.read_records(start, limit)?.chunk_by(is_adjacent) {
+            let bytes = self.read_adjacent_payloads(records)?;
+            split_payloads(records, &bytes).try_for_each(|(_, payload)| visit(payload))?;
+        }
+        Ok(())
+    }
+
     /// Syncs if at least 1 MiB is unsynced, and returns whether it did. A background thread calls
     /// this often, so that no sync is large enough to delay the log's.
     pub fn write_back(&self) -> Result<bool> {
@@ -105,16 +126,36 @@ impl ArchiveReader {
         numbered.map(|(bytes, number)| IndexRecord::decode(number, bytes, &names.index)).collect()
     }
 
-    /// Opens the data file for each read, so the number of descriptors is independent of history.
     pub(super) fn read_payload(&self, record: &IndexRecord) -> Result<Vec<u8>> {
-        let name = self.0.names.get_data_name(record.start.file_number);
-        let file = open_required(&*self.0.disk, &name, OpenMode::Read)?;
-        let mut payload = vec![0; record.payload_length as usize];
-        if !try_read_at(&*file, &mut payload, record.start.offset)?
-            || compute_checksum(0, &payload) != record.payload_checksum
-        {
-            return Err(StorageError::new_corrupt(&name, record.start.offset));
-        }
-        Ok(payload)
+        self.read_adjacent_payloads(std::slice::from_ref(record))
     }
+
+    /// Returns the concatenated payloads of `records`, which is not empty. It opens the data file
+    /// for each read, so the number of descriptors is independent of history.
+    fn read_adjacent_payloads(&self, records: &[IndexRecord]) -> Result<Vec<u8>> {
+        let start = &records[0].start;
+        let name = self.0.names.get_data_name(start.file_number);
+        let file = open_required(&*self.0.disk, &name, OpenMode::Read)?;
+        let mut bytes = vec![0; records.iter().map(|record| record.payload_length as usize).sum()];
+        if !try_read_at(&*file, &mut bytes, start.offset)? {
+            return Err(StorageError::new_corrupt(&name, start.offset));
+        }
+        for (record, payload) in split_payloads(records, &bytes) {
+            if compute_checksum(0, payload) != record.payload_checksum {
+                return Err(StorageError::new_corrupt(&name, record.start.offset));
+            }
+        }
+        Ok(bytes)
+    }
+}
+
+fn split_payloads<'a>(
+    records: &'a [IndexRecord],
+    mut bytes: &'a [u8],
+) -> impl Iterator<Item = (&'a IndexRecord, &'a [u8])> {
+    records.iter().map(move |record| {
+        let payload;
+        (payload, bytes) = bytes.split_at(record.payload_length as usize);
+        (record, payload)
+    })
 }

@@ -97,7 +97,15 @@ pub fn append_payloads(archive: &mut Archive, payloads: &[Vec<u8>]) -> Result<()
 }
 
 pub fn read_archive(reader: &ArchiveReader) -> Result<Payloads> {
-    (0..reader.get_length()).map(|number| Ok(reader.read_entry(number)?.unwrap().payload)).collect()
+    let mut payloads = Vec::new();
+    reader.visit_payloads(0, usize::MAX, |payload| {
+        payloads.push(payload.to_vec());
+        Ok::<_, StorageError>(())
+    })?;
+    for (number, payload) in (0..).zip(&payloads) {
+        assert_eq!(reader.read_entry(number)?.unwrap().payload, *payload);
+    }
+    Ok(payloads)
 }
 
 pub fn expect_error<T>(result: Result<T>) -> StorageError {

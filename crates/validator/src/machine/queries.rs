@@ -14,7 +14,7 @@ use super::{
 };
 
 /// Entries of the lock archive that one `ListLocks` reads: a few milliseconds of a worker.
-const MAX_LISTED_ENTRIES: u64 = 2048;
+const MAX_LISTED_ENTRIES: usize = 2048;
 
 impl Archives {
     pub(super) fn read_transfer(
@@ -81,9 +81,12 @@ impl Validator {
             return self.respond(ticket, Response::Locks { slots: Vec::new(), cursor });
         }
         let read = move |archives: &Archives| {
-            let entries =
-                (cursor..length.min(cursor + MAX_LISTED_ENTRIES)).map(TransferLocation::Archive);
-            entries.map(|entry| Ok(*archives.read_transfer(entry)?.transfer.get_slot())).collect()
+            let mut slots = Vec::new();
+            archives.locks.visit_payloads(cursor, MAX_LISTED_ENTRIES, |payload| {
+                slots.push(*decode_lock_entry(payload)?.transfer.get_slot());
+                anyhow::Ok(())
+            })?;
+            Ok(slots)
         };
         let resume = move |ticket, slots| Task::FilterLocks(ticket, cursor, slots);
         self.outbox.push_job(self.create_read_job(ticket, read, resume));
