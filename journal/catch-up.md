@@ -1,0 +1,110 @@
+# Catch-up and abandoned transfers
+
+## Problem
+
+A validator opens no connection, so its relay must find what it lacks in 39 archives, of which 13 may
+lie. The same code has to deliver one missed certificate within a few hundred milliseconds, and ten
+minutes of peak traffic (120 million transfers, about 11 GB) in two minutes, and cost almost nothing
+otherwise.
+
+## Scheduling
+
+Only the last option was built. The others were rejected on paper, so there are no figures for them.
+
+| option | why not |
+| --- | --- |
+| One source at a time, with fetches spread over all holders | A slow liar holds the only pipeline for a timeout in each of its turns, and a single missed certificate waits behind it. |
+| One pipeline for each peer, with exclusive claims on ids | A liar claims a real id behind its own junk. Expiring the claims lets honest pipelines steal from each other on a slow network. |
+| Treat an id as urgent once f + 1 peers list it | With peers polled in rotation, that takes 14 polls. |
+| **One queue for each peer over one shared table** | Chosen. |
+
+Each peer serves the first records of its own queue that nobody else is serving. A record is sent to
+the validator once everything before it in *some* queue has been sent. No source is elected and no table
+maps ids to positions. The load spreads by itself, because a peer gets its next chunk when its last one is
+applied. A request that blocks the head of a queue for 200 ms is repeated at that queue's peer.
+
+| a peer that | costs |
+| --- | --- |
+| stalls | 200 ms for one chunk, then a pause of twice the time that it wasted |
+| serves other bytes, or a non-causal order | one drain of the 8 MiB pipeline, then a suspension of 1 to 60 s |
+| lists endless unknown ids | 8,192 queue entries |
+| lists endless known ids | one page in each of its turns, once it is past twice the own archive's length |
+| serves valid duplicates | 128 KiB/s after a burst of 2 MiB |
+| keeps changing its chain hash | one reset in 1 to 60 s |
+
+Charging for duplicates needed `ApplyResult::Duplicate`. Inferring them from the own archive fails: a
+useful record is archived under another id if part of it was applied earlier.
+
+## Bounded memory
+
+The relay remembers 0.9 to 1.8 million of its validator's ids, as keyed 64-bit fingerprints in 19 MB. A
+window alone would make it fetch the whole history of a peer that rebuilt its archive. So a burst of
+duplicates starts a backward search of the own archive, and later pages of that peer are compared near the
+last match. A stored alignment for each peer was rejected: one live record among a returning peer's old
+ones moves it to the wrong place.
+
+A record leaves the table only when the own cursor covers it, even if the validator has acknowledged it.
+Every set of cursors is therefore consistent, and one chain hash comparison after each reconnection detects
+a rollback.
+
+## Wrong guesses
+
+- **A constant grace period.** Waiting 100 ms avoids racing the gateways. But a validator declines a live
+  record with more than 16 blocked transfers, and the records of one grace period can block that many. In a
+  test where each transfer depends on one that is 48 ms older, the validator still declined 1.8 s after its
+  outage, at the end of the test. Now the relay drops the grace period and lists every 10 ms while it supplies
+  over an eighth of the validator's records, and the declines end within 0.6 s.
+- **Responses are truncated at 1 MiB.** A validator also stops at a bound on the compact bytes that it
+  reads: 717 small records where 2,128 were asked for. Each truncation left a gap ahead of the later
+  chunks, so the chunk size now follows the peer's last truncated response.
+- **A request costs 30 µs at each end.** On an idle network it costs several thread wake-ups, and 3,200
+  keepalives per second come on top. On a loaded machine, listing a peer every 25 ms made 40 idle validators
+  and relays use 1.22 cores, and every 50 ms 0.80.
+
+## Abandoned transfers
+
+Each slot ranks the relays, and round r (1.5 s apart) admits ranks below 2^r. A linear delay would need
+40 rounds to reach the only holder of a lock. The fallbacks do not query their validator slot by slot. They
+list the same lock cursor again, which omits the slots that have a proof by now. A transfer that less than a
+quorum has locked waits two more rounds, so that a late conflicting transfer is seen first.
+
+With 10 validators and 5,000 equivocations/s, 57,327 slots caused exactly 57,327 queries and proofs, and
+none was certified. Two changes were measured together, in one run each on a loaded machine, and they
+affect different threads. Untouched threads used about a third less in the second run too.
+
+| change | threads, summed over 10 | before | after |
+| --- | --- | --- | --- |
+| `ListLocks` reads a range, instead of opening the file for each entry | validators' relay workers | 1.51 cores | 0.21 |
+| one batch verification for each reply | relays | 0.40 cores | 0.21 |
+
+An overloaded network has many locks that are old but not abandoned, and each query costs 40 reads. All
+relays together therefore query at most 12,800 slots/s. This limit is a precaution, and was not measured.
+
+## Figures
+
+Three runs on a quiet 32-core AMD EPYC with 2 million accounts, one lagging validator and no live traffic.
+The time includes the relay's start and the first grace period.
+
+```sh
+cargo build --release -p quorumpay -p quorumpay-harness --bins --example catch_up
+target/release/examples/catch_up target/release/quorumpay 4 1 10000000 500
+target/release/examples/catch_up target/release/quorumpay 40 1 2000000 125
+```
+
+| validators, transfers per record | transfers/s | µs per transfer: validator | relay | all peers |
+| --- | --- | --- | --- | --- |
+| 4, 500 | 1.54 to 1.66 million | 0.94 to 1.01 | 0.18 to 0.20 | 0.36 to 0.38 |
+| 40, 125 | 0.78 to 0.92 million | 4.1 to 4.6 | 0.38 to 0.53 | 0.95 to 2.0 |
+
+Both miss the target of 2 million. The relay's thread is busy for about a third of the time. The idle
+network of 40 uses 0.41 to 0.45 cores in the validators and 0.21 to 0.23 in the relays.
+
+## Open
+
+- A returning validator applies some live records in parts, and every other relay then fetches those parts
+  as duplicates: about 900 records and 7 MB for each relay, after 13 of 40 validators missed 15 s at 20,000
+  transfers/s. Listing the id of the enclosing record beside each part would avoid that.
+- Live latency during catch-up. With 40 validators on one saturated machine, throughput fell from about
+  45,000 to under 15,000 transfers/s when 13 returned. The cause is not isolated. With 10 validators, 3
+  returning and spare cores, p99 rose from 15 to 61 ms for one second. The relay slows down only when a
+  validator answers `Overloaded`.
