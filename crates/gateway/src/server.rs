@@ -22,7 +22,7 @@ use crate::{
     Config, GatewayHandle,
     admission::Admission,
     engine::Engine,
-    http::HttpListener,
+    http::{HttpListener, build_router},
     session::{Shared, Sink},
     telemetry::Telemetry,
     verifier::start_verifiers,
@@ -94,7 +94,10 @@ impl Gateway {
         let handle = GatewayHandle::new(network, shared, job_sender);
         let address = listener.local_address();
         let accept = accept_connections(listener, handle.clone(), draining.clone());
-        let http = config.http.as_ref().map(|config| HttpListener::bind(config, handle.clone()));
+        let http = config.http.as_ref().map(|config| {
+            let handle = handle.clone();
+            HttpListener::bind(config, build_router(config)?, move || handle.create_client())
+        });
         let http = http.transpose()?;
         Ok(Self {
             http_address: http.as_ref().map(HttpListener::get_address),

@@ -162,10 +162,21 @@ impl ProcessSetup {
         self.write_config(config)
     }
 
+    pub fn write_indexer_config(&self, http: HttpConfig) -> Result<()> {
+        self.write_keyless_config(toml! {
+            data_directory = "data"
+            http = (Value::try_from(http)?)
+        })
+    }
+
     fn write_config(&self, mut config: Table) -> Result<()> {
+        config.insert("key".into(), encode_path(&self.key_directory.join(KEY_NAME))?);
+        self.write_keyless_config(config)
+    }
+
+    fn write_keyless_config(&self, mut config: Table) -> Result<()> {
         config.extend(toml! {
             network = (encode_path(&self.network)?)
-            key = (encode_path(&self.key_directory.join(KEY_NAME))?)
             admin.listen = (self.admin.to_string())
         });
         create_directory(&self.directory)?;

@@ -24,11 +24,16 @@ impl ProcessId {
         Self { role: Role::Gateway, index }
     }
 
+    pub const fn indexer(index: usize) -> Self {
+        Self { role: Role::Indexer, index }
+    }
+
     pub fn get_role_name(self) -> &'static str {
         match self.role {
             Role::Validator => "validator",
             Role::Relay => "relay",
             Role::Gateway => "gateway",
+            Role::Indexer => "indexer",
         }
     }
 }

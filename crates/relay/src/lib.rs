@@ -10,7 +10,6 @@
 //! property depends on a relay: the validator verifies everything that it is handed.
 
 mod abandoned;
-mod backoff;
 mod catch_up;
 mod checkpoint;
 mod config;

@@ -15,11 +15,9 @@ use quorumpay_protocol::{
     message::{Rejection, Request, Response},
     recovery::{RecoveryInput, RecoveryTask, ReportStep},
 };
+use quorumpay_service::Backoff;
 
-use crate::{
-    backoff::Backoff,
-    context::{Context, Reply},
-};
+use crate::context::{Context, Reply};
 
 /// An active validator can start a recovery at any time, when it sees a later signature of its own.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);

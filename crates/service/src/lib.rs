@@ -1,7 +1,8 @@
 //! What every long-running QuorumPay process shares: its configuration file, key file, logs,
-//! administrative HTTP server, clock, descriptor limit and shutdown signal.
+//! administrative HTTP server, clock, backoff, descriptor limit and shutdown signal.
 
 mod admin;
+mod backoff;
 mod clock;
 mod config;
 mod key_file;
@@ -9,6 +10,7 @@ mod logging;
 mod process;
 
 pub use admin::{AdminConfig, AdminError, AdminServer, Readiness};
+pub use backoff::Backoff;
 pub use clock::Clock;
 pub use config::{ConfigError, load_config, resolve_path};
 pub use key_file::{

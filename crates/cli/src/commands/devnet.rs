@@ -45,7 +45,7 @@ pub(super) fn build_validator_count_parser() -> clap::builder::RangedU64ValuePar
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let options = prepare_network(&arguments.directory, arguments.validators)?;
-    let options = ClusterOptions { base_port: arguments.base_port, ..options };
+    let options = ClusterOptions { base_port: arguments.base_port, indexer_count: 1, ..options };
     let treasury = arguments.directory.join(TREASURY_PATH);
     Runtime::new()?.block_on(async {
         let mut shutdown = std::pin::pin!(wait_for_shutdown());
@@ -115,16 +115,19 @@ fn print_ready(cluster: &LocalCluster, treasury: &Path, console: Console) -> std
         "network": network_path,
         "treasury": treasury,
         "http_urls": http_urls,
+        "indexer_urls": file.indexers,
         "processes": processes.collect::<Vec<_>>(),
     });
     let text = format!(
-        "ready: {} validators with their relays and {} gateways; Ctrl-C stops them\n  \
-         network file     {}\n  treasury wallet  {}\n  HTTP API         {}",
+        "ready: {} validators with their relays, {} gateways and an indexer; Ctrl-C stops them\n  \
+         network file     {}\n  treasury wallet  {}\n  HTTP API         {}\n  \
+         indexer          {}",
         file.validators.len(),
         file.gateways.len(),
         network_path.display(),
         treasury.display(),
-        http_urls.join(" ")
+        http_urls.join(" "),
+        file.indexers.join(" ")
     );
     console.print_result(&document, text)
 }

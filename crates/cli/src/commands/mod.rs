@@ -9,6 +9,7 @@ mod demo;
 mod devnet;
 mod gateway;
 mod genesis;
+mod indexer;
 mod relay;
 mod status;
 mod validator;
@@ -26,6 +27,8 @@ pub enum Command {
     Validator(validator::Arguments),
     /// Run a gateway, which batches clients' transfers and collects their certificates.
     Gateway(gateway::Arguments),
+    /// Run an indexer, which serves account history, certificates and feeds of incoming payments.
+    Indexer(indexer::Arguments),
     /// Create a wallet, pay, and run a payroll.
     #[command(subcommand)]
     Wallet(wallet::Arguments),
@@ -55,6 +58,7 @@ impl Command {
             Self::Relay(arguments) => relay::run(arguments),
             Self::Validator(arguments) => validator::run(arguments, console),
             Self::Gateway(arguments) => gateway::run(arguments),
+            Self::Indexer(arguments) => indexer::run(arguments),
             Self::Wallet(arguments) => wallet::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),

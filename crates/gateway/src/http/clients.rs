@@ -25,18 +25,15 @@ pub const REFILL_TIME: Duration = Duration::from_secs(1);
 const IPV6_PREFIX_MASK: u128 = u128::MAX << 64;
 
 /// What the connections from one address share. The listener attaches it to each request.
-pub struct Client {
-    pub handle: GatewayHandle,
+pub struct Client<H = GatewayHandle> {
+    /// The client's entry point into the process that serves the API.
+    pub handle: H,
     max_rate: NonZeroU32,
     limiter: DefaultDirectRateLimiter,
     connection_permits: Arc<Semaphore>,
 }
 
-impl Client {
-    pub fn get_network(&self) -> &Network {
-        self.handle.get_network()
-    }
-
+impl<H> Client<H> {
     /// Counts `operation_count` operations against the client's rate.
     pub fn charge_operations(&self, operation_count: usize) -> Result<(), Problem> {
         let Some(count) = NonZeroU32::new(operation_count as u32) else { return Ok(()) };
@@ -47,6 +44,12 @@ impl Client {
         };
         let detail = format!("the client's limit is {} operations per second", self.max_rate);
         Err(Problem::new(code, detail))
+    }
+}
+
+impl Client {
+    pub fn get_network(&self) -> &Network {
+        self.handle.get_network()
     }
 
     /// Executes an operation other than a transfer, and returns what `extract` finds in its reply.
@@ -63,18 +66,18 @@ impl Client {
 }
 
 /// The clients that have a connection, or had one within the last two intervals of [`REFILL_TIME`].
-pub struct Clients {
-    handle: GatewayHandle,
+pub struct Clients<H> {
+    create_handle: Box<dyn Fn() -> H + Send>,
     max_rate: NonZeroU32,
     max_client_connections: usize,
     /// Each client, and whether it has been without a connection since the last sweep.
-    clients: HashMap<IpAddr, (Arc<Client>, bool)>,
+    clients: HashMap<IpAddr, (Arc<Client<H>>, bool)>,
 }
 
-impl Clients {
-    pub fn new(config: &HttpConfig, handle: GatewayHandle) -> Self {
+impl<H> Clients<H> {
+    pub fn new(config: &HttpConfig, create_handle: impl Fn() -> H + Send + 'static) -> Self {
         Self {
-            handle,
+            create_handle: Box::new(create_handle),
             max_rate: config.get_max_client_rate(),
             max_client_connections: config.get_max_client_connections().min(Semaphore::MAX_PERMITS),
             clients: HashMap::new(),
@@ -85,10 +88,10 @@ impl Clients {
     pub fn admit_connection(
         &mut self,
         address: IpAddr,
-    ) -> Option<(Arc<Client>, OwnedSemaphorePermit)> {
+    ) -> Option<(Arc<Client<H>>, OwnedSemaphorePermit)> {
         let (client, is_idle) = self.clients.entry(identify_client(address)).or_insert_with(|| {
             let client = Client {
-                handle: self.handle.create_client(),
+                handle: (self.create_handle)(),
                 max_rate: self.max_rate,
                 limiter: RateLimiter::direct(Quota::per_second(self.max_rate)),
                 connection_permits: Semaphore::new(self.max_client_connections).into(),

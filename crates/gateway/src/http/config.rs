@@ -1,4 +1,4 @@
-//! The `[http]` table of the gateway's configuration file.
+//! The `[http]` table of a gateway's or an indexer's configuration file.
 
 use std::{
     net::SocketAddr,
@@ -63,7 +63,7 @@ impl HttpConfig {
     }
 
     /// Resolves the paths against the directory of the configuration file at `config_path`.
-    pub(crate) fn resolve_paths(self, config_path: &Path) -> Self {
+    pub fn resolve_paths(self, config_path: &Path) -> Self {
         let tls = self.tls.map(|tls| TlsConfig {
             certificate: resolve_path(config_path, &tls.certificate),
             key: resolve_path(config_path, &tls.key),

@@ -27,18 +27,17 @@ use tower::ServiceExt;
 use super::{
     HttpConfig, TlsConfig,
     clients::{Client, Clients, REFILL_TIME},
-    routes::build_router,
 };
-use crate::GatewayHandle;
 
 /// A connection's read buffer, and so the limit on a request's headers.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
 
-pub struct HttpListener {
+/// A bound socket. Each request carries its `Arc<Client<H>>` as an extension.
+pub struct HttpListener<H> {
     socket: TcpListener,
     address: SocketAddr,
     max_connections: usize,
-    clients: Clients,
+    clients: Clients<H>,
     server: Arc<Server>,
 }
 
@@ -49,14 +48,19 @@ struct Server {
     timeout: Duration,
 }
 
-impl HttpListener {
-    pub fn bind(config: &HttpConfig, handle: GatewayHandle) -> anyhow::Result<Self> {
+impl<H: Send + Sync + 'static> HttpListener<H> {
+    /// Calls `create_handle` once for each new client.
+    pub fn bind(
+        config: &HttpConfig,
+        router: Router,
+        create_handle: impl Fn() -> H + Send + 'static,
+    ) -> anyhow::Result<Self> {
         let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
-        let server = Server { router: build_router(config)?, tls, timeout: config.get_timeout() };
+        let server = Server { router, tls, timeout: config.get_timeout() };
         let (socket, address) = bind_socket(config.listen)
             .with_context(|| format!("cannot listen on {} (`http.listen`)", config.listen))?;
         let (clients, max_connections) =
-            (Clients::new(config, handle), config.get_max_connections());
+            (Clients::new(config, create_handle), config.get_max_connections());
         Ok(Self { socket, address, max_connections, clients, server: server.into() })
     }
 
@@ -66,7 +70,7 @@ impl HttpListener {
 
     /// Accepts connections until `draining` is cancelled. It owns their tasks, which end with it.
     pub async fn run(mut self, draining: CancellationToken) {
-        let open_gauge = gauge!("quorumpay_gateway_http_connections");
+        let open_gauge = gauge!("quorumpay_http_connections");
         let mut connections = JoinSet::new();
         let mut sweeps = interval(REFILL_TIME);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -96,7 +100,7 @@ impl HttpListener {
         let has_capacity = tasks.len() < self.max_connections;
         let admission = has_capacity.then(|| self.clients.admit_connection(peer.ip())).flatten();
         let Some((client, permit)) = admission else {
-            return counter!("quorumpay_gateway_http_refused_connections_total").increment(1);
+            return counter!("quorumpay_http_refused_connections_total").increment(1);
         };
         let server = self.server.clone();
         tasks.spawn(async move {
@@ -109,7 +113,11 @@ impl HttpListener {
 }
 
 impl Server {
-    async fn serve_socket(&self, socket: TcpStream, client: Arc<Client>) -> anyhow::Result<()> {
+    async fn serve_socket<H: Send + Sync + 'static>(
+        &self,
+        socket: TcpStream,
+        client: Arc<Client<H>>,
+    ) -> anyhow::Result<()> {
         socket.set_nodelay(true)?;
         let mut socket = TimeoutWriter::new(socket);
         socket.set_timeout(Some(self.timeout));
@@ -123,10 +131,10 @@ impl Server {
         }
     }
 
-    async fn serve_requests(
+    async fn serve_requests<H: Send + Sync + 'static>(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        client: Arc<Client>,
+        client: Arc<Client<H>>,
     ) -> anyhow::Result<()> {
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(client.clone());

@@ -3,6 +3,8 @@
 //! A request becomes an operation of the [`GatewayHandle`](crate::GatewayHandle), so it shares the
 //! admission control and the batches of the binary interface. Only a final transfer gets a 2xx
 //! status, and every other answer is a problem document.
+//!
+//! The indexer serves its own routes through the same listener, limits and problem documents.
 
 mod body;
 mod clients;
@@ -15,6 +17,9 @@ pub mod schema;
 mod transfers;
 mod votes;
 
+pub use clients::Client;
 pub use config::{HttpConfig, TlsConfig};
-pub(crate) use listener::HttpListener;
-pub use routes::build_openapi_document;
+pub use listener::HttpListener;
+pub use problem::{Problem, ProblemCode};
+pub(crate) use routes::build_router;
+pub use routes::{build_openapi_document, complete_router, render_openapi_document};

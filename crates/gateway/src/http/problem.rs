@@ -45,6 +45,8 @@ pub enum ProblemCode {
     Superseded,
     SequenceGap,
     AlreadyApplied,
+    UnknownCursor,
+    StorageFailure,
 }
 
 impl ProblemCode {
@@ -64,7 +66,9 @@ impl ProblemCode {
             | Self::Equivocation
             | Self::Superseded
             | Self::SequenceGap
-            | Self::AlreadyApplied => StatusCode::CONFLICT,
+            | Self::AlreadyApplied
+            | Self::UnknownCursor => StatusCode::CONFLICT,
+            Self::StorageFailure => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }
 }
@@ -100,8 +104,7 @@ impl Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let status = self.code.get_status();
-        counter!("quorumpay_gateway_http_problems_total", "status" => self.status.to_string())
-            .increment(1);
+        counter!("quorumpay_http_problems_total", "status" => self.status.to_string()).increment(1);
         let is_transient =
             [StatusCode::TOO_MANY_REQUESTS, StatusCode::GATEWAY_TIMEOUT].contains(&status);
         let retry_after = is_transient.then_some([(RETRY_AFTER, RETRY_AFTER_S)]);

@@ -55,7 +55,11 @@ fn list_routes() -> OpenApiRouter<Arc<Api>> {
 
 /// Returns the OpenAPI document as JSON.
 pub fn build_openapi_document() -> String {
-    let mut document = list_routes().into_openapi();
+    render_openapi_document(list_routes().into_openapi())
+}
+
+/// Returns `document` as JSON, with a [`Problem`] as the default response of every operation.
+pub fn render_openapi_document(mut document: utoipa::openapi::OpenApi) -> String {
     let problem = ResponseBuilder::new()
         .description("An error. The statuses 429 and 504 come with a `Retry-After` header")
         .content(PROBLEM_CONTENT_TYPE, Content::new(Some(Ref::from_schema_name("Problem"))))
@@ -70,8 +74,15 @@ pub fn build_openapi_document() -> String {
 
 pub fn build_router(config: &HttpConfig) -> anyhow::Result<Router> {
     let api = Api { bodies: BodyReader::new(config.get_timeout()), votes: Mutex::default() };
-    let document = ([(CONTENT_TYPE, "application/json")], Bytes::from(build_openapi_document()));
-    let router = Router::from(list_routes())
+    complete_router(list_routes().with_state(Arc::new(api)), config)
+}
+
+/// Adds to `routes` their OpenAPI document, CORS, and problems for unknown paths and methods.
+pub fn complete_router(routes: OpenApiRouter, config: &HttpConfig) -> anyhow::Result<Router> {
+    let (router, document) = routes.split_for_parts();
+    let document = Bytes::from(render_openapi_document(document));
+    let document = ([(CONTENT_TYPE, "application/json")], document);
+    let router = router
         .route("/v1/openapi.json", get(document))
         .fallback(async |uri: Uri| {
             let detail = format!("{} is not a route; /v1/openapi.json lists them", uri.path());
@@ -81,7 +92,7 @@ pub fn build_router(config: &HttpConfig) -> anyhow::Result<Router> {
             let detail = format!("{} does not accept the method {method}", uri.path());
             Problem::new(ProblemCode::MethodNotAllowed, detail)
         });
-    Ok(router.layer(build_cors_layer(config)?).with_state(Arc::new(api)))
+    Ok(router.layer(build_cors_layer(config)?))
 }
 
 /// The API has no cookies or other ambient credentials, so any origin is safe by default.

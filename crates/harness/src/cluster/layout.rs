@@ -37,6 +37,8 @@ pub(super) struct Layout<'a> {
     /// The address of each gateway's HTTP API.
     http_addresses: Vec<SocketAddr>,
     relays: Vec<Member>,
+    /// Each with the address of its HTTP API. An indexer has no key.
+    indexers: Vec<(ProcessSetup, SocketAddr)>,
 }
 
 impl<'a> Layout<'a> {
@@ -50,13 +52,19 @@ impl<'a> Layout<'a> {
         let validator_addresses = reserve_addresses(validator_count)?;
         let gateway_addresses = reserve_addresses(gateway_count)?;
         let http_addresses = reserve_addresses(gateway_count)?;
+        let indexer_addresses = reserve_addresses(options.indexer_count)?;
+        let indexer_admin_addresses = reserve_addresses(options.indexer_count)?;
+        let create_setup = |id: ProcessId, admin| {
+            let network = options.directory.join(NETWORK_FILE_NAME);
+            ProcessSetup::new(options.directory.join(id.to_string()), network, admin)
+        };
+        let indexers = (indexer_admin_addresses.into_iter().enumerate())
+            .map(|(index, admin)| create_setup(ProcessId::indexer(index), admin));
         let mut create_members = |create_id: fn(usize) -> ProcessId, count| {
             let admin_addresses = reserve_addresses(count)?.into_par_iter().enumerate();
             let members = admin_addresses.map(|(index, admin)| {
                 let id = create_id(index);
-                let directory = options.directory.join(id.to_string());
-                let network = options.directory.join(NETWORK_FILE_NAME);
-                let setup = ProcessSetup::new(directory, network, admin);
+                let setup = create_setup(id, admin);
                 let key = options.keys.load_or_create_key(id, &setup.key_directory)?;
                 Ok(Member { id, setup, key })
             });
@@ -69,6 +77,7 @@ impl<'a> Layout<'a> {
             validators: validators.into_iter().zip(validator_addresses).collect(),
             gateways: gateways.into_iter().zip(gateway_addresses).collect(),
             http_addresses,
+            indexers: indexers.zip(indexer_addresses).collect(),
             relays: create_members(ProcessId::relay, validator_count)?,
         })
     }
@@ -108,6 +117,9 @@ impl<'a> Layout<'a> {
                 router.route(Some(relay.id), ProcessId::validator(index), addresses[index])?;
             relay.setup.write_relay_config(index, own)?;
         }
+        for (setup, listen) in &self.indexers {
+            setup.write_indexer_config(build_http_config(*listen))?;
+        }
         // Written last, because its presence says that the validators are initialized.
         write_file(&network_path, &network.get_file().to_toml())?;
         Ok(network)
@@ -116,13 +128,20 @@ impl<'a> Layout<'a> {
     pub fn into_processes(self) -> Result<Vec<Process>> {
         let ClusterOptions { executable, faults, .. } = self.options;
         let servers = self.validators.into_iter().chain(self.gateways).map(|(member, _)| member);
-        let processes = servers.chain(self.relays).map(|Member { id, setup, .. }| {
-            let is_byzantine = |kind| matches!(kind, FaultKind::Byzantine { .. });
-            let process =
-                Process::new(id, executable, setup, is_possible_target(faults, id, is_byzantine));
-            // An earlier run in this directory may have left a behavior.
-            process.set_behavior(None).map(|()| process)
-        });
+        let members = servers.chain(self.relays).map(|member| (member.id, member.setup));
+        let indexers = (0..).map(ProcessId::indexer).zip(self.indexers);
+        let processes =
+            members.chain(indexers.map(|(id, (setup, _))| (id, setup))).map(|(id, setup)| {
+                let is_byzantine = |kind| matches!(kind, FaultKind::Byzantine { .. });
+                let process = Process::new(
+                    id,
+                    executable,
+                    setup,
+                    is_possible_target(faults, id, is_byzantine),
+                );
+                // An earlier run in this directory may have left a behavior.
+                process.set_behavior(None).map(|()| process)
+            });
         processes.collect()
     }
 
@@ -162,6 +181,8 @@ impl<'a> Layout<'a> {
             entry.http_url =
                 Some(format!("{scheme}://{}", route(ProcessId::gateway(index), *address)?));
         }
+        file.indexers =
+            self.indexers.iter().map(|(_, listen)| format!("http://{listen}")).collect();
         Ok(file)
     }
 }

@@ -60,10 +60,11 @@ pub struct ClusterOptions {
     pub directory: PathBuf,
     pub validator_count: usize,
     pub gateway_count: usize,
+    pub indexer_count: usize,
     pub keys: KeySource,
     pub genesis_path: PathBuf,
     pub genesis: GenesisSummary,
-    /// The first of consecutive ports: validators, gateways, their HTTP APIs, and then the
+    /// The first of consecutive ports: validators, gateways, their HTTP APIs, indexers, and then the
     /// administrative servers. With `None` the kernel chooses free ports.
     pub base_port: Option<u16>,
     /// The faults that will be injected. Only what they may partition, delay or make dishonest gets
@@ -76,7 +77,8 @@ pub struct ClusterOptions {
 }
 
 impl ClusterOptions {
-    /// Returns the options of a cluster with two gateways, random keys, free ports and no faults.
+    /// Returns the options of a cluster with two gateways, random keys and free ports, and without
+    /// indexers or faults.
     pub fn new(
         executable: impl Into<PathBuf>,
         directory: impl Into<PathBuf>,
@@ -89,6 +91,7 @@ impl ClusterOptions {
             directory: directory.into(),
             validator_count,
             gateway_count: 2,
+            indexer_count: 0,
             keys: KeySource::Random,
             genesis_path: genesis_path.into(),
             genesis,
@@ -100,7 +103,11 @@ impl ClusterOptions {
     }
 
     fn count_processes(&self, role: Role) -> usize {
-        if role == Role::Gateway { self.gateway_count } else { self.validator_count }
+        match role {
+            Role::Validator | Role::Relay => self.validator_count,
+            Role::Gateway => self.gateway_count,
+            Role::Indexer => self.indexer_count,
+        }
     }
 }
 
@@ -163,7 +170,7 @@ impl LocalCluster {
         &self.network_path
     }
 
-    /// Returns the validators, then the gateways, then the relays.
+    /// Returns the validators, then the gateways, then the relays, then the indexers.
     pub fn get_processes(&self) -> &[Process] {
         &self.processes
     }

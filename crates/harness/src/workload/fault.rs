@@ -27,6 +27,9 @@ pub enum Role {
     Validator,
     Gateway,
     Relay,
+    /// A benchmark starts no indexer, so a workload cannot name one.
+    #[serde(skip_deserializing)]
+    Indexer,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -146,6 +149,7 @@ impl FaultTable {
         let process_count = match self.role {
             Role::Validator | Role::Relay => workload.validator_count,
             Role::Gateway => workload.gateway_count,
+            Role::Indexer => 0,
         };
         match (self.count, self.indexes) {
             (Some(count), None) => {

@@ -11,16 +11,14 @@ use quorumpay_protocol::{
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     message::{Request, Response},
 };
+use quorumpay_service::Backoff;
 
 use super::{
     Purpose,
     missing::{MissingRecord, MissingRecords, Stage},
     peer_archive::PeerArchive,
 };
-use crate::{
-    backoff::Backoff,
-    context::{Context, Reply},
-};
+use crate::context::{Context, Reply};
 
 /// How long a request may block the head of a queue before that queue's peer serves the records.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);

@@ -7,9 +7,10 @@ use quorumpay_protocol::{
     message::{RecordIds, Request},
     recovery::ArchiveCursor,
 };
+use quorumpay_service::Backoff;
 
 use super::{PAGE_LENGTH, Purpose, missing::MissingRecords, own_archive::OwnArchive};
-use crate::{backoff::Backoff, context::Context};
+use crate::context::Context;
 
 /// A peer is listed only while a page fits below this bound. At 72 bytes for each entry and about
 /// 100 for each missing record, a flooding peer occupies 1.4 MB.

@@ -1,6 +1,7 @@
 //! `quorumpay wallet`.
 
 mod balance;
+mod history;
 mod keys;
 mod pay;
 mod payroll;
@@ -19,6 +20,8 @@ pub enum Arguments {
     Address(keys::AddressArguments),
     /// Print the balance, as the median of a quorum of validators.
     Balance(session::SessionArguments),
+    /// List the payments that the wallet made and received, newest first, from an indexer.
+    History(history::Arguments),
     /// Make one payment and wait until it is final.
     Pay(pay::Arguments),
     /// Pay every row of a CSV file exactly once.
@@ -38,6 +41,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         Arguments::New(arguments) => keys::create_wallet(arguments, console),
         Arguments::Address(arguments) => keys::print_address(arguments, console),
         Arguments::Balance(arguments) => balance::run(arguments, console),
+        Arguments::History(arguments) => history::run(arguments, console),
         Arguments::Pay(arguments) => pay::run(arguments, console),
         Arguments::Payroll(arguments) => payroll::run(arguments, console),
         Arguments::Resume(arguments) => resume::run(arguments, console),

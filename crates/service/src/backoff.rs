@@ -7,7 +7,7 @@ use std::time::Duration;
 /// A success does not shorten the delay, because a faulty peer could alternate the two. A period
 /// of twice the maximum delay without a failure does.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Backoff {
+pub struct Backoff {
     min_delay: Duration,
     max_delay: Duration,
     delay: Duration,
@@ -15,11 +15,11 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
-    pub(crate) const fn new(min_delay: Duration, max_delay: Duration) -> Self {
+    pub const fn new(min_delay: Duration, max_delay: Duration) -> Self {
         Self { min_delay, max_delay, delay: Duration::ZERO, end_time: Duration::ZERO }
     }
 
-    pub(crate) fn record_failure(&mut self, now: Duration) {
+    pub fn record_failure(&mut self, now: Duration) {
         let is_expired = now >= self.end_time + 2 * self.max_delay;
         let delay = if is_expired { Duration::ZERO } else { 2 * self.delay };
         self.delay = delay.clamp(self.min_delay, self.max_delay);
@@ -27,7 +27,7 @@ impl Backoff {
     }
 
     /// Returns the earliest time of the next attempt.
-    pub(crate) fn get_end_time(&self) -> Duration {
+    pub fn get_end_time(&self) -> Duration {
         self.end_time
     }
 }

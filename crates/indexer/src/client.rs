@@ -1,0 +1,117 @@
+//! A client of the indexer's API. Pages are the indexer's claims: only a certificate is proof.
+
+use std::time::Duration;
+
+use reqwest::StatusCode;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::{sleep, timeout};
+
+use crate::http::schema::{FeedPage, HistoryPage};
+
+/// Four times the largest page.
+const MAX_RESPONSE_BYTES: usize = 2 << 20;
+/// The time in which the rate limit of an indexer refills.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    Request(#[from] reqwest::Error),
+    #[error("no answer within {0:?}")]
+    Timeout(Duration),
+    #[error("the indexer answered {status} with code {code:?}: {detail:?}")]
+    Problem { status: u16, code: String, detail: String },
+    #[error("the response exceeds {MAX_RESPONSE_BYTES} bytes")]
+    TooLarge,
+    #[error("the response with status {status} is malformed: {cause:?}")]
+    Malformed { status: u16, cause: String },
+}
+
+#[derive(Deserialize)]
+struct ProblemDocument {
+    code: String,
+    detail: String,
+}
+
+#[derive(Serialize)]
+struct PageQuery<'a> {
+    cursor: Option<&'a str>,
+    limit: usize,
+    wait_ms: Option<u128>,
+}
+
+#[derive(Clone)]
+pub struct IndexerClient {
+    http: reqwest::Client,
+    base_url: String,
+    timeout: Duration,
+}
+
+impl IndexerClient {
+    /// `timeout` bounds each call, with its retries after a rate limit and without its long poll.
+    pub fn new(base_url: &str, timeout: Duration) -> Result<Self, ClientError> {
+        let http = reqwest::Client::builder().build()?;
+        Ok(Self { http, base_url: base_url.trim_end_matches('/').into(), timeout })
+    }
+
+    /// Returns the credits of `address` after `cursor`. If there is none, it waits up to `wait`.
+    pub async fn read_feed(
+        &self,
+        address: &str,
+        cursor: Option<&str>,
+        limit: usize,
+        wait: Duration,
+    ) -> Result<FeedPage, ClientError> {
+        let query = PageQuery { cursor, limit, wait_ms: Some(wait.as_millis()) };
+        self.fetch_page(&format!("{address}/feed"), query, self.timeout + wait).await
+    }
+
+    /// Returns the debits and credits of `address` from `cursor`, newest first.
+    pub async fn read_history(
+        &self,
+        address: &str,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<HistoryPage, ClientError> {
+        let query = PageQuery { cursor, limit, wait_ms: None };
+        self.fetch_page(&format!("{address}/history"), query, self.timeout).await
+    }
+
+    async fn fetch_page<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: PageQuery<'_>,
+        duration: Duration,
+    ) -> Result<T, ClientError> {
+        let url = format!("{}/v1/accounts/{path}", self.base_url);
+        let fetch = async {
+            loop {
+                let response = self.http.get(&url).query(&query).send().await?;
+                if response.status() != StatusCode::TOO_MANY_REQUESTS {
+                    return read_response(response).await;
+                }
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        timeout(duration, fetch).await.map_err(|_| ClientError::Timeout(duration))?
+    }
+}
+
+async fn read_response<T: DeserializeOwned>(
+    mut response: reqwest::Response,
+) -> Result<T, ClientError> {
+    let (status, mut body) = (response.status().as_u16(), Vec::new());
+    while let Some(chunk) = response.chunk().await? {
+        body.extend_from_slice(&chunk);
+        if body.len() > MAX_RESPONSE_BYTES {
+            return Err(ClientError::TooLarge);
+        }
+    }
+    let reject =
+        |error: serde_json::Error| ClientError::Malformed { status, cause: error.to_string() };
+    if response.status().is_success() {
+        return serde_json::from_slice(&body).map_err(reject);
+    }
+    let ProblemDocument { code, detail } = serde_json::from_slice(&body).map_err(reject)?;
+    Err(ClientError::Problem { status, code, detail })
+}

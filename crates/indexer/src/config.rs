@@ -1,0 +1,86 @@
+//! The indexer's configuration file.
+
+use std::{
+    collections::BTreeSet,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+};
+
+use anyhow::ensure;
+use quorumpay_gateway::http::HttpConfig;
+use quorumpay_protocol::{Committee, ValidatorIndex};
+use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
+use serde::{Deserialize, Serialize};
+
+/// Five seconds of the peak rate. The buffer and its flushing predecessor take about 300 MB.
+const DEFAULT_BUFFERED_PAYMENTS: usize = 1 << 20;
+/// Holds the Bloom filters of 800 million slots.
+const DEFAULT_CACHE_MIB: u32 = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// Holds the history. An indexer rebuilds a lost one, but the old cursors are then invalid.
+    pub data_directory: PathBuf,
+    /// The validators to follow: all. The history is complete if one of them is honest and current.
+    pub sources: Option<BTreeSet<ValidatorIndex>>,
+    /// The payments whose index entries are buffered in memory and rebuilt by a restart: 1,048,576.
+    pub buffered_payments: Option<NonZeroUsize>,
+    /// The limit of the block cache of the indexes: 1,024.
+    pub cache_mib: Option<u32>,
+    pub http: HttpConfig,
+    #[serde(default)]
+    pub log: LogConfig,
+    #[serde(default)]
+    pub admin: AdminConfig,
+}
+
+impl Config {
+    /// Returns a configuration in which every optional key has its default.
+    pub fn new(network: PathBuf, data_directory: PathBuf, http: HttpConfig) -> Self {
+        Self {
+            network,
+            data_directory,
+            sources: None,
+            buffered_payments: None,
+            cache_mib: None,
+            http,
+            log: LogConfig::default(),
+            admin: AdminConfig::default(),
+        }
+    }
+
+    /// Reads the file at `path`, and resolves the paths in it against its directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let config: Self = load_config(path)?;
+        Ok(Self {
+            network: resolve_path(path, &config.network),
+            data_directory: resolve_path(path, &config.data_directory),
+            http: config.http.resolve_paths(path),
+            ..config
+        })
+    }
+
+    pub(crate) fn list_sources(
+        &self,
+        committee: &Committee,
+    ) -> anyhow::Result<Vec<ValidatorIndex>> {
+        let Some(sources) = &self.sources else { return Ok(committee.iter_indexes().collect()) };
+        ensure!(!sources.is_empty(), "`sources` is empty; omit it to follow every validator");
+        for source in sources {
+            let size = committee.get_size();
+            ensure!(committee.contains(*source), "`sources` has {source}, expected below {size}");
+        }
+        Ok(sources.iter().copied().collect())
+    }
+
+    pub(crate) fn get_buffered_payments(&self) -> usize {
+        self.buffered_payments.map_or(DEFAULT_BUFFERED_PAYMENTS, NonZeroUsize::get)
+    }
+
+    pub(crate) fn get_cache_bytes(&self) -> u64 {
+        u64::from(self.cache_mib.unwrap_or(DEFAULT_CACHE_MIB)) << 20
+    }
+}

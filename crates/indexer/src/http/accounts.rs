@@ -1,0 +1,141 @@
+//! The routes that list an account's payments.
+
+use std::time::Duration;
+
+use axum::{
+    Extension, Json,
+    extract::{
+        Path, Query,
+        rejection::{PathRejection, QueryRejection},
+    },
+    http::{HeaderName, header::CACHE_CONTROL},
+    response::IntoResponse,
+};
+use quorumpay_gateway::http::{
+    Problem,
+    schema::{FieldError, Integer},
+};
+use serde::Deserialize;
+use tokio::time::sleep;
+use utoipa::IntoParams;
+
+use super::{
+    Client,
+    schema::{Direction, FeedPage, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH, Payment},
+};
+
+const NO_STORE: [(HeaderName, &str); 1] = [(CACHE_CONTROL, "no-store")];
+const DEFAULT_PAGE_LENGTH: usize = 100;
+/// Entries that count as one operation against a client's rate. At the default rate, one client
+/// can read 40,000 payments per second.
+const ENTRIES_PER_OPERATION: usize = 20;
+/// Below the idle timeout of common proxies, which is 60 s.
+const MAX_WAIT_MS: u64 = 30_000;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct FeedParameters {
+    /// The `cursor` of the previous page. Without it, the feed starts at the account's first credit.
+    cursor: Option<String>,
+    /// The most payments to return: 100.
+    #[param(minimum = 1, maximum = 1000)]
+    limit: Option<usize>,
+    /// How long to wait if there is no payment after the cursor: 0.
+    #[param(maximum = 30000)]
+    wait_ms: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryParameters {
+    /// The `cursor` of the previous page. Without it, the page starts at the newest entry.
+    cursor: Option<String>,
+    /// The most entries to return: 100.
+    #[param(minimum = 1, maximum = 1000)]
+    limit: Option<usize>,
+}
+
+/// Read the feed of incoming payments
+///
+/// Following the cursors delivers each credit of the account exactly once.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{address}/feed",
+    params(("address" = String, Path, description = "A bech32m address"), FeedParameters),
+    responses((status = OK, description = "The next payments, possibly none", body = FeedPage)),
+)]
+pub async fn read_feed(
+    Extension(client): Extension<Client>,
+    address: Result<Path<String>, PathRejection>,
+    parameters: Result<Query<FeedParameters>, QueryRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    let (api, Query(FeedParameters { cursor, limit, wait_ms })) = (&client.handle, parameters?);
+    let (limit, account) = (charge_page(&client, limit)?, api.parse_address(&address?)?);
+    let wait_ms = wait_ms.unwrap_or(0);
+    if wait_ms > MAX_WAIT_MS {
+        Err(FieldError::new("wait_ms", format!("{wait_ms} exceeds {MAX_WAIT_MS}")))?;
+    }
+    let read_page = || {
+        let (network, cursor) = (api.network.clone(), cursor.clone());
+        api.store.run_blocking(move |store| {
+            let feed = store.read_feed(&account, cursor.as_deref(), limit)?;
+            let payments = feed.payments.into_iter().map(|item| Payment::new(&network, item));
+            let (credit_count, cursor) = (Integer(feed.credit_count), feed.cursor);
+            Ok::<_, Problem>(FeedPage { payments: payments.collect(), credit_count, cursor })
+        })
+    };
+    let mut timer = std::pin::pin!(sleep(Duration::from_millis(wait_ms)));
+    loop {
+        // Subscribing first means that a credit is either in the page or ends the wait.
+        let credit = api.store.subscribe_to_credits(&account);
+        let page = read_page().await?;
+        if page.payments.is_empty() && wait_ms > 0 {
+            tokio::select! {
+                () = credit => continue,
+                () = &mut timer => {}
+                () = api.draining.cancelled() => {}
+            }
+        }
+        return Ok((NO_STORE, Json(page)));
+    }
+}
+
+/// Read an account's history
+///
+/// Lists one entry for each output that the account has paid or received.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{address}/history",
+    params(("address" = String, Path, description = "A bech32m address"), HistoryParameters),
+    responses((status = OK, description = "One page, newest first", body = HistoryPage)),
+)]
+pub async fn read_history(
+    Extension(client): Extension<Client>,
+    address: Result<Path<String>, PathRejection>,
+    parameters: Result<Query<HistoryParameters>, QueryRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    let (api, Query(HistoryParameters { cursor, limit })) = (&client.handle, parameters?);
+    let (limit, account) = (charge_page(&client, limit)?, api.parse_address(&address?)?);
+    let network = api.network.clone();
+    let page = api.store.run_blocking(move |store| {
+        let history = store.read_history(&account, cursor.as_deref(), limit)?;
+        let entries = history.entries.into_iter().map(|(payment, is_debit)| HistoryEntry {
+            direction: if is_debit { Direction::Debit } else { Direction::Credit },
+            payment: Payment::new(&network, payment),
+        });
+        Ok::<_, Problem>(HistoryPage { entries: entries.collect(), cursor: history.cursor })
+    });
+    Ok((NO_STORE, Json(page.await?)))
+}
+
+/// Counts a page against the client's rate, and returns its length.
+fn charge_page(client: &Client, limit: Option<usize>) -> Result<usize, Problem> {
+    let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
+    if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
+        Err(FieldError::new("limit", format!("{limit} is outside 1 to {MAX_PAGE_LENGTH}")))?;
+    }
+    client.charge_operations(limit.div_ceil(ENTRIES_PER_OPERATION))?;
+    Ok(limit)
+}

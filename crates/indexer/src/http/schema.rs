@@ -1,0 +1,87 @@
+//! The JSON bodies of the API. The doc comments are the descriptions in the OpenAPI document.
+
+use jiff::Timestamp;
+use quorumpay_gateway::http::schema::{Amount, Bytes32, Certificate, Integer};
+use quorumpay_protocol::Network;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::store;
+
+/// The most entries of one page, which then has about 400 KB.
+pub const MAX_PAGE_LENGTH: usize = 1000;
+
+/// One output of a final transfer. `transfer_id` and `output_index` identify it at every indexer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Payment {
+    pub transfer_id: Bytes32,
+    pub output_index: u16,
+    /// A bech32m address.
+    pub sender: String,
+    pub sequence: Integer,
+    /// A bech32m address.
+    pub recipient: String,
+    pub amount: Amount,
+    /// Up to 64 bytes in hexadecimal.
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^([0-9a-f]{2}){0,64}$")]
+    pub memo_hex: Vec<u8>,
+    /// When this indexer stored the payment. Transfers carry no time of their own.
+    #[schema(value_type = String, format = DateTime)]
+    pub indexed_at: Timestamp,
+}
+
+impl Payment {
+    pub(crate) fn new(network: &Network, payment: store::Payment) -> Self {
+        Self {
+            transfer_id: Bytes32(payment.transfer_id.0),
+            output_index: payment.output_index,
+            sender: network.format_address(&payment.slot.sender),
+            sequence: Integer(payment.slot.sequence),
+            recipient: network.format_address(&payment.output.recipient),
+            amount: Amount(payment.output.amount),
+            memo_hex: payment.output.memo.as_bytes().into(),
+            indexed_at: payment.indexed_at,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FeedPage {
+    /// Oldest first.
+    pub payments: Vec<Payment>,
+    /// The number of payments in the feed up to `cursor`. It equals the account's `credit_count`
+    /// at the validators when the feed has delivered every payment.
+    pub credit_count: Integer,
+    /// The cursor of the next request. It does not expire.
+    pub cursor: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    Debit,
+    Credit,
+}
+
+/// A payment of an account to itself has two entries.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HistoryEntry {
+    pub direction: Direction,
+    #[serde(flatten)]
+    pub payment: Payment,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HistoryPage {
+    /// Newest first.
+    pub entries: Vec<HistoryEntry>,
+    /// The cursor of the next page, or null on the last.
+    pub cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FinalTransfer {
+    pub transfer_id: Bytes32,
+    pub certificate: Certificate,
+}

@@ -1,0 +1,21 @@
+//! The indexer: it follows the validators' archives, verifies every record, and serves account
+//! history, certificates and feeds of incoming payments. No payment waits for it.
+//!
+//! ```text
+//! validators --> one follower each --> store --> HTTP API --> IndexerClient
+//! ```
+//!
+//! Archives order and group the same transfers differently. The store gives each slot one position,
+//! in the order of arrival, and shows it only once it is durable. A cursor is such a position.
+
+mod client;
+mod config;
+mod follower;
+pub mod http;
+mod server;
+mod sources;
+mod store;
+
+pub use client::{ClientError, IndexerClient};
+pub use config::Config;
+pub use server::{Indexer, run};

@@ -1,0 +1,102 @@
+//! The process: the store, a task for each source, and the HTTP listener.
+
+use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use quorumpay_gateway::http::HttpListener;
+use quorumpay_protocol::Network;
+use quorumpay_service::{
+    AdminServer, Readiness, init_logging, raise_open_file_limit, wait_for_shutdown,
+};
+use tokio::{task::JoinSet, time::timeout};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use crate::{
+    Config,
+    follower::Follower,
+    http::{Api, build_router},
+    sources::Sources,
+    store::{Store, StoreError},
+};
+
+/// Verification and duplicate detection take under two cores at the peak rate. The other threads
+/// shorten each commit.
+const MAX_WORKER_THREADS: usize = 8;
+/// Each blocking thread runs one read of the store. Further requests wait in the runtime's queue,
+/// which the limit on connections bounds.
+const MAX_BLOCKING_THREADS: usize = 64;
+/// The time that the answers to interrupted long polls get to leave.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Runs an indexer until SIGINT or SIGTERM. The paths in `config` must be resolved.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    init_logging(&config.log)?;
+    let network = Arc::new(Network::load(&config.network)?);
+    raise_open_file_limit().context("cannot raise the open file limit")?;
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let thread_count = core_count.min(MAX_WORKER_THREADS);
+    rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(thread_count).max_blocking_threads(MAX_BLOCKING_THREADS);
+    builder.enable_all().build()?.block_on(async {
+        let (shutdown, readiness) = (wait_for_shutdown(), Readiness::new());
+        let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
+        let indexer = Indexer::start(&config, network, readiness)?;
+        tracing::info!(address = %indexer.get_address(), "indexer is listening");
+        indexer.run_until(shutdown).await
+    })
+}
+
+/// A running indexer. Dropping it aborts its tasks.
+pub struct Indexer {
+    address: SocketAddr,
+    draining: CancellationToken,
+    /// These tasks end only when the store fails.
+    tasks: JoinSet<StoreError>,
+    http_task: AbortOnDropHandle<()>,
+}
+
+impl Indexer {
+    /// Opens the store, which blocks, and starts the tasks on the current Tokio runtime.
+    pub fn start(
+        config: &Config,
+        network: Arc<Network>,
+        readiness: Readiness,
+    ) -> anyhow::Result<Self> {
+        let validators = config.list_sources(network.get_committee())?;
+        let store = Store::open(config, *network.get_id()).with_context(|| {
+            format!("cannot open {} (`data_directory`)", config.data_directory.display())
+        })?;
+        let (store, draining) = (Arc::new(store), CancellationToken::new());
+        let api =
+            Api { network: network.clone(), store: store.clone(), draining: draining.clone() };
+        let (router, api) = (build_router(&config.http)?, Arc::new(api));
+        let listener = HttpListener::bind(&config.http, router, move || api.clone())?;
+        let sources = Arc::new(Sources::new(network, store, validators.len(), readiness));
+        let mut tasks = JoinSet::new();
+        for validator in validators {
+            tasks.spawn(Follower::new(sources.clone(), validator)?.run());
+        }
+        let address = listener.get_address();
+        let http_task = AbortOnDropHandle::new(tokio::spawn(listener.run(draining.clone())));
+        Ok(Self { address, draining, tasks, http_task })
+    }
+
+    /// Returns the address of the HTTP API.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until `shutdown` completes or the store fails. Every commit is already durable, so
+    /// a shutdown only answers the open long polls.
+    pub async fn run_until(mut self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+        tokio::select! {
+            () = shutdown => {}
+            Some(error) = self.tasks.join_next() => return Err(error?).context("the store failed"),
+        }
+        self.draining.cancel();
+        self.tasks.shutdown().await;
+        timeout(DRAIN_TIMEOUT, self.http_task).await.ok();
+        Ok(())
+    }
+}

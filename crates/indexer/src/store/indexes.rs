@@ -1,0 +1,128 @@
+//! The three indexes over the log. A single payment adds one 32-byte entry to each.
+
+use std::path::Path;
+
+use fjall::{
+    Database, Keyspace, KeyspaceCreateOptions, PersistMode,
+    config::{FilterPolicy, PartitioningPolicy, PinningPolicy},
+};
+use quorumpay_crypto::HashBatch;
+use quorumpay_protocol::{Address, Slot, codec, recovery::ArchiveCursor};
+
+use super::{
+    Position, Result,
+    log::LogEntry,
+    read_value,
+    table::{Key, Table},
+};
+
+const SALT_KEY: &str = "salt";
+const CHECKPOINT_KEY: &str = "checkpoint";
+/// Two concurrent compactions for each table.
+const COMPACTION_THREADS: usize = 6;
+
+/// Stands for an address in keys. It is salted with a secret, because anyone can choose a
+/// recipient, and so could search for one that shares a public hash with another account.
+pub type AccountHash = [u64; 2];
+
+/// The entries of one record for each table.
+pub struct RecordEntries {
+    pub ids: Vec<(Key, Position)>,
+    pub debits: Vec<(Key, Position)>,
+    pub credits: Vec<(Key, Position)>,
+}
+
+pub struct Indexes {
+    /// The first half of a transfer id to the transfer.
+    pub ids: Table,
+    /// Sender and sequence to the transfer's last output.
+    pub debits: Table,
+    /// Recipient and position to that position.
+    pub credits: Table,
+    database: Database,
+    metadata: Keyspace,
+    salt: [u8; 16],
+}
+
+impl Indexes {
+    pub fn open(directory: &Path, cache_bytes: u64) -> Result<Self> {
+        let builder = Database::builder(directory).cache_size(cache_bytes);
+        let database = builder.worker_threads(COMPACTION_THREADS).open()?;
+        let metadata = database.keyspace("metadata", KeyspaceCreateOptions::default)?;
+        let salt = read_value(&metadata, SALT_KEY)?.unwrap_or_else(rand::random::<[u8; 16]>);
+        metadata.insert(SALT_KEY, salt)?;
+        database.persist(PersistMode::SyncAll)?;
+        // Below the first level, filters and block indexes are paged through the cache in small
+        // partitions, so that memory does not grow with the history.
+        let options = KeyspaceCreateOptions::default()
+            .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+            .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+            .index_block_pinning_policy(PinningPolicy::new([true, false]));
+        // Only duplicate detection looks up absent keys at a high rate.
+        let unfiltered = options.clone().filter_policy(FilterPolicy::disabled());
+        Ok(Self {
+            ids: Table::new(database.keyspace("ids", || unfiltered.clone())?),
+            debits: Table::new(database.keyspace("debits", || options)?),
+            credits: Table::new(database.keyspace("credits", || unfiltered)?),
+            database,
+            metadata,
+            salt,
+        })
+    }
+
+    pub fn get_tables(&self) -> [&Table; 3] {
+        [&self.ids, &self.debits, &self.credits]
+    }
+
+    /// Returns the end of the part of the log whose entries are all on disk.
+    pub fn load_checkpoint(&self) -> Result<ArchiveCursor> {
+        Ok(read_value(&self.metadata, CHECKPOINT_KEY)?.unwrap_or_default())
+    }
+
+    /// Flushes the sealed buffers, which reach up to `end`. After a crash in between, the replay
+    /// from the previous checkpoint writes some entries again, with the same values.
+    pub fn flush_buffers(&self, end: ArchiveCursor) -> Result<()> {
+        self.get_tables().into_iter().try_for_each(Table::flush_buffer)?;
+        self.metadata.insert(CHECKPOINT_KEY, codec::encode(&end))?;
+        Ok(self.database.persist(PersistMode::SyncData)?)
+    }
+
+    pub fn hash_account(&self, address: &Address) -> AccountHash {
+        self.build_keys([(address, 0)].into_iter())[0].hash
+    }
+
+    /// Returns the key of each slot in [`Self::debits`].
+    pub fn build_slot_keys<'a>(&self, slots: impl Iterator<Item = &'a Slot>) -> Vec<Key> {
+        self.build_keys(slots.map(|slot| (&slot.sender, slot.sequence)))
+    }
+
+    fn build_keys<'a>(&self, items: impl Iterator<Item = (&'a Address, u64)>) -> Vec<Key> {
+        let (mut hashes, mut numbers) = (HashBatch::default(), Vec::new());
+        for (address, number) in items {
+            hashes.push(&[&self.salt, &address.0]);
+            numbers.push(number);
+        }
+        hashes.finish().iter().zip(numbers).map(|(hash, number)| Key::new(hash, number)).collect()
+    }
+
+    /// Returns the index entries of the new transfers of the log entry `number`.
+    pub fn build_entries(&self, number: u64, entry: &LogEntry) -> RecordEntries {
+        let (mut ids, mut slots, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+        let transfers = entry.record.record.transfers.iter().zip(&entry.record.ids).enumerate();
+        for (index, (transfer, id)) in transfers.filter(|(i, _)| entry.new_transfers.contains(*i)) {
+            let last = Position::new(number, index, transfer.get_outputs().len() - 1);
+            ids.push((Key::new(&id.0, 0), last));
+            slots.push(transfer.get_slot());
+            for (output_index, output) in transfer.get_outputs().iter().enumerate() {
+                outputs.push((&output.recipient, last.with_output(output_index).0));
+            }
+        }
+        let debit_keys = self.build_slot_keys(slots.into_iter()).into_iter();
+        let credit_keys = self.build_keys(outputs.into_iter()).into_iter();
+        RecordEntries {
+            debits: debit_keys.zip(ids.iter().map(|(_, position)| *position)).collect(),
+            credits: credit_keys.map(|key| (key, Position(key.number))).collect(),
+            ids,
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! The history on disk: a log of records, and indexes that are derived from it.
+//!
+//! Invariants: each slot has one position; an index entry appears only after its record is durable;
+//! and each index receives its entries in the order of the log. So a feed only ever grows at its
+//! end, across crashes too.
+//!
+//! | crash | after the restart |
+//! | --- | --- |
+//! | before the log is synced | the commit is absent or whole; nobody has seen it |
+//! | after that, or during a flush | the replay from the checkpoint rebuilds the same entries |
+
+mod cursor;
+mod indexes;
+mod log;
+mod position;
+mod queries;
+mod table;
+mod waiters;
+
+use std::{
+    fmt::Display,
+    panic::resume_unwind,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::Instant,
+};
+
+use borsh::BorshDeserialize;
+use fjall::Keyspace;
+use foldhash::HashSet;
+use metrics::{counter, histogram};
+use parking_lot::Mutex;
+use quorumpay_protocol::{
+    Address, HashedRecord, NetworkId, Transfer,
+    codec::{self, DecodeError},
+    recovery::ArchiveCursor,
+};
+use rayon::prelude::*;
+
+pub use self::{
+    cursor::CursorError,
+    queries::{Payment, QueryError},
+};
+use self::{
+    indexes::Indexes,
+    log::{LogEntry, RecordLog},
+    position::Position,
+    table::Key,
+    waiters::Waiters,
+};
+use crate::Config;
+
+/// Slots that one task looks up: enough to outweigh the cost of handing it to another thread.
+const MIN_LOOKUPS_PER_TASK: usize = 128;
+
+type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("another process has the store open")]
+    InUse,
+    #[error(transparent)]
+    Database(fjall::Error),
+    #[error("the store belongs to network {actual}, expected {expected}")]
+    WrongNetwork { expected: NetworkId, actual: NetworkId },
+    #[error("the store has format version {actual}, expected {expected}")]
+    UnsupportedVersion { expected: u8, actual: u8 },
+    #[error("`indexes` covers {0} records that `log` lacks; delete `indexes` to rebuild it")]
+    ForeignIndexes(u64),
+    #[error("the store is corrupt: the log has no payment at {0:?}")]
+    MissingPayment(Position),
+    #[error("the store is corrupt: {0}")]
+    Corrupt(String),
+    #[error("an earlier commit failed")]
+    Poisoned,
+}
+
+impl StoreError {
+    fn from_corruption(cause: impl Display) -> Self {
+        Self::Corrupt(cause.to_string())
+    }
+}
+
+impl From<fjall::Error> for StoreError {
+    fn from(error: fjall::Error) -> Self {
+        match error {
+            fjall::Error::Locked => Self::InUse,
+            error => Self::Database(error),
+        }
+    }
+}
+
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> Self {
+        Self::from_corruption(error)
+    }
+}
+
+pub struct Store {
+    network_id: NetworkId,
+    log: RecordLog,
+    indexes: Arc<Indexes>,
+    waiters: Waiters,
+    max_buffered_payments: usize,
+    /// `None` after a failed commit, when the log and the indexes may disagree.
+    writer: Mutex<Option<Writer>>,
+}
+
+struct Writer {
+    /// The end of the part of the log that the indexes cover.
+    end: ArchiveCursor,
+    flush_thread: Option<JoinHandle<Result<()>>>,
+}
+
+impl Writer {
+    fn wait_for_flush(&mut self) -> Result<()> {
+        let Some(thread) = self.flush_thread.take() else { return Ok(()) };
+        thread.join().unwrap_or_else(|panic| resume_unwind(panic))
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        // The next start repeats a flush that has failed.
+        self.wait_for_flush().ok();
+    }
+}
+
+impl Store {
+    /// Opens or creates the store, and indexes the part of the log after the last checkpoint.
+    pub fn open(config: &Config, network_id: NetworkId) -> Result<Self> {
+        let directory = &config.data_directory;
+        let store = Self {
+            network_id,
+            log: RecordLog::open(&directory.join("log"), network_id)?,
+            indexes: Indexes::open(&directory.join("indexes"), config.get_cache_bytes())?.into(),
+            waiters: Waiters::default(),
+            max_buffered_payments: config.get_buffered_payments(),
+            writer: Mutex::default(),
+        };
+        let end = store.indexes.load_checkpoint()?;
+        if store.log.read_chain(end.record_count)? != Some(end.chain) {
+            return Err(StoreError::ForeignIndexes(end.record_count));
+        }
+        let mut writer = Writer { end, flush_thread: None };
+        while let Some(entry) = store.log.read_entry(writer.end.record_count)? {
+            let mut end = writer.end;
+            end.advance(&entry.record.compute_id());
+            store.index_entries(&mut writer, &[entry], end)?;
+        }
+        *store.writer.lock() = Some(writer);
+        Ok(store)
+    }
+
+    pub fn get_log(&self) -> &RecordLog {
+        &self.log
+    }
+
+    /// Runs `operation` on a thread that may block.
+    pub async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        operation: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let store = self.clone();
+        match tokio::task::spawn_blocking(move || operation(&store)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and is about to drop the caller.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Returns a future that completes once `account` has a credit that was not visible at this call.
+    pub fn subscribe_to_credits(&self, account: &Address) -> impl Future<Output = ()> + use<> {
+        self.waiters.subscribe(self.indexes.hash_account(account))
+    }
+
+    /// Durably adds the transfers of verified `records` whose slots the store lacks.
+    pub fn commit_records(&self, records: Vec<HashedRecord>) -> Result<()> {
+        let (start_time, mut guard) = (Instant::now(), self.writer.lock());
+        let mut writer = guard.take().ok_or(StoreError::Poisoned)?;
+        let mut entries = self.mark_new_transfers(records)?;
+        let end = self.log.append_entries(writer.end, &entries)?;
+        entries.retain(|entry| !entry.new_transfers.is_empty());
+        self.index_entries(&mut writer, &entries, end)?;
+        *guard = Some(writer);
+        let transfer_count: usize = entries.iter().map(|entry| entry.new_transfers.len()).sum();
+        counter!("quorumpay_indexer_transfers_total").increment(transfer_count as u64);
+        histogram!("quorumpay_indexer_commit_seconds").record(start_time.elapsed());
+        Ok(())
+    }
+
+    /// Marks the first occurrence in `records` of each slot that is not indexed.
+    fn mark_new_transfers(&self, records: Vec<HashedRecord>) -> Result<Vec<LogEntry>> {
+        let find_new_keys = |hashed: &HashedRecord| -> Result<Vec<Option<Key>>> {
+            let slots = hashed.record.transfers.iter().map(Transfer::get_slot);
+            let keys = self.indexes.build_slot_keys(slots).into_par_iter();
+            keys.with_min_len(MIN_LOOKUPS_PER_TASK)
+                .map(|key| Ok(self.indexes.debits.find_position(key)?.is_none().then_some(key)))
+                .collect()
+        };
+        let new_keys: Vec<_> = records.par_iter().map(find_new_keys).collect::<Result<_>>()?;
+        let mut marked = HashSet::default();
+        marked.reserve(new_keys.iter().map(Vec::len).sum());
+        let entries = records.into_iter().zip(new_keys).map(|(record, keys)| {
+            let indexes =
+                (0..keys.len()).filter(|i| keys[*i].is_some_and(|key| marked.insert(key)));
+            LogEntry { record, new_transfers: indexes.collect() }
+        });
+        Ok(entries.collect())
+    }
+
+    /// Publishes the durable log `entries` between `writer.end` and `end`.
+    fn index_entries(
+        &self,
+        writer: &mut Writer,
+        entries: &[LogEntry],
+        end: ArchiveCursor,
+    ) -> Result<()> {
+        let (indexes, first_number) = (&*self.indexes, writer.end.record_count);
+        let records: Vec<_> = (entries.par_iter().enumerate())
+            .map(|(offset, entry)| indexes.build_entries(first_number + offset as u64, entry))
+            .collect();
+        // Credits come last, so that a payment in a feed can be looked up at once.
+        rayon::join(
+            || records.iter().for_each(|record| indexes.ids.insert_entries(&record.ids)),
+            || records.iter().for_each(|record| indexes.debits.insert_entries(&record.debits)),
+        );
+        records.iter().for_each(|record| indexes.credits.insert_entries(&record.credits));
+        let credits = records.iter().flat_map(|record| &record.credits);
+        self.waiters.wake_accounts(credits.map(|(key, _)| key.hash));
+        writer.end = end;
+        if indexes.credits.get_buffered_count() >= self.max_buffered_payments {
+            writer.wait_for_flush()?;
+            indexes.get_tables().iter().for_each(|table| table.seal_buffer());
+            let indexes = self.indexes.clone();
+            writer.flush_thread = Some(thread::spawn(move || indexes.flush_buffers(end)));
+        }
+        Ok(())
+    }
+}
+
+fn read_value<T: BorshDeserialize>(
+    keyspace: &Keyspace,
+    key: impl AsRef<[u8]>,
+) -> Result<Option<T>> {
+    Ok(keyspace.get(key)?.map(|bytes| codec::decode(&bytes)).transpose()?)
+}
+
+fn read_required<T: BorshDeserialize>(keyspace: &Keyspace, key: [u8; 8]) -> Result<T> {
+    read_value(keyspace, key)?.ok_or(StoreError::MissingPayment(Position(u64::from_be_bytes(key))))
+}

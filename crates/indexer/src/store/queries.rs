@@ -1,0 +1,180 @@
+//! Feeds, history pages and certificates. The cost of each is independent of the account's length.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
+use jiff::Timestamp;
+use quorumpay_protocol::{Address, Certificate, Output, Slot, TransferId};
+
+use super::{
+    CursorError, Position, Result, Store, StoreError,
+    cursor::{decode_cursor, encode_cursor},
+    table::{Key, Order},
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum QueryError {
+    #[error(transparent)]
+    Cursor(#[from] CursorError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// One output of a final transfer.
+pub struct Payment {
+    pub transfer_id: TransferId,
+    pub slot: Slot,
+    pub output_index: u16,
+    pub output: Output,
+    pub indexed_at: Timestamp,
+}
+
+pub struct Feed {
+    pub payments: Vec<Payment>,
+    /// The number of the account's credits up to `cursor`.
+    pub credit_count: u64,
+    pub cursor: String,
+}
+
+pub struct History {
+    /// Each payment, and whether it is listed as a debit.
+    pub entries: Vec<(Payment, bool)>,
+    pub cursor: Option<String>,
+}
+
+/// The cursor counts the credits that it has passed, so the store needs no counter per account.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct FeedState {
+    next: Position,
+    credit_count: u64,
+}
+
+/// The next entry of each index, or `None` at its end. Debits are ordered by sequence and credits
+/// by position, and a page merges the two.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct HistoryState {
+    /// A sequence and an output index.
+    debit: Option<(u64, u16)>,
+    credit: Option<Position>,
+}
+
+/// An entry of a history page. Only a debit has a sequence.
+type HistoryEntry = (Position, Option<u64>);
+
+impl Store {
+    /// Returns up to `limit` credits of `account` after `cursor`, oldest first.
+    pub fn read_feed(
+        &self,
+        account: &Address,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<Feed, QueryError> {
+        let state = cursor.map(|text| decode_cursor(&self.log, account, text)).transpose()?;
+        let FeedState { next, credit_count } = state.unwrap_or_default();
+        let hash = self.indexes.hash_account(account);
+        let credits =
+            self.indexes.credits.list_entries(hash, next.0..=u64::MAX, Order::Ascending, limit)?;
+        let credit_count = credit_count.saturating_add(credits.len() as u64);
+        let next = credits.last().map_or(next, |(_, last)| Position(last.0 + 1));
+        let record_count =
+            next.0.checked_sub(1).map_or(0, |last| Position(last).get_record_number() + 1);
+        let state = FeedState { next, credit_count };
+        Ok(Feed {
+            payments: self.read_payments(credits.into_iter().map(|(_, position)| position))?,
+            credit_count,
+            cursor: encode_cursor(&self.log, account, record_count, state)?,
+        })
+    }
+
+    /// Returns up to `limit` debits and credits of `account` from `cursor`, newest first.
+    pub fn read_history(
+        &self,
+        account: &Address,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<History, QueryError> {
+        let state = match cursor {
+            Some(text) => decode_cursor(&self.log, account, text)?,
+            None => HistoryState { debit: Some((u64::MAX, u16::MAX)), credit: Some(Position(u64::MAX)) },
+        };
+        let mut entries = self.list_history_entries(account, state, limit + 1)?;
+        let record_count = entries.iter().map(|entry| entry.0.get_record_number() + 1).max();
+        let rest = entries.split_off(limit.min(entries.len()));
+        let state = HistoryState {
+            debit: rest
+                .iter()
+                .find_map(|(at, sequence)| Some(((*sequence)?, at.get_output_index() as u16))),
+            credit: rest.iter().find(|(_, sequence)| sequence.is_none()).map(|(at, _)| *at),
+        };
+        let cursor = (record_count.filter(|_| !rest.is_empty()))
+            .map(|record_count| encode_cursor(&self.log, account, record_count, state));
+        let payments = self.read_payments(entries.iter().map(|(position, _)| *position))?;
+        let debit_flags = entries.iter().map(|(_, sequence)| sequence.is_some());
+        Ok(History {
+            entries: payments.into_iter().zip(debit_flags).collect(),
+            cursor: cursor.transpose()?,
+        })
+    }
+
+    /// Merges the next `limit` debits and the next `limit` credits.
+    fn list_history_entries(
+        &self,
+        account: &Address,
+        HistoryState { debit, credit }: HistoryState,
+        limit: usize,
+    ) -> Result<Vec<HistoryEntry>> {
+        let (indexes, hash) = (&self.indexes, self.indexes.hash_account(account));
+        let (mut debits, mut credits) = (Vec::new(), Vec::new());
+        if let Some((first_sequence, first_output)) = debit {
+            let transfers =
+                indexes.debits.list_entries(hash, 0..=first_sequence, Order::Descending, limit)?;
+            let outputs = transfers.into_iter().flat_map(|(sequence, last)| {
+                let bound = if sequence == first_sequence { first_output } else { u16::MAX };
+                let output_indexes = (0..=last.get_output_index().min(bound.into())).rev();
+                output_indexes.map(move |index| (last.with_output(index), Some(sequence)))
+            });
+            debits.extend(outputs.take(limit));
+        }
+        if let Some(first) = credit {
+            let found =
+                indexes.credits.list_entries(hash, 0..=first.0, Order::Descending, limit)?;
+            credits.extend(found.into_iter().map(|(_, position)| (position, None)));
+        }
+        Ok(credits.into_iter().merge_by(debits, |credit, debit| credit.0 >= debit.0).collect())
+    }
+
+    fn read_payments(&self, positions: impl Iterator<Item = Position>) -> Result<Vec<Payment>> {
+        let mut payments = Vec::new();
+        // Consecutive outputs of one transfer share its read and its id.
+        for (first, positions) in &positions.chunk_by(|position| position.with_output(0)) {
+            let (transfer, indexed_at) = self.log.read_transfer(first)?;
+            let (transfer_id, slot) = (transfer.compute_id(&self.network_id), *transfer.get_slot());
+            for position in positions {
+                let output = transfer.get_outputs().get(position.get_output_index()).cloned();
+                let output = output.ok_or(StoreError::MissingPayment(position))?;
+                let output_index = position.get_output_index() as u16;
+                payments.push(Payment { transfer_id, slot, output_index, output, indexed_at });
+            }
+        }
+        Ok(payments)
+    }
+
+    pub fn find_certificate_by_id(&self, id: &TransferId) -> Result<Option<Certificate>> {
+        let certificate =
+            self.read_certificate(self.indexes.ids.find_position(Key::new(&id.0, 0))?)?;
+        // The key holds only half of the id.
+        Ok(certificate.filter(|found| found.transfer.compute_id(&self.network_id) == *id))
+    }
+
+    pub fn find_certificate_by_slot(&self, slot: &Slot) -> Result<Option<Certificate>> {
+        let key = Key { hash: self.indexes.hash_account(&slot.sender), number: slot.sequence };
+        self.read_certificate(self.indexes.debits.find_position(key)?)
+    }
+
+    fn read_certificate(&self, position: Option<Position>) -> Result<Option<Certificate>> {
+        let Some(position) = position else { return Ok(None) };
+        let entry = self.log.read_entry(position.get_record_number())?;
+        let index = position.get_transfer_index();
+        let certificate = entry.and_then(|entry| entry.record.extract_certificate(index));
+        certificate.ok_or(StoreError::MissingPayment(position)).map(Some)
+    }
+}
