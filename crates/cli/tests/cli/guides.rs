@@ -33,6 +33,11 @@ fn issuer_guide_runs() {
 }
 
 #[test]
+fn merchant_guide_runs() {
+    run_page("guides/merchant.md", &Shell::start_devnet());
+}
+
+#[test]
 fn payroll_guide_runs() {
     run_page("guides/payroll.md", &Shell::start_devnet());
 }

@@ -6,6 +6,7 @@ mod byzantine;
 mod devnet;
 mod genesis;
 mod guides;
+mod indexer;
 mod network;
 mod outages;
 mod payroll;

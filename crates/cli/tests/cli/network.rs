@@ -44,11 +44,6 @@ impl TestCluster {
         balances: &[u64],
         faults: &[(FaultKind, usize)],
     ) -> Self {
-        let directory = TempDir::new().unwrap();
-        let keys = TestNetwork::new(validator_count, balances);
-        let genesis_path = directory.path().join("genesis.bin");
-        fs::write(&genesis_path, &keys.genesis).unwrap();
-        let genesis = keys.network.get_file().genesis;
         let faults = faults.iter().map(|&(kind, index)| Fault {
             at: Duration::ZERO,
             duration: None,
@@ -57,10 +52,24 @@ impl TestCluster {
             kind,
             repeat_every: None,
         });
+        let add_faults = |options| ClusterOptions { faults: faults.collect(), ..options };
+        Self::start_with_options(validator_count, balances, add_faults).await
+    }
+
+    /// Starts a cluster with the options that `configure` returns.
+    pub async fn start_with_options(
+        validator_count: usize,
+        balances: &[u64],
+        configure: impl FnOnce(ClusterOptions) -> ClusterOptions,
+    ) -> Self {
+        let directory = TempDir::new().unwrap();
+        let keys = TestNetwork::new(validator_count, balances);
+        let genesis_path = directory.path().join("genesis.bin");
+        fs::write(&genesis_path, &keys.genesis).unwrap();
+        let genesis = keys.network.get_file().genesis;
         let options = ClusterOptions {
             gateway_count: 1,
             keys: KeySource::Seed(SEED),
-            faults: faults.collect(),
             ..ClusterOptions::new(
                 EXECUTABLE,
                 directory.path(),
@@ -69,7 +78,7 @@ impl TestCluster {
                 genesis,
             )
         };
-        let cluster = LocalCluster::start(options).await.unwrap();
+        let cluster = LocalCluster::start(configure(options)).await.unwrap();
         let validator_keys = (0..validator_count as u64).map(|i| derive_key(SEED, "validator", i));
         let network = cluster.get_network().clone();
         let keys = TestNetwork { network, validator_keys: validator_keys.collect(), ..keys };
