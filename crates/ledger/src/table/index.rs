@@ -30,8 +30,12 @@ struct Shard {
 }
 
 impl Shard {
-    fn new(depth: u32, is_huge: bool) -> Self {
-        Self { slots: Block::new(is_huge), length: 0, depth }
+    fn new(depth: u32) -> Self {
+        // A lookup that came first would map the kernel's zero page, and each page's first insertion
+        // would then copy it and interrupt every thread of the process to flush its TLB.
+        let mut slots = Block::new(true);
+        slots[0] = Entry::zeroed();
+        Self { slots, length: 0, depth }
     }
 
     #[inline]
@@ -53,10 +57,10 @@ pub struct HashIndex {
 }
 
 impl HashIndex {
-    pub fn with_capacity(capacity: usize, is_huge: bool) -> Self {
+    pub fn with_capacity(capacity: usize) -> Self {
         let shard_count = capacity.div_ceil(MAX_SHARD_LENGTH).next_power_of_two();
         let depth = shard_count.ilog2();
-        let shards = (0..shard_count).map(|_| Shard::new(depth, is_huge)).collect();
+        let shards = (0..shard_count).map(|_| Shard::new(depth)).collect();
         Self { shards, directory: (0..shard_count as u32).collect(), depth }
     }
 
@@ -100,13 +104,13 @@ impl HashIndex {
             self.directory = self.directory.iter().flat_map(|shard| [*shard; 2]).collect();
             self.depth = depth;
         }
-        let full = std::mem::replace(&mut self.shards[shard], Shard::new(depth, true));
+        let full = std::mem::replace(&mut self.shards[shard], Shard::new(depth));
         for (prefix, target) in self.directory.iter_mut().enumerate() {
             if *target as usize == shard && (prefix >> (self.depth - depth)) & 1 == 1 {
                 *target = self.shards.len() as u32;
             }
         }
-        self.shards.push(Shard::new(depth, true));
+        self.shards.push(Shard::new(depth));
         for entry in full.slots.iter().filter(|entry| entry.account != 0) {
             let shard = self.find_shard(entry.hash);
             self.shards[shard].insert(*entry);

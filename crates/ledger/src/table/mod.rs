@@ -51,7 +51,7 @@ pub struct AccountTable {
 impl AccountTable {
     pub fn with_capacity(capacity: usize) -> Self {
         let is_huge = capacity >= MIN_HUGE_PAGE_ACCOUNTS;
-        let index = HashIndex::with_capacity(capacity, is_huge);
+        let index = HashIndex::with_capacity(capacity);
         Self {
             blocks: Vec::new(),
             length: 0,
