@@ -75,7 +75,7 @@ async fn main() -> Result<()> {
     let load_s = start.elapsed().as_secs_f64();
     let validators: Vec<_> = network.get_committee().iter_indexes().collect();
     let report = run.audit(result, &validators).await?;
-    ensure!(report.violations.is_empty(), "violations: {:?}", report.violations);
+    ensure!(report.audit.violations.is_empty(), "violations: {:?}", report.audit.violations);
     final_count.send_replace(Some(client.read_account(merchant, 0).await?.credit_count));
     let deliveries = feed_task.await??;
     let lags = samples.into_iter().map(|(time, count)| {
