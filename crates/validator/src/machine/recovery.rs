@@ -217,7 +217,14 @@ impl Validator {
     }
 
     fn announce_incarnation(&mut self, challenge: Challenge) {
-        let incarnation = Incarnation(self.ledger.get_roster().get_incarnation(self.index).0 + 1);
+        let Incarnation(previous) = self.ledger.get_roster().get_incarnation(self.index);
+        let Some(incarnation) = previous.checked_add(1).map(Incarnation) else {
+            // A reused incarnation would not fence the forgotten votes, so the recovery never ends.
+            return tracing::error!(
+                incarnation = previous,
+                "the validator's key has signed the highest incarnation; it is compromised"
+            );
+        };
         tracing::info!(incarnation = incarnation.0, "announcing a new incarnation");
         self.ledger.record_announcement(self.sign_statement(&(), incarnation));
         let reporters = self.iter_others().map(|reporter| (reporter, Report::default()));

@@ -196,7 +196,7 @@ impl Cluster {
         (self.nodes.len()..self.test.validator_keys.len()).collect()
     }
 
-    fn forge_statement<T: Statement>(
+    pub fn forge_statement<T: Statement>(
         &self,
         index: usize,
         context: &T::Context,
