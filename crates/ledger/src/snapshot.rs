@@ -25,6 +25,8 @@ use crate::{
 const ACCOUNTS_PER_STEP: u32 = 1 << 14;
 /// A step stops adding locks and deferred records at this size.
 const CHUNK_BYTES: usize = 256 << 10;
+/// At 200,000 per second, a counter takes a million years to reach this, and as long to overflow.
+const MAX_COUNTER: u64 = 1 << 63;
 
 /// A chunk is the version byte and then any number of these. The header comes first.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -174,6 +176,26 @@ impl Ledger {
             }
         }
         self.restore_locks(locks, senders)
+    }
+
+    /// Follows the last chunk of a snapshot. It checks the invariants that keep the ledger's
+    /// arithmetic from overflowing, which a checksum cannot do for a snapshot that was written wrong.
+    pub fn check_snapshot(&self) -> Result<(), LoadError> {
+        let (mut balance_sum, mut sequence_sum) = (0, 0);
+        for account in (0..self.accounts.len()).map(|index| &self.accounts[AccountIndex(index)]) {
+            balance_sum += u128::from(account.balance);
+            sequence_sum += u128::from(account.next_sequence);
+        }
+        let reason = if balance_sum != self.network.get_file().genesis.supply.0.into() {
+            "the snapshot's balances do not add up to the supply"
+        } else if sequence_sum != self.applied_count.into() {
+            "the snapshot's sequences do not add up to its count of applied transfers"
+        } else if self.applied_count.max(self.log_position) > MAX_COUNTER {
+            "a counter of the snapshot exceeds 2^63"
+        } else {
+            return Ok(());
+        };
+        Err(LoadError::Inconsistent(reason))
     }
 
     fn load_account_row(&mut self, row: AccountRow) -> Result<(), LoadError> {

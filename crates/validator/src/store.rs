@@ -136,6 +136,7 @@ impl Store {
             while let Some(chunk) = snapshot.read_chunk()? {
                 ledger.load_snapshot_chunk(chunk)?;
             }
+            ledger.check_snapshot()?;
         }
         let mut records = open_archive(disks, RECORD_ARCHIVE, ledger.get_archive_cursor())?;
         let mut locks = open_archive(disks, LOCK_ARCHIVE, ledger.get_lock_archive_cursor())?;

@@ -95,3 +95,20 @@ fn foreign_genesis_and_unknown_version_are_errors() {
         Err(LoadError::UnsupportedVersion(2))
     ));
 }
+
+#[test]
+fn snapshot_with_another_supply_is_an_error() {
+    let networks = [100, 101].map(|balance| TestNetwork::new(4, &[balance]));
+    let mut source = create_ledger(&networks[0]);
+    apply_batch(&networks[0], &mut source, &[networks[0].sign_transfer(0, 0, &[(1, 5)])]);
+    source.take_changes();
+    source.start_snapshot();
+    let chunk = source.continue_snapshot().unwrap();
+
+    let results = networks.map(|network| {
+        let mut ledger = create_ledger(&network);
+        ledger.load_snapshot_chunk(&chunk).unwrap();
+        ledger.check_snapshot()
+    });
+    assert!(matches!(results, [Ok(()), Err(LoadError::Inconsistent(_))]), "{results:?}");
+}
