@@ -6,7 +6,7 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::{MAX_LIST_LENGTH, MAX_VALIDATORS};
+use crate::limits::{MAX_ARCHIVE_LENGTH, MAX_LIST_LENGTH, MAX_VALIDATORS};
 
 /// Bytes that are not the canonical encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,6 +75,16 @@ pub fn read_varint<T: TryFrom<u64>>(reader: &mut impl Read) -> Result<T> {
         }
     }
     Err(reject("varint is padded or longer than 64 bits"))
+}
+
+/// Reads an archive position or length of at most [`MAX_ARCHIVE_LENGTH`].
+pub fn read_position(reader: &mut impl Read) -> Result<u64> {
+    match u64::deserialize_reader(reader)? {
+        position @ ..=MAX_ARCHIVE_LENGTH => Ok(position),
+        position => {
+            Err(reject(format!("archive position {position} exceeds {MAX_ARCHIVE_LENGTH}")))
+        }
+    }
 }
 
 /// Reads a list of at most [`MAX_LIST_LENGTH`] items.

@@ -19,3 +19,6 @@ pub const TARGET_LIST_BYTES: usize = 1 << 20;
 /// One frame: [`TARGET_LIST_BYTES`] plus the largest record (2.1 MB of transfers and hashes, and
 /// 1.5 MB for 256 votes of the largest size), rounded up.
 pub const MAX_FRAME_BYTES: usize = 6 << 20;
+/// Records of one archive: more than a petabyte holds. A decoded position can thus be advanced or
+/// doubled without overflow.
+pub const MAX_ARCHIVE_LENGTH: u64 = 1 << 40;

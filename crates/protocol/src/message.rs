@@ -12,7 +12,7 @@ use crate::{
     AccountState, Address, Amount, Announcement, Batch, BatchCertificate, Certificate, Domain,
     EncodedRecord, EquivocationProof, Hash, Incarnation, RecordId, Signed, SignedTransfer, Slot,
     Statement, Vote,
-    codec::{self, read_list, read_validator_list},
+    codec::{self, read_list, read_position, read_validator_list},
     recovery::{
         ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
     },
@@ -216,6 +216,7 @@ pub struct RecordIds {
     #[borsh(deserialize_with = "read_list")]
     pub ids: Vec<RecordId>,
     /// The length of the archive.
+    #[borsh(deserialize_with = "read_position")]
     pub record_count: u64,
 }
 

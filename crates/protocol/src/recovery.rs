@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Announcement, BatchId, ChainHash, Domain, IndexSet, RecordId, Signed, SignedTransfer,
     Statement, ValidatorIndex, Vote,
-    codec::{read_list, read_validator_list},
+    codec::{read_list, read_position, read_validator_list},
 };
 
 /// Ties replies to one attempt of one validator, so that a recorded reply is useless.
@@ -55,6 +55,7 @@ impl Statement for Attestation {
 /// A position in one validator's archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveCursor {
+    #[borsh(deserialize_with = "read_position")]
     pub record_count: u64,
     /// The chain hash of the first `record_count` record ids.
     pub chain: ChainHash,
@@ -117,7 +118,9 @@ pub enum ReportStep {
     Page { start: u32 },
     /// The reporter's record ids from position `start`, up to `end`.
     Chain {
+        #[borsh(deserialize_with = "read_position")]
         start: u64,
+        #[borsh(deserialize_with = "read_position")]
         end: u64,
         /// Offsets from `start` of the records, among the ids submitted last, that the validator has
         /// not applied in full. Hand those over, and then submit the ids again.

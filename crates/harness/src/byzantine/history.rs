@@ -2,6 +2,7 @@
 
 use quorumpay_protocol::{
     Address, Ballot, BatchId, ChainHash, EncodedRecord, Incarnation, Record, RecordId, Slot,
+    limits::MAX_ARCHIVE_LENGTH,
     limits::MAX_LIST_LENGTH,
     message::{RecordIds, Response},
     recovery::{ArchiveCursor, Attestation, Challenge, Phase, ReportPage},
@@ -98,7 +99,7 @@ fn falsify_ids(tactic: Tactic, list: &mut RecordIds) {
         Tactic::Omit => list.ids.retain(|_| rand::random()),
         Tactic::Flood => {
             list.ids.resize_with(MAX_LIST_LENGTH, || RecordId(rand::random()));
-            list.record_count = u64::MAX;
+            list.record_count = MAX_ARCHIVE_LENGTH;
         }
         Tactic::Forge => list.start.chain = ChainHash(rand::random()),
         Tactic::Stall | Tactic::Comply => {}
@@ -132,7 +133,8 @@ fn falsify_report(tactic: Tactic, page: &mut ReportPage) {
             (page.next, page.locks, page.archive) = (None, Vec::new(), ArchiveCursor::default());
         }
         Tactic::Flood => {
-            (page.next, page.archive.record_count) = (page.start.checked_add(1), u64::MAX);
+            (page.next, page.archive.record_count) =
+                (page.start.checked_add(1), MAX_ARCHIVE_LENGTH);
         }
         Tactic::Forge => {
             page.locks

@@ -1,7 +1,7 @@
 use proptest::prelude::*;
 use quorumpay_protocol::{
     Address, AddressError, AddressPrefix, Amount, AmountError, Ballot, Network, NetworkError,
-    Transfer, codec, testing::TestNetwork,
+    Transfer, codec, limits::MAX_ARCHIVE_LENGTH, recovery::ArchiveCursor, testing::TestNetwork,
 };
 
 #[test]
@@ -68,4 +68,15 @@ proptest! {
             prop_assert_eq!(codec::encode(&ballot), bytes);
         }
     }
+}
+
+#[test]
+fn archive_position_above_the_limit_does_not_decode() {
+    let decode =
+        |position: u64| codec::decode::<ArchiveCursor>(&codec::encode(&(position, [0u8; 32])));
+    assert_eq!(decode(MAX_ARCHIVE_LENGTH).unwrap().record_count, MAX_ARCHIVE_LENGTH);
+    assert_eq!(
+        decode(MAX_ARCHIVE_LENGTH + 1).unwrap_err().to_string(),
+        "malformed encoding: archive position 1099511627777 exceeds 1099511627776"
+    );
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quorumpay_protocol::{
     EncodedRecord, Record, RecordId,
+    limits::MAX_ARCHIVE_LENGTH,
     message::{RecordIds, Request, Response},
     recovery::ArchiveCursor,
 };
@@ -146,7 +147,7 @@ fn peers_that_list_in_reverse_order() {
 #[test]
 fn endless_unknown_ids_take_bounded_memory() {
     let cluster = check_catch_up(|_, _| {
-        serve_archive(u64::MAX, |position| {
+        serve_archive(MAX_ARCHIVE_LENGTH, |position| {
             let mut id = RecordId::default();
             id.0[..8].copy_from_slice(&position.to_le_bytes());
             (id, EncodedRecord(vec![0; 10]))
@@ -161,7 +162,7 @@ fn endless_unknown_ids_take_bounded_memory() {
 fn endless_known_ids_earn_no_extra_requests() {
     let cluster = check_catch_up(|cluster, records| {
         let entry = (compute_id(cluster, &records[0]), records[0].encode());
-        serve_archive(u64::MAX, move |_| entry.clone())
+        serve_archive(MAX_ARCHIVE_LENGTH, move |_| entry.clone())
     });
     assert!(count_lists(&cluster, 1) <= count_lists(&cluster, 4) + 3);
 }

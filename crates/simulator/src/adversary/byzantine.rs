@@ -3,6 +3,7 @@
 
 use quorumpay_protocol::{
     AccountState, Amount, Announcement, Ballot, Batch, BatchTree, Incarnation, RecordId,
+    limits::MAX_ARCHIVE_LENGTH,
     message::{ApplyResult, ReadReply, RefusalReason, Request, Response, SlotStatus, VoteReply},
     recovery::{ArchiveCursor, Attestation, Phase, ReportPage},
 };
@@ -137,7 +138,7 @@ fn forge_response(
                 announcements: announcements.clone(),
                 locks: Vec::new(),
                 archive: ArchiveCursor {
-                    record_count: random.draw_item(&[0, 1, u64::MAX]),
+                    record_count: random.draw_item(&[0, 1, MAX_ARCHIVE_LENGTH]),
                     ..Default::default()
                 },
             };
@@ -215,7 +216,7 @@ pub fn tamper_with_response(environment: &mut Environment, validator: usize, rep
         (1, Response::RecordIds(list)) => list.ids.clear(),
         (2, Response::RecordIds(list)) => {
             list.ids.push(RecordId(random.random()));
-            list.record_count = random.draw_item(&[list.record_count + 1, u64::MAX]);
+            list.record_count = random.draw_item(&[list.record_count + 1, MAX_ARCHIVE_LENGTH]);
         }
         (0, Response::Records(records)) => records.shuffle(random),
         (1, Response::Records(records)) => records.clear(),
