@@ -5,15 +5,13 @@
 #![warn(clippy::print_stdout, clippy::print_stderr)] // They panic on a closed pipe; use `Console`.
 
 mod commands;
-mod console;
-mod error;
 mod prompt;
-mod table;
 mod text;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use quorumpay::{console, error, table};
 
 use crate::{
     commands::Command,

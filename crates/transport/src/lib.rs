@@ -18,6 +18,7 @@ mod client;
 mod connection;
 mod error;
 mod frame;
+pub mod fuzzing;
 mod links;
 mod listener;
 mod options;

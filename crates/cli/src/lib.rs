@@ -1,0 +1,7 @@
+//! The input and output of the `quorumpay` executable, as a library that the fuzz targets can call.
+
+#![warn(clippy::print_stdout, clippy::print_stderr)] // They panic on a closed pipe; use `Console`.
+
+pub mod console;
+pub mod error;
+pub mod table;

@@ -1,0 +1,137 @@
+//! Requests to a validator, and operations for the quorum driver.
+
+use quorumpay_client::Operation;
+use quorumpay_protocol::{
+    Announcement, BatchCertificate, Signed, ValidatorIndex,
+    limits::MAX_LIST_LENGTH,
+    message::{ReadRequest, Request},
+    recovery::{Attestation, Challenge, Phase, RecoveryInput, ReportPage},
+};
+
+use super::Generator;
+
+impl Generator<'_> {
+    pub fn generate_request(&mut self) -> Request {
+        match self.choose_index(24) {
+            0..3 => Request::Vote(self.generate_batch()),
+            3 | 4 => {
+                let tree = self.generate_tree();
+                let (batch_id, votes) = (tree.get_batch_id(), self.generate_votes(&tree));
+                Request::Certify(BatchCertificate { batch_id, votes })
+            }
+            5..8 => Request::Apply(self.generate_list(|this| this.generate_record().encode())),
+            8 => {
+                let addresses = self.generate_long_list(Self::generate_address);
+                Request::Read(ReadRequest { nonce: [0; 16], addresses })
+            }
+            9 => Request::QuerySlots(self.generate_long_list(Self::generate_slot)),
+            10 => Request::GetCertificate(self.generate_slot()),
+            11 => Request::SubmitProofs(self.generate_list(|this| {
+                let slot = this.generate_slot();
+                this.generate_proof(slot)
+            })),
+            12 => Request::ListRecords {
+                start: self.generate_integer(),
+                limit: self.generate_integer() as u16,
+            },
+            13 => Request::FetchRecords(self.generate_long_list(Self::generate_integer)),
+            14 => Request::ListLocks { cursor: self.generate_integer() },
+            15 => Request::Announce(self.generate_list(Self::generate_announcement)),
+            16 => Request::Attest(self.generate_challenge()),
+            17 => Request::Report {
+                challenge: self.generate_challenge(),
+                announcements: self.generate_list(Self::generate_announcement),
+                start: self.generate_integer() as u32,
+            },
+            18 => Request::GetStatus,
+            19 => Request::Audit {
+                start: self.generate_integer() as u32,
+                seed: self.generate_integer(),
+                bucket: self.generate_option(|this| this.generate_address().0[0]),
+            },
+            _ => Request::Recover(self.generate_recovery_input()),
+        }
+    }
+
+    pub fn generate_operation(&mut self) -> Operation {
+        let slot = self.generate_slot();
+        let (address, sequence) = (slot.sender, slot.sequence);
+        match self.choose_index(8) {
+            0..4 => {
+                let transfer = self.generate_transfer_for(slot);
+                Operation::Submit { transfer, notify_spendable: self.choose_rarely(2) }
+            }
+            4 => Operation::Read { address, min_sequence: sequence },
+            5 => Operation::ReadSigned { address, sequence, nonce: [0; 16] },
+            6 => Operation::QuerySlot(slot),
+            _ => Operation::SubmitCertificate(self.generate_certificate(slot)),
+        }
+    }
+
+    /// Sometimes repeats the items up to the longest list that decodes.
+    pub(super) fn generate_long_list<T: Clone>(
+        &mut self,
+        generate: impl FnMut(&mut Self) -> T,
+    ) -> Vec<T> {
+        let items = self.generate_list(generate);
+        let length = if self.choose_rarely(32) { MAX_LIST_LENGTH } else { items.len() };
+        items.into_iter().cycle().take(length).collect()
+    }
+
+    pub(super) fn generate_challenge(&mut self) -> Challenge {
+        Challenge { subject: self.generate_validator(), ..self.challenge }
+    }
+
+    pub(super) fn generate_phase(&mut self) -> Phase {
+        self.choose_item(&[Phase::Active, Phase::Active, Phase::Checking, Phase::Recovering])
+    }
+
+    pub fn generate_attestation(
+        &mut self,
+        signer: ValidatorIndex,
+        challenge: &Challenge,
+    ) -> Box<Signed<Attestation>> {
+        let attestation = Attestation {
+            phase: self.generate_phase(),
+            latest_vote: self.generate_option(|this| this.generate_latest_vote(challenge.subject)),
+            latest_announcement: self.generate_option(Self::generate_announcement),
+        };
+        Self::sign_statement(signer, challenge, attestation).into()
+    }
+
+    pub(super) fn generate_page(
+        &mut self,
+        signer: ValidatorIndex,
+        challenge: &Challenge,
+        mut announcements: Vec<Announcement>,
+    ) -> Signed<ReportPage> {
+        if self.choose_rarely(4) {
+            announcements.extend(self.generate_list(Self::generate_announcement));
+        }
+        let page = ReportPage {
+            start: self.generate_integer() as u32,
+            next: self.choose_rarely(4).then(|| self.generate_integer() as u32),
+            announcements,
+            locks: self.generate_list(Self::generate_transfer),
+            archive: self.generate_cursor(),
+        };
+        Self::sign_statement(signer, challenge, page)
+    }
+
+    fn generate_recovery_input(&mut self) -> RecoveryInput {
+        let (signer, challenge) = (self.generate_validator(), self.challenge);
+        match self.choose_index(8) {
+            0 => RecoveryInput::Poll,
+            1..3 => RecoveryInput::Attestation(self.generate_attestation(signer, &challenge)),
+            3..6 => {
+                let announcements = self.announcements.clone();
+                RecoveryInput::Page(self.generate_page(signer, &challenge, announcements))
+            }
+            _ => RecoveryInput::Chain {
+                reporter: signer,
+                start: self.generate_integer(),
+                ids: self.generate_long_list(Self::generate_record_id),
+            },
+        }
+    }
+}

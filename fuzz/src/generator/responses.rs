@@ -1,0 +1,143 @@
+//! The responses of a dishonest validator.
+
+use quorumpay_protocol::{
+    AccountState, Amount, Slot, ValidatorIndex,
+    limits::MAX_ARCHIVE_LENGTH,
+    message::{
+        ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Request, Response, SlotStatus,
+        VoteReply,
+    },
+    recovery::{RecoveryTask, ReportStep},
+};
+
+use super::{Generator, build_tree};
+
+impl Generator<'_> {
+    /// Mostly returns the kind of response that `request` expects, with arbitrary contents.
+    pub fn generate_response(&mut self, validator: usize, request: &Request) -> Response {
+        let mut signer = ValidatorIndex(validator as u8);
+        let other_request = self.choose_rarely(16).then(|| self.generate_request());
+        if self.choose_rarely(16) {
+            signer = self.generate_validator();
+        }
+        match other_request.as_ref().unwrap_or(request) {
+            Request::Vote(batch) => {
+                let (vote, announcements) = self.generate_vote(signer, &build_tree(batch));
+                let reason_count = vote.body.refused.len() + usize::from(self.choose_rarely(8));
+                let reasons = self.generate_list(Self::generate_reason);
+                let reasons = reasons.into_iter().cycle().take(reason_count).collect();
+                Response::Vote(VoteReply { vote, reasons, announcements })
+            }
+            Request::Certify(_) | Request::Apply(_) => {
+                Response::Applied(self.generate_long_list(Self::generate_apply_result))
+            }
+            Request::Read(read) => {
+                let reply = ReadReply { accounts: self.generate_list(Self::generate_state) };
+                Response::Read(Self::sign_statement(signer, &read.compute_hash(), reply))
+            }
+            Request::QuerySlots(slots) => {
+                let mut slots = slots.iter().copied();
+                Response::Slots(self.generate_list(|this| {
+                    let slot = slots.next().unwrap_or_else(|| this.generate_slot());
+                    this.generate_slot_status(slot)
+                }))
+            }
+            Request::GetCertificate(slot) => {
+                Response::Certificate(self.generate_option(|this| this.generate_certificate(*slot)))
+            }
+            Request::ListRecords { start, .. } => {
+                let mut cursor = self.generate_cursor();
+                if !self.choose_rarely(4) {
+                    cursor.record_count = *start;
+                }
+                let ids = self.generate_long_list(Self::generate_record_id);
+                let end = cursor.record_count.wrapping_add(ids.len() as u64);
+                let record_count = end.saturating_add(self.generate_integer());
+                let record_count =
+                    self.choose_item(&[record_count, record_count, 0, MAX_ARCHIVE_LENGTH]);
+                Response::RecordIds(RecordIds { start: cursor, ids, record_count })
+            }
+            Request::FetchRecords(_) => {
+                Response::Records(self.generate_list(|this| this.generate_record().encode()))
+            }
+            Request::ListLocks { .. } => Response::Locks {
+                slots: self.generate_list(Self::generate_slot),
+                cursor: self.generate_integer(),
+            },
+            Request::Attest(challenge) => {
+                Response::Attestation(self.generate_attestation(signer, challenge))
+            }
+            Request::Report { challenge, announcements, .. } => {
+                Response::Report(self.generate_page(signer, challenge, announcements.clone()))
+            }
+            Request::Recover(_) => Response::Task(self.generate_task()),
+            Request::SubmitProofs(_) | Request::Announce(_) => Response::Done,
+            Request::GetStatus | Request::Audit { .. } => self.generate_rejection(),
+        }
+    }
+
+    pub fn generate_rejection(&mut self) -> Response {
+        use Rejection::*;
+        let rejections = [
+            Overloaded,
+            NotActive,
+            DiskFull,
+            InvalidSignature,
+            UnknownBatch,
+            Unauthorized,
+            Unreadable,
+        ];
+        Response::Rejected(self.choose_item(&rejections))
+    }
+
+    fn generate_reason(&mut self) -> RefusalReason {
+        use RefusalReason::*;
+        self.choose_item(&[Applied, SequenceGap, InsufficientFunds, Conflict])
+    }
+
+    fn generate_apply_result(&mut self) -> ApplyResult {
+        use ApplyResult::*;
+        let id = self.generate_record_id();
+        self.choose_item(&[Applied(id), Deferred(id), Duplicate(id), Declined, Invalid])
+    }
+
+    fn generate_state(&mut self) -> AccountState {
+        let [balance, next_sequence, credit_count] = [(); 3].map(|()| self.generate_integer());
+        AccountState { balance: Amount(balance), next_sequence, credit_count }
+    }
+
+    fn generate_slot_status(&mut self, slot: Slot) -> SlotStatus {
+        match self.choose_index(4) {
+            0 => SlotStatus::Applied,
+            1 => SlotStatus::SequenceGap,
+            _ => SlotStatus::Open {
+                lock: self.generate_option(|this| this.generate_transfer_for(slot).into()),
+                proof: self.generate_option(|this| this.generate_proof(slot).into()),
+            },
+        }
+    }
+
+    fn generate_task(&mut self) -> RecoveryTask {
+        let challenge = self.generate_challenge();
+        match self.choose_index(4) {
+            0 => RecoveryTask::Idle,
+            1 => {
+                let missing = self.generate_list(Self::generate_validator);
+                RecoveryTask::Attest { challenge, missing }
+            }
+            _ => RecoveryTask::Report {
+                challenge,
+                announcements: self.generate_list(Self::generate_announcement),
+                steps: self.generate_list(|this| (this.generate_validator(), this.generate_step())),
+            },
+        }
+    }
+
+    fn generate_step(&mut self) -> ReportStep {
+        let start = self.generate_integer();
+        if self.choose_rarely(2) {
+            return ReportStep::Page { start: start as u32 };
+        }
+        ReportStep::Chain { start, end: self.generate_integer(), missing: self.generate_indexes(4) }
+    }
+}

@@ -1,0 +1,60 @@
+//! Every verification backend against `ed25519-consensus`, a separate ZIP 215 library.
+
+use ed25519_consensus::VerificationKey;
+use quorumpay_crypto::{Backend, PreparedKeys, PreparedSignature, SignedDigest};
+
+use crate::fixture::ACCOUNT_KEYS;
+
+/// More than two groups of the widest kernel.
+const MAX_BATCH_LENGTH: usize = 20;
+
+/// Each 34 bytes describe one signature: a valid one, in which the first two bytes select the fields
+/// to replace, with the other 32 bytes or with a value at the edge of the field.
+fn build_signature(&[fields, edge, ref bytes @ ..]: &[u8; 34]) -> SignedDigest {
+    let key = &ACCOUNT_KEYS[usize::from(edge) % ACCOUNT_KEYS.len()];
+    let signature = key.sign(bytes);
+    let [commitment, response] = signature.as_chunks::<32>().0.try_into().expect("64 bytes");
+    let mut values = [key.public_key(), commitment, response];
+    for (index, value) in values.iter_mut().enumerate() {
+        let mut replace_with_edge = |low_byte: u8, fill: u8| {
+            *value = [fill; 32];
+            (value[0], value[31]) = (low_byte, fill & 0x7f | bytes[index] & 0x80);
+        };
+        match fields >> (2 * index) & 3 {
+            _ if fields >> 6 == 0 => {}
+            1 => replace_with_edge(edge >> (2 * index) & 1, 0),
+            2 => replace_with_edge(0xec + (edge >> (2 * index) & 3), 0xff),
+            3 => *value = *bytes,
+            _ => {}
+        }
+    }
+    let signature = values[1..].as_flattened().try_into().expect("64 bytes");
+    SignedDigest { public_key: values[0], digest: *bytes, signature }
+}
+
+fn verify_with_reference(signed: &SignedDigest) -> bool {
+    VerificationKey::try_from(signed.public_key)
+        .and_then(|key| key.verify(&signed.signature.into(), &signed.digest))
+        .is_ok()
+}
+
+pub fn check_signatures(input: &[u8]) {
+    let batch =
+        Vec::from_iter(input.as_chunks().0.iter().take(MAX_BATCH_LENGTH).map(build_signature));
+    let invalid = Vec::from_iter((0..batch.len()).filter(|i| !verify_with_reference(&batch[*i])));
+    let expected = (invalid.is_empty(), invalid);
+    let public_keys = Vec::from_iter(batch.iter().map(|signed| signed.public_key));
+    let prepared = Vec::from_iter(batch.iter().enumerate().map(|(key_index, signed)| {
+        PreparedSignature { key_index, digest: signed.digest, signature: signed.signature }
+    }));
+    for backend in Backend::list_supported() {
+        let actual = (backend.verify_batch(&batch), backend.find_invalid(&batch));
+        assert_eq!(actual, expected, "{backend:?}");
+        // Preparing a key costs as much as many verifications.
+        if batch.len() <= 4 {
+            let keys = PreparedKeys::with_backend(backend, &public_keys);
+            let actual = (keys.verify_batch(&prepared), keys.find_invalid(&prepared));
+            assert_eq!(actual, expected, "{backend:?} with prepared keys");
+        }
+    }
+}
