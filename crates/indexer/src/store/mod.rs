@@ -19,7 +19,9 @@ mod waiters;
 
 use std::{
     fmt::Display,
+    fs, io,
     panic::resume_unwind,
+    path::Path,
     sync::Arc,
     thread::{self, JoinHandle},
     time::Instant,
@@ -35,6 +37,7 @@ use quorumpay_protocol::{
     codec::{self, DecodeError},
     recovery::ArchiveCursor,
 };
+use quorumpay_storage::{Disk, FileLock, OsDisk, StorageError};
 use rayon::prelude::*;
 
 pub use self::{
@@ -57,10 +60,12 @@ type Result<T, E = StoreError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    #[error("another process has the store open")]
-    InUse,
     #[error(transparent)]
-    Database(fjall::Error),
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Lock(#[from] StorageError),
+    #[error(transparent)]
+    Database(#[from] fjall::Error),
     #[error("the store belongs to network {actual}, expected {expected}")]
     WrongNetwork { expected: NetworkId, actual: NetworkId },
     #[error("the store has format version {actual}, expected {expected}")]
@@ -81,15 +86,6 @@ impl StoreError {
     }
 }
 
-impl From<fjall::Error> for StoreError {
-    fn from(error: fjall::Error) -> Self {
-        match error {
-            fjall::Error::Locked => Self::InUse,
-            error => Self::Database(error),
-        }
-    }
-}
-
 impl From<DecodeError> for StoreError {
     fn from(error: DecodeError) -> Self {
         Self::from_corruption(error)
@@ -104,6 +100,7 @@ pub struct Store {
     max_buffered_payments: usize,
     /// `None` after a failed commit, when the log and the indexes may disagree.
     writer: Mutex<Option<Writer>>,
+    _lock: FileLock,
 }
 
 struct Writer {
@@ -130,13 +127,17 @@ impl Store {
     /// Opens or creates the store, and indexes the part of the log after the last checkpoint.
     pub fn open(config: &Config, network_id: NetworkId) -> Result<Self> {
         let directory = &config.data_directory;
+        let (disk, lock) = (OsDisk::open(directory)?, FileLock::acquire(directory)?);
+        let open_log = |path: &Path| RecordLog::open(path, network_id);
+        let open_indexes = |path: &Path| Indexes::open(path, config.get_cache_bytes());
         let store = Self {
             network_id,
-            log: RecordLog::open(&directory.join("log"), network_id)?,
-            indexes: Indexes::open(&directory.join("indexes"), config.get_cache_bytes())?.into(),
+            log: open_database(&disk, directory, "log", open_log)?,
+            indexes: open_database(&disk, directory, "indexes", open_indexes)?.into(),
             waiters: Waiters::default(),
             max_buffered_payments: config.get_buffered_payments(),
             writer: Mutex::default(),
+            _lock: lock,
         };
         let end = store.indexes.load_checkpoint()?;
         if store.log.read_chain(end.record_count)? != Some(end.chain) {
@@ -238,6 +239,26 @@ impl Store {
         }
         Ok(())
     }
+}
+
+/// Opens the database `name` in `directory`, which is that of `disk`. A new one is created under
+/// another name first, because creation takes many steps and a crash can interrupt it.
+fn open_database<T>(
+    disk: &OsDisk,
+    directory: &Path,
+    name: &str,
+    open: impl Fn(&Path) -> Result<T>,
+) -> Result<T> {
+    let (path, temporary_path) = (directory.join(name), directory.join(format!("{name}.new")));
+    if !path.try_exists()? {
+        if temporary_path.try_exists()? {
+            fs::remove_dir_all(&temporary_path)?;
+        }
+        drop(open(&temporary_path)?);
+        fs::rename(&temporary_path, &path)?;
+    }
+    disk.sync_directory()?;
+    open(&path)
 }
 
 fn read_value<T: BorshDeserialize>(

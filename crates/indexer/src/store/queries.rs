@@ -94,7 +94,9 @@ impl Store {
     ) -> Result<History, QueryError> {
         let state = match cursor {
             Some(text) => decode_cursor(&self.log, account, text)?,
-            None => HistoryState { debit: Some((u64::MAX, u16::MAX)), credit: Some(Position(u64::MAX)) },
+            None => {
+                HistoryState { debit: Some((u64::MAX, u16::MAX)), credit: Some(Position(u64::MAX)) }
+            }
         };
         let mut entries = self.list_history_entries(account, state, limit + 1)?;
         let record_count = entries.iter().map(|entry| entry.0.get_record_number() + 1).max();

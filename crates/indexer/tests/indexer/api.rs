@@ -1,0 +1,127 @@
+//! Pages, long polls, certificates and invalid requests.
+
+use std::time::Duration;
+
+use quorumpay_indexer::http::{
+    build_openapi_document,
+    schema::{Direction, FinalTransfer},
+};
+use quorumpay_protocol::{CertificateFile, TransferId};
+use serde_json::Value;
+
+use crate::support::{Fixture, MERCHANT, TIMEOUT};
+
+async fn fetch_body(fixture: &Fixture, path: &str) -> (u16, Vec<u8>) {
+    let response = reqwest::get(fixture.get_url(path)).await.unwrap();
+    (response.status().as_u16(), response.bytes().await.unwrap().into())
+}
+
+#[test]
+fn openapi_document_is_current() {
+    expect_test::expect_file!["../../../../docs/indexer-openapi.json"]
+        .assert_eq(&build_openapi_document());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_is_the_same_for_every_page_length() {
+    let fixture = Fixture::start();
+    let (mut entries, mut expected) = (Vec::new(), Vec::new());
+    for sequence in 0..9 {
+        let amount = 10 * sequence;
+        let outputs = [(1, amount + 1), (MERCHANT, amount + 2), (2, amount + 3)];
+        entries.push(fixture.certify_batch(&[
+            fixture.keys.sign_transfer(MERCHANT, sequence, &outputs),
+            fixture.keys.sign_transfer(1, sequence, &[(2, 500), (MERCHANT, amount + 4)]),
+        ]));
+        let (debit, credit) = (Direction::Debit, Direction::Credit);
+        let rows = [(debit, 1), (debit, 2), (credit, 2), (debit, 3), (credit, 4)];
+        expected.extend(rows.map(|(direction, offset)| (direction, amount + offset)));
+    }
+    expected.reverse();
+    fixture.publish_entries(0, entries).await;
+    let (client, address) = (fixture.create_client(), fixture.format_address(MERCHANT));
+    for limit in [1, 2, 3, 7, 44, 45, 1000] {
+        let (mut actual, mut cursor) = (Vec::new(), None);
+        while actual.is_empty() || cursor.is_some() {
+            let page = client.read_history(&address, cursor.as_deref(), limit).await.unwrap();
+            assert_eq!(page.entries.len(), limit.min(expected.len() - actual.len()));
+            actual.extend(page.entries.iter().map(|row| (row.direction, row.payment.amount.0.0)));
+            cursor = page.cursor;
+        }
+        assert_eq!(actual, expected, "limit {limit}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_poll_ends_with_a_credit_of_its_account() {
+    let fixture = Fixture::start();
+    let (client, address) = (fixture.create_client(), fixture.format_address(MERCHANT));
+    let start = client.read_feed(&address, None, 10, Duration::from_millis(1)).await.unwrap();
+    assert!(start.payments.is_empty());
+    let poll = client.read_feed(&address, Some(&start.cursor), 10, TIMEOUT / 2);
+    let (page, ()) = tokio::join!(poll, async {
+        let other = fixture.keys.sign_transfer(MERCHANT, 0, &[(2, 1)]);
+        fixture.publish_entries(0, [fixture.certify_batch(&[other])]).await;
+        fixture.publish_entries(0, [fixture.certify_payments([7])]).await;
+    });
+    assert_eq!(page.unwrap().payments[0].sender, fixture.format_address(7));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lookups_return_certificates_that_verify() {
+    let fixture = Fixture::start();
+    let network = &fixture.keys.network;
+    let sign = |sender| fixture.keys.sign_transfer(sender, 3, &[(1, 5), (MERCHANT, 6)]);
+    let transfers: Vec<_> = (0..70).map(sign).collect();
+    fixture.publish_entries(0, [fixture.certify_batch(&transfers)]).await;
+    for sender in [0, 31, 32, 69] {
+        let id = transfers[sender].transfer.compute_id(network.get_id());
+        let by_slot = format!("/v1/accounts/{}/transfers/3", fixture.format_address(sender));
+        for path in [format!("/v1/transfers/{id}"), by_slot] {
+            let found: FinalTransfer =
+                serde_json::from_slice(&fetch_body(&fixture, &path).await.1).unwrap();
+            assert_eq!(found.certificate.parse(network).unwrap().verify(network), Ok(id));
+        }
+        for query in ["", "?output_index=1"] {
+            let path = format!("/v1/transfers/{id}/certificate{query}");
+            let file = CertificateFile::decode(&fetch_body(&fixture, &path).await.1).unwrap();
+            assert_eq!(file.verify(network), Ok(id));
+            let is_payment =
+                matches!(file, CertificateFile::Payment(found) if found.output.amount.0 == 6);
+            assert_eq!(is_payment, !query.is_empty());
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_requests_get_problems_that_name_the_cause() {
+    let fixture = Fixture::start();
+    fixture.publish_entries(0, [fixture.certify_payments([1])]).await;
+    let transfer = fixture.keys.sign_transfer(1, 0, &[(MERCHANT, 1)]).transfer;
+    let id = transfer.compute_id(fixture.keys.network.get_id());
+    let mut similar_id: TransferId = id;
+    similar_id.0[31] ^= 1;
+    let cursor = fixture.read_feed(None).await.1.cursor;
+    let account = format!("/v1/accounts/{}", fixture.format_address(1));
+    let cases = [
+        ("/v1/accounts/qpt1typo/feed".into(), 400, "checksum"),
+        (format!("{account}/feed?limit=0"), 400, "limit: 0"),
+        (format!("{account}/history?limit=1001"), 400, "limit: 1001"),
+        (format!("{account}/feed?wait_ms=30001"), 400, "wait_ms: 30001"),
+        (format!("{account}/feed?after=1"), 400, "after"),
+        (format!("{account}/feed?cursor=null"), 400, "malformed"),
+        (format!("{account}/history?cursor={cursor}"), 400, "another route"),
+        (format!("{account}/feed?cursor={cursor}"), 409, "another account"),
+        (format!("{account}/transfers/1"), 404, "not indexed"),
+        (format!("{account}/transfers/-1"), 400, "-1"),
+        (format!("/v1/transfers/{similar_id}"), 404, "not indexed"),
+        (format!("/v1/transfers/{id}/certificate?output_index=1"), 404, "has 1 outputs"),
+        ("/v1/feed".into(), 404, "openapi.json"),
+    ];
+    for (path, expected_status, expected_detail) in cases {
+        let (status, body) = fetch_body(&fixture, &path).await;
+        let problem: Value = serde_json::from_slice(&body).unwrap();
+        assert_eq!(status, expected_status, "{path}: {problem}");
+        assert!(problem["detail"].as_str().unwrap().contains(expected_detail), "{path}: {problem}");
+    }
+}

@@ -1,0 +1,70 @@
+//! Sources that overlap, omit, stall, lie, or lose their archive.
+
+use quorumpay_protocol::{EncodedRecord, Record};
+
+use crate::support::{Fixture, MERCHANT, wait_until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slot_in_several_records_and_sources_is_indexed_once() {
+    let fixture = Fixture::start();
+    let entries = [1..3, 2..40, 30..50, 1..50].map(|senders| fixture.certify_payments(senders));
+    fixture.publish_entries(0, entries.clone()).await;
+    fixture.publish_entries(1, [fixture.certify_payments([5, 50, 50, 49])]).await;
+    fixture.publish_entries(2, entries.into_iter().rev()).await;
+    let (amounts, page) = fixture.read_feed(None).await;
+    assert_eq!((amounts, page.credit_count.0), ((1..=50).collect(), 50));
+    assert_eq!(fixture.archives[2].lock().fetched_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_honest_source_outweighs_omission_stalls_and_forgery() {
+    let fixture = Fixture::start();
+    let entries: Vec<_> = (1..=30).map(|sender| fixture.certify_payments([sender])).collect();
+    fixture.archives[0].lock().is_withholding = true;
+    fixture.archives[0].lock().entries = entries.clone();
+    let mut forged = entries[1].1.decode().unwrap();
+    forged.transfers[0] = fixture.keys.sign_transfer(2, 0, &[(MERCHANT, 999)]).transfer;
+    let forged_id =
+        forged.clone().compute_hashes(fixture.keys.network.get_id()).unwrap().compute_id();
+    fixture.archives[1].lock().entries = vec![(forged_id, forged.encode())];
+    wait_until(|| fixture.archives[0].lock().fetched_count > 0).await;
+    wait_until(|| fixture.archives[1].lock().fetched_count > 1).await;
+    fixture.publish_entries(2, entries[..1].to_vec()).await;
+    fixture.publish_entries(3, entries).await;
+    assert_eq!(fixture.read_feed(None).await.0, Vec::from_iter(1..=30));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cursor_does_not_pass_a_record_that_was_not_delivered() {
+    let fixture = Fixture::start();
+    let (id, record) = fixture.certify_payments([1]);
+    let decoded = record.decode().unwrap();
+    let lies = [
+        EncodedRecord(vec![0xff; 9]),
+        Record { votes: decoded.votes[..2].into(), ..decoded }.encode(),
+        fixture.certify_payments([2]).1,
+    ];
+    for (archive, lie) in fixture.archives.iter().zip(lies) {
+        archive.lock().entries = vec![(id, lie)];
+        wait_until(|| archive.lock().fetched_count > 1).await;
+        assert_eq!(archive.lock().list_start, 0);
+    }
+    assert!(fixture.read_feed(None).await.0.is_empty());
+    fixture.archives[2].lock().entries.clear();
+    fixture.publish_entries(2, [(id, record)]).await;
+    assert_eq!(fixture.read_feed(None).await.0, [1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebuilt_archive_is_listed_from_its_start() {
+    let fixture = Fixture::start();
+    fixture.publish_entries(0, [[1], [2]].map(|senders| fixture.certify_payments(senders))).await;
+    let cursor = fixture.read_feed(None).await.1.cursor;
+    // The new payments lie before the old cursor.
+    let rebuilt = [[3], [4], [2], [1]].map(|senders| fixture.certify_payments(senders));
+    fixture.archives[0].lock().entries = rebuilt.into();
+    fixture.publish_entries(0, []).await;
+    let (amounts, page) = fixture.read_feed(Some(&cursor)).await;
+    assert_eq!((amounts, page.credit_count.0), (vec![3, 4], 4));
+    wait_until(|| fixture.readiness.get_not_ready_reason().is_none()).await;
+}
