@@ -24,6 +24,9 @@ use crate::{
     },
 };
 
+/// In a snapshot's first chunk, the account count follows the version, a tag and the network id.
+const ACCOUNT_COUNT_HIGH_BYTES: std::ops::Range<usize> = 36..38;
+
 pub fn generate_storage_seeds() -> Vec<Vec<u8>> {
     generate_random_seeds().iter().map(|seed| seed[..10].to_vec()).collect()
 }
@@ -51,7 +54,7 @@ pub fn check_ledger(input: &[u8]) {
         return;
     };
     // The ledger maps as many accounts as a snapshot's header states, which takes up to seconds.
-    if matches!(chunk, [_, 0, _, _, high @ ..] if !high.starts_with(&[0, 0])) {
+    if chunk.get(ACCOUNT_COUNT_HIGH_BYTES).is_some_and(|bytes| bytes != [0, 0]) {
         return;
     }
     if (chunk.is_empty() || ledger.load_snapshot_chunk(chunk).is_ok())

@@ -1,6 +1,6 @@
 //! Fuzz targets for every decoder of network or disk bytes, and for the state machines behind them.
 //!
-//! `fuzz/run` gives a target to libFuzzer, and `cargo test` replays a fixed set of inputs.
+//! `fuzz/run` gives a target to libFuzzer, and `cargo test` replays its seeds.
 
 mod cluster;
 mod disk;

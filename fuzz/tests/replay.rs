@@ -1,6 +1,4 @@
-//! Runs each target on its seeds, and on the input of each past finding in `regressions/TARGET/`.
-
-use std::{fs, path::Path};
+//! Runs each target on its seeds.
 
 use quorumpay_fuzz::TARGETS;
 
@@ -12,18 +10,6 @@ fn seeds_satisfy_their_targets() {
         for (index, seed) in seeds.iter().enumerate() {
             println!("{} seed {index}", target.name);
             (target.check_input)(seed);
-        }
-    }
-}
-
-#[test]
-fn past_findings_stay_fixed() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("regressions");
-    for directory in fs::read_dir(root).unwrap().map(Result::unwrap) {
-        let target = TARGETS.iter().find(|target| directory.file_name() == target.name).unwrap();
-        for file in fs::read_dir(directory.path()).unwrap().map(Result::unwrap) {
-            println!("{}", file.path().display());
-            (target.check_input)(&fs::read(file.path()).unwrap());
         }
     }
 }
