@@ -27,7 +27,7 @@ pub enum ErrorKind {
     InsufficientFunds = 5,
     /// The wallet holds a payment that is not final yet, and makes it when it is resumed.
     Unfinished = 6,
-    /// Too few validators answered, and no payment is unfinished.
+    /// Too few validators answered, and no payment is unfinished; or no indexer answered.
     Unavailable = 7,
     /// Another process has the wallet open.
     WalletInUse = 8,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reqwest::StatusCode;
+use reqwest::{StatusCode, redirect::Policy};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
@@ -50,7 +50,10 @@ pub struct IndexerClient {
 impl IndexerClient {
     /// `timeout` bounds each call, with its retries after a rate limit and without its long poll.
     pub fn new(base_url: &str, timeout: Duration) -> Result<Self, ClientError> {
-        let http = reqwest::Client::builder().build()?;
+        let builder = reqwest::Client::builder().redirect(Policy::none());
+        // Loading the system's root certificates fails on a machine that has none.
+        let is_plain = base_url.starts_with("http://");
+        let http = if is_plain { builder.tls_certs_only([]) } else { builder }.build()?;
         Ok(Self { http, base_url: base_url.trim_end_matches('/').into(), timeout })
     }
 
