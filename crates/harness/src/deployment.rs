@@ -139,10 +139,13 @@ impl ProcessSetup {
         self.write_config(config)
     }
 
-    /// Does what `validator init` does. It is only for a key that has never voted.
-    pub fn initialize_validator(&self) -> Result<()> {
+    /// Does what `validator init` does, unless a watermark beside the key shows that it was done.
+    pub fn initialize_validator(&self, max_log_bytes: u64) -> Result<()> {
+        if self.key_directory.join("watermark").exists() {
+            return Ok(());
+        }
         let config = quorumpay_validator::Config::load(&self.get_config_path())?;
-        quorumpay_validator::initialize(&config)
+        quorumpay_validator::initialize(&config, max_log_bytes)
     }
 
     /// Configures the relay of the validator at `index`, which it reaches at `validator_endpoint`.

@@ -57,12 +57,18 @@ pub fn check_config(config: &Config) -> Result<()> {
         .with_context(|| format!("configuration key `genesis`: {}", config.genesis.display()))
 }
 
-/// Creates the log and the watermark of a validator that has never run.
-pub fn initialize(config: &Config) -> Result<()> {
-    Store::create(&LockedDisks::open(config)?.disks, rand::random()).context(
-        "cannot initialize the validator; one that has run before needs only `validator run`, \
+/// Creates the log and the watermark of a validator that has never run. It preallocates the log
+/// to its steady size, or to `max_log_bytes` if that is less.
+pub fn initialize(config: &Config, max_log_bytes: u64) -> Result<()> {
+    let (network, key) = config.load_identity()?;
+    let interval = config.build_settings(&network, key).snapshot_interval_bytes;
+    // The log also grows while the snapshot that releases it is written.
+    let log_bytes = interval.saturating_add(interval / 3).min(max_log_bytes);
+    Store::create_preallocated(&LockedDisks::open(config)?.disks, rand::random(), log_bytes)
+        .context(
+            "cannot initialize the validator; one that has run before needs only `validator run`, \
          even with an empty data directory",
-    )
+        )
 }
 
 /// Copies the state of a validator, which may be running, into the empty directory `destination`.

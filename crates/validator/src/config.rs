@@ -4,6 +4,7 @@ use std::{
     net::SocketAddr,
     num::NonZero,
     path::{Path, PathBuf},
+    thread::available_parallelism,
 };
 
 use anyhow::{Context, ensure};
@@ -12,6 +13,11 @@ use quorumpay_service::{
     AdminConfig, ConfigError, LogConfig, load_config, load_key_file, resolve_path,
 };
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
+
+use crate::Settings;
+
+/// Beyond this many workers, the state machine's thread is the limit.
+const MAX_DEFAULT_WORKERS: usize = 8;
 
 /// An Ed25519 public key, in hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +86,19 @@ impl Config {
             self.network.display()
         );
         Ok((network, key))
+    }
+
+    pub(crate) fn build_settings(&self, network: &Network, key: SigningKey) -> Settings {
+        let mut settings = Settings::new(network, key);
+        let core_count = available_parallelism().map_or(1, NonZero::get).min(MAX_DEFAULT_WORKERS);
+        settings.worker_count = self.worker_threads.map_or(core_count, NonZero::get);
+        settings.min_free_bytes = self.min_free_bytes.unwrap_or(settings.min_free_bytes);
+        let interval =
+            self.snapshot_interval_bytes.map_or(settings.snapshot_interval_bytes, NonZero::get);
+        settings.snapshot_interval_bytes = interval;
+        // The log also grows while a snapshot is written.
+        settings.log.recycled_segment_limit = interval.div_ceil(settings.log.segment_size) * 2;
+        settings
     }
 
     pub(crate) fn get_archive_directory(&self) -> &Path {

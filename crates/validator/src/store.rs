@@ -91,7 +91,22 @@ type Loaded = (Ledger, Store, u64);
 impl Store {
     /// Creates the empty log of a new validator. `nonce` is random.
     pub fn create(disks: &Disks, nonce: u64) -> Result<(), StorageError> {
-        Log::create(&disks.get_log_disks(), LogConfig::default(), nonce).map(drop)
+        Self::create_preallocated(disks, nonce, 0)
+    }
+
+    /// Also writes `log_bytes` of segments. Segments are reused after each snapshot; until the first
+    /// one, a log without them writes every byte twice.
+    pub(crate) fn create_preallocated(
+        disks: &Disks,
+        nonce: u64,
+        log_bytes: u64,
+    ) -> Result<(), StorageError> {
+        let prepared_segment_count = log_bytes / LogConfig::default().segment_size;
+        let config = LogConfig { prepared_segment_count, ..LogConfig::default() };
+        let allocator = Log::create(&disks.get_log_disks(), config, nonce)?.get_allocator();
+        // The log gets no more than half of a small disk.
+        while disks.data.get_free_bytes()? > log_bytes && allocator.prepare()? {}
+        Ok(())
     }
 
     /// Rebuilds the validator from its disks. If they may lack a vote that it has sent, it starts

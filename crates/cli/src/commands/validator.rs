@@ -46,7 +46,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         }
         Command::Init => {
             quorumpay_validator::check_config(&config)?;
-            quorumpay_validator::initialize(&config)?;
+            quorumpay_validator::initialize(&config, u64::MAX)?;
             let text = format!("Created the log in {}.", config.data_directory.display());
             Ok(console.print_result(&json!({ "data_directory": config.data_directory }), &text)?)
         }

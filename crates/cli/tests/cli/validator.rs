@@ -89,7 +89,7 @@ fn start_lone_validator(directory: &TempDir, ports: &mut Ports) -> (Background, 
         gateway_keys: Vec::new(),
     };
     setup.write_validator_config(&validator).unwrap();
-    setup.initialize_validator().unwrap();
+    setup.initialize_validator(0).unwrap();
     let mut command = Command::new(EXECUTABLE);
     command
         .args(["validator", "run", "--config"])

@@ -27,6 +27,7 @@ pub async fn run_local(bench: Bench<'_>, executable: &Path, directory: &Path) ->
         keys: KeySource::Seed(workload.seed),
         faults: workload.faults.clone(),
         fault_seed: workload.seed,
+        max_log_bytes: workload.estimate_log_bytes(),
         http_tls_seed: Some(workload.seed),
         ..ClusterOptions::new(executable, directory, count, &bench.genesis_path, genesis)
     };

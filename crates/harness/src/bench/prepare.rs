@@ -113,7 +113,13 @@ pub fn prepare_host(
     let network = Network::new(build_network_file(genesis, validators, gateways))?;
     write_file(&options.directory.join(NETWORK_FILE_NAME), &network.get_file().to_toml())?;
 
-    let mut host = Host { options, network: &network, seed: workload.seed, processes: Vec::new() };
+    let mut host = Host {
+        options,
+        network: &network,
+        seed: workload.seed,
+        max_log_bytes: workload.estimate_log_bytes(),
+        processes: Vec::new(),
+    };
     let is_local =
         |(_, endpoint): &(usize, &Endpoint)| Some(&endpoint.host) == options.host.as_ref();
     for (index, endpoint) in options.validators.iter().enumerate().filter(is_local) {
@@ -134,6 +140,7 @@ struct Host<'a> {
     options: &'a HostOptions,
     network: &'a Network,
     seed: u64,
+    max_log_bytes: u64,
     processes: Vec<(ProcessId, PathBuf)>,
 }
 
@@ -179,6 +186,6 @@ impl Host<'_> {
                 .map(|each| each.public_key)
                 .collect(),
         })?;
-        if is_new { setup.initialize_validator() } else { Ok(()) }
+        if is_new { setup.initialize_validator(self.max_log_bytes) } else { Ok(()) }
     }
 }

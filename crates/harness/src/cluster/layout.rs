@@ -87,7 +87,7 @@ impl<'a> Layout<'a> {
         Ok(Network::new(self.build_network_file(|_, address| Ok(address))?)?)
     }
 
-    /// Writes all configuration files, and initializes the validators of a new network. Returns the
+    /// Writes all configuration files, and initializes the validators that are new. Returns the
     /// network as a client sees it.
     pub fn write_files(&mut self, links: &mut Links) -> Result<Network> {
         let mut router = Router { faults: &self.options.faults, links };
@@ -101,7 +101,8 @@ impl<'a> Layout<'a> {
             "{} describes a network with other validators or another genesis",
             network_path.display()
         );
-        self.write_validators(is_new)?;
+        write_file(&network_path, &network.get_file().to_toml())?;
+        self.write_validators()?;
         let addresses: Vec<_> = self.validators.iter().map(|(_, listen)| *listen).collect();
         let identity = self.options.http_tls_seed.map(HttpIdentity::derive).transpose()?;
         for ((gateway, listen), http_address) in self.gateways.iter_mut().zip(&self.http_addresses)
@@ -120,8 +121,6 @@ impl<'a> Layout<'a> {
         for (setup, listen) in &self.indexers {
             setup.write_indexer_config(build_http_config(*listen))?;
         }
-        // Written last, because its presence says that the validators are initialized.
-        write_file(&network_path, &network.get_file().to_toml())?;
         Ok(network)
     }
 
@@ -145,7 +144,7 @@ impl<'a> Layout<'a> {
         processes.collect()
     }
 
-    fn write_validators(&self, is_new: bool) -> Result<()> {
+    fn write_validators(&self) -> Result<()> {
         let gateway_keys = self.gateways.iter().map(|(gateway, _)| gateway.key.public_key());
         let gateway_keys: Vec<_> = gateway_keys.collect();
         let hosts = self.validators.par_iter().zip(&self.relays);
@@ -158,7 +157,7 @@ impl<'a> Layout<'a> {
                 relay_key: relay.key.public_key(),
                 gateway_keys: gateway_keys.clone(),
             })?;
-            if is_new { validator.setup.initialize_validator() } else { Ok(()) }
+            validator.setup.initialize_validator(self.options.max_log_bytes)
         })
     }
 

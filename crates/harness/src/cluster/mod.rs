@@ -72,6 +72,8 @@ pub struct ClusterOptions {
     pub faults: Vec<Fault>,
     /// Seeds the choice of the faults' targets.
     pub fault_seed: u64,
+    /// Limits the log that each new validator preallocates.
+    pub max_log_bytes: u64,
     /// Serves the HTTP APIs over TLS, with the certificate that the generator derives from this seed.
     pub http_tls_seed: Option<u64>,
 }
@@ -98,6 +100,7 @@ impl ClusterOptions {
             base_port: None,
             faults: Vec::new(),
             fault_seed: 0,
+            max_log_bytes: 0,
             http_tls_seed: None,
         }
     }

@@ -11,19 +11,15 @@ mod connections;
 mod monitoring;
 mod threads;
 
-use std::{fs::File, num::NonZero, sync::Arc, thread, time::Instant};
+use std::{fs::File, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
-use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::{
     AdminServer, Readiness, init_logging, raise_open_file_limit, wait_for_shutdown,
 };
 
 use self::{connections::Connections, threads::Threads};
-use crate::{Config, Settings, Store, admin::LockedDisks};
-
-/// Beyond this many workers, the state machine's thread is the limit.
-const MAX_DEFAULT_WORKERS: usize = 8;
+use crate::{Config, Store, admin::LockedDisks};
 
 /// Runs the validator until SIGINT or SIGTERM.
 pub fn run(config: &Config) -> Result<()> {
@@ -31,7 +27,7 @@ pub fn run(config: &Config) -> Result<()> {
     raise_open_file_limit()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (network, key) = config.load_identity()?;
-    let settings = build_settings(config, &network, key)?;
+    let settings = config.build_settings(&network, key);
     let locked = LockedDisks::open(config)?;
     let readiness = Readiness::new();
     let _admin = runtime.block_on(AdminServer::start(&config.admin, readiness.clone()))?;
@@ -67,17 +63,4 @@ pub fn run(config: &Config) -> Result<()> {
         // The connections stay open for the replies to admitted requests.
         Ok(tokio::task::spawn_blocking(|| threads.stop()).await?)
     })
-}
-
-fn build_settings(config: &Config, network: &Network, key: SigningKey) -> Result<Settings> {
-    let mut settings = Settings::new(network, key);
-    let core_count = thread::available_parallelism()?.get().min(MAX_DEFAULT_WORKERS);
-    settings.worker_count = config.worker_threads.map_or(core_count, NonZero::get);
-    settings.min_free_bytes = config.min_free_bytes.unwrap_or(settings.min_free_bytes);
-    let interval =
-        config.snapshot_interval_bytes.map_or(settings.snapshot_interval_bytes, NonZero::get);
-    settings.snapshot_interval_bytes = interval;
-    // The log also grows while a snapshot is written.
-    settings.log.recycled_segment_limit = interval.div_ceil(settings.log.segment_size) * 2;
-    Ok(settings)
 }
