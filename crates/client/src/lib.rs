@@ -40,4 +40,5 @@ pub use pipeline::{ClientConfig, Pipeline, Route};
 pub use reply::{
     CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
 };
+pub use route::Verifier;
 pub use validator_connection::{ConnectionError, VALIDATOR_OPTIONS, ValidatorConnection};

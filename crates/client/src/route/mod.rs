@@ -7,6 +7,7 @@ mod verifier;
 
 pub use direct::DirectBackend;
 pub use gateways::GatewayBackend;
+pub use verifier::Verifier;
 
 use crate::{Completion, stream::TaggedOperation};
 

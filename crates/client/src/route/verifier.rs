@@ -17,6 +17,7 @@ use crate::{
 /// Remembered batch certificates: a minute of two gateways' batches, in 2 MB.
 const MAX_VERIFIED_CERTIFICATES: usize = 1 << 15;
 
+/// Verifies the votes of each batch once.
 pub struct Verifier {
     network: Arc<Network>,
     /// Hashes of batch ids with their valid votes, so that a resubmission needs no signature check.
@@ -26,6 +27,12 @@ pub struct Verifier {
 impl Verifier {
     pub fn new(network: Arc<Network>) -> Self {
         Self { network, verified_certificates: HashSet::default() }
+    }
+
+    /// Returns the transfer if `certificate` proves that it is final.
+    pub fn verify_certificate(&mut self, certificate: &Certificate) -> Option<CertifiedTransfer> {
+        let record = self.verify_record(certificate.to_record().ok()?)?;
+        Some(CertifiedTransfer::new(Arc::new(record), 0))
     }
 
     /// Returns the record if all of its transfers are certified.

@@ -13,7 +13,7 @@ use hyper::{
     header::{CONTENT_TYPE, HOST},
 };
 use hyper_util::rt::TokioIo;
-use quorumpay_client::{CertifiedTransfer, Completion, Failure, Operation, Outcome, Reply};
+use quorumpay_client::{Completion, Failure, Operation, Outcome, Reply, Verifier};
 use quorumpay_gateway::http::schema;
 use quorumpay_protocol::Network;
 use serde::Serialize;
@@ -40,6 +40,7 @@ struct Shared {
     network: Arc<Network>,
     urls: Vec<Uri>,
     tls: TlsConnector,
+    verifier: parking_lot::Mutex<Verifier>,
     /// The mutex is fair, so every connection is used.
     operations: Mutex<mpsc::UnboundedReceiver<(u64, Operation)>>,
     completions: mpsc::UnboundedSender<Vec<Completion>>,
@@ -59,7 +60,9 @@ impl HttpPool {
         let (completions, receiver) = mpsc::unbounded_channel();
         let tls = HttpIdentity::derive(plan.workload.seed)?.build_connector()?;
         let network = plan.network.clone();
-        let shared = Arc::new(Shared { network, urls, tls, operations: queue.into(), completions });
+        let (verifier, queue) = (Verifier::new(network.clone()).into(), queue.into());
+        let shared =
+            Arc::new(Shared { network, urls, tls, verifier, operations: queue, completions });
         for number in numbers {
             tokio::spawn(Connection { shared: shared.clone(), number, sender: None }.run());
         }
@@ -116,7 +119,7 @@ impl Connection {
         let response = sender.send_request(build_request(&self.shared.network, operation)?).await?;
         let (status, body) = (response.status(), response.collect().await?.to_bytes());
         self.sender = Some(sender);
-        parse_reply(&self.shared.network, operation, status, &body)
+        parse_reply(&self.shared, operation, status, &body)
     }
 
     async fn connect(&self) -> Result<SendRequest<String>> {
@@ -162,9 +165,9 @@ fn build_request(network: &Network, operation: &Operation) -> Result<Request<Str
     }
 }
 
-/// Verifies every vote of each certificate, as separate clients would.
+/// Fails if the reply has a certificate that does not verify.
 fn parse_reply(
-    network: &Network,
+    Shared { network, verifier, .. }: &Shared,
     operation: &Operation,
     status: StatusCode,
     body: &[u8],
@@ -172,7 +175,9 @@ fn parse_reply(
     Ok(match (operation, status) {
         (Operation::Submit { .. }, _) => {
             let outcome = serde_json::from_slice::<schema::TransferResult>(body)?.parse(network)?;
-            let verify = |certificate| CertifiedTransfer::verify(network, &certificate);
+            let verify = |certificate| {
+                verifier.lock().verify_certificate(&certificate).context("invalid certificate")
+            };
             Reply::Outcome(outcome).try_map_certificate(verify)?
         }
         (_, StatusCode::OK) => {

@@ -48,7 +48,7 @@ const RATE_PER_WORKER: f64 = 25_000.0;
 const RATE_PER_EQUIVOCATOR: f64 = 1_250.0;
 /// A balance read costs about this fraction of a transfer, because it is not signed.
 const READ_COST: f64 = 0.1;
-/// An HTTP request, with the verification of its own certificate, costs about this many transfers.
+/// An HTTP request, with its own TLS record, JSON and Merkle path, costs about this many transfers.
 const HTTP_COST: f64 = 8.0;
 
 /// Everything that the threads of one run share.
