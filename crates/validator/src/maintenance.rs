@@ -50,6 +50,15 @@ impl Maintenance {
         Ok(ignore_full_disk(self.allocator.prepare())?.unwrap_or(false))
     }
 
+    /// Prepares one whole segment, unless there is one or the disk is full. Without it, the first
+    /// segment of a new log grows with each commit, which is slower and fails on a full disk.
+    pub(crate) fn prepare_next_segment(&self) -> Result<(), StorageError> {
+        while self.allocator.get_prepared_count() == 0
+            && ignore_full_disk(self.allocator.prepare())? == Some(true)
+        {}
+        Ok(())
+    }
+
     /// Opens the snapshot's file. The caller then passes on each result of
     /// [`crate::Validator::continue_snapshot`], up to and including `None`.
     pub fn start_snapshot(&mut self, request: SnapshotRequest) -> Result<(), StorageError> {

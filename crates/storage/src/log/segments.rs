@@ -89,7 +89,8 @@ impl SegmentAllocator {
         Ok(self.0.disk.get_free_bytes()?.saturating_add(prepared_bytes))
     }
 
-    fn get_prepared_count(&self) -> u64 {
+    /// Returns the number of full-length segments after the active one.
+    pub fn get_prepared_count(&self) -> u64 {
         self.0.last_allocated.load(SeqCst).saturating_sub(self.0.active.load(SeqCst))
     }
 

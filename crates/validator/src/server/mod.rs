@@ -50,6 +50,7 @@ pub fn run(config: &Config) -> Result<()> {
         let (data, genesis) = (config.data_directory.display(), config.genesis.display());
         format!("cannot load the state from `genesis` {genesis} and `data_directory` {data}")
     })?;
+    opened.maintenance.prepare_next_segment()?;
     let status = opened.validator.get_status();
     tracing::info!(?status, duration = ?started_at.elapsed(), "loaded the state");
 
