@@ -40,3 +40,35 @@ impl Checkpoint {
         self.peer_cursors.get(usize::from(peer)).copied().unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::ChainHash;
+    use quorumpay_storage::OsDisk;
+
+    use super::*;
+
+    fn open_fixture() -> OsDisk {
+        OsDisk::open(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1")).unwrap()
+    }
+
+    fn build_checkpoint() -> Checkpoint {
+        let build_cursor = |byte: u8| ArchiveCursor {
+            record_count: 1000 * u64::from(byte),
+            chain: ChainHash([byte; 32]),
+        };
+        Checkpoint { own_cursor: build_cursor(9), peer_cursors: (0..4).map(build_cursor).collect() }
+    }
+
+    #[test]
+    fn checkpoint_of_format_version_1_loads() {
+        assert_eq!(Checkpoint::load(&open_fixture()), build_checkpoint());
+    }
+
+    #[test]
+    #[ignore = "replaces the committed fixture"]
+    fn write_fixture() {
+        build_checkpoint().save(&open_fixture()).unwrap();
+        checkpoint_of_format_version_1_loads();
+    }
+}

@@ -2,5 +2,6 @@
 
 mod admission;
 mod counterexamples;
+mod format;
 mod restart;
 mod support;

@@ -1,0 +1,154 @@
+//! The committed directories of a validator in format version 1, which every release must open.
+//!
+//! They hold two [`Round`]s: the first in the snapshot and the archives, the second in the log.
+
+use std::{fs, path::PathBuf};
+
+use quorumpay_protocol::{
+    AccountState, Amount, Announcement, EquivocationProof, Incarnation, Record, Signed,
+    SignedTransfer, ValidatorIndex,
+    message::{ReadRequest, Request, Response, SlotStatus, Status},
+    recovery::Phase,
+    testing::TestNetwork,
+};
+use quorumpay_storage::{Disk, MemoryDisk, OsDisk, read_file, replace_file};
+
+use crate::support::{BALANCE, Cluster, build_vote_request};
+
+const ACCOUNT_COUNT: usize = 8;
+const AMOUNT: u64 = 10;
+
+/// One item of each kind that a validator stores. Each has a sender of its own.
+struct Round {
+    /// Pays an account that the genesis lacks.
+    applied: Record,
+    /// Waits for `predecessor`.
+    deferred: Record,
+    predecessor: Record,
+    locked: SignedTransfer,
+    proof: EquivocationProof,
+    announcement: Announcement,
+}
+
+impl Round {
+    fn new(test: &TestNetwork, index: usize) -> Self {
+        let sign = |sender, sequence, amount| {
+            test.sign_transfer(4 * index + sender, sequence, &[(ACCOUNT_COUNT + index, amount)])
+        };
+        let (signer, key) = (ValidatorIndex(2 + index as u8), &test.validator_keys[2 + index]);
+        Self {
+            applied: test.certify_batch(&[sign(0, 0, AMOUNT)]),
+            deferred: test.certify_batch(&[sign(1, 1, AMOUNT)]),
+            predecessor: test.certify_batch(&[sign(1, 0, AMOUNT)]),
+            locked: sign(2, 0, AMOUNT),
+            proof: EquivocationProof([sign(3, 0, 1), sign(3, 0, 2)]),
+            announcement: Signed::sign(
+                test.network.get_committee(),
+                signer,
+                key,
+                &(),
+                Incarnation(1),
+            ),
+        }
+    }
+}
+
+/// Returns each disk of validator 0 with its directory in the fixture.
+fn list_disks(cluster: &Cluster) -> [(&MemoryDisk, PathBuf); 3] {
+    let fixture = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v1");
+    let node = &cluster.nodes[0];
+    [(&node.data, "data"), (&node.archive, "archive"), (&node.watermark, "keys")]
+        .map(|(disk, name)| (disk, fixture.join(name)))
+}
+
+fn copy_files(source: &dyn Disk, destination: &dyn Disk) {
+    for name in source.list_files().unwrap() {
+        replace_file(destination, &name, &read_file(source, &name).unwrap().unwrap()).unwrap();
+    }
+}
+
+fn read_accounts(cluster: &mut Cluster) -> Vec<(u64, u64, u64)> {
+    let addresses = (0..ACCOUNT_COUNT + 2).map(TestNetwork::derive_address).collect();
+    let request = Request::Read(ReadRequest { nonce: [0; 16], addresses });
+    let Response::Read(reply) = cluster.send_request(0, request) else { panic!("no read reply") };
+    let to_tuple = |AccountState { balance: Amount(units), next_sequence, credit_count }| {
+        (units, next_sequence, credit_count)
+    };
+    reply.body.accounts.into_iter().map(to_tuple).collect()
+}
+
+#[test]
+fn directories_of_format_version_1_open_with_their_whole_state() {
+    let mut cluster = Cluster::start(4, ACCOUNT_COUNT);
+    let rounds = [0, 1].map(|index| Round::new(&cluster.test, index));
+    for (disk, directory) in list_disks(&cluster) {
+        disk.wipe();
+        copy_files(&OsDisk::open(directory).unwrap(), disk);
+    }
+    assert!(cluster.nodes[0].data.list_files().unwrap().iter().any(|n| n.starts_with("snapshot.")));
+    cluster.restart_node(0);
+    let expected_status = Status {
+        phase: Phase::Checking,
+        incarnation: Incarnation(0),
+        is_disk_full: false,
+        account_count: ACCOUNT_COUNT as u64 + 2,
+        record_count: 2,
+        applied_count: 2,
+        deferred_count: 2,
+        lock_count: 2,
+        proof_count: 2,
+    };
+    assert_eq!(cluster.get_status(0), expected_status);
+    cluster.pass_start_up_check(0);
+
+    let (payer, unused, payee) = ((BALANCE - AMOUNT, 1, 0), (BALANCE, 0, 0), (AMOUNT, 0, 1));
+    let senders = [payer, unused, unused, unused];
+    assert_eq!(read_accounts(&mut cluster), [&senders[..], &senders, &[payee; 2]].concat());
+    let records = rounds.iter().map(|round| round.applied.encode()).collect();
+    assert_eq!(
+        cluster.send_request(0, Request::FetchRecords(vec![0, 1])),
+        Response::Records(records)
+    );
+
+    for Round { locked, proof, predecessor, .. } in &rounds {
+        let slots = [locked, &proof.0[0]].map(|signed| *signed.transfer.get_slot());
+        let expected = vec![
+            SlotStatus::Open { lock: Some(locked.clone().into()), proof: None },
+            SlotStatus::Open { lock: None, proof: Some(proof.clone().into()) },
+        ];
+        assert_eq!(
+            cluster.send_request(0, Request::QuerySlots(slots.into())),
+            Response::Slots(expected)
+        );
+        cluster.send_request(0, Request::Apply(vec![predecessor.encode()]));
+    }
+    let (released, payee) = ((BALANCE - 2 * AMOUNT, 2, 0), (3 * AMOUNT, 0, 3));
+    let senders = [payer, released, unused, unused];
+    assert_eq!(read_accounts(&mut cluster), [&senders[..], &senders, &[payee; 2]].concat());
+
+    let request = build_vote_request(vec![rounds[0].locked.clone()]);
+    let Response::Vote(reply) = cluster.send_request(0, request) else { panic!("no vote") };
+    assert_eq!(reply.announcements, rounds.map(|round| round.announcement));
+}
+
+#[test]
+#[ignore = "replaces the committed fixture"]
+fn write_fixture() {
+    let mut cluster = Cluster::start(4, ACCOUNT_COUNT);
+    for (index, snapshot_interval_bytes) in [1, u64::MAX].into_iter().enumerate() {
+        cluster.nodes[0].settings.snapshot_interval_bytes = snapshot_interval_bytes;
+        cluster.restart_node(0);
+        cluster.pass_start_up_check(0);
+        let round = Round::new(&cluster.test, index);
+        cluster.collect_votes(&[0], &round.locked);
+        cluster.submit_proof(0, round.proof.0);
+        cluster
+            .send_request(0, Request::Apply(vec![round.applied.encode(), round.deferred.encode()]));
+        cluster.send_request(0, Request::Announce(vec![round.announcement]));
+    }
+    for (disk, directory) in list_disks(&cluster) {
+        fs::remove_dir_all(&directory).ok();
+        copy_files(disk, &OsDisk::open(directory).unwrap());
+    }
+    directories_of_format_version_1_open_with_their_whole_state();
+}
