@@ -92,6 +92,8 @@ impl Follower {
     /// Follows the source through all of its failures. Returns only when the store fails.
     pub async fn run(mut self) -> StoreError {
         let (clock, mut backoff, source) = (Clock::new(), FAULT_BACKOFF, self.validator);
+        let error_counter =
+            counter!("quorumpay_indexer_source_errors_total", "source" => source.to_string());
         loop {
             let connect = ValidatorConnection::connect(&self.sources.network, source, None);
             let Ok(Ok(connection)) = timeout(REQUEST_TIMEOUT, connect).await else {
@@ -104,8 +106,7 @@ impl Follower {
                 return error;
             }
             tracing::warn!(%source, %error, "source failed");
-            counter!("quorumpay_indexer_source_errors_total", "source" => source.to_string())
-                .increment(1);
+            error_counter.increment(1);
             self.sources.update_readiness(source, false);
             backoff.record_failure(clock.now());
             sleep_until(clock.to_instant(backoff.get_end_time())).await;

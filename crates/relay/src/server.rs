@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, NetworkError, ValidatorIndex, codec, limits::MAX_FRAME_BYTES,
+    Committee, Network, NetworkError, ValidatorIndex, codec, limits::MAX_FRAME_BYTES,
     message::VALIDATOR_PROTOCOL,
 };
 use quorumpay_service::{
@@ -64,7 +64,6 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
     let network = Arc::new(Network::load(&config.network)?);
     let key = load_key_file(&config.key)?;
     let peers = list_peers(&network, &config)?;
-    let validator_count = peers.len();
     let directory = &config.state_directory;
     let disk = OsDisk::open(directory)
         .map_err(|error| ServerError::StateDirectory { path: directory.clone(), error })?;
@@ -73,7 +72,7 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
     let (links, mut events) = Links::start(peers, Some(&key), LINK_OPTIONS);
     let checkpoint = Checkpoint::load(&disk);
     let mut relay =
-        Relay::new(network, Options::new(config.validator, rand::random()), &checkpoint);
+        Relay::new(network.clone(), Options::new(config.validator, rand::random()), &checkpoint);
     let (checkpoint_sender, checkpoints) = watch::channel(checkpoint);
     let checkpoint_task = tokio::spawn(save_checkpoints(Arc::new(disk), checkpoints));
     let clock = Clock::new();
@@ -99,7 +98,7 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
         if now >= report_time {
             report_time = now + REPORT_INTERVAL;
             relay.get_statistics().export_metrics();
-            export_connected_count(&links, validator_count);
+            export_quorum_margin(&links, network.get_committee());
         }
         if now >= checkpoint_time {
             checkpoint_time = now + CHECKPOINT_INTERVAL;
@@ -139,9 +138,10 @@ fn update_readiness(readiness: &Readiness, relay: &Relay, link_error: Option<Tra
     }
 }
 
-fn export_connected_count(links: &Links, validator_count: usize) {
-    let connected = (0..validator_count).filter_map(|index| links.get_sender(index));
-    metrics::gauge!("quorumpay_relay_connected_validators").set(connected.count() as f64);
+fn export_quorum_margin(links: &Links, committee: &Committee) {
+    let connected = committee.iter_indexes().filter_map(|index| links.get_sender(index.into()));
+    let margin = connected.count() as f64 - committee.get_quorum() as f64;
+    metrics::gauge!("quorumpay_relay_quorum_margin").set(margin);
 }
 
 fn list_peers(network: &Network, config: &Config) -> Result<Vec<Peer>, ServerError> {

@@ -8,6 +8,7 @@ mod genesis;
 mod guides;
 mod indexer;
 mod network;
+mod operations;
 mod outages;
 mod payroll;
 mod shell;

@@ -13,7 +13,7 @@ use tokio::{
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the body of `path`. Any status but 200 is an error, whose message is the body.
-pub(super) async fn fetch_page(address: SocketAddr, path: &str) -> Result<String> {
+pub async fn fetch_page(address: SocketAddr, path: &str) -> Result<String> {
     let mut response = String::new();
     let exchange = async {
         let mut socket = TcpStream::connect(address).await?;
@@ -27,7 +27,7 @@ pub(super) async fn fetch_page(address: SocketAddr, path: &str) -> Result<String
 }
 
 /// Returns the sum of the metric `name` over all of its labels, from the Prometheus text format.
-pub(super) fn sum_metric(page: &str, name: &str) -> f64 {
+pub fn sum_metric(page: &str, name: &str) -> f64 {
     let samples = page.lines().filter_map(|line| line.strip_prefix(name));
     let samples = samples.filter(|rest| rest.starts_with([' ', '{']));
     samples.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()

@@ -28,14 +28,15 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{layout::Layout, links::Links};
 pub use self::{
+    admin::{fetch_page, sum_metric},
     links::Impairment,
     parent::{bind_to_parent, spawn_child},
     ports::Ports,
     process::Process,
     usage::Usage,
 };
+use self::{layout::Layout, links::Links};
 use crate::{
     deployment::{KeySource, create_directory},
     faults::assign_targets,

@@ -1,0 +1,73 @@
+//! The metrics that deploy/ and the docs name, against those that running processes export.
+
+use std::collections::BTreeSet;
+
+use super::{
+    deployment::{Deployment, ROLES},
+    payments::Payments,
+    read_repository_file,
+};
+
+/// Returns the metrics that `text` names in full, with each histogram series as its histogram.
+fn find_full_names(text: &str) -> BTreeSet<String> {
+    let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
+    let is_metric = |word: &&str| {
+        ROLES.iter().any(|role| word.starts_with(&format!("quorumpay_{role}_")))
+            && !word.ends_with('_')
+    };
+    words.filter(is_metric).map(|word| word.trim_end_matches("_bucket").into()).collect()
+}
+
+/// Returns the metrics in the first column of the table that follows the role's prefix in `page`.
+fn find_table_names(page: &str, role: &str) -> BTreeSet<String> {
+    let (prefix, text) = (format!("quorumpay_{role}_"), read_repository_file(page));
+    let lines = text.split_once(&format!("starts with `{prefix}`")).unwrap().1.lines();
+    let rows =
+        lines.skip_while(|line| !line.starts_with('|')).map_while(|row| row.split('|').nth(1));
+    let names = rows.flat_map(|cell| cell.split('`').skip(1).step_by(2));
+    names.map(|name| format!("{prefix}{}", name.split('{').next().unwrap())).collect()
+}
+
+#[tokio::test]
+async fn every_named_metric_is_exported_and_every_exported_one_is_documented() {
+    let mut deployment = Deployment::install().start().await;
+    deployment.start_process(0, "indexer");
+    Payments::start(&deployment).finish(&deployment).await;
+    deployment.wait_for_metric(0, "indexer", "commit_seconds_count", |count| count > 0.0).await;
+    let mut exported = BTreeSet::new();
+    for role in ROLES {
+        assert_eq!(deployment.fetch_page(0, role, "/health").await.unwrap(), "ok\n");
+        let page = deployment.fetch_page(0, role, "/metrics").await.unwrap();
+        let names = page.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next());
+        exported.extend(names.map(String::from));
+    }
+
+    let mut documented = find_table_names("docs/operations.md", "validator");
+    documented.extend(find_table_names("docs/operations.md", "relay"));
+    documented.extend(find_table_names("docs/gateway.md", "gateway"));
+    documented.extend(find_full_names(&read_repository_file("docs/indexer.md")));
+    let undocumented = exported.difference(&documented);
+    // docs/http-api.md has the gateway's HTTP metrics.
+    let undocumented = Vec::from_iter(undocumented.filter(|name| !name.contains("_http_")));
+    assert!(undocumented.is_empty(), "the docs lack {undocumented:?}");
+
+    let paths =
+        ["deploy/prometheus/alerts.yml", "deploy/grafana/dashboard.json", "docs/runbook.md"];
+    let files = paths.map(|path| (path, find_full_names(&read_repository_file(path))));
+    for (source, names) in files.into_iter().chain([("a table of metrics", documented)]) {
+        assert!(!names.is_empty(), "{source} names no metric");
+        let missing = Vec::from_iter(names.difference(&exported));
+        assert!(missing.is_empty(), "{source} names {missing:?}, which no process exports");
+    }
+}
+
+#[test]
+fn runbook_has_every_alert() {
+    let [alerts, runbook] =
+        ["deploy/prometheus/alerts.yml", "docs/runbook.md"].map(read_repository_file);
+    let names = Vec::from_iter(alerts.lines().filter_map(|line| line.split("- alert: ").nth(1)));
+    assert!(!names.is_empty());
+    for name in names {
+        assert!(runbook.contains(&format!("`{name}`")), "the runbook lacks {name}");
+    }
+}

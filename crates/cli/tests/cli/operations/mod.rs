@@ -1,0 +1,11 @@
+//! Tests of deploy/, docs/operations.md and docs/runbook.md.
+
+mod configuration;
+mod deployment;
+mod metrics;
+mod payments;
+mod runbook;
+
+fn read_repository_file(path: &str) -> String {
+    std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}

@@ -1,0 +1,13 @@
+# From the repository's root: docker build --file deploy/Dockerfile --tag quorumpay .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN cargo build --release --locked --package quorumpay
+
+FROM debian:bookworm-slim
+COPY --from=build /source/target/release/quorumpay /usr/local/bin/quorumpay
+# The mounted key and state directories must belong to this user.
+USER 10001:10001
+WORKDIR /etc/quorumpay
+ENTRYPOINT ["quorumpay"]
+CMD ["--help"]

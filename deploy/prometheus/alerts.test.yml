@@ -1,0 +1,249 @@
+# Each alert fires for the instance "bad", not before its time, and never for "good".
+rule_files:
+  - alerts.yml
+
+tests:
+  - interval: 1m
+    input_series:
+      - series: up{instance="bad",job="quorumpay-relay"}
+        values: 1x4 0x10
+      - series: up{instance="good",job="quorumpay-relay"}
+        values: 1x4 0 1x10
+    alert_rule_test:
+      - {alertname: QuorumPayProcessDown, eval_time: 5m}
+      - alertname: QuorumPayProcessDown
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical, job: quorumpay-relay}
+            exp_annotations:
+              summary: The process does not answer scrapes.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_active{instance="bad"}
+        values: 0x20
+      - series: quorumpay_validator_active{instance="good"}
+        values: 0 0 1x20
+    alert_rule_test:
+      - {alertname: QuorumPayValidatorNotActive, eval_time: 4m}
+      - alertname: QuorumPayValidatorNotActive
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: The validator is checking or recovering, and counts as faulty.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_incarnation{instance="bad"}
+        values: 0x4 1x20
+      - series: quorumpay_validator_incarnation{instance="good"}
+        values: 2x25
+    alert_rule_test:
+      - {alertname: QuorumPayValidatorRecovered, eval_time: 4m}
+      - alertname: QuorumPayValidatorRecovered
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The validator found an old or empty disk, or a second copy of itself.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_disk_full{instance="bad"}
+        values: 0x4 1x5
+      - series: quorumpay_validator_disk_full{instance="good"}
+        values: 0x10
+    alert_rule_test:
+      - {alertname: QuorumPayDiskFull, eval_time: 4m}
+      - alertname: QuorumPayDiskFull
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: The validator does not vote, because a disk has less than min_free_bytes free.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_disk_headroom_bytes{instance="bad"}
+        values: 100000000000-100000000x60
+      - series: quorumpay_validator_disk_headroom_bytes{instance="good"}
+        values: 100000000000-10000000x60
+    alert_rule_test:
+      - {alertname: QuorumPayDiskFillsSoon, eval_time: 20m}
+      - alertname: QuorumPayDiskFillsSoon
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: At the present rate, a disk is full within a day.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_commit_seconds_bucket{instance="bad",le="0.005"}
+        values: 0+90x60
+      - series: quorumpay_validator_commit_seconds_bucket{instance="bad",le="0.05"}
+        values: 0+100x60
+      - series: quorumpay_validator_commit_seconds_bucket{instance="bad",le="+Inf"}
+        values: 0+100x60
+      - series: quorumpay_validator_commit_seconds_bucket{instance="good",le="0.005"}
+        values: 0+100x60
+      - series: quorumpay_validator_commit_seconds_bucket{instance="good",le="0.05"}
+        values: 0+100x60
+      - series: quorumpay_validator_commit_seconds_bucket{instance="good",le="+Inf"}
+        values: 0+100x60
+    alert_rule_test:
+      - {alertname: QuorumPaySlowCommits, eval_time: 5m}
+      - alertname: QuorumPaySlowCommits
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The p99 of a commit, with its two fdatasync calls, is above 10 ms.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_archive_read_errors_total{instance="bad"}
+        values: 0x4 1x20
+      - series: quorumpay_validator_archive_read_errors_total{instance="good"}
+        values: 0x25
+    alert_rule_test:
+      - {alertname: QuorumPayArchiveUnreadable, eval_time: 4m}
+      - alertname: QuorumPayArchiveUnreadable
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: An archive entry is corrupt or unreadable.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_rejected_requests_total{instance="bad",reason="overloaded"}
+        values: 0+600x30
+      - series: quorumpay_validator_rejected_requests_total{instance="good",reason="not_active"}
+        values: 0+600x30
+    alert_rule_test:
+      - {alertname: QuorumPayValidatorShedsLoad, eval_time: 5m}
+      - alertname: QuorumPayValidatorShedsLoad
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning, reason: overloaded}
+            exp_annotations:
+              summary: The validator rejects requests as overloaded.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_deferred_transfers{instance="bad"}
+        values: 7x20
+      - series: quorumpay_validator_deferred_transfers{instance="good"}
+        values: 7 7 0 7 7 0 7 7 0 7 7 0
+    alert_rule_test:
+      - {alertname: QuorumPayTransfersStayDeferred, eval_time: 4m}
+      - alertname: QuorumPayTransfersStayDeferred
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: Certified transfers wait for earlier certificates that the relay does not deliver.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_locks{instance="bad"}
+        values: 200000x30
+      - series: quorumpay_validator_locks{instance="good"}
+        values: 4000x30
+    alert_rule_test:
+      - {alertname: QuorumPayLocksAccumulate, eval_time: 5m}
+      - alertname: QuorumPayLocksAccumulate
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: Over 100,000 slots have a vote and no certificate.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_relay_lag_records{instance="bad"}
+        values: 50000x20
+      - series: quorumpay_relay_lag_records{instance="good"}
+        values: 50000 50000 300x20
+    alert_rule_test:
+      - {alertname: QuorumPayValidatorLags, eval_time: 4m}
+      - alertname: QuorumPayValidatorLags
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The validator is over 10,000 records behind the other validators.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_gateway_quorum_margin{instance="bad"}
+        values: 0x10
+      - series: quorumpay_relay_quorum_margin{instance="good"}
+        values: 0 13x10
+    alert_rule_test:
+      - {alertname: QuorumPayQuorumMarginLow, eval_time: 1m}
+      - alertname: QuorumPayQuorumMarginLow
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: One more validator failure stops or slows payments. Postpone maintenance.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_relay_quorum_margin{instance="bad"}
+        values: 1 1 -1x10
+      - series: quorumpay_gateway_quorum_margin{instance="good"}
+        values: 0x12
+    alert_rule_test:
+      - {alertname: QuorumPayQuorumLost, eval_time: 2m}
+      - alertname: QuorumPayQuorumLost
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: Fewer than a quorum of validators are reachable and healthy.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_gateway_finality_seconds_bucket{instance="bad",le="0.25"}
+        values: 0+90x60
+      - series: quorumpay_gateway_finality_seconds_bucket{instance="bad",le="1"}
+        values: 0+100x60
+      - series: quorumpay_gateway_finality_seconds_bucket{instance="bad",le="+Inf"}
+        values: 0+100x60
+      - series: quorumpay_gateway_finality_seconds_bucket{instance="good",le="0.25"}
+        values: 0+100x60
+      - series: quorumpay_gateway_finality_seconds_bucket{instance="good",le="1"}
+        values: 0+100x60
+      - series: quorumpay_gateway_finality_seconds_bucket{instance="good",le="+Inf"}
+        values: 0+100x60
+    alert_rule_test:
+      - {alertname: QuorumPaySlowFinality, eval_time: 4m}
+      - alertname: QuorumPaySlowFinality
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The p99 time to finality is above 500 ms.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_gateway_replies_total{instance="bad",result="overloaded"}
+        values: 0+100x30
+      - series: quorumpay_gateway_replies_total{instance="good",result="overloaded"}
+        values: 0+1x30
+      - series: quorumpay_gateway_replies_total{instance="bad",result="final"}
+        values: 0+1000x30
+      - series: quorumpay_gateway_replies_total{instance="good",result="final"}
+        values: 0+1000x30
+    alert_rule_test:
+      - {alertname: QuorumPayGatewayShedsLoad, eval_time: 4m}
+      - alertname: QuorumPayGatewayShedsLoad
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The gateway sheds over 1% of its operations.

@@ -1,0 +1,107 @@
+# docs/runbook.md says what to do about each alert.
+groups:
+  - name: quorumpay
+    rules:
+      - alert: QuorumPayProcessDown
+        expr: up{job=~"quorumpay-.+"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The process does not answer scrapes.
+
+      - alert: QuorumPayValidatorNotActive
+        expr: quorumpay_validator_active == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The validator is checking or recovering, and counts as faulty.
+
+      - alert: QuorumPayValidatorRecovered
+        expr: delta(quorumpay_validator_incarnation[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The validator found an old or empty disk, or a second copy of itself.
+
+      - alert: QuorumPayDiskFull
+        expr: quorumpay_validator_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The validator does not vote, because a disk has less than min_free_bytes free.
+
+      - alert: QuorumPayDiskFillsSoon
+        expr: predict_linear(quorumpay_validator_disk_headroom_bytes[6h], 24 * 3600) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: At the present rate, a disk is full within a day.
+
+      - alert: QuorumPaySlowCommits
+        expr: histogram_quantile(0.99, rate(quorumpay_validator_commit_seconds_bucket[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of a commit, with its two fdatasync calls, is above 10 ms.
+
+      - alert: QuorumPayArchiveUnreadable
+        expr: increase(quorumpay_validator_archive_read_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: An archive entry is corrupt or unreadable.
+
+      - alert: QuorumPayValidatorShedsLoad
+        expr: rate(quorumpay_validator_rejected_requests_total{reason="overloaded"}[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The validator rejects requests as overloaded.
+
+      - alert: QuorumPayTransfersStayDeferred
+        expr: min_over_time(quorumpay_validator_deferred_transfers[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Certified transfers wait for earlier certificates that the relay does not deliver.
+
+      - alert: QuorumPayLocksAccumulate
+        expr: min_over_time(quorumpay_validator_locks[10m]) > 100000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 100,000 slots have a vote and no certificate.
+
+      - alert: QuorumPayValidatorLags
+        expr: quorumpay_relay_lag_records > 10000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The validator is over 10,000 records behind the other validators.
+
+      - alert: QuorumPayQuorumMarginLow
+        expr: quorumpay_relay_quorum_margin == 0 or quorumpay_gateway_quorum_margin == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: One more validator failure stops or slows payments. Postpone maintenance.
+
+      - alert: QuorumPayQuorumLost
+        expr: quorumpay_relay_quorum_margin < 0 or quorumpay_gateway_quorum_margin < 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Fewer than a quorum of validators are reachable and healthy.
+
+      - alert: QuorumPaySlowFinality
+        expr: histogram_quantile(0.99, rate(quorumpay_gateway_finality_seconds_bucket[5m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 time to finality is above 500 ms.
+
+      - alert: QuorumPayGatewayShedsLoad
+        expr: >-
+          sum without (result) (rate(quorumpay_gateway_replies_total{result="overloaded"}[5m]))
+          / sum without (result) (rate(quorumpay_gateway_replies_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The gateway sheds over 1% of its operations.
