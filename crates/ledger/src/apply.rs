@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    BatchId, BatchTree, HashedRecord, IndexSet, Record, Slot, Vote, codec,
+    BatchId, BatchTree, HashedRecord, IndexSet, Record, Slot, Transfer, Vote, codec,
     message::{ApplyResult, RefusalReason},
 };
 
@@ -21,6 +21,9 @@ use crate::{
 /// A missed batch blocks less than one transfer of a later batch on average. More than this many in
 /// a sample show a long gap, across which partial application would split every batch.
 const MAX_BLOCKED_SAMPLES: usize = 8;
+/// A record that is partly deferred is archived in parts, which all other relays fetch as duplicates.
+/// A missed batch splits about three records until the relay supplies it, so more show a long gap.
+const MAX_SPLIT_RECORDS: usize = 32;
 const SAMPLE_LENGTH: usize = 2 * PREFETCH_GROUP_LENGTH;
 
 /// Where a record comes from.
@@ -73,7 +76,7 @@ impl Ledger {
         let blocked = self.apply_step(tree, votes, leaves, &mut released);
         let mut is_kept = true;
         let new: Vec<Leaf> =
-            blocked.iter().filter(|leaf| !self.is_deferred(leaf)).copied().collect();
+            blocked.iter().filter(|leaf| !self.is_deferred(&leaf.1)).copied().collect();
         if !new.is_empty() {
             is_kept = self.defer_leaves(tree, votes, &new);
             // A later transfer of this record may have funded an earlier one.
@@ -95,22 +98,38 @@ impl Ledger {
     /// Returns whether a live record is left to catch-up. After one such record, nothing more is
     /// deferred until catch-up has emptied the deferred set.
     fn decide_to_decline(&mut self, leaves: &[Leaf]) -> bool {
-        let is_new = |leaf: &&Leaf| self.is_blocked(leaf) && !self.is_deferred(leaf);
-        let sample = leaves.iter().take(SAMPLE_LENGTH);
-        self.accounts.prefetch(sample.clone().filter_map(|(_, resolved)| resolved.sender));
-        let blocked_count = sample.filter(is_new).count();
+        let sample = leaves.iter().take(SAMPLE_LENGTH).map(|(_, resolved)| resolved);
+        let blocked_count = self.count_blocked(sample);
         self.is_far_behind = blocked_count > MAX_BLOCKED_SAMPLES
+            || self.deferred.get_partial_count() >= MAX_SPLIT_RECORDS
             || self.deferred.is_full()
             || (self.is_far_behind && !self.deferred.is_empty());
         self.is_far_behind && blocked_count > 0
     }
 
-    #[inline]
-    fn is_blocked(&self, (_, resolved): &Leaf) -> bool {
-        self.check_debit(resolved).is_err_and(|reason| reason != RefusalReason::Applied)
+    /// Returns whether the ledger is so far behind that it would decline a live record with
+    /// `transfers`. The caller then need not verify that record.
+    pub fn is_far_behind<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> bool {
+        self.is_far_behind && {
+            let sample: Vec<_> = transfers.take(SAMPLE_LENGTH).collect();
+            let resolution = Resolution::new(&self.accounts, sample.iter().copied());
+            self.count_blocked(resolution.attach(sample).iter()) > MAX_BLOCKED_SAMPLES
+        }
     }
 
-    fn is_deferred(&self, (_, resolved): &Leaf) -> bool {
+    /// Counts the transfers that wait for others and are not deferred yet.
+    fn count_blocked<'a>(
+        &self,
+        sample: impl Iterator<Item = &'a ResolvedTransfer<'a>> + Clone,
+    ) -> usize {
+        self.accounts.prefetch(sample.clone().filter_map(|resolved| resolved.sender));
+        let is_blocked = |resolved: &&ResolvedTransfer| {
+            self.check_debit(resolved).is_err_and(|reason| reason != RefusalReason::Applied)
+        };
+        sample.filter(is_blocked).filter(|resolved| !self.is_deferred(resolved)).count()
+    }
+
+    fn is_deferred(&self, resolved: &ResolvedTransfer) -> bool {
         self.deferred.find(resolved.transfer.get_slot()).is_some()
     }
 

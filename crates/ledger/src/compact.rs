@@ -5,6 +5,8 @@
 //! account  = varint(index + 1) | 0x00 address      an address only if the account was unknown
 //! ```
 
+use std::io;
+
 use borsh::BorshDeserialize;
 use quorumpay_protocol::{
     Address, Amount, Memo, Output, Outputs, Slot, Transfer,
@@ -14,8 +16,11 @@ use quorumpay_protocol::{
 use crate::{
     LoadError,
     resolve::{Resolution, ResolvedTransfer},
-    table::{Account, AccountIndex, AccountTable},
+    table::{AccountIndex, AccountTable, PREFETCH_GROUP_LENGTH},
 };
+
+/// A little below the size of a payment between two accounts of a large table.
+const TYPICAL_TRANSFER_BYTES: usize = 12;
 
 fn push_varint(value: u64, bytes: &mut Vec<u8>) {
     write_varint(&value, bytes).expect("writing to a vector cannot fail");
@@ -42,47 +47,47 @@ pub(crate) fn push_transfer(resolved: &ResolvedTransfer, bytes: &mut Vec<u8>) {
 /// Decodes transfers up to the end of `bytes`, and restores their addresses from `table`.
 pub(crate) fn expand_transfers(
     table: &AccountTable,
-    bytes: &[u8],
+    mut bytes: &[u8],
 ) -> Result<(Vec<Transfer>, Resolution), LoadError> {
-    // The first pass only collects the indexes, so that their cache misses can overlap.
-    let mut resolution = Resolution::default();
-    let transfer_count = decode_transfers(bytes, table.len(), drop, |account| {
-        resolution.0.push(account);
-        Address([0; 32])
-    })?;
-    let mut addresses = table.read_many(&resolution.0, Account::get_address).into_iter();
-    let mut transfers = Vec::with_capacity(transfer_count);
-    let get_address = |_| addresses.next().flatten().unwrap_or(Address([0; 32]));
-    decode_transfers(bytes, table.len(), |transfer| transfers.push(transfer), get_address)?;
-    Ok((transfers, resolution))
+    let mut transfers = Vec::with_capacity(bytes.len() / TYPICAL_TRANSFER_BYTES);
+    let mut accounts = Vec::with_capacity(2 * transfers.capacity());
+    while !bytes.is_empty() {
+        transfers.push(read_transfer(&mut bytes, table.len(), &mut accounts)?);
+    }
+    // The addresses are read in a pass of their own, so that their cache misses overlap.
+    let mut addresses = transfers.iter_mut().flat_map(Transfer::iter_addresses_mut);
+    for group in accounts.chunks(PREFETCH_GROUP_LENGTH) {
+        table.prefetch(group.iter().flatten().copied());
+        for (account, address) in group.iter().zip(&mut addresses) {
+            *address = account.map_or(*address, |account| table[account].get_address());
+        }
+    }
+    drop(addresses);
+    Ok((transfers, Resolution(accounts)))
 }
 
-/// Passes each transfer to `consume` and each account to `get_address`, and returns the count.
-fn decode_transfers(
-    mut bytes: &[u8],
+/// Reads a transfer and appends its accounts to `accounts`. An account's address is left zero.
+#[inline]
+fn read_transfer(
+    bytes: &mut &[u8],
     account_count: u32,
-    mut consume: impl FnMut(Transfer),
-    mut get_address: impl FnMut(Option<AccountIndex>) -> Address,
-) -> std::io::Result<usize> {
-    let mut read_address = |bytes: &mut &[u8]| match read_varint::<u32>(bytes)? {
-        0 => {
-            get_address(None);
-            Address::deserialize(bytes)
+    accounts: &mut Vec<Option<AccountIndex>>,
+) -> io::Result<Transfer> {
+    let mut read_address = |bytes: &mut &[u8]| {
+        let account = read_varint::<u32>(bytes)?.checked_sub(1);
+        accounts.push(account.map(AccountIndex));
+        match account {
+            None => Address::deserialize(bytes),
+            Some(index) if index < account_count => Ok(Address([0; 32])),
+            Some(index) => Err(reject(format!("account index {index} is not in the table"))),
         }
-        number if number <= account_count => Ok(get_address(Some(AccountIndex(number - 1)))),
-        number => Err(reject(format!("account index {} is not in the table", number - 1))),
     };
-    let mut count = 0;
-    while !bytes.is_empty() {
-        let slot = Slot { sender: read_address(&mut bytes)?, sequence: read_varint(&mut bytes)? };
-        let mut outputs = Outputs::new();
-        for _ in 0..read_varint::<u16>(&mut bytes)? {
-            let recipient = read_address(&mut bytes)?;
-            let (amount, memo) = <(Amount, Memo)>::deserialize(&mut bytes)?;
-            outputs.push(Output { recipient, amount, memo });
-        }
-        consume(Transfer::new(slot, outputs).map_err(reject)?);
-        count += 1;
+    let slot = Slot { sender: read_address(bytes)?, sequence: read_varint(bytes)? };
+    let mut outputs = Outputs::new();
+    for _ in 0..read_varint::<u16>(bytes)? {
+        let recipient = read_address(bytes)?;
+        let (amount, memo) = <(Amount, Memo)>::deserialize(bytes)?;
+        outputs.push(Output { recipient, amount, memo });
     }
-    Ok(count)
+    Transfer::new(slot, outputs).map_err(reject)
 }

@@ -23,6 +23,7 @@ pub(crate) struct DeferredSet {
     slots: foldhash::HashMap<Slot, DeferredPosition>,
     records: BTreeMap<RecordId, DeferredRecord>,
     cost: usize,
+    partial_count: usize,
 }
 
 fn compute_cost(record: &Record) -> usize {
@@ -38,6 +39,11 @@ impl DeferredSet {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.slots.is_empty()
+    }
+
+    /// Returns the number of records that hold only part of their batch.
+    pub fn get_partial_count(&self) -> usize {
+        self.partial_count
     }
 
     pub fn is_full(&self) -> bool {
@@ -67,6 +73,7 @@ impl DeferredSet {
         let pending_count = self.slots.len() - previous_length;
         if pending_count > 0 {
             self.cost += compute_cost(&record.record);
+            self.partial_count += usize::from(!record.record.cover.is_empty());
             self.records.insert(id, DeferredRecord { record: Arc::new(record), pending_count });
         }
     }
@@ -78,6 +85,7 @@ impl DeferredSet {
         deferred.pending_count -= 1;
         if deferred.pending_count == 0 {
             self.cost -= compute_cost(&deferred.record.record);
+            self.partial_count -= usize::from(!deferred.record.record.cover.is_empty());
             self.records.remove(&id);
         }
     }

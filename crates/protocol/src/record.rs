@@ -9,7 +9,8 @@ use crate::{
     RecordId, Transfer, TransferId, Vote,
     batch::check_batch_size,
     codec::{self, DecodeError, read_list, read_validator_list},
-    compute_transfer_ids, verify_votes,
+    compute_transfer_ids, get_certified_indexes, verify_votes,
+    vote::prepare_votes,
 };
 
 /// The transfers at `indexes` of a batch, the hashes that cover its other leaves, and its votes.
@@ -50,6 +51,30 @@ impl Record {
         Ok(hashed)
     }
 
+    /// Does what [`Self::verify`] does for each record, and returns `None` for an absent or invalid
+    /// one. All votes share one batch verification, which costs less than half as much per record.
+    pub fn verify_all(
+        records: impl IntoIterator<Item = Option<Self>>,
+        network: &Network,
+    ) -> Vec<Option<HashedRecord>> {
+        let committee = network.get_committee();
+        let (mut signatures, mut owners) = (Vec::new(), Vec::new());
+        let prepare_record = |(position, record): (usize, Option<Self>)| {
+            let hashed = record?.compute_hashes(network.get_id()).ok()?;
+            let Self { leaf_count, indexes, votes, .. } = &hashed.record;
+            check_accepted(indexes, &get_certified_indexes(committee, *leaf_count, votes)).ok()?;
+            let batch_id = hashed.tree.get_batch_id();
+            signatures.extend(prepare_votes(committee, &batch_id, *leaf_count, votes).ok()?);
+            owners.resize(signatures.len(), position);
+            Some(hashed)
+        };
+        let mut records: Vec<_> = records.into_iter().enumerate().map(prepare_record).collect();
+        for invalid in committee.get_prepared_keys().find_invalid(&signatures) {
+            records[owners[invalid]] = None;
+        }
+        records
+    }
+
     pub fn encode(&self) -> EncodedRecord {
         EncodedRecord(codec::encode(self))
     }
@@ -65,10 +90,14 @@ impl BatchTree {
     ) -> Result<(), CertificateError> {
         let certified =
             verify_votes(committee, &self.get_batch_id(), self.get_leaf_count(), votes)?;
-        match indexes.iter().find(|index| !certified.contains(*index)) {
-            Some(index) => Err(CertificateError::NotAccepted { index }),
-            None => Ok(()),
-        }
+        check_accepted(indexes, &certified)
+    }
+}
+
+fn check_accepted(indexes: &IndexSet, certified: &IndexSet) -> Result<(), CertificateError> {
+    match indexes.iter().find(|index| !certified.contains(*index)) {
+        Some(index) => Err(CertificateError::NotAccepted { index }),
+        None => Ok(()),
     }
 }
 

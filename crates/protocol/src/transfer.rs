@@ -132,6 +132,12 @@ impl Transfer {
         &self.outputs
     }
 
+    /// Iterates over the sender and then each recipient, for a decoder that fills them in later.
+    pub fn iter_addresses_mut(&mut self) -> impl Iterator<Item = &mut Address> {
+        let recipients = self.outputs.iter_mut().map(|output| &mut output.recipient);
+        std::iter::once(&mut self.slot.sender).chain(recipients)
+    }
+
     /// Returns the sum of the outputs, which is the debit.
     pub fn get_total(&self) -> Amount {
         self.total

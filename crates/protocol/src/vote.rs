@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_crypto::PreparedSignature;
 
 use crate::{
     BatchId, CertificateError, Committee, Domain, Incarnation, IndexSet, Signed, Statement, View,
@@ -57,6 +58,20 @@ pub fn verify_votes(
     leaf_count: u16,
     votes: &[Vote],
 ) -> Result<IndexSet, CertificateError> {
+    let signatures = prepare_votes(committee, batch_id, leaf_count, votes)?;
+    if !committee.get_prepared_keys().verify_batch(&signatures) {
+        return Err(CertificateError::InvalidSignature);
+    }
+    Ok(get_certified_indexes(committee, leaf_count, votes))
+}
+
+/// Checks every rule for the votes of a certificate except their signatures, which it returns.
+pub(crate) fn prepare_votes(
+    committee: &Committee,
+    batch_id: &BatchId,
+    leaf_count: u16,
+    votes: &[Vote],
+) -> Result<Vec<PreparedSignature>, CertificateError> {
     let quorum = committee.get_quorum();
     if votes.len() < quorum {
         return Err(CertificateError::TooFewVotes { vote_count: votes.len(), quorum });
@@ -76,10 +91,7 @@ pub fn verify_votes(
         let signature = vote.prepare_signature(committee, batch_id);
         signatures.push(signature.ok_or(CertificateError::UnknownSigner(vote.signer))?);
     }
-    if !committee.get_prepared_keys().verify_batch(&signatures) {
-        return Err(CertificateError::InvalidSignature);
-    }
-    Ok(get_certified_indexes(committee, leaf_count, votes))
+    Ok(signatures)
 }
 
 /// Returns the indexes that a quorum of `votes` accepts. It checks neither signers nor signatures.

@@ -85,6 +85,26 @@ fn validator_that_is_far_behind_declines_live_records_but_not_catch_up() {
 }
 
 #[test]
+fn long_gap_splits_a_bounded_number_of_live_records() {
+    let network = TestNetwork::new(4, &[1000; 3]);
+    let mut ledger = create_ledger(&network);
+    let sign_transfer = |sender, sequence| network.sign_transfer(sender, sequence, &[(2, 1)]);
+    // Each record has one transfer that waits for slot 0 of account 1.
+    let mut deliver = |sequence| {
+        let transfers = [sign_transfer(0, sequence), sign_transfer(1, sequence + 1)];
+        apply_batch(&network, &mut ledger, &transfers)
+    };
+    assert_eq!((0..100).position(|sequence| deliver(sequence) == ApplyResult::Declined), Some(32));
+    let blocked: Vec<_> = (40..50).map(|sequence| sign_transfer(1, sequence).transfer).collect();
+    assert!(ledger.is_far_behind(blocked.iter()));
+
+    apply_batch(&network, &mut ledger, &[sign_transfer(1, 0)]);
+    let result = apply_batch(&network, &mut ledger, &[sign_transfer(0, 32), sign_transfer(1, 34)]);
+    assert!(matches!(result, ApplyResult::Deferred(_)), "{result:?}");
+    assert!(!ledger.is_far_behind(blocked.iter()));
+}
+
+#[test]
 fn deferred_set_is_bounded() {
     let network = TestNetwork::new(4, &[100]);
     let mut ledger = create_ledger(&network);

@@ -1,8 +1,8 @@
 //! Fetches missing records from one peer.
 //!
 //! Each peer serves the first records of its own queue that nobody else is serving, and serves more
-//! once those are applied. Peers with the same records thus take turns at consecutive chunks, which
-//! spreads the load evenly, and each holds at most two chunks in memory.
+//! while its share of the buffer has space. Peers with the same records thus take turns at consecutive
+//! chunks, which spreads the load evenly.
 
 use std::time::Duration;
 
@@ -20,8 +20,9 @@ use super::{
 };
 use crate::context::{Context, Reply};
 
-/// How long a request may block the head of a queue before that queue's peer serves the records.
-const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// How long a request may block the head of a queue before that queue's peer serves the records. The
+/// delay is at least twice that peer's last fetch, because a saturated link slows all peers alike.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// The bounds of a chunk's size. A truncated response leaves a gap that blocks all later chunks for
 /// a round trip, so the size stays an eighth below that of the peer's last truncated response.
 const MIN_CHUNK_BYTES: usize = TARGET_LIST_BYTES / 8;
@@ -41,6 +42,7 @@ pub(super) struct Fetcher {
     /// No record below this position of the peer's archive is in [`Stage::Listed`].
     pub(super) position: u64,
     is_fetching: bool,
+    hedge_delay: Duration,
     chunk_bytes: usize,
     chunk_length: usize,
     pause_end_time: Duration,
@@ -54,6 +56,7 @@ impl Fetcher {
         Self {
             position: 0,
             is_fetching: false,
+            hedge_delay: MIN_HEDGE_DELAY,
             chunk_bytes: MAX_CHUNK_BYTES,
             chunk_length: INITIAL_CHUNK_LENGTH,
             pause_end_time: Duration::ZERO,
@@ -100,17 +103,17 @@ impl Fetcher {
             return false;
         }
         let is_overdue = |record: &MissingRecord| record.grace_end_time <= sync_time;
-        // Whatever blocks the head is fetched even while this peer has a chunk in the buffer,
-        // because that chunk waits for the head.
+        // Whatever blocks the head is fetched even while this peer's share of the buffer is full,
+        // because the buffered records wait for the head.
         let blocking = peer.iter_from(head_position).take_while(|(_, id)| {
             missing.get(id).is_some_and(|record| match record.stage {
                 Stage::Listed => is_overdue(record),
-                Stage::Requested { time, .. } => context.is_due(time + HEDGE_DELAY),
+                Stage::Requested { time, .. } => context.is_due(time + self.hedge_delay),
                 Stage::Fetched { .. } | Stage::Acknowledged => false,
             })
         });
         let mut chunk: Vec<_> = blocking.take(self.chunk_length).collect();
-        if chunk.is_empty() && !missing.has_buffered_records(peer.index) {
+        if chunk.is_empty() && missing.has_buffer_space(peer.index) {
             for (position, id) in peer.iter_from(self.position.max(head_position)) {
                 let record = missing.get(id).filter(|record| matches!(record.stage, Stage::Listed));
                 if let Some(record) = record {
@@ -159,6 +162,7 @@ impl Fetcher {
         context.statistics.fetched_record_count += records.len() as u64;
         context.statistics.fetched_byte_count += byte_count as u64;
         if let Some(record_bytes) = byte_count.checked_div(records.len()) {
+            self.hedge_delay = MIN_HEDGE_DELAY.max(2 * (context.now - reply.send_time));
             let is_truncated = records.len() < ids.len();
             let size = if is_truncated { byte_count * 7 / 8 } else { self.chunk_bytes * 65 / 64 };
             self.chunk_bytes = size.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);

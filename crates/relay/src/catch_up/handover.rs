@@ -20,9 +20,9 @@ use super::{
 };
 use crate::context::Context;
 
-/// Requests of up to 1 MiB in flight: 50 ms of work at 2 million transfers/s, which covers the
-/// validator's verification and group commit.
-const MAX_REQUESTS_IN_FLIGHT: usize = 8;
+/// Requests of up to 1 MiB in flight: 100 ms of work at 2 million transfers/s, which covers the
+/// validator's verification and two group commits on a slow disk.
+const MAX_REQUESTS_IN_FLIGHT: usize = 24;
 /// The pause after a failure. The usual one is `Overloaded`, and then live traffic comes first.
 const FAILURE_PAUSE: Duration = Duration::from_millis(20);
 

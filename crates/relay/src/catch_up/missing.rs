@@ -5,6 +5,10 @@ use std::time::Duration;
 use foldhash::HashMap;
 use quorumpay_protocol::{EncodedRecord, NetworkId, RecordId, ValidatorIndex};
 
+/// The peers divide this equally, and each may exceed its share by two chunks. It holds the requests
+/// in flight to the own validator, even if a third of the peers serve nothing.
+const BUFFER_BYTES: usize = 32 << 20;
+
 /// How far a missing record has come. All peers share it, so a record is fetched once.
 pub(super) enum Stage {
     Listed,
@@ -37,13 +41,13 @@ pub(super) struct MissingRecord {
 /// Every id is in the queue of at least one peer, which bounds the table.
 pub(super) struct MissingRecords {
     records: HashMap<RecordId, MissingRecord>,
-    /// For each server, the number of records in [`Stage::Fetched`].
-    buffered_counts: Vec<usize>,
+    /// For each server, the bytes of the records in [`Stage::Fetched`].
+    buffered_bytes: Vec<usize>,
 }
 
 impl MissingRecords {
     pub(super) fn new(validator_count: usize) -> Self {
-        Self { records: HashMap::default(), buffered_counts: vec![0; validator_count] }
+        Self { records: HashMap::default(), buffered_bytes: vec![0; validator_count] }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -65,8 +69,10 @@ impl MissingRecords {
         hashed.is_none_or(|hashed| hashed.compute_id() != *id)
     }
 
-    pub(super) fn has_buffered_records(&self, server: ValidatorIndex) -> bool {
-        self.buffered_counts[usize::from(server)] > 0
+    /// Returns whether `server`'s records occupy less than its share of the buffer.
+    pub(super) fn has_buffer_space(&self, server: ValidatorIndex) -> bool {
+        let peer_count = self.buffered_bytes.len() - 1;
+        self.buffered_bytes[usize::from(server)] < BUFFER_BYTES / peer_count
     }
 
     pub(super) fn insert(&mut self, id: RecordId, grace_end_time: Duration) {
@@ -76,10 +82,10 @@ impl MissingRecords {
     /// Does nothing if the record is no longer missing.
     pub(super) fn set_stage(&mut self, id: &RecordId, stage: Stage) {
         let Some(record) = self.records.get_mut(id) else { return };
-        if let Stage::Fetched { server, .. } = stage {
-            self.buffered_counts[usize::from(server)] += 1;
+        if let Stage::Fetched { server, record, .. } = &stage {
+            self.buffered_bytes[usize::from(*server)] += record.0.len();
         }
-        release_buffer(&mut self.buffered_counts, &record.stage);
+        release_buffer(&mut self.buffered_bytes, &record.stage);
         record.stage = stage;
     }
 
@@ -92,13 +98,13 @@ impl MissingRecords {
 
     pub(super) fn remove(&mut self, id: &RecordId) {
         if let Some(record) = self.records.remove(id) {
-            release_buffer(&mut self.buffered_counts, &record.stage);
+            release_buffer(&mut self.buffered_bytes, &record.stage);
         }
     }
 
     pub(super) fn retain(&mut self, is_kept: impl Fn(&RecordId) -> bool) {
         for (_, record) in self.records.extract_if(|id, _| !is_kept(id)) {
-            release_buffer(&mut self.buffered_counts, &record.stage);
+            release_buffer(&mut self.buffered_bytes, &record.stage);
         }
     }
 
@@ -109,12 +115,12 @@ impl MissingRecords {
                 record.stage = Stage::Listed;
             }
         }
-        self.buffered_counts[usize::from(liar)] = 0;
+        self.buffered_bytes[usize::from(liar)] = 0;
     }
 }
 
-fn release_buffer(buffered_counts: &mut [usize], stage: &Stage) {
-    if let Stage::Fetched { server, .. } = stage {
-        buffered_counts[usize::from(*server)] -= 1;
+fn release_buffer(buffered_bytes: &mut [usize], stage: &Stage) {
+    if let Stage::Fetched { server, record, .. } = stage {
+        buffered_bytes[usize::from(*server)] -= record.0.len();
     }
 }

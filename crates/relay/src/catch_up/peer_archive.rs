@@ -13,8 +13,9 @@ use super::{PAGE_LENGTH, Purpose, missing::MissingRecords, own_archive::OwnArchi
 use crate::context::Context;
 
 /// A peer is listed only while a page fits below this bound. At 72 bytes for each entry and about
-/// 100 for each missing record, a flooding peer occupies 1.4 MB.
-const MAX_QUEUE_LENGTH: usize = 2 * PAGE_LENGTH;
+/// 100 for each missing record, a flooding peer occupies 2.8 MB. The other three pages last for
+/// a second at 2 million transfers/s, which covers the pipeline and the listing of the own archive.
+const MAX_QUEUE_LENGTH: usize = 4 * PAGE_LENGTH;
 /// A shorter list does not earn the peer another request out of turn.
 const MIN_BACKLOG_LIST_LENGTH: usize = 256;
 /// Each reset lets a peer have its whole archive listed again.

@@ -154,7 +154,7 @@ fn endless_unknown_ids_take_bounded_memory() {
         })
     });
     let statistics = cluster.get_statistics(0);
-    assert!((4096..=8200).contains(&statistics.missing_record_count), "{statistics:?}");
+    assert!((4096..=16_392).contains(&statistics.missing_record_count), "{statistics:?}");
     assert!(statistics.lag_record_count <= 1, "{statistics:?}");
 }
 

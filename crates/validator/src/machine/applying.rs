@@ -4,7 +4,7 @@ use std::vec;
 
 use quorumpay_ledger::RecordSource;
 use quorumpay_protocol::{
-    BatchCertificate, EncodedRecord, HashedRecord, Network,
+    BatchCertificate, EncodedRecord, HashedRecord, Record, get_certified_indexes,
     message::{ApplyResult, Rejection, Response},
     verify_votes,
 };
@@ -23,16 +23,24 @@ pub(super) struct ApplyTask {
 impl Validator {
     pub(super) fn start_records(&mut self, ticket: Ticket, encoded: Vec<EncodedRecord>) {
         let (class, serial) = (ticket.class, self.scheduler.take_serial());
-        let task = ApplyTask { ticket, serial, records: None, results: Vec::new() };
-        self.scheduler.push_back(class, Task::Apply(task));
-        if class == Class::Gateway {
+        let decoded = encoded.into_iter().map(|record| record.decode().ok());
+        let records = if class == Class::Gateway {
             // Votes queue behind this record, and it is too little work for two thread switches.
-            self.scheduler.fill_records(class, serial, verify_records(&self.network, &encoded));
+            let decoded: Vec<_> = decoded.collect();
+            if let [Some(record)] = &decoded[..]
+                && self.ledger.is_far_behind(record.transfers.iter())
+            {
+                return self.respond(ticket, Response::Applied(vec![ApplyResult::Declined]));
+            }
+            Some(Record::verify_all(decoded, &self.network).into_iter())
         } else {
             let network = self.network.clone();
-            let work = move || JobResult::Records(serial, verify_records(&network, &encoded));
+            let work = move || JobResult::Records(serial, Record::verify_all(decoded, &network));
             self.outbox.push_job(Job::new(class, work));
-        }
+            None
+        };
+        let task = ApplyTask { ticket, serial, records, results: Vec::new() };
+        self.scheduler.push_back(class, Task::Apply(task));
     }
 
     pub(super) fn apply_next_record(&mut self, mut task: ApplyTask) {
@@ -65,8 +73,13 @@ impl Validator {
         let Some(kept) = pipeline.get_batch(batch_id) else {
             return self.reject(ticket, Rejection::UnknownBatch);
         };
-        let leaf_count = kept.tree.get_leaf_count();
-        let result = match verify_votes(self.network.get_committee(), batch_id, leaf_count, votes) {
+        let (committee, leaf_count) = (self.network.get_committee(), kept.tree.get_leaf_count());
+        let (claimed, transfers) =
+            (get_certified_indexes(committee, leaf_count, votes), &kept.proposal.batch.transfers);
+        if self.ledger.is_far_behind(claimed.iter().map(|index| &transfers[index].transfer)) {
+            return self.respond(ticket, Response::Applied(vec![ApplyResult::Declined]));
+        }
+        let result = match verify_votes(committee, batch_id, leaf_count, votes) {
             Ok(certified) if !certified.is_empty() => {
                 let (proposal, resolution) = (&kept.proposal, &kept.resolution);
                 let result =
@@ -81,8 +94,4 @@ impl Validator {
         self.check_own_votes();
         self.respond(ticket, Response::Applied(vec![result]));
     }
-}
-
-fn verify_records(network: &Network, records: &[EncodedRecord]) -> Vec<Option<HashedRecord>> {
-    records.iter().map(|record| record.decode().ok()?.verify(network).ok()).collect()
 }

@@ -16,7 +16,7 @@ const DEFAULT_MIN_FREE_BYTES: u64 = 256 << 20;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub key: SigningKey,
-    /// The threads for [`Class::Gateway`]. The other classes get a fraction.
+    /// The threads for [`Class::Gateway`], and for [`Class::Relay`]. The others get a fraction.
     pub worker_count: usize,
     pub snapshot_interval_bytes: u64,
     pub min_free_bytes: u64,
@@ -40,8 +40,7 @@ impl Settings {
     /// Returns how many jobs of `class` run at once.
     pub fn get_worker_count(&self, class: Class) -> usize {
         match class {
-            Class::Gateway => self.worker_count,
-            Class::Relay => self.worker_count.div_ceil(2),
+            Class::Gateway | Class::Relay => self.worker_count,
             Class::Public | Class::Query => self.worker_count.div_ceil(4),
         }
     }

@@ -30,6 +30,9 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 const MAINTENANCE_PAUSE: Duration = Duration::from_millis(4);
 /// A sixth of a slow disk's bandwidth, so that a snapshot does not delay the log's syncs.
 const SNAPSHOT_BYTES_PER_SECOND: f64 = 32e6;
+/// A chunk also holds the accounts that changed during the pause before it. Catch-up changes them
+/// faster than the rate above, so without this bound each chunk would be larger than the last.
+const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_millis(12);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is an event")]
 pub enum Input {
@@ -231,7 +234,9 @@ fn run_maintenance(
             maintenance.write_snapshot(chunk.as_deref())?;
             is_snapshot_running = chunk.is_some();
             let seconds = chunk.map_or(0.0, |chunk| chunk.len() as f64 / SNAPSHOT_BYTES_PER_SECOND);
-            thread::sleep(Duration::from_secs_f64(seconds).max(MAINTENANCE_PAUSE));
+            thread::sleep(
+                Duration::from_secs_f64(seconds).clamp(MAINTENANCE_PAUSE, MAX_SNAPSHOT_PAUSE),
+            );
             continue;
         }
         match snapshots.recv_timeout(if has_segment_work {
