@@ -103,9 +103,11 @@ fn snapshot_with_another_supply_is_an_error() {
     apply_batch(&networks[0], &mut source, &[networks[0].sign_transfer(0, 0, &[(1, 5)])]);
     source.take_changes();
     source.start_snapshot();
-    let chunk = source.continue_snapshot().unwrap();
+    let mut chunk = source.continue_snapshot().unwrap();
 
     let results = networks.map(|network| {
+        // The network id follows the version and the header's tag.
+        chunk[2..34].copy_from_slice(&network.network.get_id().0);
         let mut ledger = create_ledger(&network);
         ledger.load_snapshot_chunk(&chunk).unwrap();
         ledger.check_snapshot()

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use quorumpay_protocol::{
     Amount, Ballot, BatchTree, Certificate, CertificateError, CertificateFile, Incarnation,
-    IndexSet, TransferId, ValidatorIndex, View, Vote, testing::TestNetwork,
+    IndexSet, Record, TransferId, ValidatorIndex, View, Vote, testing::TestNetwork,
 };
 
 /// Returns the certificate of the third of five transfers, and the batch's tree.
@@ -46,6 +46,22 @@ fn certificate_needs_a_quorum_of_distinct_members_of_this_network() {
             other.sign_vote(5, &tree.get_batch_id(), Ballot::default())),
         Err(CertificateError::InvalidSignature)
     );
+}
+
+#[test]
+fn verifying_records_together_rejects_exactly_the_invalid_ones() {
+    let network = TestNetwork::new(4, &[]);
+    let mut records = [0, 1, 2, 3, 4, 5]
+        .map(|sender| network.certify_batch(&[network.sign_transfer(sender, 0, &[(7, 1)])]));
+    records[1].votes = records[0].votes.clone();
+    records[2].votes = records[2].votes[1..].into();
+    let batch_id = records[4].clone().verify(&network.network).unwrap().tree.get_batch_id();
+    let refusal = Ballot { refused: IndexSet::from_iter([0]), ..Ballot::default() };
+    records[4].votes = [0, 1, 2].map(|i| network.sign_vote(i, &batch_id, refusal.clone())).into();
+
+    let results = Record::verify_all(records.map(Some).into_iter().chain([None]), &network.network);
+    let validity: Vec<_> = results.iter().map(Option::is_some).collect();
+    assert_eq!(validity, [true, false, false, true, false, true, false]);
 }
 
 #[test]
