@@ -112,7 +112,7 @@ impl Measurements {
 }
 
 impl SecondMeasurements {
-    /// Records `latency`, moved to the middle of a bucket of [`SECOND_LATENCY_BITS`].
+    /// Records `latency`, moved to the middle of a bucket of `SECOND_LATENCY_BITS`.
     pub fn record_latency(&mut self, latency: Duration) {
         let micros = latency.as_micros() as u64;
         let shift = (u64::BITS - micros.leading_zeros()).saturating_sub(SECOND_LATENCY_BITS);
