@@ -42,6 +42,8 @@ async fn every_named_metric_is_exported_and_every_exported_one_is_documented() {
         exported.extend(names.map(String::from));
     }
 
+    deployment.stop_process(0, "indexer");
+
     let mut documented = find_table_names("docs/operations.md", "validator");
     documented.extend(find_table_names("docs/operations.md", "relay"));
     documented.extend(find_table_names("docs/gateway.md", "gateway"));
