@@ -1,0 +1,42 @@
+# The HTTP API and the SDKs
+
+The target is 10,000 payments/s per gateway core, or 100 us per payment, with one transfer per request, the full
+certificate in each reply, and 10,000 open connections. `workloads/http.toml` is that load, over TLS.
+
+## Formats
+
+- Transfers are structured JSON, not base64 of the binary form, so that a person can read a request and an error can
+  name its field. Formatting and parsing addresses and hexadecimal came to about 3% of a profile.
+- Votes stay one base64 string, encoded once per record and found again by the address of their allocation. Escaping
+  strings for the replies was 1% of the profile at 4 validators. Structured votes were not built or measured.
+- The cacheable resource is named by the hash of the votes, not by the batch id: one batch can have several sets of votes.
+- `pending` is not 202. A caller that tests only for 2xx would take it for a payment.
+
+## Measurements
+
+Wrong guess: the generator verified all 27 votes of every reply, which costs 55 us with AVX-512 IFMA. On a 32-core
+machine with only AVX2 the generator took 680 to 780 us per payment and saturated it. At commit `cdc7a07`, with 40
+validators, 2 million accounts and 25,000/s offered, three runs completed 8,600 to 11,100/s at 140 to 160 us of gateway
+CPU each, and three runs at 50,000/s timed out. The generator now verifies each batch's votes once per thread.
+
+After that change, on a machine with a load average of 70, 4 validators, 200,000 accounts, 10,000 connections and
+15,000/s: 99 us in the gateway and 97 us in the generator. The gateway's profile is flat: 37% kernel, about 12%
+allocator, and no function of ours above 1.5%.
+
+## ZIP 215 in Python
+
+libsodium refuses signatures that validators accept, and the shared vectors fail with it alone. What it accepts is
+valid, so it decides the common case, and 50 lines of integer arithmetic decide the rest. `@noble/curves` passes the
+vectors as it is.
+
+## One writer in Node.js
+
+Node.js has no file lock, and a lock file with a timeout admits a second writer beside a paused one. LevelDB has an
+operating-system lock and atomic, synced batches. A refused second opening within one process closes the lock file, which
+releases a POSIX lock, so `FileStore` refuses that case before LevelDB sees it.
+
+## Surveys through a gateway
+
+The Rust wallet asks the validators directly for locks. A browser cannot, and slot statuses are unsigned, so one gateway
+could hide a lock. A restore therefore asks every gateway. Gateways do not serve an account's last certificate on request,
+so these wallets take a later sequence from f + 1 signed reads instead.
