@@ -98,16 +98,18 @@ fn foreign_genesis_and_unknown_version_are_errors() {
 
 #[test]
 fn snapshot_with_another_supply_is_an_error() {
-    let networks = [100, 101].map(|balance| TestNetwork::new(4, &[balance]));
-    let mut source = create_ledger(&networks[0]);
-    apply_batch(&networks[0], &mut source, &[networks[0].sign_transfer(0, 0, &[(1, 5)])]);
+    let network = TestNetwork::new(4, &[100]);
+    let mut source = create_ledger(&network);
+    apply_batch(&network, &mut source, &[network.sign_transfer(0, 0, &[(1, 5)])]);
     source.take_changes();
     source.start_snapshot();
     let mut chunk = source.continue_snapshot().unwrap();
+    // The balance of a new account follows its address.
+    let recipient = TestNetwork::derive_address(1).0;
+    let offset = chunk.windows(32).position(|bytes| bytes == recipient).unwrap() + 32;
 
-    let results = networks.map(|network| {
-        // The network id follows the version and the header's tag.
-        chunk[2..34].copy_from_slice(&network.network.get_id().0);
+    let results = [5, 6].map(|balance| {
+        chunk[offset] = balance;
         let mut ledger = create_ledger(&network);
         ledger.load_snapshot_chunk(&chunk).unwrap();
         ledger.check_snapshot()
