@@ -60,6 +60,7 @@ pub fn check_ledger(input: &[u8]) {
     if (chunk.is_empty() || ledger.load_snapshot_chunk(chunk).is_ok())
         && ledger.check_snapshot().is_ok()
         && (payload.is_empty() || ledger.replay(payload).is_ok())
+        && ledger.finish_replay().is_ok()
     {
         let slots = [0, 1, 2, 3].map(|account| Slot { sender: get_address(account), sequence: 0 });
         ledger.locate_slots(&slots);

@@ -16,13 +16,10 @@ mod snapshot;
 mod table;
 mod vote;
 
-use std::{io::Read, sync::Arc};
+use std::{collections::VecDeque, io::Read, sync::Arc};
 
 use quorumpay_protocol::{
-    Address, Network, NetworkId,
-    codec::DecodeError,
-    genesis::{GenesisError, read_genesis},
-    recovery::ArchiveCursor,
+    Address, Network, NetworkId, codec::DecodeError, genesis::GenesisError, recovery::ArchiveCursor,
 };
 
 pub use crate::{
@@ -32,10 +29,13 @@ pub use crate::{
     query::{Counts, SlotLocation},
     resolve::Resolution,
     roster::Roster,
-    table::AccountIndex,
+    table::{AccountIndex, get_loader_count},
     vote::Screening,
 };
-use crate::{deferred::DeferredSet, locks::Locks, snapshot::SnapshotScan, table::AccountTable};
+use crate::{
+    deferred::DeferredSet, locks::Locks, log::LoggedLocks, snapshot::SnapshotScan,
+    table::AccountTable,
+};
 
 /// Why stored bytes do not rebuild a ledger.
 #[derive(Debug, thiserror::Error)]
@@ -76,23 +76,15 @@ pub struct Ledger {
     /// The number of lock entries in the log, which each vote reports.
     log_position: u64,
     snapshot: Option<SnapshotScan>,
+    /// Empty except during a replay.
+    replayed_locks: VecDeque<LoggedLocks>,
     changes: Changes,
 }
 
 impl Ledger {
     /// Builds the state before the first transfer from the network's genesis file.
     pub fn from_genesis(network: Arc<Network>, genesis: impl Read) -> Result<Self, LoadError> {
-        let summary = &network.get_file().genesis;
-        let mut accounts = AccountTable::with_capacity(summary.account_count as usize);
-        read_genesis(genesis, summary, |chunk| {
-            let start = accounts.len();
-            accounts.grow(start + chunk.len() as u32);
-            for (index, (address, balance)) in (start..).zip(chunk) {
-                let account = &mut accounts[AccountIndex(index)];
-                (account.address, account.balance) = (address.0, balance.0);
-            }
-        })?;
-        accounts.index_loaded_accounts().map_err(LoadError::RepeatedAddress)?;
+        let accounts = AccountTable::from_genesis(genesis, &network.get_file().genesis)?;
         Ok(Self {
             network,
             accounts,
@@ -104,6 +96,7 @@ impl Ledger {
             applied_count: 0,
             log_position: 0,
             snapshot: None,
+            replayed_locks: VecDeque::new(),
             changes: Changes::default(),
         })
     }

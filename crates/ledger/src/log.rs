@@ -5,16 +5,19 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
     Announcement, Batch, BatchId, Hash, IndexSet, NetworkId, Record, Signature, SignedTransfer,
-    Vote, codec,
+    Vote, codec, message::RefusalReason,
 };
 
 use crate::{
-    AccountIndex, Ledger, LoadError, Proposal, Resolution, compact, resolve::ResolvedTransfer,
+    AccountIndex, Ledger, LoadError, Proposal, compact, resolve::ResolvedTransfer,
     table::PREFETCH_GROUP_LENGTH,
 };
 
 /// The first byte of each log payload, archive entry and snapshot chunk.
 pub(crate) const FORMAT_VERSION: u8 = 1;
+
+/// Lock entries that a replay holds back, because nearly all are released soon: 200 ms of the peak.
+const MAX_REPLAYED_LOCK_ENTRIES: usize = 256;
 
 /// Returns what follows the version byte.
 pub(crate) fn strip_version(bytes: &[u8]) -> Result<&[u8], LoadError> {
@@ -60,11 +63,7 @@ impl Changes {
 /// A log payload is the version byte and then any number of these.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum LogEntry {
-    /// New locks: compact transfers, and the signature of each.
-    Lock {
-        transfers: Vec<u8>,
-        signatures: Vec<Signature>,
-    },
+    Lock(LoggedLocks),
     /// One step of application: the payload of its archive entry.
     Apply {
         batch_id: BatchId,
@@ -82,6 +81,13 @@ pub(crate) enum LogEntry {
     Network(NetworkId),
 }
 
+/// New locks: compact transfers, and the signature of each.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct LoggedLocks {
+    pub transfers: Vec<u8>,
+    pub signatures: Vec<Signature>,
+}
+
 /// The payload of a record's archive entry is the version byte, this, and the compact transfers.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordHeader {
@@ -89,6 +95,12 @@ pub(crate) struct RecordHeader {
     pub indexes: IndexSet,
     pub cover: Vec<Hash>,
     pub votes: Arc<[Vote]>,
+}
+
+/// Returns the header and the compact transfers of a record's payload.
+fn split_record(payload: &[u8]) -> Result<(RecordHeader, &[u8]), LoadError> {
+    let mut bytes = strip_version(payload)?;
+    Ok((RecordHeader::deserialize(&mut bytes)?, bytes))
 }
 
 /// Decodes the payload of an entry of the lock archive.
@@ -99,15 +111,9 @@ pub fn decode_lock_entry(payload: &[u8]) -> Result<SignedTransfer, LoadError> {
 impl Ledger {
     /// Restores the record that an entry of the record archive holds.
     pub fn expand_record(&self, payload: &[u8]) -> Result<Record, LoadError> {
-        self.expand_and_resolve_record(payload).map(|(record, _)| record)
-    }
-
-    fn expand_and_resolve_record(&self, payload: &[u8]) -> Result<(Record, Resolution), LoadError> {
-        let mut bytes = strip_version(payload)?;
-        let RecordHeader { leaf_count, indexes, cover, votes } =
-            RecordHeader::deserialize(&mut bytes)?;
-        let (transfers, resolution) = compact::expand_transfers(&self.accounts, bytes)?;
-        Ok((Record { leaf_count, indexes, cover, votes, transfers }, resolution))
+        let (RecordHeader { leaf_count, indexes, cover, votes }, bytes) = split_record(payload)?;
+        let (transfers, _) = compact::expand_transfers(&self.accounts, bytes)?;
+        Ok(Record { leaf_count, indexes, cover, votes, transfers })
     }
 
     /// Starts an empty log. Later entries refer to genesis accounts by index, so they would replay
@@ -121,28 +127,21 @@ impl Ledger {
         (actual == expected).then_some(()).ok_or(LoadError::WrongNetwork { expected, actual })
     }
 
-    /// Repeats the changes of one log payload, and returns their archive entries.
+    /// Repeats the changes of one log payload, and returns their archive entries. The last call is
+    /// followed by [`Self::finish_replay`].
     pub fn replay(&mut self, payload: &[u8]) -> Result<Changes, LoadError> {
         let mut bytes = strip_version(payload)?;
         while !bytes.is_empty() {
             match LogEntry::deserialize(&mut bytes)? {
-                LogEntry::Lock { transfers, signatures } => {
-                    let (transfers, resolution) =
-                        compact::expand_transfers(&self.accounts, &transfers)?;
-                    let resolved = resolution.attach(&transfers);
-                    let senders = resolved
-                        .iter()
-                        .map(|resolved| resolved.find_sender(&self.accounts))
-                        .collect();
-                    let signed = transfers.into_iter().zip(signatures);
-                    let signed =
-                        signed.map(|(transfer, signature)| SignedTransfer { transfer, signature });
-                    self.restore_locks(signed.collect(), senders)?;
+                LogEntry::Lock(locks) => {
+                    self.replayed_locks.push_back(locks);
+                    self.restore_replayed_locks(MAX_REPLAYED_LOCK_ENTRIES)?;
                     self.log_position += 1;
                 }
                 LogEntry::Apply { batch_id, record } => self.replay_record(&batch_id, record)?,
                 LogEntry::Defer(record) => self.restore_deferred(record)?,
                 LogEntry::Conflict { transfers, abstains } => {
+                    self.restore_replayed_locks(0)?;
                     self.store_conflict(transfers, abstains);
                 }
                 LogEntry::Announcement(announcement) => self.record_announcement(announcement),
@@ -153,18 +152,46 @@ impl Ledger {
         Ok(Changes { log: Vec::new(), ..self.take_changes() })
     }
 
+    /// Restores the locks that the replay has held back.
+    pub fn finish_replay(&mut self) -> Result<(), LoadError> {
+        self.restore_replayed_locks(0)
+    }
+
+    /// Restores all but the last `kept_count` lock entries, except for slots that are applied by now.
+    fn restore_replayed_locks(&mut self, kept_count: usize) -> Result<(), LoadError> {
+        while self.replayed_locks.len() > kept_count
+            && let Some(logged) = self.replayed_locks.pop_front()
+        {
+            let (transfers, resolution) =
+                compact::expand_transfers(&self.accounts, &logged.transfers)?;
+            let (mut locks, mut senders) = (Vec::new(), Vec::new());
+            for (resolved, signature) in resolution.attach(&transfers).iter().zip(logged.signatures)
+            {
+                if self.check_debit(resolved) != Err(RefusalReason::Applied) {
+                    locks.push(SignedTransfer { transfer: resolved.transfer.clone(), signature });
+                    senders.push(resolved.find_sender(&self.accounts));
+                }
+            }
+            self.restore_locks(locks, senders)?;
+        }
+        Ok(())
+    }
+
     fn replay_record(&mut self, batch_id: &BatchId, payload: Vec<u8>) -> Result<(), LoadError> {
-        let (record, resolution) = self.expand_and_resolve_record(&payload)?;
+        let (header, compact_transfers) = split_record(&payload)?;
+        // The usual lock entry is released as a whole, and then need not even be decoded.
+        self.replayed_locks.retain(|locks| locks.transfers != compact_transfers);
+        let (transfers, resolution) = compact::expand_transfers(&self.accounts, compact_transfers)?;
         // The log holds the release of each deferred transfer as a step of its own.
         let mut released = Vec::new();
-        for group in resolution.attach(&record.transfers).chunks(PREFETCH_GROUP_LENGTH) {
+        for group in resolution.attach(&transfers).chunks(PREFETCH_GROUP_LENGTH) {
             self.accounts.prefetch(group.iter().flat_map(ResolvedTransfer::iter_accounts));
             group
                 .iter()
                 .try_for_each(|resolved| self.execute_transfer(resolved, &mut released))
                 .map_err(|_| LoadError::Inconsistent("a logged transfer does not apply"))?;
         }
-        self.archive_record(batch_id, &record.indexes, &record.votes, payload);
+        self.archive_record(batch_id, &header.indexes, &header.votes, payload);
         Ok(())
     }
 

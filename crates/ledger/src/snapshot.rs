@@ -18,7 +18,7 @@ use crate::{
     AccountIndex, Ledger, LoadError, Roster,
     locks::{ArchivedSlot, RecentLock},
     log::{FORMAT_VERSION, strip_version},
-    table::Flag,
+    table::{Flag, PREFETCH_GROUP_LENGTH},
 };
 
 /// Accounts scanned in one step: 1 MB of the table, at most 0.3 ms.
@@ -152,7 +152,7 @@ impl Ledger {
     /// Loads the next chunk of a snapshot into a ledger that started from the genesis.
     pub fn load_snapshot_chunk(&mut self, chunk: &[u8]) -> Result<(), LoadError> {
         let mut bytes = strip_version(chunk)?;
-        let (mut locks, mut senders) = (Vec::new(), Vec::new());
+        let (mut rows, mut locks, mut senders) = (Vec::new(), Vec::new(), Vec::new());
         while !bytes.is_empty() {
             match SnapshotItem::deserialize(&mut bytes)? {
                 SnapshotItem::Header(header) => {
@@ -164,8 +164,14 @@ impl Ledger {
                     self.locks.archive = header.lock_archive;
                     self.roster = header.roster;
                 }
-                SnapshotItem::Account(row) => self.load_account_row(row)?,
+                SnapshotItem::Account(row) => {
+                    rows.push(row);
+                    if rows.len() == PREFETCH_GROUP_LENGTH {
+                        self.load_account_rows(&mut rows)?;
+                    }
+                }
                 SnapshotItem::EndOfAccounts => {
+                    self.load_account_rows(&mut rows)?;
                     self.accounts.index_loaded_accounts().map_err(LoadError::RepeatedAddress)?;
                 }
                 SnapshotItem::RecentLock(sender, transfer) => {
@@ -175,6 +181,7 @@ impl Ledger {
                 SnapshotItem::Deferred(record) => self.restore_deferred(*record)?,
             }
         }
+        self.load_account_rows(&mut rows)?;
         self.restore_locks(locks, senders)
     }
 
@@ -198,10 +205,17 @@ impl Ledger {
         Err(LoadError::Inconsistent(reason))
     }
 
-    fn load_account_row(&mut self, row: AccountRow) -> Result<(), LoadError> {
-        if row.index.0 >= self.accounts.len() {
+    /// Empties `rows` into the table.
+    fn load_account_rows(&mut self, rows: &mut Vec<AccountRow>) -> Result<(), LoadError> {
+        if rows.iter().any(|row| row.index.0 >= self.accounts.len()) {
             return Err(LoadError::Inconsistent("a snapshot row is beyond the account count"));
         }
+        self.accounts.prefetch(rows.iter().map(|row| row.index));
+        rows.drain(..).for_each(|row| self.load_account_row(row));
+        Ok(())
+    }
+
+    fn load_account_row(&mut self, row: AccountRow) {
         let account = &mut self.accounts[row.index];
         account.address = row.address.map_or(account.address, |address| address.0);
         account.set_state(&row.state);
@@ -210,6 +224,5 @@ impl Ledger {
             account.set_flag(Flag::HasArchivedSlot);
             self.locks.set_archived(row.index, row.archived_slot);
         }
-        Ok(())
     }
 }

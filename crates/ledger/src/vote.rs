@@ -9,8 +9,11 @@ use std::{cmp::Ordering, sync::Arc, time::Duration};
 use quorumpay_protocol::{Batch, IndexSet, SignedTransfer, message::RefusalReason};
 
 use crate::{
-    AccountIndex, Ledger, Proposal, Resolution, compact, locks::LockState, log::LogEntry,
-    resolve::ResolvedTransfer, table::PREFETCH_GROUP_LENGTH,
+    AccountIndex, Ledger, Proposal, Resolution, compact,
+    locks::LockState,
+    log::{LogEntry, LoggedLocks},
+    resolve::ResolvedTransfer,
+    table::PREFETCH_GROUP_LENGTH,
 };
 
 /// The result of the first pass over a batch.
@@ -95,7 +98,8 @@ impl Ledger {
             reasons.push(reason);
         }
         if !signatures.is_empty() {
-            self.changes.append_entry(&LogEntry::Lock { transfers: compact_transfers, signatures });
+            let locks = LoggedLocks { transfers: compact_transfers, signatures };
+            self.changes.append_entry(&LogEntry::Lock(locks));
             self.log_position += 1;
         }
         // A conflict may be with a lock of this batch, so it follows that lock in the log.

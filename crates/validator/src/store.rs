@@ -1,8 +1,8 @@
 //! Connects the ledger to the disks: rebuilds it at start-up, and makes each commit durable.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, thread};
 
-use quorumpay_ledger::{Changes, Ledger, LoadError};
+use quorumpay_ledger::{Changes, Ledger, LoadError, get_loader_count};
 use quorumpay_protocol::{Network, recovery::ArchiveCursor};
 use quorumpay_storage::{
     Archive, ArchiveReader, Disk, Integrity, Log, LogConfig, LogDisks, LogPosition, StorageError,
@@ -121,6 +121,11 @@ impl Store {
         let index = network.get_committee().find_index(&settings.key.public_key());
         let index = index.ok_or(OpenError::UnknownKey)?;
         let mut rng = ChaCha20Rng::from_seed(seed);
+        if get_loader_count(network.get_file().genesis.account_count as usize) > 1 {
+            // The disk is idle while the genesis loads. The real read reports any error.
+            let disk = disks.data.clone();
+            thread::spawn(move || Log::prefetch(disk).ok());
+        }
         let load_genesis = || -> Result<Ledger, OpenError> {
             Ok(Ledger::from_genesis(network.clone(), open_genesis().map_err(OpenError::Genesis)?)?)
         };
@@ -145,6 +150,7 @@ impl Store {
         config: LogConfig,
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
+        tracing::info!("loaded the genesis");
         let (snapshot, mut replay) = Log::open(&disks.get_log_disks(), config, nonce)?;
         let has_snapshot = snapshot.is_some();
         if let Some(mut snapshot) = snapshot {
@@ -152,6 +158,7 @@ impl Store {
                 ledger.load_snapshot_chunk(chunk)?;
             }
             ledger.check_snapshot()?;
+            tracing::info!("loaded the snapshot");
         }
         let mut records = open_archive(disks, RECORD_ARCHIVE, ledger.get_archive_cursor())?;
         let mut locks = open_archive(disks, LOCK_ARCHIVE, ledger.get_lock_archive_cursor())?;
@@ -160,6 +167,8 @@ impl Store {
             log_bytes += payload.len() as u64;
             append_entries(&mut records, &mut locks, &ledger.replay(payload)?)?;
         }
+        ledger.finish_replay()?;
+        tracing::info!(log_bytes, "replayed the log");
         let (log, integrity) = replay.finish()?;
         if !has_snapshot && log_bytes == 0 {
             ledger.record_network_id();

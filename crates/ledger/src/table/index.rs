@@ -3,11 +3,14 @@
 //! It uses extendible hashing: the high bits of a hash select a shard through a directory, and the
 //! low bits a slot for linear probing. A shard that fills up splits alone, in about a millisecond.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 
 use super::{
     AccountIndex,
-    memory::{Block, prefetch},
+    memory::{Block, PREFETCH_GROUP_LENGTH, prefetch},
+    parallel::{get_loader_count, run_parts},
 };
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -21,6 +24,8 @@ struct Entry {
 const SLOT_COUNT: usize = Block::<Entry>::LENGTH;
 /// At a load of 3/4, a successful probe reads 2.5 slots on average, mostly in one cache line.
 const MAX_SHARD_LENGTH: usize = SLOT_COUNT / 4 * 3;
+/// Entries that a bulk insertion collects for a shard before it visits that shard: 64 KB.
+const BULK_GROUP_LENGTH: usize = 1 << 13;
 
 struct Shard {
     slots: Block<Entry>,
@@ -39,6 +44,36 @@ impl Shard {
     }
 
     #[inline]
+    fn iter_candidates(&self, hash: u32) -> impl Iterator<Item = AccountIndex> + '_ {
+        let slots: &[Entry] = &self.slots;
+        (hash as usize..)
+            .map(|slot| slots[slot % SLOT_COUNT])
+            .take_while(|entry| entry.account != 0)
+            .filter(move |entry| entry.hash == hash)
+            .map(|entry| AccountIndex(entry.account - 1))
+    }
+
+    /// Empties `entries` into the shard, or returns an account that is equal to an earlier one.
+    fn insert_distinct(
+        &mut self,
+        entries: &mut Vec<Entry>,
+        is_equal: impl Fn(AccountIndex, AccountIndex) -> bool,
+    ) -> Result<(), AccountIndex> {
+        for group in entries.chunks(PREFETCH_GROUP_LENGTH) {
+            prefetch(group.iter().map(|entry| &self.slots[entry.hash as usize % SLOT_COUNT]));
+            for entry in group {
+                let account = AccountIndex(entry.account - 1);
+                if self.iter_candidates(entry.hash).any(|other| is_equal(account, other)) {
+                    return Err(account);
+                }
+                self.insert(*entry);
+            }
+        }
+        entries.clear();
+        Ok(())
+    }
+
+    #[inline]
     fn insert(&mut self, entry: Entry) {
         let mut slot = entry.hash as usize % SLOT_COUNT;
         while self.slots[slot].account != 0 {
@@ -47,6 +82,11 @@ impl Shard {
         self.slots[slot] = entry;
         self.length += 1;
     }
+}
+
+#[inline]
+fn get_prefix(hash: u32, depth: u32) -> usize {
+    (u64::from(hash) >> (32 - depth)) as usize
 }
 
 pub struct HashIndex {
@@ -60,13 +100,18 @@ impl HashIndex {
     pub fn with_capacity(capacity: usize) -> Self {
         let shard_count = capacity.div_ceil(MAX_SHARD_LENGTH).next_power_of_two();
         let depth = shard_count.ilog2();
-        let shards = (0..shard_count).map(|_| Shard::new(depth)).collect();
+        let shards = match get_loader_count(capacity) {
+            1 => (0..shard_count).map(|_| Shard::new(depth)).collect(),
+            thread_count => Block::prefault(shard_count, thread_count)
+                .map(|slots| Shard { slots, length: 0, depth })
+                .collect(),
+        };
         Self { shards, directory: (0..shard_count as u32).collect(), depth }
     }
 
     #[inline]
     fn find_shard(&self, hash: u32) -> usize {
-        self.directory[(u64::from(hash) >> (32 - self.depth)) as usize] as usize
+        self.directory[get_prefix(hash, self.depth)] as usize
     }
 
     #[inline]
@@ -80,12 +125,7 @@ impl HashIndex {
     /// Iterates over the accounts that were inserted with `hash`.
     #[inline]
     pub fn iter_candidates(&self, hash: u32) -> impl Iterator<Item = AccountIndex> + '_ {
-        let slots: &[Entry] = &self.shards[self.find_shard(hash)].slots;
-        (hash as usize..)
-            .map(|slot| slots[slot % SLOT_COUNT])
-            .take_while(|entry| entry.account != 0)
-            .filter(move |entry| entry.hash == hash)
-            .map(|entry| AccountIndex(entry.account - 1))
+        self.shards[self.find_shard(hash)].iter_candidates(hash)
     }
 
     #[inline]
@@ -95,6 +135,39 @@ impl HashIndex {
         if self.shards[shard].length > MAX_SHARD_LENGTH {
             self.split_shard(shard);
         }
+    }
+
+    /// Inserts `accounts`, which follow all inserted ones, or returns one that is equal to an earlier
+    /// one. Each thread fills its own shards, a group at a time, which is several times faster than
+    /// in random order.
+    pub fn insert_many(
+        &mut self,
+        accounts: Range<u32>,
+        compute_hash: impl Fn(AccountIndex) -> u32 + Sync,
+        is_equal: impl Fn(AccountIndex, AccountIndex) -> bool + Sync,
+    ) -> Result<(), AccountIndex> {
+        // A shard may end up slightly above its maximum length, and then splits at its next insertion.
+        let is_too_small = |shard: &Shard| accounts.end as usize >> shard.depth > MAX_SHARD_LENGTH;
+        while let Some(shard) = self.shards.iter().position(is_too_small) {
+            self.split_shard(shard);
+        }
+        let part_length = self.shards.len().div_ceil(get_loader_count(accounts.len()));
+        let (directory, depth) = (&self.directory, self.depth);
+        run_parts(self.shards.chunks_mut(part_length).enumerate(), |(part, shards)| {
+            let mut groups = vec![Vec::new(); shards.len()];
+            for account in accounts.clone() {
+                let hash = compute_hash(AccountIndex(account));
+                let shard = directory[get_prefix(hash, depth)] as usize;
+                let offset = shard.wrapping_sub(part * part_length);
+                let Some(group) = groups.get_mut(offset) else { continue };
+                group.push(Entry { hash, account: account + 1 });
+                if group.len() == BULK_GROUP_LENGTH {
+                    shards[offset].insert_distinct(group, &is_equal)?;
+                }
+            }
+            let mut rest = shards.iter_mut().zip(&mut groups);
+            rest.try_for_each(|(shard, group)| shard.insert_distinct(group, &is_equal))
+        })
     }
 
     #[cold]

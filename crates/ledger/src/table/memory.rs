@@ -3,6 +3,8 @@
 use std::{
     marker::PhantomData,
     ops::{Deref, DerefMut},
+    sync::mpsc,
+    thread,
 };
 
 use bytemuck::Pod;
@@ -11,6 +13,9 @@ use smallvec::SmallVec;
 
 /// One transparent huge page. With small pages, nearly every access would also miss the TLB.
 pub const BLOCK_BYTES: usize = 2 << 20;
+
+/// The smallest page of any supported platform.
+const PAGE_BYTES: usize = 4 << 10;
 
 /// A zeroed array of [`BLOCK_BYTES`].
 pub struct Block<T> {
@@ -30,6 +35,25 @@ impl<T: Pod> Block<T> {
             memory.advise(memmap2::Advice::HugePage).ok();
         }
         Self { memory, item: PhantomData }
+    }
+}
+
+impl<T: Pod + Send> Block<T> {
+    /// Yields `count` huge blocks, whose pages `thread_count` threads fault in ahead of the caller.
+    /// In a virtual machine, those faults take up to 3 s per GB.
+    pub fn prefault(count: usize, thread_count: usize) -> impl Iterator<Item = Self> {
+        let (sender, receiver) = mpsc::sync_channel(4 * thread_count);
+        for first in 0..thread_count {
+            let sender = sender.clone();
+            thread::spawn(move || {
+                (first..count).step_by(thread_count).try_for_each(|_| {
+                    let mut block = Self::new(true);
+                    block.memory.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
+                    sender.send(block)
+                })
+            });
+        }
+        receiver.into_iter()
     }
 }
 

@@ -3,29 +3,34 @@
 mod account;
 mod index;
 mod memory;
+mod parallel;
 
 use std::{
     hash::BuildHasher,
+    io::Read,
+    mem,
     ops::{Index, IndexMut},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::quality::RandomState;
 use quorumpay_protocol::{
     Address,
     codec::{read_varint, write_varint},
+    genesis::{GenesisSummary, read_genesis},
 };
 
 pub use self::{
     account::{Account, Flag},
     memory::PREFETCH_GROUP_LENGTH,
+    parallel::get_loader_count,
 };
 use self::{
     index::HashIndex,
     memory::{Block, prefetch},
 };
+use crate::LoadError;
 
-/// Accounts that are indexed in one pass over the shards, which takes 32 MB of scratch memory.
-const BULK_INDEX_LENGTH: usize = 4 << 20;
 /// Below this, huge pages would cost more memory and zeroing than they save in TLB misses.
 const MIN_HUGE_PAGE_ACCOUNTS: usize = 1 << 15;
 
@@ -44,12 +49,34 @@ pub struct AccountTable {
     indexed_length: u32,
     index: HashIndex,
     /// Secret, because senders choose recipient addresses. No output depends on it.
-    hasher: foldhash::quality::RandomState,
+    hasher: RandomState,
     is_huge: bool,
 }
 
 impl AccountTable {
-    pub fn with_capacity(capacity: usize) -> Self {
+    /// Loads the accounts of the genesis file that `summary` describes.
+    pub fn from_genesis(genesis: impl Read, summary: &GenesisSummary) -> Result<Self, LoadError> {
+        let count = summary.account_count as usize;
+        let mut table = Self::with_capacity(count);
+        let (block_length, thread_count) = (Block::<Account>::LENGTH, get_loader_count(count));
+        let mut prefaulted =
+            (thread_count > 1).then(|| Block::prefault(count.div_ceil(block_length), thread_count));
+        read_genesis(genesis, summary, |chunk| {
+            let (start, end) = (table.length, table.length + chunk.len() as u32);
+            if table.blocks.len() * block_length < end as usize {
+                table.blocks.extend(prefaulted.as_mut().and_then(Iterator::next));
+            }
+            table.grow(end);
+            for (index, (address, balance)) in (start..).zip(chunk) {
+                let account = &mut table[AccountIndex(index)];
+                (account.address, account.balance) = (address.0, balance.0);
+            }
+        })?;
+        table.index_loaded_accounts().map_err(LoadError::RepeatedAddress)?;
+        Ok(table)
+    }
+
+    fn with_capacity(capacity: usize) -> Self {
         let is_huge = capacity >= MIN_HUGE_PAGE_ACCOUNTS;
         let index = HashIndex::with_capacity(capacity);
         Self {
@@ -67,17 +94,12 @@ impl AccountTable {
     }
 
     #[inline]
-    fn hash_address(&self, address: &Address) -> u32 {
-        self.hasher.hash_one(address.0) as u32
-    }
-
-    #[inline]
     fn find_hashed(&self, hash: u32, address: &Address) -> Option<AccountIndex> {
         self.index.iter_candidates(hash).find(|account| self[*account].address == address.0)
     }
 
     pub fn find(&self, address: &Address) -> Option<AccountIndex> {
-        self.find_hashed(self.hash_address(address), address)
+        self.find_hashed(hash_address(&self.hasher, address), address)
     }
 
     /// Looks up many addresses in three passes per group, so that the cache misses on the index
@@ -91,7 +113,7 @@ impl AccountTable {
         let mut group = Vec::with_capacity(PREFETCH_GROUP_LENGTH);
         loop {
             let next = addresses.by_ref().take(PREFETCH_GROUP_LENGTH);
-            group.extend(next.map(|address| (self.hash_address(address), address)));
+            group.extend(next.map(|address| (hash_address(&self.hasher, address), address)));
             if group.is_empty() {
                 return accounts;
             }
@@ -125,7 +147,7 @@ impl AccountTable {
 
     /// Returns the account of `address`, which it creates with an empty state if needed.
     pub fn find_or_create(&mut self, address: &Address) -> AccountIndex {
-        let hash = self.hash_address(address);
+        let hash = hash_address(&self.hasher, address);
         self.find_hashed(hash, address).unwrap_or_else(|| {
             let account = AccountIndex(self.length);
             self.grow(self.length + 1);
@@ -145,41 +167,33 @@ impl AccountTable {
         self.length = self.length.max(length);
     }
 
-    /// Makes the loaded accounts findable, or returns an address that occurs twice. It inserts them
-    /// grouped by shard, which is several times faster than in random order.
+    /// Makes the loaded accounts findable, or returns an address that occurs twice.
     pub fn index_loaded_accounts(&mut self) -> Result<(), Address> {
-        let mut groups = vec![Vec::new(); 256];
-        while self.indexed_length < self.length {
-            for account in
-                (self.indexed_length..self.length).take(BULK_INDEX_LENGTH).map(AccountIndex)
-            {
-                let hash = self.hash_address(&self[account].get_address());
-                groups[hash as usize >> 24].push((hash, account));
-                self.indexed_length += 1;
-            }
-            for entries in groups.iter().flat_map(|group| group.chunks(PREFETCH_GROUP_LENGTH)) {
-                self.index.prefetch(entries.iter().map(|(hash, _)| *hash));
-                for &(hash, account) in entries {
-                    let is_repeated = |other| self[other].address == self[account].address;
-                    if self.index.iter_candidates(hash).any(is_repeated) {
-                        return Err(self[account].get_address());
-                    }
-                    self.index.insert(hash, account);
-                }
-            }
-            groups.iter_mut().for_each(Vec::clear);
-        }
-        Ok(())
+        let accounts = mem::replace(&mut self.indexed_length, self.length)..self.length;
+        let get_address = |account| get_account(&self.blocks, account).get_address();
+        let compute_hash = |account| hash_address(&self.hasher, &get_address(account));
+        let is_equal = |left, right| get_address(left) == get_address(right);
+        self.index.insert_many(accounts, compute_hash, is_equal).map_err(get_address)
     }
+}
+
+#[inline]
+fn hash_address(hasher: &RandomState, address: &Address) -> u32 {
+    hasher.hash_one(address.0) as u32
+}
+
+#[inline]
+fn get_account(blocks: &[Block<Account>], AccountIndex(index): AccountIndex) -> &Account {
+    let length = Block::<Account>::LENGTH;
+    &blocks[index as usize / length][index as usize % length]
 }
 
 impl Index<AccountIndex> for AccountTable {
     type Output = Account;
 
     #[inline]
-    fn index(&self, AccountIndex(index): AccountIndex) -> &Account {
-        let length = Block::<Account>::LENGTH;
-        &self.blocks[index as usize / length][index as usize % length]
+    fn index(&self, account: AccountIndex) -> &Account {
+        get_account(&self.blocks, account)
     }
 }
 
@@ -193,12 +207,33 @@ impl IndexMut<AccountIndex> for AccountTable {
 
 #[cfg(test)]
 mod tests {
+    use quorumpay_protocol::{Amount, genesis::write_genesis};
+
     use super::*;
 
     fn make_address(number: u32) -> Address {
         let mut bytes = [0; 32];
         bytes[28..].copy_from_slice(&number.to_le_bytes());
         Address(bytes)
+    }
+
+    #[test]
+    fn parallel_load_finds_every_account_and_a_repeated_address() {
+        const COUNT: u32 = 1 << 22;
+        let mut genesis = Vec::new();
+        let accounts = (0..COUNT).map(|number| (make_address(number), Amount(1)));
+        let summary = write_genesis(accounts, &mut genesis).unwrap();
+        let mut table = AccountTable::from_genesis(&genesis[..], &summary).unwrap();
+        // As a snapshot adds accounts, which here exceed the capacity of the index.
+        table.grow(2 * COUNT);
+        (COUNT..2 * COUNT).for_each(|n| table[AccountIndex(n)].address = make_address(n).0);
+        table.index_loaded_accounts().unwrap();
+        for number in (0..2 * COUNT).step_by(7) {
+            assert_eq!(table.find(&make_address(number)), Some(AccountIndex(number)));
+        }
+        table.grow(2 * COUNT + 1);
+        table[AccountIndex(2 * COUNT)].address = make_address(5).0;
+        assert_eq!(table.index_loaded_accounts(), Err(make_address(5)));
     }
 
     #[test]

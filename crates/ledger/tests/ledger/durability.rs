@@ -78,6 +78,7 @@ fn snapshot_taken_during_changes_equals_the_log_up_to_its_start() {
             log.iter()
                 .filter(|payload| !payload.is_empty())
                 .for_each(|payload| drop(ledger.replay(payload).unwrap()));
+            ledger.finish_replay().unwrap();
             describe_state(ledger, &probes)
         };
         assert_eq!(rebuild(&chunks, &[]), rebuild(&[], &log[..start]), "seed {seed}");

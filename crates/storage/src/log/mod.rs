@@ -142,6 +142,18 @@ impl Log {
         Ok((snapshot, Replay::start(disks, config, nonce, start)?))
     }
 
+    /// Reads what [`Self::open`] would return, so that the page cache holds it. It modifies nothing,
+    /// and may run on another thread beside the real read.
+    pub fn prefetch(disk: Arc<dyn Disk>) -> Result<()> {
+        let (snapshot, start) = open_start(&*disk)?;
+        if let Some(mut snapshot) = snapshot {
+            while snapshot.read_chunk()?.is_some() {}
+        }
+        let mut frames = FrameReader::open(disk, start)?;
+        while frames.read_frame()?.is_some() {}
+        Ok(())
+    }
+
     /// Renames the files of the log and its snapshots to `discarded.N.*`, and starts an empty log
     /// with the log id `nonce`. The caller must treat this like [`Integrity::Lost`]. The watermark
     /// is untouched until the first commit, so a crash before then is detected again.
