@@ -52,10 +52,11 @@ impl Indexes {
         let salt = read_value(&metadata, SALT_KEY)?.unwrap_or_else(rand::random::<[u8; 16]>);
         metadata.insert(SALT_KEY, salt)?;
         database.persist(PersistMode::SyncAll)?;
-        // Below the first level, filters and block indexes are paged through the cache in small
-        // partitions, so that memory does not grow with the history.
+        // The filters of the first three levels, about 130 MB, stay in memory whole. Deeper ones are
+        // paged through the cache in partitions, so that memory does not grow with the history.
         let options = KeyspaceCreateOptions::default()
-            .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+            .filter_block_partitioning_policy(PartitioningPolicy::new([false, false, false, true]))
+            .filter_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
             .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
             .index_block_pinning_policy(PinningPolicy::new([true, false]));
         // Only duplicate detection looks up absent keys at a high rate.

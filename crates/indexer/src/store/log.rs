@@ -7,9 +7,10 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use jiff::Timestamp;
 use quorumpay_protocol::{
-    ChainHash, HashedRecord, IndexSet, NetworkId, Record, RecordId, Transfer, ValidatorIndex, Vote,
-    codec, recovery::ArchiveCursor,
+    ChainHash, HashedRecord, IndexSet, NetworkId, Output, Record, RecordId, Slot, Transfer,
+    TransferId, ValidatorIndex, Vote, codec, recovery::ArchiveCursor,
 };
 
 use super::{Position, Result, StoreError, read_required, read_value};
@@ -24,6 +25,15 @@ const CHUNK_LENGTH: usize = 32;
 pub struct LogEntry {
     pub record: HashedRecord,
     pub new_transfers: IndexSet,
+}
+
+/// One output of a final transfer.
+pub struct Payment {
+    pub transfer_id: TransferId,
+    pub slot: Slot,
+    pub output_index: u16,
+    pub output: Output,
+    pub indexed_at: Timestamp,
 }
 
 /// A record without its transfers.
@@ -87,7 +97,7 @@ impl RecordLog {
         mut end: ArchiveCursor,
         entries: &[LogEntry],
     ) -> Result<ArchiveCursor> {
-        let time_ms = jiff::Timestamp::now().as_millisecond();
+        let time_ms = Timestamp::now().as_millisecond();
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         for LogEntry { record: hashed, new_transfers } in entries {
             let (id, number, record) = (hashed.compute_id(), end.record_count, &hashed.record);
@@ -141,15 +151,30 @@ impl RecordLog {
         Ok(Some(LogEntry { record, new_transfers }))
     }
 
-    /// Returns the transfer at `position`, and the time of its commit.
-    pub fn read_transfer(&self, position: Position) -> Result<(Transfer, jiff::Timestamp)> {
-        let index = position.get_transfer_index();
-        let key = build_chunk_key(position.get_record_number(), index);
-        let Chunk { time_ms, transfers } = read_required(&self.chunks, key)?;
-        let transfer = transfers.into_iter().nth(index % CHUNK_LENGTH);
-        let time =
-            jiff::Timestamp::from_millisecond(time_ms).map_err(StoreError::from_corruption)?;
-        Ok((transfer.ok_or(StoreError::MissingPayment(position))?, time))
+    /// Returns the payment at each of `positions`. Consecutive positions in one chunk share its read,
+    /// and those in one transfer share the computation of its id.
+    pub fn read_payments(&self, positions: &[Position]) -> Result<Vec<Payment>> {
+        let get_key =
+            |at: &Position| build_chunk_key(at.get_record_number(), at.get_transfer_index());
+        let mut payments = Vec::with_capacity(positions.len());
+        for in_chunk in positions.chunk_by(|a, b| get_key(a) == get_key(b)) {
+            let Chunk { time_ms, transfers } = read_required(&self.chunks, get_key(&in_chunk[0]))?;
+            let indexed_at =
+                Timestamp::from_millisecond(time_ms).map_err(StoreError::from_corruption)?;
+            for in_transfer in in_chunk.chunk_by(|a, b| a.with_output(0) == b.with_output(0)) {
+                let transfer = transfers.get(in_transfer[0].get_transfer_index() % CHUNK_LENGTH);
+                let transfer = transfer.ok_or(StoreError::MissingPayment(in_transfer[0]))?;
+                let (transfer_id, slot) =
+                    (transfer.compute_id(&self.network_id), *transfer.get_slot());
+                for position in in_transfer {
+                    let output = transfer.get_outputs().get(position.get_output_index()).cloned();
+                    let output = output.ok_or(StoreError::MissingPayment(*position))?;
+                    let output_index = position.get_output_index() as u16;
+                    payments.push(Payment { transfer_id, slot, output_index, output, indexed_at });
+                }
+            }
+        }
+        Ok(payments)
     }
 
     pub fn load_source_cursor(&self, source: ValidatorIndex) -> Result<ArchiveCursor> {

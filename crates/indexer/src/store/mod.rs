@@ -31,7 +31,7 @@ use borsh::BorshDeserialize;
 use fjall::Keyspace;
 use foldhash::HashSet;
 use metrics::{counter, histogram};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use quorumpay_protocol::{
     Address, HashedRecord, NetworkId, Transfer,
     codec::{self, DecodeError},
@@ -40,10 +40,7 @@ use quorumpay_protocol::{
 use quorumpay_storage::{Disk, FileLock, OsDisk, StorageError};
 use rayon::prelude::*;
 
-pub use self::{
-    cursor::CursorError,
-    queries::{Payment, QueryError},
-};
+pub use self::{cursor::CursorError, log::Payment, queries::QueryError};
 use self::{
     indexes::Indexes,
     log::{LogEntry, RecordLog},
@@ -97,6 +94,9 @@ pub struct Store {
     log: RecordLog,
     indexes: Arc<Indexes>,
     waiters: Waiters,
+    /// Held while a commit updates the indexes in parallel. A lookup waits for it, and so finds
+    /// every payment that a feed has shown.
+    publication_lock: RwLock<()>,
     max_buffered_payments: usize,
     /// `None` after a failed commit, when the log and the indexes may disagree.
     writer: Mutex<Option<Writer>>,
@@ -135,6 +135,7 @@ impl Store {
             log: open_database(&disk, directory, "log", open_log)?,
             indexes: open_database(&disk, directory, "indexes", open_indexes)?.into(),
             waiters: Waiters::default(),
+            publication_lock: RwLock::default(),
             max_buffered_payments: config.get_buffered_payments(),
             writer: Mutex::default(),
             _lock: lock,
@@ -222,12 +223,15 @@ impl Store {
         let records: Vec<_> = (entries.par_iter().enumerate())
             .map(|(offset, entry)| indexes.build_entries(first_number + offset as u64, entry))
             .collect();
-        // Credits come last, so that a payment in a feed can be looked up at once.
-        rayon::join(
-            || records.iter().for_each(|record| indexes.ids.insert_entries(&record.ids)),
-            || records.iter().for_each(|record| indexes.debits.insert_entries(&record.debits)),
-        );
-        records.iter().for_each(|record| indexes.credits.insert_entries(&record.credits));
+        let publication = self.publication_lock.write();
+        rayon::scope(|scope| {
+            scope.spawn(|_| records.iter().for_each(|new| indexes.ids.insert_entries(&new.ids)));
+            scope.spawn(|_| {
+                records.iter().for_each(|new| indexes.debits.insert_entries(&new.debits))
+            });
+            records.iter().for_each(|new| indexes.credits.insert_entries(&new.credits));
+        });
+        drop(publication);
         let credits = records.iter().flat_map(|record| &record.credits);
         self.waiters.wake_accounts(credits.map(|(key, _)| key.hash));
         writer.end = end;

@@ -2,13 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use jiff::Timestamp;
-use quorumpay_protocol::{Address, Certificate, Output, Slot, TransferId};
+use quorumpay_protocol::{Address, Certificate, Slot, TransferId};
 
 use super::{
-    CursorError, Position, Result, Store, StoreError,
+    CursorError, Payment, Position, Result, Store, StoreError,
     cursor::{decode_cursor, encode_cursor},
-    table::{Key, Order},
+    table::{Key, Order, Table},
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -17,15 +16,6 @@ pub enum QueryError {
     Cursor(#[from] CursorError),
     #[error(transparent)]
     Store(#[from] StoreError),
-}
-
-/// One output of a final transfer.
-pub struct Payment {
-    pub transfer_id: TransferId,
-    pub slot: Slot,
-    pub output_index: u16,
-    pub output: Output,
-    pub indexed_at: Timestamp,
 }
 
 pub struct Feed {
@@ -79,7 +69,9 @@ impl Store {
             next.0.checked_sub(1).map_or(0, |last| Position(last).get_record_number() + 1);
         let state = FeedState { next, credit_count };
         Ok(Feed {
-            payments: self.read_payments(credits.into_iter().map(|(_, position)| position))?,
+            payments: self
+                .log
+                .read_payments(&credits.into_iter().map(|(_, position)| position).collect_vec())?,
             credit_count,
             cursor: encode_cursor(&self.log, account, record_count, state)?,
         })
@@ -109,7 +101,8 @@ impl Store {
         };
         let cursor = (record_count.filter(|_| !rest.is_empty()))
             .map(|record_count| encode_cursor(&self.log, account, record_count, state));
-        let payments = self.read_payments(entries.iter().map(|(position, _)| *position))?;
+        let payments =
+            self.log.read_payments(&entries.iter().map(|(position, _)| *position).collect_vec())?;
         let debit_flags = entries.iter().map(|(_, sequence)| sequence.is_some());
         Ok(History {
             entries: payments.into_iter().zip(debit_flags).collect(),
@@ -144,36 +137,20 @@ impl Store {
         Ok(credits.into_iter().merge_by(debits, |credit, debit| credit.0 >= debit.0).collect())
     }
 
-    fn read_payments(&self, positions: impl Iterator<Item = Position>) -> Result<Vec<Payment>> {
-        let mut payments = Vec::new();
-        // Consecutive outputs of one transfer share its read and its id.
-        for (first, positions) in &positions.chunk_by(|position| position.with_output(0)) {
-            let (transfer, indexed_at) = self.log.read_transfer(first)?;
-            let (transfer_id, slot) = (transfer.compute_id(&self.network_id), *transfer.get_slot());
-            for position in positions {
-                let output = transfer.get_outputs().get(position.get_output_index()).cloned();
-                let output = output.ok_or(StoreError::MissingPayment(position))?;
-                let output_index = position.get_output_index() as u16;
-                payments.push(Payment { transfer_id, slot, output_index, output, indexed_at });
-            }
-        }
-        Ok(payments)
-    }
-
     pub fn find_certificate_by_id(&self, id: &TransferId) -> Result<Option<Certificate>> {
-        let certificate =
-            self.read_certificate(self.indexes.ids.find_position(Key::new(&id.0, 0))?)?;
+        let certificate = self.find_certificate(&self.indexes.ids, Key::new(&id.0, 0))?;
         // The key holds only half of the id.
         Ok(certificate.filter(|found| found.transfer.compute_id(&self.network_id) == *id))
     }
 
     pub fn find_certificate_by_slot(&self, slot: &Slot) -> Result<Option<Certificate>> {
         let key = Key { hash: self.indexes.hash_account(&slot.sender), number: slot.sequence };
-        self.read_certificate(self.indexes.debits.find_position(key)?)
+        self.find_certificate(&self.indexes.debits, key)
     }
 
-    fn read_certificate(&self, position: Option<Position>) -> Result<Option<Certificate>> {
-        let Some(position) = position else { return Ok(None) };
+    fn find_certificate(&self, table: &Table, key: Key) -> Result<Option<Certificate>> {
+        drop(self.publication_lock.read());
+        let Some(position) = table.find_position(key)? else { return Ok(None) };
         let entry = self.log.read_entry(position.get_record_number())?;
         let index = position.get_transfer_index();
         let certificate = entry.and_then(|entry| entry.record.extract_certificate(index));
