@@ -109,6 +109,25 @@ impl Ledger {
         (refused, reasons)
     }
 
+    /// Returns the reported locks that [`Self::adopt_locks`] would not ignore: those whose slot is
+    /// neither applied, nor locked on the same transfer, nor abstained on.
+    pub fn select_new_locks(&self, proposal: &Proposal) -> Arc<Proposal> {
+        let Screening { resolution, refusals } = self.screen_batch(&proposal.batch);
+        let resolved = resolution.attach(proposal.iter_transfers());
+        let is_new = |index: &usize| match (refusals[*index], resolved[*index].sender) {
+            (None, Some(sender)) => match self.get_lock_state(sender) {
+                LockState::Unlocked => true,
+                LockState::Locked(id) => id != proposal.ids[*index],
+                LockState::Abstaining => false,
+            },
+            (refusal, _) => refusal != Some(RefusalReason::Applied),
+        };
+        let (transfers, ids) = ((0..refusals.len()).filter(is_new))
+            .map(|index| (proposal.batch.transfers[index].clone(), proposal.ids[index]))
+            .unzip();
+        Arc::new(Proposal { batch: Arc::new(Batch { transfers }), ids })
+    }
+
     /// Takes over locks with verified signatures that another validator reported, and abstains
     /// where they conflict. Returns those that it cannot judge until it has applied more.
     pub fn adopt_locks(&mut self, proposal: &Arc<Proposal>, now: Duration) -> Vec<SignedTransfer> {

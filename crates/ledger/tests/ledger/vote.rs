@@ -84,3 +84,20 @@ fn conflicting_reports_make_the_validator_abstain() {
     let (locks, _) = ledger.list_locks(quorumpay_ledger::AccountIndex(0), 10);
     assert_eq!(locks.iter().map(|(_, transfers)| transfers.len()).collect::<Vec<_>>(), [2]);
 }
+
+#[test]
+fn only_reported_locks_that_can_change_the_state_are_new() {
+    let network = TestNetwork::new(4, &[100; 4]);
+    let mut ledger = create_ledger(&network);
+    let sign_transfer = |sender, amount| network.sign_transfer(sender, 0, &[(9, amount)]);
+    apply_batch(&network, &mut ledger, &[sign_transfer(0, 1)]);
+    let adopted = [sign_transfer(1, 1), sign_transfer(2, 1), sign_transfer(2, 2)];
+    ledger.adopt_locks(&create_proposal(&ledger, &adopted), Duration::ZERO);
+
+    let known = [sign_transfer(0, 2), sign_transfer(1, 1), sign_transfer(2, 3)];
+    let new = [sign_transfer(1, 2), sign_transfer(3, 1), sign_transfer(7, 1)];
+    let selected =
+        ledger.select_new_locks(&create_proposal(&ledger, &[known, new.clone()].concat()));
+    assert_eq!(selected.batch.transfers, new);
+    assert_eq!(selected.ids, create_proposal(&ledger, &new).ids);
+}

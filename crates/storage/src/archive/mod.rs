@@ -57,6 +57,7 @@ impl Archive {
             length: durable_count.into(),
             file_count: 0.into(),
             written_files: Mutex::default(),
+            last_read_file: Mutex::new(None),
             unsynced_bytes: 0.into(),
             synced_file_count: Mutex::new(Some(0)),
         }));

@@ -32,6 +32,9 @@ pub(super) struct Shared {
     /// The writer's handles of the data files that may have unsynced writes, in file order. Linux
     /// guarantees to report a write-back error only on descriptors that were open when it occurred.
     pub(super) written_files: Mutex<Vec<Arc<dyn File>>>,
+    /// The data file of the last read, with its number. Opening it costs more than a small read, and
+    /// a single handle keeps the number of descriptors independent of history.
+    pub(super) last_read_file: Mutex<Option<(u32, Arc<dyn File>)>>,
     pub(super) unsynced_bytes: AtomicU64,
     /// The value of `file_count` at the last sync, or `None` after a failed sync.
     pub(super) synced_file_count: Mutex<Option<u32>>,
@@ -130,22 +133,36 @@ impl ArchiveReader {
         self.read_adjacent_payloads(std::slice::from_ref(record))
     }
 
-    /// Returns the concatenated payloads of `records`, which is not empty. It opens the data file
-    /// for each read, so the number of descriptors is independent of history.
+    /// Returns the concatenated payloads of `records`, which is not empty.
     fn read_adjacent_payloads(&self, records: &[IndexRecord]) -> Result<Vec<u8>> {
         let start = &records[0].start;
-        let name = self.0.names.get_data_name(start.file_number);
-        let file = open_required(&*self.0.disk, &name, OpenMode::Read)?;
+        let file = self.open_data_file(start.file_number)?;
+        let new_corrupt = |offset| {
+            StorageError::new_corrupt(&self.0.names.get_data_name(start.file_number), offset)
+        };
         let mut bytes = vec![0; records.iter().map(|record| record.payload_length as usize).sum()];
         if !try_read_at(&*file, &mut bytes, start.offset)? {
-            return Err(StorageError::new_corrupt(&name, start.offset));
+            return Err(new_corrupt(start.offset));
         }
         for (record, payload) in split_payloads(records, &bytes) {
             if compute_checksum(0, payload) != record.payload_checksum {
-                return Err(StorageError::new_corrupt(&name, record.start.offset));
+                return Err(new_corrupt(record.start.offset));
             }
         }
         Ok(bytes)
+    }
+
+    fn open_data_file(&self, file_number: u32) -> Result<Arc<dyn File>> {
+        let Shared { disk, names, last_read_file, .. } = &*self.0;
+        if let Some((number, file)) = &*last_read_file.lock()
+            && *number == file_number
+        {
+            return Ok(file.clone());
+        }
+        let file: Arc<dyn File> =
+            open_required(&**disk, &names.get_data_name(file_number), OpenMode::Read)?.into();
+        *last_read_file.lock() = Some((file_number, file.clone()));
+        Ok(file)
     }
 }
 

@@ -70,7 +70,7 @@ impl Report {
     }
 }
 
-/// A page whose own signature, announcements and lock signatures are all valid.
+/// A page whose own signature and announcements are valid. Its locks are hashed, but unverified.
 pub(super) struct VerifiedPage {
     challenge: Challenge,
     reporter: ValidatorIndex,
@@ -160,6 +160,12 @@ impl Validator {
         {
             return;
         }
+        // Reporters mostly hold the same locks. Verifying here instead of in a job means that each
+        // page sees the previous one adopted, and a recovering validator has no vote to delay.
+        let locks = self.ledger.select_new_locks(&locks);
+        if !verify_locks(&locks) {
+            return;
+        }
         let incarnation = view.get_incarnation(reporter);
         // The relay chooses the order in which pages are signed. The last page's archive position
         // must follow every page's locks, or a slot that was applied in between would be missed.
@@ -245,8 +251,10 @@ fn verify_page(
     let Signed { signer: reporter, body: mut page, .. } = signed;
     let locks =
         Proposal::new(Arc::new(Batch { transfers: mem::take(&mut page.locks) }), network.get_id());
-    let digests =
-        locks.batch.transfers.iter().zip(&locks.ids).map(|(lock, id)| lock.to_signed_digest(id));
-    let is_valid = quorumpay_crypto::verify_batch(&digests.collect::<Vec<_>>());
-    is_valid.then_some(VerifiedPage { challenge, reporter, page, locks })
+    Some(VerifiedPage { challenge, reporter, page, locks })
+}
+
+fn verify_locks(Proposal { batch, ids }: &Proposal) -> bool {
+    let digests = batch.transfers.iter().zip(ids).map(|(lock, id)| lock.to_signed_digest(id));
+    quorumpay_crypto::verify_batch(&digests.collect::<Vec<_>>())
 }
