@@ -4,6 +4,7 @@
 
 #![warn(clippy::print_stdout, clippy::print_stderr)] // They panic on a closed pipe; use `Console`.
 
+mod allocator;
 mod commands;
 mod prompt;
 mod text;
@@ -19,9 +20,6 @@ use crate::{
     error::{CommandError, ErrorKind},
 };
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A payment network whose validators settle transfers in parallel, without consensus.
 #[derive(Parser)]
 #[command(name = "quorumpay", version)]
@@ -34,6 +32,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    allocator::configure_allocator();
     let (console, result) = match Arguments::try_parse() {
         Ok(Arguments { json, command }) => {
             let console = Console { is_json: json };

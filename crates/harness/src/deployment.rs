@@ -6,6 +6,7 @@ use std::{
     fs,
     net::SocketAddr,
     path::{Path, PathBuf, absolute},
+    thread::available_parallelism,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -112,6 +113,8 @@ pub struct ValidatorSetup {
     pub listen: SocketAddr,
     pub relay_key: [u8; 32],
     pub gateway_keys: Vec<[u8; 32]>,
+    /// The number of validators on the same machine, this one included.
+    pub colocated_count: usize,
 }
 
 impl ProcessSetup {
@@ -133,6 +136,11 @@ impl ProcessSetup {
             relay_key = (hex::encode(setup.relay_key))
             gateway_keys = (gateway_keys)
         };
+        if setup.colocated_count > 1 {
+            // More workers than cores would only split batches that could be verified together.
+            let core_share = available_parallelism()?.get() / setup.colocated_count;
+            config.insert("worker_threads".into(), i64::try_from(core_share.max(2))?.into());
+        }
         if let Some(directory) = &setup.archive_directory {
             config.insert("archive_directory".into(), encode_path(directory)?);
         }

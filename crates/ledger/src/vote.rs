@@ -55,9 +55,19 @@ impl Ledger {
         let mut refusals = Vec::with_capacity(batch.transfers.len());
         for group in resolution.attach(transfers).chunks(PREFETCH_GROUP_LENGTH) {
             self.accounts.prefetch(group.iter().filter_map(|resolved| resolved.sender));
-            refusals.extend(group.iter().map(|resolved| self.check_debit(resolved).err()));
+            refusals.extend(group.iter().map(|resolved| self.screen_transfer(resolved)));
         }
         Screening { resolution, refusals }
+    }
+
+    /// A transfer that follows a recent lock stays a candidate: a busy sender's next transfer
+    /// arrives right behind the certificate, which is usually applied before the second check.
+    fn screen_transfer(&self, resolved: &ResolvedTransfer) -> Option<RefusalReason> {
+        let follows_lock = |sender| {
+            self.get_recent_lock(sender).is_some()
+                && self.accounts[sender].next_sequence + 1 == resolved.transfer.get_slot().sequence
+        };
+        self.check_debit(resolved).err().filter(|_| !resolved.sender.is_some_and(follows_lock))
     }
 
     /// Decides on a batch whose candidates all have valid signatures. Returns the refused indexes

@@ -87,6 +87,7 @@ fn start_lone_validator(directory: &TempDir, ports: &mut Ports) -> (Background, 
         listen,
         relay_key: [0; 32],
         gateway_keys: Vec::new(),
+        colocated_count: 1,
     };
     setup.write_validator_config(&validator).unwrap();
     setup.initialize_validator(0).unwrap();

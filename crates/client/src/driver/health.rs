@@ -167,7 +167,9 @@ impl Health {
             let is_near = entry.estimate_latency(now) <= quorum_latency + LATENCY_TOLERANCE;
             !is_thrifty || (!(is_near && entry.is_healthy(now)) && entry.is_probe_due(now))
         });
-        let hedge_delay = quorum_latency * 3 / 2 + HEDGE_MARGIN;
+        // When most validators queue, the others do too, and asking them would only add load.
+        let congestion = self.estimate_queueing_delay(now).saturating_sub(LATENCY_TOLERANCE);
+        let hedge_delay = quorum_latency * 3 / 2 + HEDGE_MARGIN + 2 * congestion;
         Selection { selected, probed: probed.collect(), hedge_delay }
     }
 

@@ -172,6 +172,12 @@ impl Host<'_> {
         let relay = self.add_process(relay_id, endpoint.get_admin_address(RELAY_ADMIN_PORT_OFFSET));
         relay.write_relay_config(index, local_address)?;
         setup.write_validator_config(&ValidatorSetup {
+            colocated_count: self
+                .options
+                .validators
+                .iter()
+                .filter(|each| each.host == endpoint.host)
+                .count(),
             genesis: genesis.into(),
             data_directory: get_subdirectory(&options.data_directory, "data"),
             archive_directory: (options.archive_directory.is_some())

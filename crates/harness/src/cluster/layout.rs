@@ -156,6 +156,7 @@ impl<'a> Layout<'a> {
                 listen: *listen,
                 relay_key: relay.key.public_key(),
                 gateway_keys: gateway_keys.clone(),
+                colocated_count: self.validators.len(),
             })?;
             validator.setup.initialize_validator(self.options.max_log_bytes)
         })
