@@ -1,0 +1,119 @@
+"""Promises about the accounts that validators and gateways report."""
+
+import bisect
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from ..encoding import Domain, compute_hash
+from ..evidence import Evidence, ReferenceLedger
+from ..protocol import Slot, encode_accounts, encode_read_request, is_signed
+from ..record import SignedRead
+
+
+def check_read_signatures_verify(evidence: Evidence) -> Iterator[str]:
+    """An honest validator signs the accounts that it reports, with the client's nonce."""
+    for read in evidence.list_honest_reads():
+        request = encode_read_request(read.nonce, list(read.accounts))
+        context = compute_hash(Domain.READ_REQUEST, request)
+        reply = bytes([read.validator]) + encode_accounts(read.accounts.values()) + read.signature
+        if not is_signed(evidence.network, Domain.READ_REPLY, context, reply):
+            yield f"validator {read.validator} at {read.end:.3f}: the signature is invalid"
+
+
+def check_debits_have_certificates(evidence: Evidence) -> Iterator[str]:
+    """Every sequence below one that an honest validator reports has a certificate."""
+    highest: dict[bytes, int] = defaultdict(int)
+    for read in evidence.list_honest_reads() + evidence.record.final_reads:
+        for address, account in read.accounts.items():
+            highest[address] = max(highest[address], account.next_sequence)
+    for address, next_sequence in highest.items():
+        slots = (Slot(address, sequence) for sequence in range(next_sequence))
+        if missing := next((slot for slot in slots if slot not in evidence.final_transfers), None):
+            yield f"a validator is at sequence {next_sequence}, but {missing} has no certificate"
+
+
+def check_reads_reflect_certificates(evidence: Evidence) -> Iterator[str]:
+    """A validator's accounts are exactly the result of the certificates below its sequences."""
+    ledger = ReferenceLedger(evidence)
+    for read in evidence.list_complete_reads():
+        ledger.seek_sequences(read.accounts)
+        for address, account in read.accounts.items():
+            if account != (expected := ledger.get_account(address)):
+                yield (
+                    f"validator {read.validator} at {read.end:.3f} reports {account} "
+                    f"for {address.hex()}, expected {expected}"
+                )
+
+
+def check_money_is_conserved(evidence: Evidence) -> Iterator[str]:
+    """In every read, an honest validator's balances add up to the genesis supply."""
+    for read in evidence.list_complete_reads():
+        total = sum(account.balance for account in read.accounts.values())
+        if total != evidence.network.supply:
+            yield f"validator {read.validator} at {read.end:.3f} holds {total} in total"
+
+
+def check_validators_converge(evidence: Evidence) -> Iterator[str]:
+    """In the end all validators report identical accounts, and `quorumpay audit` passes."""
+    for first, second in itertools.pairwise(evidence.record.final_reads):
+        if first.accounts != second.accounts:
+            yield f"validators {first.validator} and {second.validator} differ"
+    if evidence.record.audit_verdict != "passed":
+        yield f"the audit's verdict is {evidence.record.audit_verdict}"
+
+
+def find_regressions(reads: Iterable[SignedRead]) -> Iterator[str]:
+    """Compares each read with those that had ended when it started."""
+    by_start = sorted(reads, key=lambda read: read.start)
+    unfinished = sorted(by_start, key=lambda read: read.end, reverse=True)
+    highest: dict[bytes, int] = defaultdict(int)
+    for read in by_start:
+        while unfinished and unfinished[-1].end < read.start:
+            for address, account in unfinished.pop().accounts.items():
+                highest[address] = max(highest[address], account.next_sequence)
+        for address, account in read.accounts.items():
+            if account.next_sequence < highest[address]:
+                yield (
+                    f"validator {read.validator} at {read.end:.3f} reports sequence "
+                    f"{account.next_sequence} for {address.hex()} after {highest[address]}"
+                )
+
+
+def check_sequences_never_decrease(evidence: Evidence) -> Iterator[str]:
+    """An honest validator never reports a lower sequence, even after a crash or a disk loss."""
+    reads = evidence.list_honest_reads()
+    for validator in evidence.network.validators:
+        yield from find_regressions(read for read in reads if read.validator == validator)
+
+
+def check_quorum_reads_are_bounded(evidence: Evidence) -> Iterator[str]:
+    """A gateway's read reaches `min_sequence`, and shows only transfers that had been sent."""
+    record = evidence.record
+    # A wallet's signing time is unknown, so its transfer counts from the first call for it.
+    call_times = {
+        output: call.start for call in reversed(record.wallet_calls) for output in call.outputs
+    }
+    credits: dict[bytes, list[tuple[float, int]]] = defaultdict(list)
+    debit_times: dict[bytes, list[float]] = defaultdict(list)
+    for slot, transfer in evidence.final_transfers.items():
+        signing = record.signings.get(transfer)
+        time = signing.time if signing else call_times.get(transfer.outputs[0], 0.0)
+        bisect.insort(debit_times[slot.sender], time)
+        for recipient, amount, _ in transfer.outputs:
+            credits[recipient].append((time, amount))
+    for address, min_sequence, end, account in record.quorum_reads:
+        amounts = [amount for time, amount in credits[address] if time < end]
+        max_sequence = bisect.bisect(debit_times[address], end)
+        slots = (Slot(address, sequence) for sequence in range(min_sequence))
+        transfers = filter(None, map(evidence.final_transfers.get, slots))
+        max_balance = sum(amounts) - sum(o.amount for entry in transfers for o in entry.outputs)
+        if not (
+            min_sequence <= account.next_sequence <= max_sequence
+            and account.credit_count <= len(amounts)
+            and account.balance <= max_balance
+        ):
+            yield (
+                f"{address.hex()} at {end:.3f} is {account}, expected a sequence of {min_sequence} "
+                f"to {max_sequence}, at most {len(amounts)} credits and at most {max_balance}"
+            )

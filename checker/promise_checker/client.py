@@ -1,0 +1,228 @@
+"""The HTTP APIs and the validator protocol. Every exchange is appended to the record."""
+
+import asyncio
+import base64
+import json
+import os
+from collections.abc import Sequence
+from time import monotonic
+from typing import Any
+
+import aiohttp
+from nacl.signing import SigningKey
+
+from .cluster import Cluster
+from .encoding import (
+    Decoder,
+    ProtocolError,
+    encode_integer,
+    encode_list,
+    format_amount,
+    parse_amount,
+)
+from .protocol import (
+    Account,
+    Certificate,
+    Output,
+    Proof,
+    SignedTransfer,
+    Slot,
+    Transfer,
+    Vote,
+    compute_transfer_id,
+    decode_vote,
+    decode_votes,
+    encode_read_request,
+    format_address,
+    parse_address,
+)
+from .record import (
+    DirectVote,
+    Handover,
+    Intent,
+    Payment,
+    QuorumRead,
+    Record,
+    SignedRead,
+    Signing,
+    Submission,
+)
+from .tls import open_connection
+
+Json = dict[str, Any]
+
+# A gateway answers within 2 s, so a longer silence means that it is paused or starved.
+HTTP_TIMEOUT = aiohttp.ClientTimeout(total=3)
+VALIDATOR_TIMEOUT_S = 1.5
+VOTE_REQUEST, READ_REQUEST = 0, 3
+VOTE_RESPONSE, READ_RESPONSE = 2, 4
+
+
+def parse_account(body: Json) -> Account:
+    counts = int(body["next_sequence"]), int(body["credit_count"])
+    return Account(parse_amount(body["balance"]), *counts)
+
+
+class Client:
+    def __init__(self, cluster: Cluster, record: Record, session: aiohttp.ClientSession) -> None:
+        self.cluster = cluster
+        self.record = record
+        self.network = record.network
+        self.session = session
+
+    def sign_transfer(self, key: SigningKey, transfer: Transfer, intent: Intent) -> SignedTransfer:
+        self.record.signings[transfer] = Signing(intent, monotonic())
+        transfer_id = compute_transfer_id(self.network, transfer)
+        return SignedTransfer(transfer, key.sign(transfer_id).signature)
+
+    def format_transfer(self, transfer: Transfer) -> Json:
+        outputs = [
+            {
+                "recipient": format_address(self.network, recipient),
+                "amount": format_amount(amount),
+                "memo_hex": memo.hex(),
+            }
+            for recipient, amount, memo in transfer.outputs
+        ]
+        sender = format_address(self.network, transfer.slot.sender)
+        return {"sender": sender, "sequence": str(transfer.slot.sequence), "outputs": outputs}
+
+    def parse_slot(self, body: Json) -> Slot:
+        return Slot(parse_address(self.network, body["sender"]), int(body["sequence"]))
+
+    def parse_output(self, body: Json) -> Output:
+        recipient = parse_address(self.network, body["recipient"])
+        memo = bytes.fromhex(body.get("memo_hex", ""))
+        return Output(recipient, parse_amount(body["amount"]), memo)
+
+    def parse_payment(self, body: Json) -> Payment:
+        identity = bytes.fromhex(body["transfer_id"]), body["output_index"]
+        return Payment(self.parse_slot(body), *identity, self.parse_output(body))
+
+    def parse_certificate(self, body: Json) -> Certificate:
+        outputs = tuple(map(self.parse_output, body["transfer"]["outputs"]))
+        path = tuple(map(bytes.fromhex, body["path"]))
+        votes = decode_votes(base64.b64decode(body["votes"]))
+        proof = Proof(body["leaf_count"], body["index"], path, votes)
+        return Certificate(Transfer(self.parse_slot(body["transfer"]), outputs), proof)
+
+    async def send_request(self, url: str, body: Json | None = None) -> tuple[int | None, Json]:
+        """Sends a GET, or a POST of `body`. The status is None if no complete response arrives."""
+        method = "GET" if body is None else "POST"
+        try:
+            async with self.session.request(method, url, json=body, timeout=HTTP_TIMEOUT) as reply:
+                return reply.status, json.loads(await reply.read() or b"{}")
+        except (aiohttp.ClientError, TimeoutError):
+            return None, {"code": "no_response"}
+
+    async def get_account_resource(
+        self, base_url: str, address: bytes, suffix: str
+    ) -> tuple[int | None, Json]:
+        account = format_address(self.network, address)
+        return await self.send_request(f"{base_url}/v1/accounts/{account}{suffix}")
+
+    async def submit_transfers(
+        self, url: str, transfers: Sequence[SignedTransfer]
+    ) -> list[Submission]:
+        """Uses the bulk route for more than one transfer."""
+        start = monotonic()
+        bodies = [
+            {"transfer": self.format_transfer(transfer), "signature": signature.hex()}
+            for transfer, signature in transfers
+        ]
+        if len(bodies) == 1:
+            status, body = await self.send_request(f"{url}/v1/transfers", bodies[0])
+        else:
+            _, body = await self.send_request(f"{url}/v1/transfers/bulk", {"transfers": bodies})
+            status = None
+        submissions = []
+        results = body.get("results", [body] * len(bodies))
+        for (transfer, _), result in zip(transfers, results, strict=True):
+            parts = [result.get("result") or result["code"], result.get("reason")]
+            name = "/".join(filter(None, parts))
+            found = result.get("certificate")
+            certificate = self.parse_certificate(found) if found else None
+            submissions.append(Submission(transfer, start, monotonic(), status, name, certificate))
+        self.record.submissions += submissions
+        return submissions
+
+    async def submit_certificate(self, url: str, certificate: Certificate) -> int | None:
+        transfer, proof = certificate
+        body = {
+            "transfer": self.format_transfer(transfer),
+            "leaf_count": proof.leaf_count,
+            "index": proof.leaf_index,
+            "path": [node.hex() for node in proof.path],
+            "votes": base64.b64encode(encode_list([v.encoding for v in proof.votes])).decode(),
+        }
+        status, _ = await self.send_request(f"{url}/v1/certificates", body)
+        self.record.handovers.append(Handover(certificate, status))
+        return status
+
+    async def read_through_gateway(self, url: str, address: bytes, sequence: int) -> None:
+        """Reads an account with `min_sequence`, and then the validators' signed replies."""
+        status, body = await self.get_account_resource(url, address, f"?min_sequence={sequence}")
+        if status == 200:
+            read = QuorumRead(address, sequence, monotonic(), parse_account(body))
+            self.record.quorum_reads.append(read)
+        start, nonce = monotonic(), os.urandom(16)
+        suffix = f"/signed?sequence={sequence}&nonce={nonce.hex()}"
+        _, body = await self.get_account_resource(url, address, suffix)
+        for reply in body.get("replies", []):
+            accounts = {address: parse_account(reply["account"])}
+            signature = bytes.fromhex(reply["signature"])
+            self.record.gateway_reads.append(
+                SignedRead(reply["validator"], start, monotonic(), nonce, accounts, signature)
+            )
+
+    async def call_validator(self, validator: int, request: bytes, variant: int) -> Decoder | None:
+        """Returns the fields of a response of that `variant`, or None for a rejection or silence.
+
+        Each call has a connection of its own, so that none spans a fault.
+        """
+
+        def exchange_frames() -> bytes:
+            endpoint = self.cluster.validator_endpoints[validator]
+            key, protocol = self.network.validator_keys[validator], b"quorumpay-validator/1"
+            deadline = monotonic() + VALIDATOR_TIMEOUT_S
+            with open_connection(endpoint, key, protocol, VALIDATOR_TIMEOUT_S) as connection:
+                connection.receive_bytes(4)
+                connection.send_bytes(encode_integer(8 + len(request), 4) + bytes(8) + request)
+                while not (size := Decoder(connection.receive_bytes(4)).read_integer(4)):
+                    if monotonic() > deadline:
+                        raise TimeoutError(f"validator {validator} sent only keepalives")
+                return connection.receive_bytes(size)
+
+        try:
+            decoder = Decoder(await asyncio.to_thread(exchange_frames))
+        except OSError:
+            return None
+        request_id, received_variant = decoder.read_integer(8), decoder.read_integer(1)
+        if request_id != 0 or received_variant not in (0, variant):
+            raise ProtocolError(f"validator {validator} sent the frame {decoder.data.hex()}")
+        return decoder if received_variant == variant else None
+
+    async def request_vote(self, validator: int, signed: SignedTransfer) -> Vote | None:
+        batch = encode_list([signed.transfer.encode() + signed.signature])
+        decoder = await self.call_validator(validator, bytes([VOTE_REQUEST]) + batch, VOTE_RESPONSE)
+        if decoder is None:
+            return None
+        vote = decode_vote(decoder)
+        self.record.direct_votes.append(DirectVote(signed.transfer, monotonic(), vote))
+        return vote
+
+    async def request_votes(self, validators: Sequence[int], signed: SignedTransfer) -> None:
+        await asyncio.gather(*(self.request_vote(validator, signed) for validator in validators))
+
+    async def read_validator(self, validator: int, addresses: Sequence[bytes]) -> SignedRead | None:
+        start, nonce = monotonic(), os.urandom(16)
+        request = bytes([READ_REQUEST]) + encode_read_request(nonce, addresses)
+        decoder = await self.call_validator(validator, request, READ_RESPONSE)
+        if decoder is None:
+            return None
+        _signer = decoder.read_integer(1)
+        values = decoder.read_list(lambda: Account(*(decoder.read_varint() for _ in range(3))))
+        accounts = dict(zip(addresses, values, strict=False))
+        read = SignedRead(validator, start, monotonic(), nonce, accounts, decoder.read_bytes(64))
+        self.record.direct_reads.append(read)
+        return read

@@ -1,0 +1,124 @@
+"""A local network of the checker's own child processes, started by the documented commands."""
+
+import asyncio
+import json
+import random
+import re
+import signal
+import socket
+import subprocess
+import tomllib
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from time import monotonic
+from typing import Any
+
+# The limit of every wait for something that must happen eventually.
+TIMEOUT_S = 60
+# Below Linux's ephemeral range, so that no outgoing connection takes a stopped process's port.
+PORTS = range(10_000, 32_000)
+# Far below the default, so that restarts and backups also involve snapshots.
+SNAPSHOT_INTERVAL_BYTES = 200_000
+LOOPBACK_ADDRESS = re.compile(r"127\.0\.0\.1:\d+")
+
+
+async def wait_until(condition: Callable[[], Awaitable[object]]) -> bool:
+    """Returns False if `condition` is still false after `TIMEOUT_S`."""
+    deadline = monotonic() + TIMEOUT_S
+    while not await condition():
+        if monotonic() > deadline:
+            return False
+        await asyncio.sleep(0.05)
+    return True
+
+
+def is_port_free(port: int) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
+
+
+class Cluster:
+    def __init__(self, binary: Path, directory: Path, validator_count: int) -> None:
+        """Lets `quorumpay devnet` create the keys and configuration files, and stops it again."""
+        self.binary = binary
+        self.directory = directory
+        self.network_file = directory / "network.toml"
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.unexpected_exits: list[str] = []
+        command = [str(binary), "devnet", "--json", "--directory", str(directory)]
+        command += ["--validators", str(validator_count)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as devnet:
+            try:
+                assert devnet.stdout is not None
+                description = json.loads(devnet.stdout.readline())
+            finally:
+                devnet.send_signal(signal.SIGINT)
+        if "error" in description:
+            raise RuntimeError(f"quorumpay devnet failed: {description['error']['message']}")
+        self.names: list[str] = [process["name"] for process in description["processes"]]
+        self.rewrite_configuration()
+        file = tomllib.loads(self.network_file.read_text())
+        self.validator_endpoints: list[str] = [entry["endpoint"] for entry in file["validators"]]
+        self.gateway_urls: list[str] = [entry["http_url"] for entry in file["gateways"]]
+        self.indexer_url: str = file["indexers"][0]
+
+    def rewrite_configuration(self) -> None:
+        texts = {path: path.read_text() for path in map(self.get_config_path, self.names)}
+        texts[self.network_file] = self.network_file.read_text()
+        # Not drawn from the seed: two runs with one seed may share a machine.
+        free_ports = filter(is_port_free, random.sample(PORTS, len(PORTS)))
+        addresses = set(LOOPBACK_ADDRESS.findall("\n".join(texts.values())))
+        replacements = {address: f"127.0.0.1:{next(free_ports)}" for address in addresses}
+        for path, text in texts.items():
+            if path.parent.name.startswith("validator-"):
+                text = f"snapshot_interval_bytes = {SNAPSHOT_INTERVAL_BYTES}\n{text}"
+            path.write_text(LOOPBACK_ADDRESS.sub(lambda match: replacements[match[0]], text))
+
+    def get_config_path(self, name: str) -> Path:
+        return self.directory / name / "config.toml"
+
+    def start_process(self, name: str, behavior: str | None = None) -> None:
+        """Starts a process, or with `behavior` a validator that lies."""
+        role = name.partition("-")[0]
+        arguments = ["validator", "run"] if role == "validator" else [role]
+        if behavior:
+            arguments = ["byzantine", "--behavior", behavior]
+        command = [str(self.binary), *arguments, "--config", str(self.get_config_path(name))]
+        with (self.directory / name / "output.log").open("ab") as log:
+            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def stop_process(self, name: str) -> None:
+        process = self.processes.pop(name)
+        if process.poll() is not None:
+            self.unexpected_exits.append(f"{name} exited by itself with {process.returncode}")
+        process.kill()
+        process.wait()
+
+    async def terminate_process(self, name: str) -> None:
+        process = self.processes[name]
+        process.terminate()
+        exit_code = await asyncio.to_thread(process.wait, TIMEOUT_S)
+        del self.processes[name]
+        if exit_code != 0:
+            self.unexpected_exits.append(f"{name} exited with {exit_code} after SIGTERM")
+
+    def stop_all_processes(self) -> None:
+        for name in list(self.processes):
+            self.stop_process(name)
+
+    async def start_command(self, *arguments: str | Path) -> asyncio.subprocess.Process:
+        return await asyncio.create_subprocess_exec(
+            self.binary, "--json", *arguments, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+        )
+
+    async def run_command(self, *arguments: str | Path) -> dict[str, Any]:
+        """Returns the JSON result of a command, and raises an exception for a JSON error."""
+        output, _ = await (await self.start_command(*arguments)).communicate()
+        result: dict[str, Any] = json.loads(output)
+        if "error" in result:
+            raise RuntimeError(f"quorumpay {arguments} failed: {result['error']}")
+        return result

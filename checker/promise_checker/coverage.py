@@ -1,0 +1,35 @@
+"""Counts what a run exercised. A count of zero fails the run, because some check was vacuous."""
+
+from collections import Counter
+
+from .record import Intent, Record
+
+WALLET_NAMES = ("gateway", "direct", "payroll", "python", "typescript")
+
+
+def count_coverage(record: Record) -> dict[str, int]:
+    final = {entry.transfer for entry in record.submissions if entry.result == "final"}
+    voted = Counter(record.signings[entry.transfer].intent for entry in record.direct_votes)
+    results = Counter(entry.result for entry in record.submissions)
+    statuses = Counter(entry.status for entry in record.handovers)
+    outcomes = Counter(call.outcome for call in record.wallet_calls)
+    paid = Counter(call.wallet for call in record.wallet_calls if call.outcome == "final")
+    return {
+        "fault rounds": len(record.rounds),
+        "final transfers": len(final),
+        "conflicting transfers": sum(s.intent == Intent.CONFLICT for s in record.signings.values()),
+        "votes on conflicts": voted[Intent.CONFLICT],
+        "votes on overdrafts": voted[Intent.OVERDRAFT],
+        "votes on abandoned transfers": voted[Intent.ABANDONED],
+        "superseded results": results["superseded"],
+        "invalid results": results["invalid"],
+        "refused certificates": statuses[422],
+        "direct reads": len(record.direct_reads),
+        "signed replies from gateways": len(record.gateway_reads),
+        "quorum reads": len(record.quorum_reads),
+        "feed payments": len(record.final_feed),
+        "history entries": sum(map(len, record.histories.values())),
+        "wallet refusals": outcomes["insufficient_funds"] + outcomes["key_conflict"],
+        "wallet kills": outcomes["killed"],
+        **{f"final calls of wallet {name}": paid[name] for name in WALLET_NAMES},
+    }

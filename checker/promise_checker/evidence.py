@@ -1,0 +1,120 @@
+"""What a record proves: the verified certificates, and the accounts that follow from them."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from .protocol import (
+    Account,
+    Certificate,
+    Proof,
+    Slot,
+    Transfer,
+    Vote,
+    assemble_certificate,
+    compute_transfer_id,
+    find_proof_error,
+)
+from .record import Payment, Record, SignedRead
+
+
+class Claim(NamedTuple):
+    """A proof of finality that some client obtained. `error` is None if it verifies."""
+
+    source: str
+    slot: Slot
+    transfer_id: bytes
+    proof: Proof
+    error: str | None
+
+
+def assemble_direct_certificates(record: Record) -> list[Certificate]:
+    """Returns a certificate for each transfer whose direct votes, from any times, allow one."""
+    votes: dict[Transfer, list[Vote]] = defaultdict(list)
+    for transfer, _, vote in record.direct_votes:
+        votes[transfer].append(vote)
+    found = (assemble_certificate(record.network, *entry) for entry in votes.items())
+    return [certificate for certificate in found if certificate]
+
+
+class Evidence:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.network = record.network
+        self.claims: list[Claim] = []
+        self.final_transfers: dict[Slot, Transfer] = {}
+        """The first certified transfer of each slot."""
+        sources: dict[str, Sequence[Certificate | None]] = {
+            "gateway": [submission.certificate for submission in record.submissions],
+            "indexer": list(record.indexed_certificates.values()),
+            "direct votes": assemble_direct_certificates(record),
+        }
+        for source, certificates in sources.items():
+            for transfer, proof in filter(None, certificates):
+                if self.add_claim(source, transfer.slot, self.get_id(transfer), proof):
+                    self.final_transfers.setdefault(transfer.slot, transfer)
+        for call in record.wallet_calls:
+            for receipt in call.receipts:
+                source = f"wallet {call.wallet}"
+                self.add_claim(source, receipt.slot, receipt.transfer_id, receipt.proof)
+        self.valid_claims = [claim for claim in self.claims if claim.error is None]
+
+    def get_id(self, transfer: Transfer) -> bytes:
+        return compute_transfer_id(self.network, transfer)
+
+    def add_claim(self, source: str, slot: Slot, transfer_id: bytes, proof: Proof) -> bool:
+        error = find_proof_error(self.network, transfer_id, proof)
+        self.claims.append(Claim(source, slot, transfer_id, proof, error))
+        return error is None
+
+    def list_payments(self) -> Iterator[Payment]:
+        for slot, transfer in self.final_transfers.items():
+            for index, output in enumerate(transfer.outputs):
+                yield Payment(slot, self.get_id(transfer), index, output)
+
+    def list_honest_reads(self) -> list[SignedRead]:
+        reads = self.record.direct_reads + self.record.gateway_reads
+        return [read for read in reads if read.validator not in self.record.liars]
+
+    def list_complete_reads(self) -> list[SignedRead]:
+        """Returns the reads of all accounts by validators that were not lying."""
+        reads = [read for read in self.list_honest_reads() if self.record.treasury in read.accounts]
+        return reads + self.record.final_reads
+
+    def list_disk_losses(self, process: str) -> list[float]:
+        faults = (fault for entry in self.record.rounds for fault in entry.faults)
+        return [
+            fault.start
+            for fault in faults
+            if fault.process == process and fault.kind in ("wipe", "rollback")
+        ]
+
+
+class ReferenceLedger:
+    """The accounts after a prefix of each sender's certified transfers.
+
+    Credits commute, so the next sequences of all accounts determine every balance.
+    """
+
+    def __init__(self, evidence: Evidence) -> None:
+        self.transfers = evidence.final_transfers
+        self.balances = defaultdict(int, {evidence.record.treasury: evidence.network.supply})
+        self.sequences: dict[bytes, int] = defaultdict(int)
+        self.credit_counts: dict[bytes, int] = defaultdict(int)
+
+    def seek_sequences(self, accounts: Mapping[bytes, Account]) -> None:
+        """Applies or reverts transfers up to the sequences of `accounts`, or a missing one."""
+        for sender, account in accounts.items():
+            while (current := self.sequences[sender]) != account.next_sequence:
+                sign = 1 if current < account.next_sequence else -1
+                transfer = self.transfers.get(Slot(sender, min(current, current + sign)))
+                if transfer is None:
+                    break
+                self.sequences[sender] += sign
+                for recipient, amount, _ in transfer.outputs:
+                    self.balances[sender] -= sign * amount
+                    self.balances[recipient] += sign * amount
+                    self.credit_counts[recipient] += sign
+
+    def get_account(self, address: bytes) -> Account:
+        return Account(self.balances[address], self.sequences[address], self.credit_counts[address])

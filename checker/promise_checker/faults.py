@@ -1,0 +1,206 @@
+"""Rounds of faults. Each ends with every validator voting, so faults of two rounds never add up."""
+
+import asyncio
+import shutil
+import signal
+from collections.abc import Iterator, Sequence
+from random import Random
+from time import monotonic
+
+from nacl.signing import SigningKey
+
+from .cluster import wait_until
+from .protocol import SignedTransfer
+from .record import Fault, Intent, Round
+from .senders import Senders
+
+BEHAVIORS = (
+    "sign_everything",
+    "refuse_everything",
+    "random_votes",
+    "invalid_signatures",
+    "false_reads",
+    "false_history",
+    "slow",
+    "mixed",
+)
+DISK_LOSSES = ("wipe", "rollback")
+# A relay's fault counts against f, because its validator cannot catch up without it.
+MINORITY_FAULTS = ("kill", "terminate", "pause", "kill_relay", "pause_relay", *DISK_LOSSES)
+# The seed shuffles this list for each pass. A run completes at least one pass.
+ROUND_KINDS = ("kill", "pause", *DISK_LOSSES, "lie", "lie_mixed", "random", "kill_all", "outage")
+SERVICE_FAULTS = (
+    ("kill", "gateway-0"),
+    ("kill", "gateway-1"),
+    ("pause", "gateway-0"),
+    ("terminate", "gateway-1"),
+    ("kill", "indexer-0"),
+    ("pause", "indexer-0"),
+    ("delete_indexes", "indexer-0"),
+    ("wipe", "indexer-0"),
+)
+MIN_ROUND_S, MAX_ROUND_S = 1.0, 3.0
+KEYS_PER_ROUND = 3
+
+Plan = list[tuple[str, str]]
+
+
+def cycle_shuffled(random: Random, size: int) -> Iterator[int]:
+    while True:
+        yield from random.sample(range(size), size)
+
+
+class FaultInjector:
+    def __init__(self, senders: Senders, random: Random, duration_s: float) -> None:
+        self.senders = senders
+        self.client = senders.client
+        self.cluster = senders.client.cluster
+        self.record = senders.record
+        self.random = random
+        self.duration_s = duration_s
+        max_round_count = max(len(ROUND_KINDS), int(duration_s / MIN_ROUND_S) + 1)
+        self.keys: list[SigningKey] = senders.create_keys(max_round_count * KEYS_PER_ROUND)
+
+    def plan_round(self, kind: str) -> Plan:
+        """Returns pairs of a fault and a process, with the lies first."""
+        network, liars = self.record.network, sorted(self.record.liars)
+        honest = [index for index in network.validators if index not in liars]
+        targets = self.random.sample(honest, network.max_faulty)
+        if kind == "outage":
+            fault = self.random.choice(["kill", "pause"])
+            return [(fault, name) for name in self.cluster.names]
+        if kind == "kill_all":
+            faults = [("sign_everything", index) for index in liars]
+            faults += [("kill", index) for index in honest]
+        elif kind == "lie":
+            faults = [(self.random.choice(BEHAVIORS), index) for index in liars]
+        elif kind == "lie_mixed":
+            faults = [("mixed", index) for index in liars]
+        elif kind == "random":
+            liar_count = network.max_faulty // 2
+            faults = [(self.random.choice(BEHAVIORS), index) for index in liars[:liar_count]]
+            faults += [(self.random.choice(MINORITY_FAULTS), i) for i in targets[liar_count:]]
+        else:
+            faults = [(kind, index) for index in targets]
+        return [
+            (
+                fault.removesuffix("_relay"),
+                f"{'relay' if 'relay' in fault else 'validator'}-{index}",
+            )
+            for fault, index in faults
+        ]
+
+    async def create_backup(self, name: str) -> None:
+        path, config = self.cluster.directory / name / "backup", self.cluster.get_config_path(name)
+        shutil.rmtree(path, ignore_errors=True)
+        await self.cluster.run_command("validator", "backup", "--config", config, path)
+
+    async def inject_fault(self, kind: str, name: str) -> Fault:
+        start = monotonic()
+        if kind == "pause":
+            self.cluster.processes[name].send_signal(signal.SIGSTOP)
+        elif kind == "terminate":
+            await self.cluster.terminate_process(name)
+        else:
+            self.cluster.stop_process(name)
+        directory = self.cluster.directory / name
+        if kind in BEHAVIORS:
+            self.cluster.start_process(name, behavior=kind)
+        elif kind == "delete_indexes":
+            shutil.rmtree(directory / "data/indexes")
+        elif kind in DISK_LOSSES:
+            shutil.rmtree(directory / "data")
+            if kind == "rollback":
+                # Unlike `validator restore`, this does not tell the validator of the rollback.
+                (directory / "backup").rename(directory / "data")
+            else:
+                (directory / "data").mkdir()
+        return Fault(kind, name, start)
+
+    def repair_fault(self, fault: Fault) -> None:
+        if fault.kind == "pause":
+            self.cluster.processes[fault.process].send_signal(signal.SIGCONT)
+            return
+        if fault.kind in BEHAVIORS:
+            self.cluster.stop_process(fault.process)
+        self.cluster.start_process(fault.process)
+
+    async def lock_slots(self, targets: Sequence[int]) -> list[SignedTransfer]:
+        """Locks three slots at `targets`, and returns the transfers that conflict with the locks.
+
+        The locks are at the targets alone, at half of the committee, and at a quorum, whose
+        certificate is withheld. In the last two cases the other validators lock the conflict.
+        """
+        network = self.record.network
+        order = list(dict.fromkeys([*targets, *sorted(self.record.liars), *network.validators]))
+        splits = [(order[:size], order[size:]) for size in (len(order) // 2, network.quorum)]
+        requests, conflicting = [], []
+        for first_voters, second_voters in [(list(targets), []), *splits]:
+            first, second = self.senders.sign_conflict(self.keys.pop())
+            requests.append(self.client.request_votes(first_voters, first))
+            requests.append(self.client.request_votes(second_voters, second))
+            conflicting.append(second)
+        await asyncio.gather(*requests)
+        return conflicting
+
+    async def wait_for_votes(self, transfers: Sequence[SignedTransfer]) -> bool:
+        """Offers `transfers` to each validator from the moment that it restarts until it votes."""
+
+        async def wait_for_vote(validator: int, signed: SignedTransfer) -> bool:
+            return await wait_until(lambda: self.client.request_vote(validator, signed))
+
+        validators = self.record.network.validators
+        waits = [wait_for_vote(index, signed) for index in validators for signed in transfers]
+        return all(await asyncio.gather(*waits))
+
+    async def run_round(self, plan: Plan, hold_s: float, *, has_quorum: bool) -> Round:
+        lies = [(kind, name) for kind, name in plan if kind in BEHAVIORS]
+        faults = [await self.inject_fault(*lie) for lie in lies]
+        for _, name in lies:
+            await self.wait_for_read(int(name.partition("-")[2]))
+        for name in (name for kind, name in plan if kind == "rollback"):
+            await self.create_backup(name)
+            await asyncio.sleep(hold_s / 2)
+        targets = [int(name.partition("-")[2]) for _, name in plan if name.startswith("validator")]
+        conflicting = await self.lock_slots(targets)
+        faults += [await self.inject_fault(*fault) for fault in plan[len(lies) :]]
+        start = monotonic()
+
+        async def has_new_payment() -> bool:
+            signing = self.record.signings[self.senders.final_transfers[-1].transfer]
+            return signing.intent == Intent.FUNDED and signing.time > start
+
+        await asyncio.sleep(hold_s)
+        if has_quorum:
+            await wait_until(has_new_payment)
+        end = monotonic()
+        # The liars keep lying while the others restart and recover.
+        for fault in faults[len(lies) :]:
+            self.repair_fault(fault)
+        is_recovered = not lies or await self.wait_for_votes(conflicting)
+        for fault in faults[: len(lies)]:
+            self.repair_fault(fault)
+        is_recovered = is_recovered and await self.wait_for_votes(conflicting)
+        return Round(tuple(faults), start, end, has_quorum, is_recovered)
+
+    async def wait_for_read(self, validator: int) -> None:
+        await wait_until(lambda: self.client.read_validator(validator, [self.record.merchant]))
+
+    async def run_rounds(self) -> None:
+        deadline = monotonic() + self.duration_s
+        kind_indexes = cycle_shuffled(Random(self.random.random()), len(ROUND_KINDS))
+        service_indexes = cycle_shuffled(Random(self.random.random()), len(SERVICE_FAULTS))
+        while len(self.record.rounds) < len(ROUND_KINDS) or monotonic() < deadline:
+            kind = ROUND_KINDS[next(kind_indexes)]
+            plan = self.plan_round(kind)
+            if kind != "outage":
+                plan.append(SERVICE_FAULTS[next(service_indexes)])
+            summary = ", ".join(f"{fault} {name}" for fault, name in plan)
+            if kind == "outage":
+                summary = f"{plan[0][0]} every process"
+            print(f"round {len(self.record.rounds)}: {summary}", flush=True)
+            hold_s = self.random.uniform(MIN_ROUND_S, MAX_ROUND_S)
+            has_quorum = kind not in ("kill_all", "outage")
+            self.record.rounds.append(await self.run_round(plan, hold_s, has_quorum=has_quorum))
+            if not self.record.rounds[-1].is_recovered:
+                return

@@ -1,0 +1,294 @@
+"""Transfers, votes, certificates and signed reads, as docs/protocol.md specifies them.
+
+Signatures are verified by libsodium, which is stricter than ZIP 215. No process of a run makes a
+signature on which the two differ.
+"""
+
+import functools
+import itertools
+import tomllib
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import bech32
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+
+from .encoding import (
+    Decoder,
+    Domain,
+    ProtocolError,
+    compute_hash,
+    compute_root,
+    encode_integer,
+    encode_list,
+    encode_string,
+    encode_varint,
+    follow_path,
+    parse_amount,
+)
+
+BECH32M_CONSTANT = 0x2BC830A3
+
+
+class Slot(NamedTuple):
+    sender: bytes
+    sequence: int
+
+    def __str__(self) -> str:
+        return f"slot {self.sender.hex()}/{self.sequence}"
+
+
+class Account(NamedTuple):
+    balance: int = 0
+    next_sequence: int = 0
+    credit_count: int = 0
+
+
+class Output(NamedTuple):
+    recipient: bytes
+    amount: int
+    memo: bytes = b""
+
+    def compute_leaf(self) -> bytes:
+        amount = encode_integer(self.amount, 8)
+        return compute_hash(Domain.OUTPUT, self.recipient, amount, self.memo)
+
+
+class Transfer(NamedTuple):
+    slot: Slot
+    outputs: tuple[Output, ...]
+
+    def encode(self) -> bytes:
+        header = [b"\0", self.slot.sender, encode_varint(self.slot.sequence)]
+        outputs = [
+            recipient + encode_varint(amount) + bytes([len(memo)]) + memo
+            for recipient, amount, memo in self.outputs
+        ]
+        return b"".join([*header, encode_varint(len(outputs)), *outputs])
+
+
+class SignedTransfer(NamedTuple):
+    transfer: Transfer
+    signature: bytes
+
+
+class Vote(NamedTuple):
+    signer: int
+    refused: frozenset[int]
+    view: tuple[tuple[int, int], ...]
+    encoding: bytes
+    """The signer, the ballot and the signature, as received."""
+
+    @property
+    def incarnation(self) -> int:
+        return dict(self.view).get(self.signer, 0)
+
+
+class Proof(NamedTuple):
+    leaf_count: int
+    leaf_index: int
+    path: tuple[bytes, ...]
+    votes: tuple[Vote, ...]
+
+
+class Certificate(NamedTuple):
+    transfer: Transfer
+    proof: Proof
+
+
+class Receipt(NamedTuple):
+    """One payment of a certificate file. The decoder computed `transfer_id` from its contents."""
+
+    slot: Slot
+    transfer_id: bytes
+    output_index: int
+    output: Output
+    proof: Proof
+
+
+@dataclass(frozen=True)
+class Network:
+    """The part of a network file that determines the network id and the committee id."""
+
+    network_id: bytes
+    committee_id: bytes
+    address_prefix: str
+    supply: int
+    validator_keys: tuple[bytes, ...]
+
+    @staticmethod
+    def load(path: Path) -> "Network":
+        file = tomllib.loads(path.read_text())
+        keys = tuple(bytes.fromhex(validator["public_key"]) for validator in file["validators"])
+        supply = parse_amount(file["genesis"]["supply"])
+        network_id = compute_hash(
+            Domain.NETWORK,
+            encode_string(file["name"]),
+            encode_string(file["address_prefix"]),
+            encode_integer(file["genesis"]["account_count"], 8),
+            encode_varint(supply),
+            bytes.fromhex(file["genesis"]["file_hash"]),
+            encode_list(keys),
+        )
+        epoch = encode_integer(file["epoch"], 8)
+        committee_id = compute_hash(Domain.COMMITTEE, network_id, epoch, encode_list(keys))
+        return Network(network_id, committee_id, file["address_prefix"], supply, keys)
+
+    @property
+    def validators(self) -> range:
+        return range(len(self.validator_keys))
+
+    @property
+    def max_faulty(self) -> int:
+        return (len(self.validator_keys) - 1) // 3
+
+    @property
+    def quorum(self) -> int:
+        return len(self.validator_keys) - self.max_faulty
+
+
+@functools.cache
+def format_address(network: Network, public_key: bytes) -> str:
+    groups = bech32.convertbits(b"\0" + public_key, 8, 5)
+    assert groups is not None
+    prefix = bech32.bech32_hrp_expand(network.address_prefix)
+    checksum = bech32.bech32_polymod(prefix + groups + [0] * 6) ^ BECH32M_CONSTANT
+    groups += [checksum >> shift & 31 for shift in range(25, -1, -5)]
+    return f"{network.address_prefix}1{''.join(bech32.CHARSET[group] for group in groups)}"
+
+
+@functools.cache
+def parse_address(network: Network, address: str) -> bytes:
+    groups = [bech32.CHARSET.find(character) for character in address.rpartition("1")[2][:-6]]
+    public_key = bytes(bech32.convertbits(groups, 5, 8, pad=False) or [])[1:]
+    if format_address(network, public_key) != address:
+        raise ProtocolError(f"address {address!r} is not canonical bech32m")
+    return public_key
+
+
+def hash_header(network: Network, slot: Slot, output_count: int, output_root: bytes) -> bytes:
+    counts = encode_integer(slot.sequence, 8) + encode_integer(output_count, 2)
+    parts = [network.network_id, b"\0", slot.sender, counts, output_root]
+    return compute_hash(Domain.TRANSFER, *parts)
+
+
+@functools.cache
+def compute_transfer_id(network: Network, transfer: Transfer) -> bytes:
+    root = compute_root(Domain.OUTPUT_NODE, [output.compute_leaf() for output in transfer.outputs])
+    return hash_header(network, transfer.slot, len(transfer.outputs), root)
+
+
+def compute_batch_id(transfer_id: bytes, proof: Proof) -> bytes:
+    leaf_count, leaf_index, path, _ = proof
+    root = follow_path(Domain.BATCH_NODE, transfer_id, leaf_index, leaf_count, path)
+    return compute_hash(Domain.BATCH, encode_integer(leaf_count, 2), root)
+
+
+def encode_read_request(nonce: bytes, addresses: Sequence[bytes]) -> bytes:
+    return nonce + encode_list(addresses)
+
+
+def encode_accounts(accounts: Iterable[Account]) -> bytes:
+    return encode_list([b"".join(map(encode_varint, account)) for account in accounts])
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def is_signed(network: Network, domain: Domain, context: bytes, statement: bytes) -> bool:
+    """Verifies the encoding of a `Signed<T>`: a signer index, a body and a signature."""
+    if statement[0] not in network.validators:
+        return False
+    message = compute_hash(domain, network.committee_id, context, statement[:-64])
+    try:
+        VerifyKey(network.validator_keys[statement[0]]).verify(message, statement[-64:])
+    except BadSignatureError:
+        return False
+    return True
+
+
+def are_compatible(votes: Sequence[Vote]) -> bool:
+    incarnations = {vote.signer: vote.incarnation for vote in votes}
+    entries = (entry for vote in votes for entry in vote.view)
+    return all(known <= incarnations.get(validator, known) for validator, known in entries)
+
+
+def find_proof_error(network: Network, transfer_id: bytes, proof: Proof) -> str | None:
+    """Returns the rule of certificate verification that `proof` breaks, or None if it is valid."""
+    try:
+        batch_id = compute_batch_id(transfer_id, proof)
+    except ProtocolError as error:
+        return str(error)
+    signers = [vote.signer for vote in proof.votes]
+    if signers != sorted(set(signers)):
+        return f"the signers {signers} do not strictly ascend"
+    if not are_compatible(proof.votes):
+        return f"the views {[vote.view for vote in proof.votes]} are incompatible"
+    for vote in proof.votes:
+        if max(vote.refused, default=0) >= proof.leaf_count:
+            return f"validator {vote.signer} refuses an index beyond {proof.leaf_count} leaves"
+        if not is_signed(network, Domain.VOTE, batch_id, vote.encoding):
+            return f"the signature of validator {vote.signer} is invalid"
+    accepting_count = sum(proof.leaf_index not in vote.refused for vote in proof.votes)
+    if accepting_count < network.quorum:
+        return f"{accepting_count} votes accept the transfer, and a quorum is {network.quorum}"
+    return None
+
+
+def assemble_certificate(
+    network: Network, transfer: Transfer, votes: Iterable[Vote]
+) -> Certificate | None:
+    """Searches votes on the batch that holds only `transfer` for a compatible quorum."""
+    transfer_id = compute_transfer_id(network, transfer)
+    candidates = {(vote.signer, vote.view): vote for vote in votes if not vote.refused}
+    ordered = [candidates[key] for key in sorted(candidates)]
+    for subset in itertools.combinations(ordered, network.quorum):
+        proof = Proof(1, 0, (), subset)
+        if find_proof_error(network, transfer_id, proof) is None:
+            return Certificate(transfer, proof)
+    return None
+
+
+def decode_vote(decoder: Decoder) -> Vote:
+    start = decoder.offset
+    signer, refused = decoder.read_integer(1), decoder.read_index_set()
+    _timestamp_ms, _log_position = decoder.read_varint(), decoder.read_varint()
+    entry_count = decoder.read_varint()
+    view = tuple((decoder.read_integer(1), decoder.read_integer(4)) for _ in range(entry_count))
+    decoder.read_bytes(64)
+    return Vote(signer, refused, view, decoder.data[start : decoder.offset])
+
+
+@functools.lru_cache(maxsize=1 << 10)
+def decode_votes(data: bytes) -> tuple[Vote, ...]:
+    decoder = Decoder(data)
+    votes = decoder.read_list(lambda: decode_vote(decoder))
+    decoder.require_end()
+    return votes
+
+
+def decode_output(decoder: Decoder) -> Output:
+    recipient, amount = decoder.read_hash(), decoder.read_varint()
+    return Output(recipient, amount, decoder.read_bytes(decoder.read_integer(1)))
+
+
+def decode_receipts(network: Network, file: bytes) -> list[Receipt]:
+    """Returns the payments that a certificate file of either variant discloses."""
+    decoder = Decoder(file)
+    magic, variant, kind = decoder.read_bytes(5), decoder.read_integer(1), decoder.read_integer(1)
+    if magic != b"QPCF\1" or variant > 1 or kind != 0:
+        raise ProtocolError(f"a certificate file starts with {file[:7]!r}")
+    slot, output_count = Slot(decoder.read_hash(), decoder.read_varint()), decoder.read_varint()
+    if variant == 0:
+        outputs = {index: decode_output(decoder) for index in range(output_count)}
+        transfer_id = compute_transfer_id(network, Transfer(slot, tuple(outputs.values())))
+    else:
+        index, output = decoder.read_integer(2), decode_output(decoder)
+        path = decoder.read_list(decoder.read_hash)
+        root = follow_path(Domain.OUTPUT_NODE, output.compute_leaf(), index, output_count, path)
+        outputs, transfer_id = {index: output}, hash_header(network, slot, output_count, root)
+    leaf_count, leaf_index = decoder.read_integer(2), decoder.read_integer(2)
+    path = decoder.read_list(decoder.read_hash)
+    proof = Proof(leaf_count, leaf_index, path, decode_votes(file[decoder.offset :]))
+    return [Receipt(slot, transfer_id, index, output, proof) for index, output in outputs.items()]

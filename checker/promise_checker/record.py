@@ -1,0 +1,177 @@
+"""What the clients of one run sent and received, and the faults that they ran under.
+
+Times are seconds on the checker's monotonic clock. Nothing in a record has been verified.
+"""
+
+import dataclasses
+import json
+from dataclasses import dataclass, field
+from enum import StrEnum
+from pathlib import Path
+from typing import NamedTuple
+
+from .protocol import Account, Certificate, Network, Output, Receipt, Slot, Transfer, Vote
+
+RECORD_VERSION = 1
+
+
+class Intent(StrEnum):
+    """Why a client signed a transfer, which determines the results that it may get."""
+
+    FUNDED = "funded"
+    """Honest, and covered by money that every validator had applied before the faults."""
+    FORWARDED = "forwarded"
+    """Honest, and spends a credit that has only just become final."""
+    ABANDONED = "abandoned"
+    """Honest, but the client collects the votes and gives the certificate to nobody."""
+    CONFLICT = "conflict"
+    OVERDRAFT = "overdraft"
+    FORGERY = "forgery"
+
+
+class Signing(NamedTuple):
+    intent: Intent
+    time: float
+
+
+class Submission(NamedTuple):
+    """One `POST /v1/transfers`, or one transfer of a bulk request, which has no `status`."""
+
+    transfer: Transfer
+    start: float
+    end: float
+    status: int | None
+    result: str
+    """The result, with the `reason` after a slash; or `no_response`; or the problem's `code`."""
+    certificate: Certificate | None
+
+
+class Handover(NamedTuple):
+    """One `POST /v1/certificates`. The `status` is None without a response."""
+
+    certificate: Certificate
+    status: int | None
+
+
+class DirectVote(NamedTuple):
+    """A validator's response to a batch that holds only `transfer`."""
+
+    transfer: Transfer
+    end: float
+    vote: Vote
+
+
+class SignedRead(NamedTuple):
+    validator: int
+    start: float
+    end: float
+    nonce: bytes
+    accounts: dict[bytes, Account]
+    """In the order of the request."""
+    signature: bytes
+
+
+class QuorumRead(NamedTuple):
+    address: bytes
+    min_sequence: int
+    end: float
+    account: Account
+
+
+class WalletCall(NamedTuple):
+    wallet: str
+    sender: bytes
+    key: str
+    outputs: tuple[Output, ...]
+    expected_outcome: str
+    start: float
+    end: float
+    outcome: str
+    """`final`, `killed`, or the error's documented code."""
+    receipts: tuple[Receipt, ...]
+    message: str
+
+
+class Payment(NamedTuple):
+    """An entry of an indexer's feed or history."""
+
+    slot: Slot
+    transfer_id: bytes
+    output_index: int
+    output: Output
+
+
+class FeedPage(NamedTuple):
+    """A page that continues the previous one, unless the cursor of that one was refused."""
+
+    end: float
+    is_cursor_refused: bool
+    payments: tuple[Payment, ...]
+    credit_count: int
+
+
+class Fault(NamedTuple):
+    kind: str
+    process: str
+    start: float
+
+
+class Round(NamedTuple):
+    """An interval during which all of `faults` were in effect."""
+
+    faults: tuple[Fault, ...]
+    start: float
+    end: float
+    has_quorum: bool
+    is_recovered: bool
+    """Whether every validator voted again afterwards."""
+
+
+@dataclass
+class Record:
+    network: Network
+    treasury: bytes
+    merchant: bytes
+    liars: frozenset[int]
+    """The f validators that may lie. All others are honest, though they crash and lose disks."""
+    signings: dict[Transfer, Signing] = field(default_factory=dict)
+    submissions: list[Submission] = field(default_factory=list)
+    handovers: list[Handover] = field(default_factory=list)
+    direct_votes: list[DirectVote] = field(default_factory=list)
+    direct_reads: list[SignedRead] = field(default_factory=list)
+    """Reads of every account of the run in one request."""
+    gateway_reads: list[SignedRead] = field(default_factory=list)
+    quorum_reads: list[QuorumRead] = field(default_factory=list)
+    wallet_calls: list[WalletCall] = field(default_factory=list)
+    feed_pages: list[FeedPage] = field(default_factory=list)
+    rounds: list[Round] = field(default_factory=list)
+    unexpected_exits: list[str] = field(default_factory=list)
+    # The rest is collected after the faults and the traffic have ended.
+    final_reads: list[SignedRead] = field(default_factory=list)
+    audit_verdict: str = "missing"
+    indexed_certificates: dict[Slot, Certificate | None] = field(default_factory=dict)
+    final_feed: list[Payment] = field(default_factory=list)
+    histories: dict[bytes, list[tuple[str, Payment]]] = field(default_factory=dict)
+
+    def save(self, path: Path) -> None:
+        """Writes a version line, and then one JSON line for each event."""
+        with path.open("w") as file:
+            print(json.dumps({"version": RECORD_VERSION}), file=file)
+            for name, value in vars(self).items():
+                events = list(value.items()) if isinstance(value, dict) else value
+                for event in events if isinstance(events, list) else [events]:
+                    print(json.dumps({name: convert_to_json(event)}), file=file)
+
+
+def convert_to_json(value: object) -> object:
+    if isinstance(value, bytes):
+        return value.hex()
+    if isinstance(value, Network):
+        return convert_to_json(dataclasses.asdict(value))
+    if hasattr(value, "_asdict"):
+        return convert_to_json(value._asdict())
+    if isinstance(value, dict):
+        return {convert_to_json(key): convert_to_json(item) for key, item in value.items()}
+    if isinstance(value, tuple | list | frozenset):
+        return [convert_to_json(item) for item in value]
+    return value

@@ -1,0 +1,191 @@
+"""One run: start a network, fund clients, inject faults under load, and read the final state."""
+
+import asyncio
+import functools
+from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+from typing import Any
+
+import aiohttp
+from nacl.signing import SigningKey
+
+from .client import Client
+from .cluster import Cluster, wait_until
+from .evidence import assemble_direct_certificates
+from .faults import FaultInjector
+from .protocol import Network, Output, Slot, parse_address
+from .readers import IndexerReader, poll_validator
+from .record import Intent, Record
+from .senders import INITIAL_BALANCE, Senders, get_address
+from .wallets import SDK_COMMANDS, CommandWallet, DirectWallet, PayrollWallet, SdkWallet, Wallet
+
+# The number of accounts in each honest client's requests. A client sends about 10 per second.
+HONEST_CLIENT_SIZES = (1, 1, 1, 1, 1, 1, 1, 1, 6, 12)
+CONFLICT_INTERVAL_S = 0.3
+ABANDONMENT_INTERVAL_S = 1.0
+# Besides every slot whose certificate no client holds, the indexer is asked for this many.
+LOOKUP_SAMPLE_SIZE = 200
+# Calls to paused validators block a thread each, and must not delay calls to the others.
+VALIDATOR_CALL_THREADS = 256
+
+
+class Scenario:
+    def __init__(self, client: Client, seed: int, duration_s: float) -> None:
+        self.client = client
+        self.cluster = client.cluster
+        self.record = client.record
+        self.duration_s = duration_s
+        self.stop = asyncio.Event()
+        # The fault schedule has its own generator, because timing reorders the clients' draws.
+        self.senders = Senders(client, Random(f"clients {seed}"), self.stop)
+        self.injector = FaultInjector(self.senders, Random(f"faults {seed}"), duration_s)
+        self.indexer = IndexerReader(client)
+        treasury_directory = self.cluster.directory / "wallets/treasury"
+        self.treasury = PayrollWallet(client, "payroll", self.record.treasury, treasury_directory)
+        self.wallets: list[Wallet] = [self.treasury]
+        self.addresses: list[bytes] = []
+
+    async def create_wallets(self) -> None:
+        for name, wallet_class in (("gateway", CommandWallet), ("direct", DirectWallet)):
+            directory = self.cluster.directory / "wallets" / name
+            options = f"--wallet={directory}", f"--network={self.cluster.network_file}"
+            created = await self.cluster.run_command("wallet", "new", *options)
+            address = parse_address(self.record.network, created["address"])
+            self.senders.funded_addresses.append(address)
+            self.wallets.append(wallet_class(self.client, name, address, directory))
+        for name in SDK_COMMANDS:
+            (key,) = self.senders.create_keys(1)
+            self.wallets.append(SdkWallet(self.client, name, get_address(key), bytes(key)))
+
+    def create_senders(self) -> list[Coroutine[Any, Any, None]]:
+        senders, create_keys = self.senders, self.senders.create_keys
+        honest_keys = [create_keys(size) for size in HONEST_CLIENT_SIZES]
+        senders.payees += [get_address(key) for keys in honest_keys for key in keys]
+        conflict_keys = create_keys(int(self.duration_s / CONFLICT_INTERVAL_S))
+        abandoning_keys = create_keys(int(self.duration_s / ABANDONMENT_INTERVAL_S))
+        return [
+            *map(senders.pay_honestly, honest_keys),
+            senders.forward_balance(*create_keys(1), *create_keys(1, is_funded=False)),
+            senders.abandon_transfers(abandoning_keys, ABANDONMENT_INTERVAL_S),
+            senders.send_conflicts(conflict_keys, CONFLICT_INTERVAL_S),
+            senders.send_overdrafts(*create_keys(1)),
+            senders.send_forgeries(*create_keys(1)),
+            senders.send_replays(),
+        ]
+
+    async def fund_accounts(self) -> None:
+        funded = self.senders.funded_addresses
+        self.addresses = [self.record.treasury, self.record.merchant, *funded]
+        self.addresses += self.senders.unfunded_addresses
+        outputs = [Output(address, INITIAL_BALANCE, b"funding") for address in funded]
+        if await self.treasury.call_pay("funding", outputs, "final") != "final":
+            raise RuntimeError(f"funding failed: {self.record.wallet_calls[-1].message}")
+        if not await wait_until(lambda: self.have_converged([Slot(self.record.treasury, 0)])):
+            raise RuntimeError("not every validator has applied the funding")
+
+    async def have_converged(self, slots: list[Slot]) -> bool:
+        """Reads every validator, and returns whether all are equal and have applied `slots`."""
+        validators = self.record.network.validators
+        requests = (self.client.read_validator(index, self.addresses) for index in validators)
+        reads = [read for read in await asyncio.gather(*requests) if read]
+        self.record.final_reads = reads
+        return (
+            len(reads) == len(validators)
+            and all(read.accounts == reads[0].accounts for read in reads)
+            and all(reads[0].accounts[sender].next_sequence > number for sender, number in slots)
+        )
+
+    async def hand_over_certificates(self) -> list[Slot]:
+        """Returns the certified slots, after handing over those that relays need not complete."""
+        certificates = assemble_direct_certificates(self.record)
+        for certificate in certificates:
+            if self.record.signings[certificate.transfer].intent == Intent.CONFLICT:
+                await self.client.submit_certificate(self.senders.choose_gateway(), certificate)
+        certificates += filter(None, (entry.certificate for entry in self.record.submissions))
+        slots = [certificate.transfer.slot for certificate in certificates]
+        return slots + [found.slot for call in self.record.wallet_calls for found in call.receipts]
+
+    async def read_indexer(self) -> None:
+        """Reads what the indexer has for the transfers that `final_reads` shows."""
+        record, accounts = self.record, self.record.final_reads[0].accounts
+        slots = [
+            Slot(address, sequence)
+            for address, account in accounts.items()
+            for sequence in range(account.next_sequence)
+        ]
+        held = {
+            entry.certificate.transfer.slot for entry in record.submissions if entry.certificate
+        }
+        sample = self.senders.random.sample(slots, min(LOOKUP_SAMPLE_SIZE, len(slots)))
+        for slot in sample + [slot for slot in slots if slot not in held]:
+            if not await self.indexer.fetch_certificate(slot):
+                return
+
+        async def is_feed_current() -> bool:
+            return await self.indexer.advance_feed() >= accounts[record.merchant].credit_count
+
+        async def is_history_current(address: bytes) -> bool:
+            history = record.histories[address] = await self.indexer.read_history(address)
+            debit_slots = {payment.slot for direction, payment in history if direction == "debit"}
+            credit_count = sum(direction == "credit" for direction, _ in history)
+            account = accounts[address]
+            return (
+                len(debit_slots) >= account.next_sequence and credit_count >= account.credit_count
+            )
+
+        await wait_until(is_feed_current)
+        record.final_feed = await self.indexer.read_whole_feed()
+        for address in [*self.senders.payees[1:4], *(wallet.address for wallet in self.wallets)]:
+            await wait_until(functools.partial(is_history_current, address))
+
+    async def read_final_state(self) -> None:
+        """Repeats until no relay completes a transfer between the first and the last read."""
+        slots = await self.hand_over_certificates()
+        while await wait_until(lambda: self.have_converged(slots)):
+            accounts = self.record.final_reads[0].accounts
+            await self.read_indexer()
+            audit = await self.cluster.run_command("audit", "--network", self.cluster.network_file)
+            self.record.audit_verdict = audit["verdict"]
+            if await self.have_converged(slots) and self.record.final_reads[0].accounts == accounts:
+                return
+
+    async def run_clients(self) -> None:
+        await self.create_wallets()
+        clients = self.create_senders()
+        await self.fund_accounts()
+        clients += [wallet.make_payments(self.senders) for wallet in self.wallets]
+        clients.append(self.indexer.follow_feed(self.stop))
+        for validator in sorted(set(self.record.network.validators) - self.record.liars):
+            clients.append(poll_validator(self.client, validator, self.addresses, self.stop))
+        async with asyncio.TaskGroup() as tasks:
+            for client in clients:
+                tasks.create_task(client)
+            await self.injector.run_rounds()
+            self.stop.set()
+
+
+async def record_run(cluster: Cluster, seed: int, duration_s: float) -> Record:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(VALIDATOR_CALL_THREADS))
+    network, random = Network.load(cluster.network_file), Random(f"roles {seed}")
+    options = f"--wallet={cluster.directory}/wallets/treasury", f"--network={cluster.network_file}"
+    treasury = await cluster.run_command("wallet", "address", *options)
+    record = Record(
+        network,
+        treasury=parse_address(network, treasury["address"]),
+        merchant=get_address(SigningKey(random.randbytes(32))),
+        liars=frozenset(random.sample(network.validators, network.max_faulty)),
+        unexpected_exits=cluster.unexpected_exits,
+    )
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+        scenario = Scenario(Client(cluster, record, session), seed, duration_s)
+        try:
+            for name in cluster.names:
+                cluster.start_process(name)
+            await scenario.run_clients()
+            await scenario.read_final_state()
+        finally:
+            cluster.stop_all_processes()
+            for wallet in scenario.wallets:
+                await wallet.kill_process()
+    return record

@@ -1,0 +1,193 @@
+"""Clients that sign their own transfers: honest ones, and ones that try to cheat."""
+
+import asyncio
+import dataclasses
+from collections import defaultdict
+from collections.abc import Sequence
+from random import Random
+
+from nacl.signing import SigningKey
+
+from .client import Client
+from .cluster import wait_until
+from .encoding import UNITS_PER_COIN
+from .protocol import Output, SignedTransfer, Slot, Transfer, compute_transfer_id
+from .record import Intent, Record
+
+# Each funded account gets this. An honest sender needs hours to spend it.
+INITIAL_BALANCE = 10_000 * UNITS_PER_COIN
+MAX_PAYMENT = UNITS_PER_COIN // 10
+
+Conflict = tuple[SignedTransfer, SignedTransfer]
+
+
+def get_address(key: SigningKey) -> bytes:
+    return bytes(key.verify_key)
+
+
+class Senders:
+    """The accounts of all signing clients, and one coroutine for each kind of client."""
+
+    def __init__(self, client: Client, random: Random, stop: asyncio.Event) -> None:
+        self.client = client
+        self.record: Record = client.record
+        self.random = random
+        self.stop = stop
+        self.funded_addresses: list[bytes] = []
+        self.unfunded_addresses: list[bytes] = []
+        self.payees = [self.record.merchant]
+        self.next_sequences: dict[bytes, int] = defaultdict(int)
+        self.final_transfers: list[SignedTransfer] = []
+        self.conflicts: list[Conflict] = []
+
+    def create_keys(self, count: int, *, is_funded: bool = True) -> list[SigningKey]:
+        keys = [SigningKey(self.random.randbytes(32)) for _ in range(count)]
+        addresses = self.funded_addresses if is_funded else self.unfunded_addresses
+        addresses += map(get_address, keys)
+        return keys
+
+    def choose_gateway(self) -> str:
+        return self.random.choice(self.client.cluster.gateway_urls)
+
+    def draw_output(self) -> Output:
+        """Half of all payments go to the merchant."""
+        is_purchase = self.random.random() < 0.5
+        payee = self.record.merchant if is_purchase else self.random.choice(self.payees)
+        memo = self.random.randbytes(self.random.choice([0, 8, 64]))
+        return Output(payee, self.random.randint(1, MAX_PAYMENT), memo)
+
+    def sign_next(
+        self, key: SigningKey, outputs: Sequence[Output], intent: Intent
+    ) -> SignedTransfer:
+        slot = Slot(get_address(key), self.next_sequences[get_address(key)])
+        return self.client.sign_transfer(key, Transfer(slot, tuple(outputs)), intent)
+
+    async def settle_transfers(self, transfers: Sequence[SignedTransfer]) -> bool:
+        """Resends the same bytes to any gateway until all are final, or returns False."""
+        pending = list(transfers)
+
+        async def submit_pending() -> bool:
+            results = await self.client.submit_transfers(self.choose_gateway(), pending)
+            for signed, submission in list(zip(pending, results, strict=True)):
+                if submission.result == "final":
+                    pending.remove(signed)
+                    self.final_transfers.append(signed)
+                    self.next_sequences[signed.transfer.slot.sender] += 1
+            return not pending
+
+        return await wait_until(submit_pending)
+
+    async def pay_honestly(self, keys: Sequence[SigningKey]) -> None:
+        """Pays from each key in one request, and sometimes reads its own write."""
+        while not self.stop.is_set():
+            transfers = []
+            for key in keys:
+                outputs = [self.draw_output() for _ in range(self.random.choice([1, 1, 1, 2, 5]))]
+                transfers.append(self.sign_next(key, outputs, Intent.FUNDED))
+            if not await self.settle_transfers(transfers):
+                return
+            if self.random.random() < 0.2:
+                address = self.random.choice([get_address(keys[0]), self.record.merchant])
+                sequence = self.next_sequences[address]
+                await self.client.read_through_gateway(self.choose_gateway(), address, sequence)
+            await asyncio.sleep(self.random.uniform(0, 0.15))
+
+    async def forward_balance(self, payer: SigningKey, payee: SigningKey) -> None:
+        """Moves one balance back and forth, so each transfer needs the previous one's credit."""
+        while not self.stop.is_set():
+            output = Output(get_address(payee), INITIAL_BALANCE)
+            if not await self.settle_transfers([self.sign_next(payer, [output], Intent.FORWARDED)]):
+                return
+            payer, payee = payee, payer
+            await asyncio.sleep(self.random.choice([0, 0, 0.1]))
+
+    async def abandon_transfers(self, keys: Sequence[SigningKey], interval_s: float) -> None:
+        for key in keys:
+            signed = self.sign_next(key, [self.draw_output()], Intent.ABANDONED)
+            await self.client.request_votes(self.record.network.validators, signed)
+            await asyncio.sleep(interval_s)
+
+    def sign_conflict(self, key: SigningKey) -> Conflict:
+        """Signs two transfers that each spend the whole balance."""
+        outputs = [Output(self.record.merchant, INITIAL_BALANCE, memo) for memo in (b"A", b"B")]
+        first, second = (self.sign_next(key, [output], Intent.CONFLICT) for output in outputs)
+        self.conflicts.append((first, second))
+        return first, second
+
+    async def retry_conflict(self, conflict: Conflict) -> None:
+        """Offers both transfers to every validator, and one of them to a gateway."""
+        for signed in self.random.sample(conflict, 2):
+            await self.client.request_votes(self.record.network.validators, signed)
+        await self.client.submit_transfers(self.choose_gateway(), [self.random.choice(conflict)])
+
+    async def equivocate(self, key: SigningKey) -> None:
+        """Sends two transfers for one slot to two gateways, or to two parts of the committee."""
+        first, second = self.sign_conflict(key)
+        if self.random.random() < 0.5:
+            urls = self.random.sample(self.client.cluster.gateway_urls, 2)
+            await asyncio.gather(*map(self.client.submit_transfers, urls, ([first], [second])))
+        else:
+            honest = sorted(set(self.record.network.validators) - self.record.liars)
+            self.random.shuffle(honest)
+            middle, liars = len(honest) // 2, sorted(self.record.liars)
+            await asyncio.gather(
+                self.client.request_votes(honest[:middle] + liars, first),
+                self.client.request_votes(honest[middle:] + liars, second),
+            )
+        await self.retry_conflict(self.random.choice(self.conflicts))
+
+    async def send_conflicts(self, keys: Sequence[SigningKey], interval_s: float) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for key in keys:
+                tasks.create_task(self.equivocate(key))
+                await asyncio.sleep(interval_s)
+
+    async def send_everywhere(self, signed: SignedTransfer) -> None:
+        await self.client.submit_transfers(self.choose_gateway(), [signed])
+        await self.client.request_votes(self.record.network.validators, signed)
+
+    async def send_overdrafts(self, key: SigningKey) -> None:
+        """Exceeds, with one or two outputs, the balance of an account that nobody pays."""
+        while not self.stop.is_set():
+            total = INITIAL_BALANCE + self.random.choice([1, INITIAL_BALANCE, 1 << 63])
+            amounts = self.random.choice([[total], [total // 2, total - total // 2]])
+            outputs = [Output(self.record.merchant, amount) for amount in amounts]
+            await self.send_everywhere(self.sign_next(key, outputs, Intent.OVERDRAFT))
+            await asyncio.sleep(0.4)
+
+    async def send_forgeries(self, victim: SigningKey) -> None:
+        """Spends from `victim` with another key, another network's signature, or a changed bit."""
+        other_network = dataclasses.replace(self.record.network, network_id=bytes(32))
+        while not self.stop.is_set():
+            transfer, signature = self.sign_next(victim, [self.draw_output()], Intent.FORGERY)
+            transfer_id = compute_transfer_id(self.record.network, transfer)
+            signatures = [
+                SigningKey(self.random.randbytes(32)).sign(transfer_id).signature,
+                victim.sign(compute_transfer_id(other_network, transfer)).signature,
+                signature[:40] + bytes([signature[40] ^ 1]) + signature[41:],
+            ]
+            await self.send_everywhere(SignedTransfer(transfer, self.random.choice(signatures)))
+            await asyncio.sleep(0.4)
+
+    async def send_replays(self) -> None:
+        """Resends final transfers and certificates, and hands over forged certificates."""
+        while not self.stop.is_set():
+            await asyncio.sleep(0.2)
+            if self.final_transfers:
+                recent_count = self.random.choice([5, len(self.final_transfers)])
+                await self.send_everywhere(self.random.choice(self.final_transfers[-recent_count:]))
+            submissions = self.record.submissions
+            genuine = self.random.choice(submissions).certificate if submissions else None
+            if genuine is None:
+                continue
+            transfer, proof = genuine
+            next_slot = Slot(transfer.slot.sender, self.next_sequences[transfer.slot.sender] + 1)
+            short_votes = proof.votes[: self.record.network.quorum - 1]
+            certificates = [
+                genuine,
+                genuine._replace(transfer=transfer._replace(slot=next_slot)),
+                genuine._replace(proof=proof._replace(votes=short_votes)),
+                genuine._replace(proof=proof._replace(votes=short_votes + short_votes[-1:])),
+            ]
+            certificate = self.random.choice(certificates)
+            await self.client.submit_certificate(self.choose_gateway(), certificate)

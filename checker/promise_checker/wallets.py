@@ -1,0 +1,197 @@
+"""The product's wallets as separate processes, which are killed at random during payments."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import subprocess
+import sys
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from pathlib import Path
+from time import monotonic
+from typing import NamedTuple
+
+from .client import Client
+from .cluster import TIMEOUT_S
+from .encoding import format_amount
+from .protocol import Output, decode_receipts, format_address
+from .record import WalletCall
+from .senders import Senders
+
+DRIVER_DIRECTORY = Path(__file__).parent.parent / "drivers"
+SDK_COMMANDS = {
+    "python": [sys.executable, str(DRIVER_DIRECTORY / "python_wallet.py")],
+    "typescript": ["node", str(DRIVER_DIRECTORY / "typescript-wallet.mjs")],
+}
+
+
+class Reply(NamedTuple):
+    outcome: str
+    certificate_files: Sequence[bytes] = ()
+    message: str = ""
+
+
+class Wallet(ABC):
+    max_output_count = 1
+
+    def __init__(self, client: Client, name: str, address: bytes, directory: Path) -> None:
+        self.client = client
+        self.name = name
+        self.address = address
+        self.directory = directory
+        self.process: asyncio.subprocess.Process | None = None
+
+    @abstractmethod
+    async def send_request(self, key: str, outputs: Sequence[Output]) -> None:
+        """Asks `self.process`, which it starts if necessary, to pay."""
+
+    @abstractmethod
+    async def receive_reply(self, key: str) -> Reply: ...
+
+    async def kill_process(self) -> None:
+        if self.process:
+            with contextlib.suppress(ProcessLookupError):
+                self.process.kill()
+            await self.process.wait()
+            self.process = None
+
+    async def call_pay(
+        self, key: str, outputs: Sequence[Output], expected: str, kill_after_s: float = TIMEOUT_S
+    ) -> str:
+        start = monotonic()
+        await self.send_request(key, outputs)
+        try:
+            outcome, files, message = await asyncio.wait_for(self.receive_reply(key), kill_after_s)
+        except TimeoutError:
+            await self.kill_process()
+            outcome, files, message = Reply("killed" if kill_after_s < TIMEOUT_S else "timeout")
+        network = self.client.network
+        receipts = tuple(receipt for file in files for receipt in decode_receipts(network, file))
+        request = self.name, self.address, key, tuple(outputs), expected
+        call = WalletCall(*request, start, monotonic(), outcome, receipts, message)
+        self.client.record.wallet_calls.append(call)
+        return outcome
+
+    async def make_payments(self, senders: Senders) -> None:
+        """Pays orders with unique memos, and adds kills, repeats, key reuse and overdrafts."""
+        random = senders.random
+        for order_number in itertools.count():
+            if senders.stop.is_set():
+                return
+            key = f"{self.name}-{order_number}"
+            outputs = [
+                senders.draw_output()._replace(memo=f"{key} row {row}".encode())
+                for row in range(random.randint(1, self.max_output_count))
+            ]
+            if order_number % 5 == 1:
+                overdraft = outputs[0]._replace(amount=self.client.network.supply + 1)
+                await self.call_pay(key, [overdraft], "insufficient_funds")
+            if order_number % 3 == 2:
+                await self.call_pay(key, outputs, "final", 0.1 * random.random() ** 2)
+            if await self.call_pay(key, outputs, "final") != "final":
+                return
+            if order_number % 4 == 0:
+                await self.call_pay(key, outputs, "final")
+                if self.max_output_count == 1:
+                    changed = outputs[0]._replace(amount=outputs[0].amount + 1)
+                    await self.call_pay(key, [changed], "key_conflict")
+            await asyncio.sleep(random.uniform(0, 0.5))
+
+
+class CommandWallet(Wallet):
+    """`quorumpay wallet pay`, through a gateway."""
+
+    def build_arguments(self, key: str, outputs: Sequence[Output], path: Path) -> list[str]:
+        """Returns a wallet subcommand that writes its certificates into the directory `path`."""
+        ((recipient, amount, memo),) = outputs
+        return [
+            "pay",
+            f"--to={format_address(self.client.network, recipient)}",
+            f"--amount={format_amount(amount)}",
+            f"--memo={memo.decode()}",
+            f"--idempotency-key={key}",
+            f"--certificate={path / 'payment.certificate'}",
+        ]
+
+    def get_output_directory(self, key: str) -> Path:
+        return self.directory.with_name(f"{self.name}-output") / key
+
+    async def send_request(self, key: str, outputs: Sequence[Output]) -> None:
+        output_directory = self.get_output_directory(key)
+        output_directory.mkdir(parents=True, exist_ok=True)
+        for path in output_directory.glob("*.certificate"):
+            path.unlink()
+        self.process = await self.client.cluster.start_command(
+            "wallet",
+            *self.build_arguments(key, outputs, output_directory),
+            f"--wallet={self.directory}",
+            f"--network={self.client.cluster.network_file}",
+            f"--timeout={TIMEOUT_S}",
+        )
+
+    async def receive_reply(self, key: str) -> Reply:
+        assert self.process is not None
+        output, _ = await self.process.communicate()
+        if not output:
+            return Reply("crashed", message=f"exit code {self.process.returncode}")
+        if error := json.loads(output).get("error"):
+            outcome = error["kind"].replace("idempotency_conflict", "key_conflict")
+            return Reply(outcome, message=error["message"])
+        paths = self.get_output_directory(key).glob("*.certificate")
+        return Reply("final", [path.read_bytes() for path in paths])
+
+
+class DirectWallet(CommandWallet):
+    """`quorumpay wallet pay --direct`."""
+
+    def build_arguments(self, key: str, outputs: Sequence[Output], path: Path) -> list[str]:
+        return [*super().build_arguments(key, outputs, path), "--direct"]
+
+
+class PayrollWallet(CommandWallet):
+    """`quorumpay wallet payroll`, with the key as the run id."""
+
+    max_output_count = 20
+
+    def build_arguments(self, key: str, outputs: Sequence[Output], path: Path) -> list[str]:
+        rows = [
+            f"{format_address(self.client.network, payee)},{format_amount(amount)},{memo.decode()}"
+            for payee, amount, memo in outputs
+        ]
+        file = path / "payroll.csv"
+        file.write_text("\n".join(["address,amount,memo", *rows]))
+        return ["payroll", str(file), "--yes", f"--run-id={key}", f"--certificates={path}"]
+
+
+class SdkWallet(Wallet):
+    """A program of `drivers/`, which answers each JSON line of a payment with one of a result."""
+
+    def __init__(self, client: Client, name: str, address: bytes, seed: bytes) -> None:
+        super().__init__(client, name, address, client.cluster.directory / "wallets" / name)
+        self.directory.mkdir()
+        (self.directory / "seed").write_bytes(seed)
+        self.origin = "generated"
+
+    async def send_request(self, key: str, outputs: Sequence[Output]) -> None:
+        if self.process is None:
+            arguments = str(self.client.cluster.network_file), str(self.directory), self.origin
+            self.process = await asyncio.create_subprocess_exec(
+                *SDK_COMMANDS[self.name], *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            )
+            self.origin = "imported"
+        ((recipient, amount, memo),) = outputs
+        address = format_address(self.client.network, recipient)
+        request = {"key": key, "to": address, "amount": str(amount), "memo": memo.decode()}
+        assert self.process.stdin is not None
+        self.process.stdin.write(json.dumps(request).encode() + b"\n")
+
+    async def receive_reply(self, key: str) -> Reply:
+        assert self.process is not None
+        assert self.process.stdout is not None
+        if not (line := await self.process.stdout.readline()):
+            return Reply("crashed", message=f"exit code {await self.process.wait()}")
+        reply = json.loads(line)
+        if "code" in reply:
+            return Reply(reply["code"], message=reply["message"])
+        return Reply("final", [bytes.fromhex(reply["certificate"])])

@@ -1,0 +1,122 @@
+"""A small record that keeps every promise, with real signatures of a test committee."""
+
+from collections.abc import Iterable
+
+from nacl.signing import SigningKey
+
+from promise_checker.encoding import (
+    Decoder,
+    Domain,
+    compute_hash,
+    encode_integer,
+    encode_varint,
+)
+from promise_checker.protocol import (
+    Account,
+    Certificate,
+    Network,
+    Output,
+    Proof,
+    Receipt,
+    Slot,
+    Transfer,
+    Vote,
+    compute_batch_id,
+    compute_transfer_id,
+    decode_vote,
+    encode_accounts,
+    encode_read_request,
+)
+from promise_checker.record import (
+    DirectVote,
+    Fault,
+    FeedPage,
+    Handover,
+    Intent,
+    Payment,
+    QuorumRead,
+    Record,
+    Round,
+    SignedRead,
+    Signing,
+    Submission,
+    WalletCall,
+)
+
+KEYS = [SigningKey(bytes([index]) * 32) for index in range(4)]
+LIAR = 3
+NETWORK = Network(b"n" * 32, b"c" * 32, "qpt", 1000, tuple(bytes(key.verify_key) for key in KEYS))
+TREASURY, ALICE, MERCHANT = b"t" * 32, b"a" * 32, b"m" * 32
+
+FUNDING = Transfer(Slot(TREASURY, 0), (Output(ALICE, 100, b"funding"),))
+PURCHASE = Transfer(Slot(ALICE, 0), (Output(MERCHANT, 30),))
+CONFLICT = Transfer(Slot(ALICE, 0), (Output(MERCHANT, 31),))
+FUNDED_ACCOUNTS = {TREASURY: Account(900, 1, 0), ALICE: Account(100, 0, 1), MERCHANT: Account()}
+FINAL_ACCOUNTS = FUNDED_ACCOUNTS | {ALICE: Account(70, 1, 1), MERCHANT: Account(30, 0, 1)}
+
+
+def sign_statement(signer: int, domain: Domain, context: bytes, body: bytes) -> bytes:
+    message = compute_hash(domain, NETWORK.committee_id, context, bytes([signer]), body)
+    return KEYS[signer].sign(message).signature
+
+
+def sign_vote(
+    signer: int, transfer: Transfer, view: Iterable[tuple[int, int]] = (), refused: bytes = b"\0"
+) -> Vote:
+    """Votes on a batch of one. `refused` is an encoded index set."""
+    entries = [bytes([validator]) + encode_integer(number, 4) for validator, number in view]
+    ballot = refused + bytes(2) + encode_varint(len(entries)) + b"".join(entries)
+    batch_id = compute_batch_id(compute_transfer_id(NETWORK, transfer), Proof(1, 0, (), ()))
+    signature = sign_statement(signer, Domain.VOTE, batch_id, ballot)
+    return decode_vote(Decoder(bytes([signer]) + ballot + signature))
+
+
+def certify_transfer(transfer: Transfer, signers: Iterable[int] = (0, 1, 2)) -> Certificate:
+    votes = tuple(sign_vote(signer, transfer) for signer in signers)
+    return Certificate(transfer, Proof(1, 0, (), votes))
+
+
+def sign_read(validator: int, time: float, accounts: dict[bytes, Account]) -> SignedRead:
+    nonce = bytes(16)
+    context = compute_hash(Domain.READ_REQUEST, encode_read_request(nonce, list(accounts)))
+    body = encode_accounts(accounts.values())
+    signature = sign_statement(validator, Domain.READ_REPLY, context, body)
+    return SignedRead(validator, time, time + 0.1, nonce, accounts, signature)
+
+
+def build_payment(transfer: Transfer) -> Payment:
+    return Payment(transfer.slot, compute_transfer_id(NETWORK, transfer), 0, transfer.outputs[0])
+
+
+def build_wallet_call(transfer: Transfer) -> WalletCall:
+    receipt = Receipt(*build_payment(transfer), certify_transfer(transfer).proof)
+    request = "payroll", TREASURY, "funding", transfer.outputs, "final"
+    return WalletCall(*request, 0, 1, "final", (receipt,), "")
+
+
+def build_record() -> Record:
+    """The treasury funds Alice before time 1. She pays the merchant from time 3 to 4."""
+    purchase = build_payment(PURCHASE)
+    return Record(
+        NETWORK,
+        TREASURY,
+        MERCHANT,
+        frozenset([LIAR]),
+        signings={PURCHASE: Signing(Intent.FUNDED, 3), CONFLICT: Signing(Intent.CONFLICT, 3)},
+        submissions=[Submission(PURCHASE, 3, 4, 200, "final", certify_transfer(PURCHASE))],
+        handovers=[Handover(certify_transfer(PURCHASE), 204)],
+        direct_votes=[
+            DirectVote(entry, 3, sign_vote(LIAR, entry)) for entry in (PURCHASE, CONFLICT)
+        ],
+        direct_reads=[sign_read(0, 2, FUNDED_ACCOUNTS), sign_read(0, 5, FINAL_ACCOUNTS)],
+        gateway_reads=[sign_read(LIAR, 5, {ALICE: Account(999, 9, 9)})],
+        quorum_reads=[QuorumRead(ALICE, 1, 5, FINAL_ACCOUNTS[ALICE])],
+        wallet_calls=[build_wallet_call(FUNDING)],
+        feed_pages=[FeedPage(5, False, (purchase,), 1)],
+        rounds=[Round((Fault("kill", "validator-1", 2),), 2, 6, True, True)],
+        final_reads=[sign_read(index, 9, FINAL_ACCOUNTS) for index in NETWORK.validators],
+        audit_verdict="passed",
+        indexed_certificates={FUNDING.slot: certify_transfer(FUNDING)},
+        final_feed=[purchase],
+        histories={ALICE: [("debit", purchase), ("credit", build_payment(FUNDING))]},
+    )

@@ -1,0 +1,179 @@
+"""Each check passes on a correct record, and fails when one event of it is falsified."""
+
+import dataclasses
+import json
+from pathlib import Path
+from typing import Any
+
+import pytest
+from records import (
+    ALICE,
+    CONFLICT,
+    FINAL_ACCOUNTS,
+    FUNDED_ACCOUNTS,
+    FUNDING,
+    LIAR,
+    MERCHANT,
+    PURCHASE,
+    TREASURY,
+    build_payment,
+    build_record,
+    build_wallet_call,
+    certify_transfer,
+    sign_read,
+    sign_vote,
+)
+
+from promise_checker.checks import CHECKS, find_violations
+from promise_checker.protocol import Account, Certificate, Output, Slot, Transfer, Vote
+from promise_checker.record import DirectVote, FeedPage, Handover, Intent, QuorumRead, Signing
+
+CORRECT = build_record()
+(SUBMISSION,), (CALL,), (ROUND,) = CORRECT.submissions, CORRECT.wallet_calls, CORRECT.rounds
+(PAGE,) = CORRECT.feed_pages
+OVERDRAFT = Transfer(Slot(ALICE, 1), (Output(MERCHANT, 71),))
+SECOND_FUNDING = FUNDING._replace(slot=Slot(TREASURY, 1))
+REFUSAL_OF_INDEX_0, REFUSAL_OF_INDEX_1 = b"\1\0\1", b"\1\1\1"
+
+Changes = dict[str, Any]
+
+
+def change_submission(**fields: Any) -> Changes:
+    return {"submissions": [SUBMISSION._replace(**fields)]}
+
+
+def change_last_vote(vote: Vote) -> Changes:
+    transfer, proof = certify_transfer(PURCHASE, [0, 1])
+    proof = proof._replace(votes=(*proof.votes, vote))
+    return change_submission(certificate=Certificate(transfer, proof))
+
+
+def change_intent(intent: Intent) -> Changes:
+    return {"signings": CORRECT.signings | {PURCHASE: Signing(intent, 3)}}
+
+
+def add_votes(transfer: Transfer, *signers: int, view: tuple[tuple[int, int], ...] = ()) -> Changes:
+    votes = [DirectVote(transfer, 7, sign_vote(signer, transfer, view)) for signer in signers]
+    return {"direct_votes": CORRECT.direct_votes + votes}
+
+
+def add_read(accounts: dict[bytes, Account]) -> Changes:
+    return {"direct_reads": [*CORRECT.direct_reads, sign_read(0, 7, FINAL_ACCOUNTS | accounts)]}
+
+
+def add_certificate(transfer: Transfer) -> Changes:
+    certificates = CORRECT.indexed_certificates | {transfer.slot: certify_transfer(transfer)}
+    return {"indexed_certificates": certificates}
+
+
+WIPE = {"rounds": [ROUND._replace(faults=(ROUND.faults[0]._replace(kind="wipe"),))]}
+LAGGING = {"final_reads": [*CORRECT.final_reads[:3], sign_read(LIAR, 9, FUNDED_ACCOUNTS)]}
+MISPLACED_VOTE = DirectVote(PURCHASE, 7, sign_vote(0, CONFLICT))
+
+FALSIFICATIONS: dict[str, list[Changes]] = {
+    "certificates_verify": [
+        change_submission(certificate=certify_transfer(PURCHASE, [0, 1])),
+        change_last_vote(sign_vote(1, PURCHASE)),
+        change_last_vote(sign_vote(2, CONFLICT)),
+        change_last_vote(sign_vote(2, PURCHASE, view=[(0, 1)])),
+        change_last_vote(sign_vote(2, PURCHASE, refused=REFUSAL_OF_INDEX_0)),
+        change_last_vote(sign_vote(2, PURCHASE, refused=REFUSAL_OF_INDEX_1)),
+    ],
+    "one_certificate_per_slot": [add_certificate(CONFLICT), add_votes(CONFLICT, 0, 1)],
+    "one_vote_per_slot": [add_votes(CONFLICT, 0)],
+    "incarnation_follows_disk_loss": [add_votes(CONFLICT, 0, view=((0, 1),)), WIPE],
+    "honest_votes_are_valid": [
+        {"direct_votes": [MISPLACED_VOTE]},
+        add_votes(PURCHASE, 0) | change_intent(Intent.OVERDRAFT),
+        add_votes(PURCHASE, 0) | change_intent(Intent.FORGERY),
+    ],
+    "no_overdraft_settles": [add_certificate(OVERDRAFT)],
+    "only_authorized_transfers_settle": [change_intent(Intent.FORGERY), add_certificate(OVERDRAFT)],
+    "forged_certificates_are_refused": [
+        {"handovers": [Handover(certify_transfer(PURCHASE, [0, 1]), 204)]},
+        {"handovers": [Handover(certify_transfer(PURCHASE), 422)]},
+    ],
+    "certificates_are_applied_everywhere": [LAGGING, {"final_reads": CORRECT.final_reads[1:]}],
+    "honest_transfers_complete": [change_submission(result="pending/no_quorum")],
+    "progress_with_f_faults": [change_submission(end=7), {"rounds": [ROUND._replace(start=3.5)]}],
+    "processes_recover": [
+        {"rounds": [ROUND._replace(is_recovered=False)]},
+        {"unexpected_exits": ["relay-0 exited by itself with 101"]},
+    ],
+    "read_signatures_verify": [
+        {"gateway_reads": [sign_read(0, 7, FINAL_ACCOUNTS)._replace(nonce=b"x" * 16)]}
+    ],
+    "debits_have_certificates": [add_read({ALICE: Account(70, 2, 1)})],
+    "reads_reflect_certificates": [
+        add_read({ALICE: Account(71, 1, 1), MERCHANT: Account(29, 0, 1)}),
+        add_read({MERCHANT: Account(30, 0, 2)}),
+    ],
+    "money_is_conserved": [add_read({MERCHANT: Account(60, 0, 2)})],
+    "validators_converge": [LAGGING, {"audit_verdict": "failed"}],
+    "sequences_never_decrease": [add_read(FUNDED_ACCOUNTS)],
+    "quorum_reads_are_bounded": [
+        {"quorum_reads": [QuorumRead(ALICE, 1, 5, Account(70, 0, 1))]},
+        {"quorum_reads": [QuorumRead(ALICE, 1, 5, Account(100, 1, 1))]},
+        {"quorum_reads": [QuorumRead(ALICE, 0, 2, Account(70, 1, 1))]},
+        {"quorum_reads": [QuorumRead(MERCHANT, 0, 2, Account(0, 0, 1))]},
+    ],
+    "results_are_true": [
+        change_submission(status=202),
+        change_submission(certificate=certify_transfer(CONFLICT)),
+        change_submission(result="superseded", status=409),
+        change_submission(result="invalid", status=422),
+        change_submission(result="refused/insufficient_funds", status=409),
+        change_submission(result="refused/equivocation", status=409),
+        change_submission(result="pending/already_applied", status=409),
+        change_submission(result="storage_failure", status=500),
+    ],
+    "wallets_pay_exactly_once": [
+        add_certificate(SECOND_FUNDING),
+        {"indexed_certificates": {}},
+        {"wallet_calls": [CALL._replace(expected_outcome="insufficient_funds")]},
+    ],
+    "wallet_receipts_match": [
+        {"wallet_calls": [CALL._replace(receipts=build_wallet_call(PURCHASE).receipts)]},
+        {"wallet_calls": [CALL, build_wallet_call(SECOND_FUNDING)]},
+    ],
+    "wallet_outcomes_are_right": [{"wallet_calls": [CALL._replace(outcome="needs_restore")]}],
+    "feed_delivers_exactly_once": [
+        {"feed_pages": []},
+        {"feed_pages": [PAGE, PAGE]},
+        {"feed_pages": [PAGE._replace(credit_count=2)]},
+        {"feed_pages": [PAGE, FeedPage(6, False, (build_payment(CONFLICT),), 2)]},
+    ],
+    "feed_cursors_stay_valid": [
+        {"feed_pages": [FeedPage(4, True, (), 0), PAGE]},
+        {"final_feed": [build_payment(CONFLICT)]},
+    ],
+    "indexer_has_all_history": [
+        {"indexed_certificates": CORRECT.indexed_certificates | {PURCHASE.slot: None}},
+        {"histories": {ALICE: CORRECT.histories[ALICE][:1]}},
+    ],
+}
+
+
+def test_correct_record_has_no_violation() -> None:
+    assert find_violations(CORRECT) == {name: [] for name in CHECKS}
+
+
+def test_every_check_has_a_falsification() -> None:
+    assert FALSIFICATIONS.keys() == CHECKS.keys()
+
+
+@pytest.mark.parametrize(
+    ("name", "changes"),
+    [(name, changes) for name, entries in FALSIFICATIONS.items() for changes in entries],
+)
+def test_falsified_record_violates_check(name: str, changes: Changes) -> None:
+    assert find_violations(dataclasses.replace(CORRECT, **changes))[name]
+
+
+def test_saved_record_has_one_line_for_each_event(tmp_path: Path) -> None:
+    path = tmp_path / "record.jsonl"
+    CORRECT.save(path)
+    lines = [json.loads(line) for line in path.read_text().splitlines()]
+    assert lines[0] == {"version": 1}
+    votes = [line["direct_votes"]["vote"] for line in lines if "direct_votes" in line]
+    assert [vote["signer"] for vote in votes] == [LIAR, LIAR]
