@@ -1,0 +1,65 @@
+# The indexer's store and sources
+
+## Problem
+
+At 200,000 transfers/s the indexer has 5 µs of wall time per transfer. Each transfer needs three index entries with random
+keys (id, slot, recipient) and one lookup of an absent key (duplicate detection). A payment must be durable before a feed
+shows it. The targets are a feed lag of 1 s at p99, and a history page in 10 ms after 10 million credits.
+
+## Store
+
+`experiments/indexer-store` inserts three random 24-byte keys per transfer from one thread, and syncs every 10,000
+transfers. One run of 20 s each, on a machine with a load average over 100, so only the ratios mean anything. RocksDB was
+not tried, because of its C++ build.
+
+| store | transfers/s | |
+| --- | --- | --- |
+| redb 5 | 21,000 | A copy-on-write B-tree rewrites a page for each random key. |
+| fjall 3, write batches | 99,000 | The journal and the concurrent memtable are updated under one lock. |
+| fjall 3, own `BTreeMap` buffers ingested as sorted runs | 195,000 | With the flush on the same thread. The product has a thread for it, and one for each table. |
+
+The product uses the third. Records go through fjall's journal in chunks of 32 transfers, which is 6,000 inserts/s. Index
+entries bypass it, because the record log can rebuild them.
+
+Writes that the design avoids:
+
+- **A credit counter per account** would add a read and a write per payment. The cursor carries the count instead.
+- **A history index of debits.** The slot index already lists them by sequence, and a page merges it with the credits.
+- **Whole addresses in keys.** Keys hold 128 bits of a salted hash. A prefix of the address would be wrong: a recipient
+  needs no key, so anyone could pay an address that shares the merchant's prefix, and appear in its feed.
+
+Reading fjall's source showed two hazards. A flush advances the visible sequence number, so a snapshot may see part of a
+batch: the store uses no snapshots. And a kill during the creation of a database leaves a directory that can be neither
+opened nor created: the store creates it under another name and renames it.
+
+## Sources
+
+The relay's catch-up is built around its own validator's archive and acknowledgments, so only its `Backoff` is shared. A
+primary source with failover cannot notice an omission. So every source is listed, at 32 bytes per record, and one fair
+lock chooses who fetches. That fetches each record once with no table of claims, and makes commits grow with the load. The
+price is that fetching, verifying and committing do not overlap. Neither alternative was built.
+
+## Measurements
+
+`indexer_lag` example, 4 validators, 4 million accounts, everything on one 32-core machine.
+
+| version | workload | machine | lag p50 | lag p99 | page p99 | indexer CPU |
+| --- | --- | --- | --- | --- | --- | --- |
+| first | `indexer-feed`, 60 s | loaded, AVX-512 | 0.36 s | 1.6 s | 7.1 ms | 13.6 µs |
+| first | `indexer-feed`, 40 s, three runs | quiet, AVX2 | 0.36, 0.33, 0.27 s | 1.7, 1.2, 1.2 s | 2.3, 2.3, 2.1 ms | 11.4 to 12.3 µs |
+| first | `indexer-history`, 11.4 million credits | loaded, AVX-512 | 76 s | 133 s | 2.3 ms | |
+
+The first version missed the lag target. The guess had been that inserts would dominate. A profile showed about half of the
+CPU time in duplicate detection, mostly in paging filter partitions through the block cache, and commits took 70% of the
+wall time. The third row shows another limit: one client read its feed at about 60,000 payments/s, because each entry
+decoded a whole chunk. At 30,000/s that leaves little room to catch up.
+
+The second version pins the upper filters, updates the three tables in parallel, and decodes each chunk once per page.
+It has not been measured, so whether it meets the lag target is open.
+
+## Not done
+
+- Duplicate detection reads a filter in each sorted run. Beyond about a billion slots the filters outgrow the default
+  cache, and it will read the disk. A table of each sender's highest sequence would answer almost every lookup from
+  memory, at the size of a validator's account table. No run had more than 13 million transfers.
+- Power loss is argued from the order of the syncs. The tests use SIGKILL, which keeps the page cache.
