@@ -16,7 +16,7 @@ use crate::{
         schedule::Arrival,
     },
     history::Event,
-    workload::TrafficKind,
+    workload::{Interface, TrafficKind},
 };
 
 /// Jobs and waiting arrivals of one thread: 300 MB, or 40 s of its arrivals. Further arrivals count
@@ -24,6 +24,8 @@ use crate::{
 const MAX_BACKLOG: usize = 1 << 20;
 /// Payments per second of one source, at its peak, whose time until spendable is measured.
 const SPENDABLE_SAMPLE_RATE: f64 = 500.0;
+/// Over HTTP a sample is a submitted certificate, whose votes every validator verifies.
+const HTTP_SPENDABLE_SAMPLE_RATE: f64 = 10.0;
 
 impl Worker<'_> {
     pub(super) fn handle_arrival(&mut self, arrival: Arrival, now: Duration) {
@@ -156,7 +158,8 @@ impl Worker<'_> {
             remaining_count: count - output_count,
             recipient_key,
             notify_spendable: traffic.kind == TrafficKind::Payment
-                && self.random.random::<f64>() * traffic.rate.get_peak() < SPENDABLE_SAMPLE_RATE,
+                && self.random.random::<f64>() * traffic.rate.get_peak()
+                    < get_sample_rate(traffic.interface),
         };
         self.submit_payment(arrival, payment, now);
         true
@@ -195,5 +198,12 @@ impl Worker<'_> {
             .record_event(|| Event::Sent { signed: payment.signed.clone(), is_honest: true });
         self.open_payment_count += 1;
         self.start_job(arrival, Task::Payment(payment), now);
+    }
+}
+
+fn get_sample_rate(interface: Interface) -> f64 {
+    match interface {
+        Interface::Http => HTTP_SPENDABLE_SAMPLE_RATE,
+        Interface::Stream | Interface::Direct => SPENDABLE_SAMPLE_RATE,
     }
 }
