@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, Certificate, Network, SignedTransfer, Slot, TransferId, compute_transfer_ids,
-    message::ReadRequest,
+    Address, Certificate, CoordinateHint, MISSING_HINT, Network, SignedTransfer, Slot, TransferId,
+    compute_transfer_ids, message::ReadRequest,
 };
 
 use crate::{CertifiedTransfer, Completion, Failure, Outcome, Reply};
@@ -64,10 +64,22 @@ pub(crate) fn build_read_request(address: Address, nonce: [u8; 16]) -> ReadReque
 pub struct VerifiedOperation(pub(crate) Verified);
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every operation is a `Submit`")]
 pub(crate) enum Verified {
-    Submit { id: TransferId, transfer: SignedTransfer, notify_spendable: bool },
-    Read { address: Address, min_sequence: u64 },
-    ReadSigned { request: ReadRequest, sequence: u64 },
+    Submit {
+        id: TransferId,
+        transfer: SignedTransfer,
+        coordinate_hint: CoordinateHint,
+        notify_spendable: bool,
+    },
+    Read {
+        address: Address,
+        min_sequence: u64,
+    },
+    ReadSigned {
+        request: ReadRequest,
+        sequence: u64,
+    },
     QuerySlot(Slot),
     SubmitCertificate(CertifiedTransfer),
 }
@@ -84,12 +96,17 @@ pub fn verify_operations<T>(
             _ => None,
         })
         .collect();
-    let mut ids = verify_transfers(network, &transfers).into_iter();
+    let mut results = verify_transfers(network, &transfers).into_iter();
     let (mut valid, mut invalid) = (Vec::with_capacity(operations.len()), Vec::new());
     for (tag, operation) in operations {
         let verified = match operation {
-            Operation::Submit { transfer, notify_spendable } => (ids.next().flatten())
-                .map(|id| Verified::Submit { id, transfer, notify_spendable })
+            Operation::Submit { transfer, notify_spendable } => (results.next().flatten())
+                .map(|(id, coordinate_hint)| Verified::Submit {
+                    id,
+                    transfer,
+                    coordinate_hint,
+                    notify_spendable,
+                })
                 .ok_or(Reply::Outcome(Outcome::Invalid)),
             Operation::Read { address, min_sequence } => {
                 Ok(Verified::Read { address, min_sequence })
@@ -112,18 +129,20 @@ pub fn verify_operations<T>(
     (valid, invalid)
 }
 
-/// Returns the id of each transfer whose signature is valid.
+/// Returns the id and the coordinate hint of each transfer whose signature is valid.
 pub(crate) fn verify_transfers(
     network: &Network,
     transfers: &[&SignedTransfer],
-) -> Vec<Option<TransferId>> {
+) -> Vec<Option<(TransferId, CoordinateHint)>> {
     let ids =
         compute_transfer_ids(network.get_id(), transfers.iter().map(|signed| &signed.transfer));
     let digests: Vec<_> =
         transfers.iter().zip(&ids).map(|(signed, id)| signed.to_signed_digest(id)).collect();
-    let mut ids: Vec<_> = ids.into_iter().map(Some).collect();
-    for index in quorumpay_crypto::find_invalid(&digests) {
-        ids[index] = None;
+    let mut hints = vec![MISSING_HINT; digests.len()];
+    let invalid_indices = quorumpay_crypto::find_invalid_with_hints(&digests, &mut hints);
+    let mut results: Vec<_> = ids.into_iter().zip(hints).map(Some).collect();
+    for index in invalid_indices {
+        results[index] = None;
     }
-    ids
+    results
 }

@@ -9,7 +9,8 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use quorumpay_crypto::{
-    Backend, HashBatch, PreparedKeys, PreparedSignature, SignedDigest, SigningKey, sha256,
+    Backend, HashBatch, MISSING_HINT, PreparedKeys, PreparedSignature, SignedDigest, SigningKey,
+    sha256,
 };
 
 const POOL_SIZE: usize = 16_384;
@@ -73,6 +74,25 @@ fn report_distinct_keys(backend: Backend, keys: &[SigningKey]) {
     print_row("verify_batch, us per signature by batch size", &sizes, |size| {
         measure_chunks(&pool, size, |batch| assert!(backend.verify_batch(batch))) / size as f64
     });
+
+    let mut hints = vec![MISSING_HINT; POOL_SIZE];
+    assert!(backend.verify_batch_with_hints(&pool, &mut hints));
+    for (label, hints) in [
+        ("missing hints, which it produces", vec![MISSING_HINT; POOL_SIZE]),
+        ("wrong hints", vec![[7; 64]; POOL_SIZE]),
+        ("correct hints", hints),
+    ] {
+        let pairs: Vec<_> = pool.chunks(1024).zip(hints.chunks(1024)).collect();
+        print_row(&format!("the same with {label}"), &[32, 256, 1024], |size| {
+            let microseconds = measure_chunks(&pairs, 1, |pair| {
+                let (batch, mut hints) = (pair[0].0, pair[0].1.to_vec());
+                for (batch, hints) in batch.chunks(size).zip(hints.chunks_mut(size)) {
+                    assert!(backend.verify_batch_with_hints(batch, hints));
+                }
+            });
+            microseconds / 1024.0
+        });
+    }
 
     print_row("find_invalid, us per signature of 1024 by forgery count", &[1, 16], |count| {
         let expected: Vec<_> = (0..1024).step_by(1024 / count).collect();

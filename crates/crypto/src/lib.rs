@@ -17,8 +17,9 @@ mod verification;
 pub use backend::{Backend, get_backend_name};
 pub use hash::{Sha256, sha256};
 pub use hash_batch::HashBatch;
-pub use quorumpay_ed25519_simd::{PreparedSignature, SignedDigest};
+pub use quorumpay_ed25519_simd::{CoordinateHint, MISSING_HINT, PreparedSignature, SignedDigest};
 pub use signing::SigningKey;
 pub use verification::{
-    PreparedKeys, find_invalid, is_valid_public_key, verify_batch, verify_signature,
+    PreparedKeys, find_invalid, find_invalid_with_hints, is_valid_public_key, verify_batch,
+    verify_signature,
 };

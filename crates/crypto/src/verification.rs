@@ -8,7 +8,7 @@ use std::fmt;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
-use crate::{Backend, PreparedSignature, SignedDigest};
+use crate::{Backend, CoordinateHint, PreparedSignature, SignedDigest};
 
 /// The number of signatures that the search for invalid ones tries to clear at once. Smaller groups
 /// cost more per signature, and larger ones more often contain an invalid signature.
@@ -32,6 +32,18 @@ pub fn find_invalid(batch: &[SignedDigest]) -> Vec<usize> {
     Backend::get_selected().find_invalid(batch)
 }
 
+/// [`find_invalid`] with one hint per signature. The result does not depend on `hints`.
+///
+/// Correct hints save about a third of the time. Missing and wrong ones are replaced, so that the
+/// caller can pass them on to another verifier. They may stay as they are if a signature is invalid,
+/// or if the library verifies the batch.
+///
+/// # Panics
+/// If `hints` is neither empty nor as long as `batch`.
+pub fn find_invalid_with_hints(batch: &[SignedDigest], hints: &mut [CoordinateHint]) -> Vec<usize> {
+    Backend::get_selected().find_invalid_with_hints(batch, hints)
+}
+
 /// Returns whether `public_key` decodes to a point that is not of small order. Anyone can sign for
 /// a key of small order.
 pub fn is_valid_public_key(public_key: &[u8; 32]) -> bool {
@@ -41,6 +53,20 @@ pub fn is_valid_public_key(public_key: &[u8; 32]) -> bool {
 impl Backend {
     /// [`verify_batch`] on this backend.
     pub fn verify_batch(self, batch: &[SignedDigest]) -> bool {
+        self.verify_batch_with_hints(batch, &mut [])
+    }
+
+    /// [`verify_batch`] with no hints, or with those of [`find_invalid_with_hints`].
+    pub fn verify_batch_with_hints(
+        self,
+        batch: &[SignedDigest],
+        hints: &mut [CoordinateHint],
+    ) -> bool {
+        let (hint_count, signature_count) = (hints.len(), batch.len());
+        assert!(
+            hint_count == 0 || hint_count == signature_count,
+            "{hint_count} hints for {signature_count} signatures"
+        );
         match (self.select_for_size(batch.len()), batch) {
             (Self::Portable, []) => true,
             (Self::Portable, [signed]) => to_zebra_item(signed).verify_single().is_ok(),
@@ -50,13 +76,23 @@ impl Backend {
                 verifier.verify(rand::rng()).is_ok()
             }
             #[cfg(target_arch = "x86_64")]
-            (Self::Simd(kernel), _) => kernel.verify_batch(batch),
+            (Self::Simd(kernel), _) => kernel.verify_batch(batch, hints),
         }
     }
 
     /// [`find_invalid`] on this backend.
     pub fn find_invalid(self, batch: &[SignedDigest]) -> Vec<usize> {
-        if self.verify_batch(batch) { Vec::new() } else { self.search_groups(batch) }
+        self.find_invalid_with_hints(batch, &mut [])
+    }
+
+    /// [`find_invalid_with_hints`] on this backend.
+    pub fn find_invalid_with_hints(
+        self,
+        batch: &[SignedDigest],
+        hints: &mut [CoordinateHint],
+    ) -> Vec<usize> {
+        let is_valid = self.verify_batch_with_hints(batch, hints);
+        if is_valid { Vec::new() } else { self.search_groups(batch) }
     }
 
     /// The AVX2 kernel's fixed cost exceeds that of the library for up to three signatures.

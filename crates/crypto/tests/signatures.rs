@@ -4,8 +4,8 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_consensus::VerificationKey;
 use quorumpay_crypto::{
-    Backend, PreparedKeys, PreparedSignature, SignedDigest, SigningKey, find_invalid,
-    is_valid_public_key, verify_batch, verify_signature,
+    Backend, CoordinateHint, MISSING_HINT, PreparedKeys, PreparedSignature, SignedDigest,
+    SigningKey, find_invalid, is_valid_public_key, verify_batch, verify_signature,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -39,7 +39,41 @@ fn verify_with_reference(signed: &SignedDigest) -> bool {
         .is_ok()
 }
 
-/// Asserts that each backend finds exactly `expected_invalid`, with and without prepared keys.
+/// Returns `p + x`, or `p - x` if `is_negated`, modulo `2^256`.
+fn add_to_modulus(x: [u8; 32], is_negated: bool) -> [u8; 32] {
+    let mut result = [0xff_u8; 32];
+    (result[0], result[31]) = (0xed, 0x7f);
+    let operation = if is_negated { u8::borrowing_sub } else { u8::carrying_add };
+    let mut carry = false;
+    for (byte, operand) in result.iter_mut().zip(x) {
+        (*byte, carry) = operation(*byte, operand, carry);
+    }
+    result
+}
+
+/// The `produced` hints as they are, negated, non-canonical, wrong, and in a mixture of all kinds.
+fn list_hint_variants(produced: &[CoordinateHint]) -> Vec<Vec<CoordinateHint>> {
+    let mutations: [fn([u8; 32]) -> [u8; 32]; 5] = [
+        |x| x,
+        |x| add_to_modulus(x, true),
+        |x| add_to_modulus(x, false),
+        |x| x.map(|byte| byte ^ 1),
+        |_| [0; 32],
+    ];
+    let mutate_hints = |select_mutation: &dyn Fn(usize) -> usize| {
+        let mut hints = produced.to_vec();
+        for (index, x) in hints.as_flattened_mut().as_chunks_mut().0.iter_mut().enumerate() {
+            *x = mutations[select_mutation(index)](*x);
+        }
+        hints
+    };
+    let mut variants: Vec<_> = (0..4).map(|mutation| mutate_hints(&|_| mutation)).collect();
+    variants.push(mutate_hints(&|index| index / 19 % mutations.len()));
+    variants
+}
+
+/// Asserts that each backend finds exactly `expected_invalid`: as is, with each kind of hint, and
+/// with prepared keys.
 #[track_caller]
 fn assert_invalid_indices(batch: &[SignedDigest], expected_invalid: &[usize]) {
     let mut public_keys: Vec<_> = batch.iter().map(|signed| signed.public_key).collect();
@@ -57,6 +91,13 @@ fn assert_invalid_indices(batch: &[SignedDigest], expected_invalid: &[usize]) {
     for backend in Backend::list_supported() {
         let actual = (backend.verify_batch(batch), backend.find_invalid(batch));
         assert_eq!(actual, expected, "{backend:?}, {} signatures", batch.len());
+        let mut produced = vec![MISSING_HINT; batch.len()];
+        assert_eq!(backend.find_invalid_with_hints(batch, &mut produced), expected_invalid);
+        // The search for invalid signatures takes no hints, and would conceal a false rejection.
+        for (variant, mut hints) in list_hint_variants(&produced).into_iter().enumerate() {
+            let is_valid = backend.verify_batch_with_hints(batch, &mut hints);
+            assert_eq!(is_valid, expected.0, "{backend:?}, hint variant {variant}");
+        }
         let keys = PreparedKeys::with_backend(backend, &public_keys);
         let actual = (keys.verify_batch(&prepared_batch), keys.find_invalid(&prepared_batch));
         assert_eq!(actual, expected, "{backend:?}, {} prepared signatures", batch.len());
@@ -252,6 +293,21 @@ fn sparse_and_dense_forgeries_are_found_in_a_large_batch() {
         let mut batch = valid_batch.clone();
         forged_indices.iter().for_each(|&index| batch[index].digest[0] ^= 1);
         assert_invalid_indices(&batch, forged_indices);
+    }
+}
+
+#[test]
+fn kernels_produce_equal_hints_in_every_chunk_and_replace_wrong_ones() {
+    let batch = create_valid_batch(2049);
+    let mut expected = None;
+    // The first backend is the library, which produces no hints.
+    for backend in Backend::list_supported().into_iter().skip(1) {
+        for initial_hint in [MISSING_HINT, [7; 64]] {
+            let mut hints = vec![initial_hint; batch.len()];
+            assert!(backend.verify_batch_with_hints(&batch, &mut hints));
+            assert!(!hints.contains(&initial_hint), "{backend:?}");
+            assert!(*expected.get_or_insert_with(|| hints.clone()) == hints, "{backend:?}");
+        }
     }
 }
 

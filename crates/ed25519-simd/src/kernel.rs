@@ -1,10 +1,10 @@
 //! CPU feature detection and the crate's entry points.
 #![allow(unsafe_code)]
 
-use crate::{PreparedSignature, SignedDigest, avx2, ifma};
+use crate::{CoordinateHint, PreparedSignature, SignedDigest, avx2, ifma};
 
 /// The most signatures in one multi-scalar multiplication. It bounds the scratch memory in use to
-/// 866 KiB, which fits a 1 MiB L2 cache; the cost per signature is nearly flat beyond it.
+/// 1.1 MiB, about the size of an L2 cache; the cost per signature is nearly flat beyond it.
 const MAX_CHUNK_SIZE: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,12 +31,17 @@ impl Kernel {
     }
 
     /// Returns whether all signatures are valid; true for an empty batch.
-    pub fn verify_batch(self, batch: &[SignedDigest]) -> bool {
-        // SAFETY: `self` proves that the CPU has the target features.
-        split_evenly(batch).all(|chunk| unsafe {
-            match self.0 {
-                InstructionSet::Avx2 => avx2::common::batch::verify_batch(chunk),
-                InstructionSet::Ifma => ifma::common::batch::verify_batch(chunk),
+    ///
+    /// `hints` is empty or has one entry per signature. If the result is true, all are now correct.
+    pub fn verify_batch(self, batch: &[SignedDigest], mut hints: &mut [CoordinateHint]) -> bool {
+        split_evenly(batch).all(|chunk| {
+            let hints = hints.split_off_mut(..chunk.len()).unwrap_or_default();
+            // SAFETY: `self` proves that the CPU has the target features.
+            unsafe {
+                match self.0 {
+                    InstructionSet::Avx2 => avx2::common::batch::verify_batch(chunk, hints),
+                    InstructionSet::Ifma => ifma::common::batch::verify_batch(chunk, hints),
+                }
             }
         })
     }

@@ -38,4 +38,4 @@ mod signature;
 
 #[cfg(target_arch = "x86_64")]
 pub use kernel::{Kernel, KeyTable};
-pub use signature::{PreparedSignature, SignedDigest};
+pub use signature::{CoordinateHint, MISSING_HINT, PreparedSignature, SignedDigest};

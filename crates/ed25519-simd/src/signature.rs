@@ -11,6 +11,13 @@ pub struct SignedDigest {
     pub signature: [u8; 64],
 }
 
+/// The claimed x-coordinates of a signature's points `A` and `R`, in 32 little-endian bytes each.
+/// A correct hint saves two square roots. Validity never depends on it, so it needs no trust.
+pub type CoordinateHint = [u8; 64];
+
+/// The hint of a signature whose x-coordinates are unknown.
+pub const MISSING_HINT: CoordinateHint = [0; 64];
+
 /// A signature by one key of a fixed set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PreparedSignature {

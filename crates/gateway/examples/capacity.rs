@@ -21,7 +21,8 @@ use quorumpay_client::{
 };
 use quorumpay_gateway::{Config, SpareVotes};
 use quorumpay_protocol::{
-    Ballot, BatchId, BatchTree, GatewayEntry, Network, RecordId, SignedTransfer, codec,
+    Ballot, BatchId, BatchTree, GatewayEntry, HintedBatch, Network, RecordId, SignedTransfer,
+    codec,
     message::{ApplyResult, Envelope, Request, Response, VoteReply},
     testing::TestNetwork,
 };
@@ -35,6 +36,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A validator's signature checks and fdatasync.
 const VOTE_DELAY: Duration = Duration::from_millis(3);
+/// The encoded variants of `Request::Vote` and `Request::HintedVote`.
+const VOTE_VARIANTS: [u8; 2] = [0, 16];
 
 /// Transfers of the first second are not measured.
 const WARMUP_S: usize = 1;
@@ -185,13 +188,14 @@ async fn serve_mock_validator(
         let frame = connection.receiver.receive().await?;
         let Envelope::<u8> { id, body: variant } = codec::decode(&frame[..9])?;
         let (sender, send_time) = (connection.sender.clone(), Instant::now() + VOTE_DELAY);
-        let body = if variant == 0 {
+        let body = if VOTE_VARIANTS.contains(&variant) {
             let entry = batch_ids.lock().entry(id).or_default().clone();
             let batch_id = entry.get_or_init(|| match codec::decode(&frame) {
-                Ok(Envelope { body: Request::Vote(batch), .. }) => {
-                    BatchTree::build(&batch.compute_ids(test.network.get_id())).get_batch_id()
-                }
-                other => panic!("request variant 0 is not a vote request: {other:?}"),
+                Ok(Envelope {
+                    body: Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }),
+                    ..
+                }) => BatchTree::build(&batch.compute_ids(test.network.get_id())).get_batch_id(),
+                other => panic!("request variant {variant} is not a vote request: {other:?}"),
             });
             let vote = test.sign_vote(index, batch_id, Ballot::default());
             Response::Vote(VoteReply { vote, reasons: Vec::new(), announcements: Vec::new() })

@@ -33,6 +33,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The validators beyond a quorum that are asked to vote on each batch: 3, or `"all"`.
     pub spare_votes: Option<SpareVotes>,
+    /// Whether vote requests carry coordinate hints: true. They save each voter a third of its
+    /// signature check, for 64 more bytes per transfer (journal/signature-verification.md).
+    pub coordinate_hints: Option<bool>,
     /// The number of threads for connections and the quorum driver: one per core, up to 3.
     pub worker_threads: Option<NonZeroUsize>,
     /// The number of threads for sender signatures: one per core, up to 8.
@@ -59,6 +62,7 @@ impl Config {
             key,
             listen,
             spare_votes: None,
+            coordinate_hints: None,
             worker_threads: None,
             verifier_threads: None,
             batch_delay_ms: None,
@@ -97,6 +101,7 @@ impl Config {
             spare_votes: self.spare_votes.unwrap_or_default(),
             batch_delay: batch_delay.unwrap_or(defaults.batch_delay),
             cached_outputs: self.cached_outputs.unwrap_or(DEFAULT_CACHED_OUTPUTS) as usize,
+            coordinate_hints: self.coordinate_hints.unwrap_or(true),
             ..defaults
         }
     }

@@ -1,12 +1,12 @@
 //! Batches: unrelated transfers under one Merkle root, so that a validator signs once for all.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchId, CertificateError, Domain, Hash, IndexSet, NetworkId, RecordId, SignedTransfer,
-    Transfer, TransferId, codec, compute_transfer_ids, limits::MAX_BATCH_OUTPUTS,
+    BatchId, CertificateError, CoordinateHint, Domain, Hash, IndexSet, NetworkId, RecordId,
+    SignedTransfer, Transfer, TransferId, codec, compute_transfer_ids, limits::MAX_BATCH_OUTPUTS,
     merkle::MerkleTree,
 };
 
@@ -27,6 +27,28 @@ impl BorshDeserialize for Batch {
         let transfers: Vec<SignedTransfer> = codec::read_list(reader)?;
         check_batch_size(transfers.iter().map(|signed| &signed.transfer))?;
         Ok(Self { transfers })
+    }
+}
+
+/// A batch with one hint per transfer, which makes the sender's signature cheaper to verify. The
+/// hints are neither hashed, signed nor stored. They add at most 256 KiB to a frame of 2.3 MB.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct HintedBatch {
+    pub batch: Arc<Batch>,
+    pub hints: Vec<CoordinateHint>,
+}
+
+impl BorshDeserialize for HintedBatch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let batch = Arc::new(Batch::deserialize_reader(reader)?);
+        let hints: Vec<CoordinateHint> = codec::read_list(reader)?;
+        let (hint_count, transfer_count) = (hints.len(), batch.transfers.len());
+        if hint_count != transfer_count {
+            return Err(codec::reject(format!(
+                "batch has {hint_count} coordinate hints for {transfer_count} transfers"
+            )));
+        }
+        Ok(Self { batch, hints })
     }
 }
 

@@ -28,7 +28,7 @@ mod vote;
 
 pub use account::{AccountState, Address, AddressError, AddressPrefix};
 pub use amount::{Amount, AmountError};
-pub use batch::{Batch, BatchTree};
+pub use batch::{Batch, BatchTree, HintedBatch};
 pub use certificate::{
     Certificate, CertificateError, CertificateFile, FinalityProof, PaymentCertificate,
 };
@@ -36,7 +36,7 @@ pub use committee::{Committee, ValidatorIndex};
 pub use hash::{BatchId, ChainHash, CommitteeId, Domain, Hash, NetworkId, RecordId, TransferId};
 pub use index_set::IndexSet;
 pub use network::{GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry};
-pub use quorumpay_crypto::SigningKey;
+pub use quorumpay_crypto::{CoordinateHint, MISSING_HINT, SigningKey};
 pub use record::{EncodedRecord, HashedRecord, Record};
 pub use statement::{Signature, Signed, Statement};
 pub use transfer::{

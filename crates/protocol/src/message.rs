@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountState, Address, Amount, Announcement, Batch, BatchCertificate, Certificate, Domain,
-    EncodedRecord, EquivocationProof, Hash, Incarnation, RecordId, Signed, SignedTransfer, Slot,
-    Statement, Vote,
+    EncodedRecord, EquivocationProof, Hash, HintedBatch, Incarnation, RecordId, Signed,
+    SignedTransfer, Slot, Statement, Vote,
     codec::{self, read_list, read_position, read_validator_list},
     recovery::{
         ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
@@ -72,6 +72,8 @@ pub enum Request {
     /// Summarizes one page of accounts from local index `start`, and lists those in `bucket`.
     /// Answered by [`Response::Audit`].
     Audit { start: u32, seed: u64, bucket: Option<u8> },
+    /// [`Request::Vote`] with coordinate hints, which never affect the response.
+    HintedVote(HintedBatch),
 }
 
 /// A list of variable-size items may answer only a prefix of the request, but at least one item.

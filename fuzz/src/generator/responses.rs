@@ -1,7 +1,7 @@
 //! The responses of a dishonest validator.
 
 use quorumpay_protocol::{
-    AccountState, Amount, Slot, ValidatorIndex,
+    AccountState, Amount, HintedBatch, Slot, ValidatorIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{
         ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Request, Response, SlotStatus,
@@ -21,7 +21,7 @@ impl Generator<'_> {
             signer = self.generate_validator();
         }
         match other_request.as_ref().unwrap_or(request) {
-            Request::Vote(batch) => {
+            Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }) => {
                 let (vote, announcements) = self.generate_vote(signer, &build_tree(batch));
                 let reason_count = vote.body.refused.len() + usize::from(self.choose_rarely(8));
                 let reasons = self.generate_list(Self::generate_reason);

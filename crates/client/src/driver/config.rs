@@ -14,6 +14,11 @@ pub struct DriverConfig {
     /// The outputs of recent final transfers that are kept for resubmissions, at about 270 bytes
     /// each.
     pub cached_outputs: usize,
+    /// Whether vote requests carry the x-coordinates that verification found: 64 more bytes per
+    /// transfer, which save each voter a third of its signature check. Gateways turn it on. It is
+    /// off for direct clients and relays, which send few transfers
+    /// (journal/signature-verification.md).
+    pub coordinate_hints: bool,
 }
 
 impl Default for DriverConfig {
@@ -24,6 +29,7 @@ impl Default for DriverConfig {
             // A client can try a second gateway within the 5 s in which every payment must finish.
             timeout: Duration::from_secs(2),
             cached_outputs: 16_384,
+            coordinate_hints: false,
         }
     }
 }

@@ -233,7 +233,9 @@ impl Lookups {
             })
             .collect();
         let present: Vec<_> = others.iter().flatten().collect();
-        let mut ids = verify_transfers(&self.network, &present).into_iter();
+        let mut ids = verify_transfers(&self.network, &present)
+            .into_iter()
+            .map(|result| result.map(|(id, _)| id));
         let verified =
             others.into_iter().map(|other| other.filter(|_| ids.next().flatten().is_some()));
         verified.map(|other| other.map(|other| Finding::Conflict(Box::new(other)))).collect()

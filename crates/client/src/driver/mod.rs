@@ -75,9 +75,16 @@ impl<T: Clone> Driver<T> {
     pub fn submit(&mut self, now: Duration, tag: T, operation: VerifiedOperation) {
         let outbox = &mut self.outbox;
         match operation.0 {
-            Verified::Submit { id, transfer, notify_spendable } => {
+            Verified::Submit { id, transfer, coordinate_hint, notify_spendable } => {
                 let submitter = Submitter { tag, notify_spendable };
-                self.transfers.submit_transfer(now, submitter, id, transfer, outbox);
+                self.transfers.submit_transfer(
+                    now,
+                    submitter,
+                    id,
+                    transfer,
+                    coordinate_hint,
+                    outbox,
+                );
             }
             Verified::Read { address, min_sequence } => {
                 self.reads.submit_read(now, tag, address, min_sequence);

@@ -3,7 +3,7 @@
 use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use quorumpay_protocol::{HashedRecord, Network, SignedTransfer, TransferId};
+use quorumpay_protocol::{CoordinateHint, HashedRecord, Network, SignedTransfer, TransferId};
 use smallvec::SmallVec;
 
 use super::{
@@ -52,7 +52,7 @@ impl<T: Clone> Transfers<T> {
             attempts: HashMap::default(),
             cache: FinalCache::new(config.cached_outputs),
             batcher: Batcher::new(config.batch_delay),
-            voting: Voting::new(network.clone(), health),
+            voting: Voting::new(network.clone(), health, config.coordinate_hints),
             lookups: Lookups::new(network.clone()),
             deliveries: Deliveries::new(network.clone(), config.timeout),
             network,
@@ -65,6 +65,7 @@ impl<T: Clone> Transfers<T> {
         submitter: Submitter<T>,
         id: TransferId,
         transfer: SignedTransfer,
+        coordinate_hint: CoordinateHint,
         outbox: &mut Outbox<T>,
     ) {
         if let Some(certified) = self.cache.find_transfer(&id) {
@@ -76,7 +77,8 @@ impl<T: Clone> Transfers<T> {
                 let submitters = SmallVec::from_buf([submitter]);
                 entry.insert(Attempt { submitters, retry_count: 0, has_lookup: false });
                 let output_count = transfer.transfer.get_outputs().len();
-                let candidate = Candidate { id, transfer, deadline: now + self.timeout };
+                let deadline = now + self.timeout;
+                let candidate = Candidate { id, transfer, coordinate_hint, deadline };
                 self.batcher.push_item(now, candidate, output_count, 0);
             }
         }

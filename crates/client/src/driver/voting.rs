@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Batch, BatchId, BatchTree, HashedRecord, IndexSet, Network, Record, SignedTransfer, TransferId,
-    ValidatorIndex, Vote,
+    Batch, BatchId, BatchTree, CoordinateHint, HashedRecord, HintedBatch, IndexSet, MISSING_HINT,
+    Network, Record, SignedTransfer, TransferId, ValidatorIndex, Vote,
     message::{Request, Response, VoteReply},
 };
 
@@ -27,6 +27,7 @@ const REFUSAL_PENALTY: Duration = Duration::from_secs(2);
 pub struct Candidate {
     pub id: TransferId,
     pub transfer: SignedTransfer,
+    pub coordinate_hint: CoordinateHint,
     pub deadline: Duration,
 }
 
@@ -46,6 +47,7 @@ struct OpenBatch {
     is_changed: bool,
     batch: Arc<Batch>,
     ids: Vec<TransferId>,
+    coordinate_hints: Vec<CoordinateHint>,
     deadlines: Vec<Duration>,
     tree: BatchTree,
     start_time: Duration,
@@ -83,6 +85,7 @@ struct FinishedBatch {
 pub struct Voting {
     network: Arc<Network>,
     pub health: Health,
+    sends_coordinate_hints: bool,
     announcements: Announcements,
     /// Ascending by request id.
     batches: Vec<OpenBatch>,
@@ -90,9 +93,16 @@ pub struct Voting {
 }
 
 impl Voting {
-    pub fn new(network: Arc<Network>, health: Health) -> Self {
+    pub fn new(network: Arc<Network>, health: Health, sends_coordinate_hints: bool) -> Self {
         let announcements = Announcements::default();
-        Self { network, health, announcements, batches: Vec::new(), finished: VecDeque::new() }
+        Self {
+            network,
+            health,
+            sends_coordinate_hints,
+            announcements,
+            batches: Vec::new(),
+            finished: VecDeque::new(),
+        }
     }
 
     pub fn start_batch<T>(
@@ -101,10 +111,20 @@ impl Voting {
         ClosedBatch { items, scope }: ClosedBatch<Candidate>,
         outbox: &mut Outbox<T>,
     ) {
+        let coordinate_hints: Vec<_> = items.iter().map(|item| item.coordinate_hint).collect();
         let (ids, deadlines, transfers): (Vec<_>, Vec<_>, Vec<_>) =
             items.into_iter().map(|item| (item.id, item.deadline, item.transfer)).collect();
         let (tree, batch) = (BatchTree::build(&ids), Arc::new(Batch { transfers }));
-        let request = outbox.encode_request(Component::Voting, Request::Vote(batch.clone()));
+        let has_hints = coordinate_hints.iter().any(|hint| *hint != MISSING_HINT);
+        let request = if self.sends_coordinate_hints && has_hints {
+            Request::HintedVote(HintedBatch {
+                batch: batch.clone(),
+                hints: coordinate_hints.clone(),
+            })
+        } else {
+            Request::Vote(batch.clone())
+        };
+        let request = outbox.encode_request(Component::Voting, request);
         let deadline = deadlines.iter().copied().fold(Duration::MAX, Duration::min);
         self.batches.push(OpenBatch {
             round: Round::start(now, request, scope, deadline, &mut self.health, outbox),
@@ -114,6 +134,7 @@ impl Voting {
             start_time: now,
             batch,
             ids,
+            coordinate_hints,
             deadlines,
             tree,
         });
@@ -240,7 +261,8 @@ impl Voting {
         for (index, hints) in batch.tally.collect_hints() {
             let transfer = batch.batch.transfers[index].clone();
             let (id, deadline) = (batch.ids[index], batch.deadlines[index]);
-            let candidate = Candidate { id, transfer, deadline };
+            let coordinate_hint = batch.coordinate_hints[index];
+            let candidate = Candidate { id, transfer, coordinate_hint, deadline };
             decisions.push(Decision::Uncertified(Box::new((candidate, hints))));
         }
         outbox.output.batches.push(BatchStatistics {

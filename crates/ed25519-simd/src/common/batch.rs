@@ -14,19 +14,23 @@ use macro_rules_attribute::apply;
 use rand::Rng;
 
 use super::challenge::compute_challenges;
-use super::decompress::{NEGATED_BASE_POINT, append_points, decompress_points};
+use super::decompress::{
+    BASE_POINT_X, NEGATED_BASE_POINT, append_hinted_points, append_points, decompress_points,
+};
 use super::msm::{self, Buckets, MultipleTable, WindowSums};
 use super::point::AffinePoint;
 use super::scalar::{Multiplier, ScalarSum, reduce_wide, split_scalar};
 use super::vector::{Vector, transpose_columns};
 use super::words::load_words;
 use crate::lanes::{LANE_COUNT, Row};
-use crate::{PreparedSignature, SignedDigest};
+use crate::{CoordinateHint, PreparedSignature, SignedDigest};
 
-/// Reusable working memory: 162 KiB of buckets and 352 bytes per signature.
+/// Reusable working memory: 162 KiB of buckets and 416 bytes per signature.
 #[derive(Default)]
 struct Scratch {
     encodings: Vec<[u8; 32]>,
+    /// The claimed x-coordinates of `encodings`.
+    coordinates: Vec<[u8; 32]>,
     points: Vec<AffinePoint>,
     /// The scalars of `points`.
     scalars: Vec<i128>,
@@ -43,6 +47,7 @@ fn with_scratch(function: impl FnOnce(&mut Scratch) -> bool) -> bool {
     }
     SCRATCH.with_borrow_mut(|scratch| {
         scratch.encodings.clear();
+        scratch.coordinates.clear();
         scratch.points.clear();
         scratch.scalars.clear();
         scratch.high_scalars.clear();
@@ -50,26 +55,40 @@ fn with_scratch(function: impl FnOnce(&mut Scratch) -> bool) -> bool {
     })
 }
 
-/// Returns whether all signatures are valid.
+/// Returns whether all signatures are valid. Uses and corrects `hints`, which may be empty.
 #[apply(vectorized)]
-pub fn verify_batch(batch: &[SignedDigest]) -> bool {
+pub fn verify_batch(batch: &[SignedDigest], hints: &mut [CoordinateHint]) -> bool {
     batch.iter().all(SignedDigest::has_canonical_response)
-        && with_scratch(|scratch| check_equation(batch, scratch))
+        && with_scratch(|scratch| check_equation(batch, hints, scratch))
 }
 
 #[apply(vectorized)]
-fn check_equation(batch: &[SignedDigest], scratch: &mut Scratch) -> bool {
-    let Scratch { encodings, points, scalars, high_scalars, buckets } = scratch;
+fn check_equation(
+    batch: &[SignedDigest],
+    hints: &mut [CoordinateHint],
+    scratch: &mut Scratch,
+) -> bool {
+    let Scratch { encodings, coordinates, points, scalars, high_scalars, buckets } = scratch;
 
     // The terms are every A, then -B, then every R.
     encodings.extend(batch.iter().map(|signed| signed.public_key));
     encodings.push(NEGATED_BASE_POINT);
     encodings.extend(batch.iter().map(SignedDigest::get_commitment));
-    if !append_points(encodings, points) {
+    let base_index = batch.len();
+    let hints: &mut [[[u8; 32]; 2]] = bytemuck::cast_slice_mut(hints);
+    coordinates.resize(encodings.len(), [0; 32]);
+    coordinates[base_index] = BASE_POINT_X;
+    for (index, hint) in hints.iter().enumerate() {
+        [coordinates[index], coordinates[base_index + 1 + index]] = *hint;
+    }
+    let all_decoded = append_hinted_points(encodings, coordinates, points);
+    for (index, hint) in hints.iter_mut().enumerate() {
+        *hint = [coordinates[index], coordinates[base_index + 1 + index]];
+    }
+    if !all_decoded {
         return false;
     }
 
-    let base_index = batch.len();
     scalars.resize(encodings.len(), 0);
     high_scalars.resize(base_index + 1, 0);
     let base_sum = compute_coefficients(batch, |index, randomizer, key_scalar| {

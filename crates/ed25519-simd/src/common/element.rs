@@ -50,6 +50,13 @@ impl Element {
         Self::from_radix_51(limbs!(i => extract_bits(words, 51 * i, 51)))
     }
 
+    /// The representative below `p`, as a little-endian integer.
+    #[inline(always)]
+    pub fn to_words(self) -> [Vector; 4] {
+        let [a, b, c, d, e] = self.to_canonical_limbs();
+        [a | b << 51, b >> 13 | c << 38, c >> 26 | d << 25, d >> 39 | e << 12]
+    }
+
     /// The lanes that are zero modulo `p`.
     #[inline(always)]
     pub fn test_zero(self) -> Mask {

@@ -14,7 +14,9 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use sha2::{Digest, Sha512};
 
-use super::decompress::{append_points, decompress_points};
+use super::decompress::{
+    BASE_POINT_X, NEGATED_BASE_POINT, append_hinted_points, append_points, decompress_points,
+};
 use super::field::format::{LIMB_OFFSETS, Limb, MAX_ELEMENT_EXCESS, MAX_PRODUCT_EXCESS};
 use super::field::{Element, Unreduced};
 use super::msm::{self, Buckets};
@@ -171,6 +173,42 @@ kernel_test! {
             let actual: Vec<_> = (0..count).map(|i| masks[i / 8] >> (i % 8) & 1 == 1).collect();
             assert_eq!(actual, expected);
             assert_eq!(append_points(&encodings, &mut Vec::new()), !expected.contains(&false));
+            // The second pass checks the claims that the first one wrote.
+            let mut claims = vec![[0; 32]; count];
+            for _ in 0..2 {
+                let all_decoded = append_hinted_points(&encodings, &mut claims, &mut Vec::new());
+                assert_eq!(all_decoded, !expected.contains(&false));
+            }
+        }
+    }
+}
+
+kernel_test! {
+    fn a_claimed_root_of_either_sign_is_accepted_and_any_other_claim_is_replaced(rng) {
+        let modulus = (BigUint::from(1u8) << 255) - 19u8;
+        let negate = |x: &[u8; 32]| {
+            let mut bytes = BigUint::to_bytes_le(&(&modulus - BigUint::from_bytes_le(x)));
+            bytes.resize(32, 0);
+            <[u8; 32]>::try_from(bytes).unwrap()
+        };
+        for count in 1..=40 {
+            let mut encodings = vec![NEGATED_BASE_POINT];
+            let scalars = rng.random_iter::<u128>().take(count).map(Scalar::from);
+            encodings.extend(scalars.map(|scalar| EdwardsPoint::mul_base(&scalar).compress().0));
+            let mut roots = vec![[0; 32]; encodings.len()];
+            assert!(append_hinted_points(&encodings, &mut roots, &mut Vec::new()));
+            assert_eq!(negate(&roots[0]), BASE_POINT_X);
+
+            // A square root would restore the sign, so only the group with the wrong claim took one.
+            let mut claims: Vec<_> = roots.iter().map(negate).collect();
+            let wrong_index = rng.random_range(0..claims.len());
+            let wrong_group = wrong_index / LANE_COUNT;
+            let expected: Vec<_> = (0..claims.len())
+                .map(|i| if i / LANE_COUNT == wrong_group { roots[i] } else { claims[i] })
+                .collect();
+            claims[wrong_index][rng.random_range(0..31)] ^= 1;
+            assert!(append_hinted_points(&encodings, &mut claims, &mut Vec::new()));
+            assert_eq!(claims, expected);
         }
     }
 }

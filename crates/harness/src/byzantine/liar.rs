@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use quorumpay_protocol::{
-    BatchId, BatchTree, Hash, Network, Signed, SigningKey, Statement, ValidatorIndex,
+    BatchId, BatchTree, Hash, HintedBatch, Network, Signed, SigningKey, Statement, ValidatorIndex,
     message::{Request, Response},
     recovery::Challenge,
 };
@@ -68,7 +68,7 @@ impl Liar {
 
     pub fn describe_request(&self, request: &Request) -> Subject {
         match request {
-            Request::Vote(batch) => {
+            Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }) => {
                 let ids = batch.compute_ids(self.network.get_id());
                 Subject::Batch { id: BatchTree::build(&ids).get_batch_id(), leaf_count: ids.len() }
             }

@@ -2,7 +2,8 @@
 //! responses it edits. Its own relay keeps that validator current, so its lies are plausible.
 
 use quorumpay_protocol::{
-    AccountState, Amount, Announcement, Ballot, Batch, BatchTree, Incarnation, RecordId,
+    AccountState, Amount, Announcement, Ballot, Batch, BatchTree, HintedBatch, Incarnation,
+    RecordId,
     limits::MAX_ARCHIVE_LENGTH,
     message::{ApplyResult, ReadReply, RefusalReason, Request, Response, SlotStatus, VoteReply},
     recovery::{ArchiveCursor, Attestation, Phase, ReportPage},
@@ -67,7 +68,7 @@ pub fn intercept_request(
 fn collude(environment: &Environment, validator: usize, request: &Request) -> Option<Response> {
     let scenario = &environment.scenario;
     Some(match request {
-        Request::Vote(batch) => {
+        Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }) => {
             build_vote(environment, validator, batch, Ballot::default(), Vec::new(), Vec::new())
         }
         Request::Attest(challenge) => {
@@ -103,7 +104,9 @@ fn forge_response(
     let Environment { scheduler, scenario, .. } = environment;
     let random = &mut scheduler.random;
     Some(match request {
-        Request::Vote(batch) => return Some(forge_vote(environment, validator, batch)),
+        Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }) => {
+            return Some(forge_vote(environment, validator, batch));
+        }
         Request::Certify(_) | Request::Apply(_) => {
             let id = RecordId(random.random());
             let results = [

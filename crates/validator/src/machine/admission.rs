@@ -94,7 +94,8 @@ impl Admission {
         frame_bytes: usize,
     ) -> Result<Ticket, Rejection> {
         let class = classify_request(role, &request.body)?;
-        let cost = REQUEST_COST + frame_bytes + estimate_reply_cost(&request.body);
+        let charged_bytes = frame_bytes.saturating_sub(count_hint_bytes(&request.body));
+        let cost = REQUEST_COST + charged_bytes + estimate_reply_cost(&request.body);
         let (usage, budget) = (&mut self.usage[class as usize], class.get_budget());
         let own_cost = usage.by_connection.get(&connection).copied().unwrap_or(0);
         // Above half of the budget, the busy connections leave one share for a newcomer.
@@ -133,13 +134,26 @@ impl Admission {
 }
 
 fn classify_request(role: Role, request: &Request) -> Result<Class, Rejection> {
-    use Request::{Apply, Certify, Read, Recover, Vote};
+    use Request::{Apply, Certify, HintedVote, Read, Recover, Vote};
     match (role, request) {
         (Role::Relay, _) => Ok(Class::Relay),
         (_, Recover(_)) => Err(Rejection::Unauthorized),
-        (Role::Gateway, Vote(_) | Certify(_) | Apply(_) | Read(_)) => Ok(Class::Gateway),
-        (Role::Public, Vote(_) | Certify(_) | Apply(_) | Read(_)) => Ok(Class::Public),
+        (Role::Gateway, Vote(_) | HintedVote(_) | Certify(_) | Apply(_) | Read(_)) => {
+            Ok(Class::Gateway)
+        }
+        (Role::Public, Vote(_) | HintedVote(_) | Certify(_) | Apply(_) | Read(_)) => {
+            Ok(Class::Public)
+        }
         _ => Ok(Class::Query),
+    }
+}
+
+/// Coordinate hints are not charged, so that a budget holds as many transfers with them as without.
+/// Even wrong ones add little CPU time, and they add less than half to the bytes of a batch.
+fn count_hint_bytes(request: &Request) -> usize {
+    match request {
+        Request::HintedVote(hinted) => hinted.hints.as_flattened().len(),
+        _ => 0,
     }
 }
 

@@ -162,7 +162,8 @@ impl Validator {
             return self.reject(ticket, rejection);
         }
         match request {
-            Request::Vote(batch) => self.stage_batch(ticket, batch),
+            Request::Vote(batch) => self.stage_batch(ticket, batch, Vec::new()),
+            Request::HintedVote(hinted) => self.stage_batch(ticket, hinted.batch, hinted.hints),
             Request::Certify(certificate) => self.apply_certificate(ticket, certificate),
             Request::Apply(_) => unreachable!("admit_request queues records as Task::Apply"),
             Request::Read(request) => self.read_accounts(ticket, &request),
@@ -191,7 +192,7 @@ impl Validator {
 
     fn check_available(&self, request: &Request) -> Result<(), Rejection> {
         match request {
-            Request::Vote(_) | Request::Report { .. } => {
+            Request::Vote(_) | Request::HintedVote(_) | Request::Report { .. } => {
                 self.check_active().and(self.check_writable())
             }
             // A validator that may have forgotten a lock must not call its slot unlocked.

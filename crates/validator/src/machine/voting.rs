@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 use foldhash::HashMap;
 use quorumpay_ledger::{Proposal, Resolution, Screening};
 use quorumpay_protocol::{
-    Ballot, Batch, BatchCertificate, BatchId, BatchTree, NetworkId,
+    Ballot, Batch, BatchCertificate, BatchId, BatchTree, CoordinateHint, MISSING_HINT, NetworkId,
     message::{Rejection, Response, VoteReply},
 };
 
@@ -25,6 +25,8 @@ const MAX_KEPT_COST: usize = 64 << 20;
 struct StagedBatch {
     ticket: Ticket,
     batch: Arc<Batch>,
+    /// Empty, or one per transfer. They are dropped when the signatures are verified.
+    hints: Vec<CoordinateHint>,
     screening: Screening,
 }
 
@@ -90,11 +92,16 @@ impl VotePipeline {
 }
 
 impl Validator {
-    pub(super) fn stage_batch(&mut self, ticket: Ticket, batch: Arc<Batch>) {
+    pub(super) fn stage_batch(
+        &mut self,
+        ticket: Ticket,
+        batch: Arc<Batch>,
+        hints: Vec<CoordinateHint>,
+    ) {
         let screening = self.ledger.screen_batch(&batch);
         let pipeline = &mut self.pipelines[ticket.class as usize];
         pipeline.staged_transfer_count += batch.transfers.len();
-        pipeline.staged.push(StagedBatch { ticket, batch, screening });
+        pipeline.staged.push(StagedBatch { ticket, batch, hints, screening });
     }
 
     /// Returns when the staged batches of `class` go to a worker, if they wait for nothing else.
@@ -180,18 +187,20 @@ impl Validator {
 fn verify_batches(network_id: &NetworkId, staged: Vec<StagedBatch>) -> Vec<VerifiedBatch> {
     let transfer_count = staged.iter().map(|staged| staged.batch.transfers.len()).sum();
     let mut signatures = Vec::with_capacity(transfer_count);
+    let mut signature_hints = Vec::with_capacity(transfer_count);
     let mut ends = Vec::with_capacity(staged.len());
-    let hash_batch = |StagedBatch { ticket, batch, screening }| {
+    let hash_batch = |StagedBatch { ticket, batch, hints, screening }| {
         let proposal = Proposal::new(batch, network_id);
         let Proposal { batch, ids } = &*proposal;
-        let candidates = screening.iter_candidates();
-        signatures
-            .extend(candidates.map(|index| batch.transfers[index].to_signed_digest(&ids[index])));
+        for index in screening.iter_candidates() {
+            signatures.push(batch.transfers[index].to_signed_digest(&ids[index]));
+            signature_hints.push(*hints.get(index).unwrap_or(&MISSING_HINT));
+        }
         ends.push(signatures.len());
         VerifiedBatch { ticket, tree: BatchTree::build(ids), proposal, screening, is_valid: true }
     };
     let mut batches: Vec<VerifiedBatch> = staged.into_iter().map(hash_batch).collect();
-    for invalid in quorumpay_crypto::find_invalid(&signatures) {
+    for invalid in quorumpay_crypto::find_invalid_with_hints(&signatures, &mut signature_hints) {
         batches[ends.partition_point(|end| *end <= invalid)].is_valid = false;
     }
     batches

@@ -225,7 +225,10 @@ impl Host {
         let Some(process) = &mut self.process else { return Ok(()) };
         if matches!(
             request.body,
-            Request::Vote(_) | Request::Read(_) | Request::Report { start: 0, .. }
+            Request::Vote(_)
+                | Request::HintedVote(_)
+                | Request::Read(_)
+                | Request::Report { start: 0, .. }
         ) {
             process.requests.insert((client.connection, request.id), request.body.clone());
         }
