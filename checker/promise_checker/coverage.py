@@ -30,6 +30,7 @@ def count_coverage(record: Record) -> dict[str, int]:
         "feed payments": len(record.final_feed),
         "history entries": sum(map(len, record.histories.values())),
         "wallet refusals": outcomes["insufficient_funds"] + outcomes["key_conflict"],
+        "outdated wallet copies": outcomes["needs_restore"],
         "wallet kills": outcomes["killed"],
         **{f"final calls of wallet {name}": paid[name] for name in WALLET_NAMES},
     }

@@ -15,7 +15,7 @@ from .protocol import (
     compute_transfer_id,
     find_proof_error,
 )
-from .record import Payment, Record, SignedRead
+from .record import DISK_LOSSES, Payment, Record, SignedRead
 
 
 class Claim(NamedTuple):
@@ -86,7 +86,7 @@ class Evidence:
         return [
             fault.start
             for fault in faults
-            if fault.process == process and fault.kind in ("wipe", "rollback")
+            if fault.process == process and fault.kind in DISK_LOSSES
         ]
 
 

@@ -11,7 +11,7 @@ from nacl.signing import SigningKey
 
 from .cluster import wait_until
 from .protocol import SignedTransfer
-from .record import Fault, Intent, Round
+from .record import DISK_LOSSES, Fault, Intent, Round
 from .senders import Senders
 
 BEHAVIORS = (
@@ -24,11 +24,13 @@ BEHAVIORS = (
     "slow",
     "mixed",
 )
-DISK_LOSSES = ("wipe", "rollback")
 # A relay's fault counts against f, because its validator cannot catch up without it.
 MINORITY_FAULTS = ("kill", "terminate", "pause", "kill_relay", "pause_relay", *DISK_LOSSES)
-# The seed shuffles this list for each pass. A run completes at least one pass.
-ROUND_KINDS = ("kill", "pause", *DISK_LOSSES, "lie", "lie_mixed", "random", "kill_all", "outage")
+QUORUM_ROUND_KINDS = ("kill", "pause", "wipe", "rollback", "lie", "lie_mixed", "random")
+# These exceed f faults, so only safety and the recovery afterwards are promised.
+OUTAGE_ROUND_KINDS = ("lie_and_kill", "lie_and_lose_disk", "outage")
+# The seed shuffles the kinds for each pass. A run completes at least one pass.
+ROUND_KINDS = QUORUM_ROUND_KINDS + OUTAGE_ROUND_KINDS
 SERVICE_FAULTS = (
     ("kill", "gateway-0"),
     ("kill", "gateway-1"),
@@ -40,6 +42,7 @@ SERVICE_FAULTS = (
     ("wipe", "indexer-0"),
 )
 MIN_ROUND_S, MAX_ROUND_S = 1.0, 3.0
+MAX_STARTUP_KILL_DELAY_S = 0.3
 KEYS_PER_ROUND = 3
 
 Plan = list[tuple[str, str]]
@@ -69,9 +72,12 @@ class FaultInjector:
         if kind == "outage":
             fault = self.random.choice(["kill", "pause"])
             return [(fault, name) for name in self.cluster.names]
-        if kind == "kill_all":
+        if kind == "lie_and_kill":
             faults = [("sign_everything", index) for index in liars]
             faults += [("kill", index) for index in honest]
+        elif kind == "lie_and_lose_disk":
+            faults = [("sign_everything", index) for index in liars]
+            faults += [(self.random.choice(DISK_LOSSES), index) for index in targets]
         elif kind == "lie":
             faults = [(self.random.choice(BEHAVIORS), index) for index in liars]
         elif kind == "lie_mixed":
@@ -95,6 +101,29 @@ class FaultInjector:
         shutil.rmtree(path, ignore_errors=True)
         await self.cluster.run_command("validator", "backup", "--config", config, path)
 
+    async def damage_files(self, kind: str, name: str) -> None:
+        directory, config = self.cluster.directory / name, self.cluster.get_config_path(name)
+        data, backup = directory / "data", directory / "backup"
+        match kind:
+            case "wipe":
+                shutil.rmtree(data)
+                data.mkdir()
+            case "rollback":
+                # Unlike `validator restore`, this does not tell the validator of the rollback.
+                shutil.rmtree(data)
+                backup.rename(data)
+            case "restore":
+                await self.cluster.run_command("validator", "restore", "--config", config, backup)
+            case "corrupt":
+                path = max(data.glob("snapshot.[0-9]*"), default=data / "log.header")
+                contents = bytearray(path.read_bytes())
+                contents[len(contents) // 2] ^= 0xFF
+                path.write_bytes(contents)
+            case "delete_watermark":
+                (directory / "key/watermark").unlink()
+            case "delete_indexes":
+                shutil.rmtree(data / "indexes")
+
     async def inject_fault(self, kind: str, name: str) -> Fault:
         start = monotonic()
         if kind == "pause":
@@ -103,18 +132,9 @@ class FaultInjector:
             await self.cluster.terminate_process(name)
         else:
             self.cluster.stop_process(name)
-        directory = self.cluster.directory / name
         if kind in BEHAVIORS:
             self.cluster.start_process(name, behavior=kind)
-        elif kind == "delete_indexes":
-            shutil.rmtree(directory / "data/indexes")
-        elif kind in DISK_LOSSES:
-            shutil.rmtree(directory / "data")
-            if kind == "rollback":
-                # Unlike `validator restore`, this does not tell the validator of the rollback.
-                (directory / "backup").rename(directory / "data")
-            else:
-                (directory / "data").mkdir()
+        await self.damage_files(kind, name)
         return Fault(kind, name, start)
 
     def repair_fault(self, fault: Fault) -> None:
@@ -124,6 +144,14 @@ class FaultInjector:
         if fault.kind in BEHAVIORS:
             self.cluster.stop_process(fault.process)
         self.cluster.start_process(fault.process)
+
+    async def interrupt_startups(self, faults: Sequence[Fault]) -> None:
+        """Kills a third of the restarted processes again, during their start-up or recovery."""
+        for fault in faults:
+            if fault.kind != "pause" and self.random.random() < 1 / 3:
+                await asyncio.sleep(self.random.uniform(0, MAX_STARTUP_KILL_DELAY_S))
+                self.cluster.stop_process(fault.process)
+                self.cluster.start_process(fault.process)
 
     async def lock_slots(self, targets: Sequence[int]) -> list[SignedTransfer]:
         """Locks three slots at `targets`, and returns the transfers that conflict with the locks.
@@ -158,7 +186,7 @@ class FaultInjector:
         faults = [await self.inject_fault(*lie) for lie in lies]
         for _, name in lies:
             await self.wait_for_read(int(name.partition("-")[2]))
-        for name in (name for kind, name in plan if kind == "rollback"):
+        for name in (name for kind, name in plan if kind in ("rollback", "restore")):
             await self.create_backup(name)
             await asyncio.sleep(hold_s / 2)
         targets = [int(name.partition("-")[2]) for _, name in plan if name.startswith("validator")]
@@ -177,6 +205,7 @@ class FaultInjector:
         # The liars keep lying while the others restart and recover.
         for fault in faults[len(lies) :]:
             self.repair_fault(fault)
+        await self.interrupt_startups(faults[len(lies) :])
         is_recovered = not lies or await self.wait_for_votes(conflicting)
         for fault in faults[: len(lies)]:
             self.repair_fault(fault)
@@ -200,7 +229,7 @@ class FaultInjector:
                 summary = f"{plan[0][0]} every process"
             print(f"round {len(self.record.rounds)}: {summary}", flush=True)
             hold_s = self.random.uniform(MIN_ROUND_S, MAX_ROUND_S)
-            has_quorum = kind not in ("kill_all", "outage")
+            has_quorum = kind in QUORUM_ROUND_KINDS
             self.record.rounds.append(await self.run_round(plan, hold_s, has_quorum=has_quorum))
             if not self.record.rounds[-1].is_recovered:
                 return

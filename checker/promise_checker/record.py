@@ -13,6 +13,8 @@ from typing import NamedTuple
 from .protocol import Account, Certificate, Network, Output, Receipt, Slot, Transfer, Vote
 
 RECORD_VERSION = 1
+# The faults after which a validator must recover, and an indexer may refuse a cursor.
+DISK_LOSSES = ("wipe", "rollback", "restore", "corrupt", "delete_watermark")
 
 
 class Intent(StrEnum):

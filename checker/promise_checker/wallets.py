@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import shutil
 import subprocess
 import sys
 from abc import ABC, abstractmethod
@@ -73,6 +74,9 @@ class Wallet(ABC):
         self.client.record.wallet_calls.append(call)
         return outcome
 
+    async def pay_order(self, order_number: int, key: str, outputs: Sequence[Output]) -> str:
+        return await self.call_pay(key, outputs, "final")
+
     async def make_payments(self, senders: Senders) -> None:
         """Pays orders with unique memos, and adds kills, repeats, key reuse and overdrafts."""
         random = senders.random
@@ -89,7 +93,7 @@ class Wallet(ABC):
                 await self.call_pay(key, [overdraft], "insufficient_funds")
             if order_number % 3 == 2:
                 await self.call_pay(key, outputs, "final", 0.1 * random.random() ** 2)
-            if await self.call_pay(key, outputs, "final") != "final":
+            if await self.pay_order(order_number, key, outputs) != "final":
                 return
             if order_number % 4 == 0:
                 await self.call_pay(key, outputs, "final")
@@ -114,6 +118,25 @@ class CommandWallet(Wallet):
             f"--certificate={path / 'payment.certificate'}",
         ]
 
+    async def pay_order(self, order_number: int, key: str, outputs: Sequence[Output]) -> str:
+        """Sometimes goes back to a copy from before the payment, which must refuse to sign."""
+        # `make_payments` neither kills nor repeats these orders: the copy would lack their keys.
+        if order_number % 12 != 3:
+            return await self.call_pay(key, outputs, "final")
+        copy = self.directory.with_suffix(".copy")
+        shutil.copytree(self.directory, copy)
+        outcome = await self.call_pay(key, outputs, "final")
+        shutil.rmtree(self.directory)
+        copy.rename(self.directory)
+        refused = outputs[0]._replace(memo=f"{key} from a copy".encode())
+        await self.call_pay(f"{key}-copy", [refused], "needs_restore")
+        await self.client.cluster.run_command("wallet", "restore", "--yes", *self.list_options())
+        return outcome
+
+    def list_options(self) -> list[str]:
+        network_file = self.client.cluster.network_file
+        return [f"--wallet={self.directory}", f"--network={network_file}", f"--timeout={TIMEOUT_S}"]
+
     def get_output_directory(self, key: str) -> Path:
         return self.directory.with_name(f"{self.name}-output") / key
 
@@ -125,9 +148,7 @@ class CommandWallet(Wallet):
         self.process = await self.client.cluster.start_command(
             "wallet",
             *self.build_arguments(key, outputs, output_directory),
-            f"--wallet={self.directory}",
-            f"--network={self.client.cluster.network_file}",
-            f"--timeout={TIMEOUT_S}",
+            *self.list_options(),
         )
 
     async def receive_reply(self, key: str) -> Reply:

@@ -83,7 +83,7 @@ def check_wallet_receipts_match(evidence: Evidence) -> Iterator[str]:
 
 
 def check_wallet_outcomes_are_right(evidence: Evidence) -> Iterator[str]:
-    """A wallet outlasts faults, and refuses exactly the overdrafts and the reused keys."""
+    """A wallet outlasts faults, and refuses only overdrafts, reused keys and an outdated store."""
     for call in evidence.record.wallet_calls:
         if call.outcome not in (call.expected_outcome, "killed"):
             yield (
