@@ -179,7 +179,9 @@ impl AccountTable {
 
 #[inline]
 fn hash_address(hasher: &RandomState, address: &Address) -> u32 {
-    hasher.hash_one(address.0) as u32
+    // Integers are hashed inline, and a byte array by a call that handles any length.
+    let [low, high]: [u128; 2] = bytemuck::cast(address.0);
+    hasher.hash_one((low, high)) as u32
 }
 
 #[inline]

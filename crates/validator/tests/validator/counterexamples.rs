@@ -200,6 +200,23 @@ fn proof_of_two_overdrafts_does_not_replace_the_evidence_of_an_abstention() {
 }
 
 #[test]
+fn page_with_a_forged_lock_is_ignored() {
+    let mut cluster = Cluster::start(4, 1);
+    let [mut forged, genuine] = cluster.sign_equivocation();
+    forged.signature = genuine.signature;
+    cluster.wipe_and_announce(0, &[1]);
+    let (challenge, _) = cluster.get_challenge(0);
+    let mut page = cluster.fetch_page(0, 3, 0).body;
+    page.locks.push(forged);
+    let page = cluster.forge_statement(3, &challenge, page);
+    cluster.submit_input(0, RecoveryInput::Page(page));
+    assert_eq!(cluster.get_status(0).lock_count, 0);
+
+    cluster.recover_node(0, &[1, 2]);
+    assert!(cluster.request_vote(0, &genuine).is_some());
+}
+
+#[test]
 fn pages_of_one_report_have_one_incarnation() {
     let mut cluster = Cluster::start(7, MULTI_PAGE_ACCOUNT_COUNT);
     let [a, _] = cluster.sign_equivocation();
