@@ -116,28 +116,62 @@ fn run_shards(shell: &Shell, hosts: &[String; 2]) {
     shell.write_file("results", lines.join("\n"));
 }
 
-#[test]
-fn runs_follow_each_other_on_prepared_hosts() {
-    let shell = create_shell(&[PAYMENTS_AND_READS, EQUIVOCATION], "");
+/// Prepares two hosts with ports from `port`, and starts their processes. `first_command` starts
+/// validator 0. Returns the hosts, and a guard that stops the processes.
+fn start_hosts(shell: &Shell, port: u16, first_command: &str) -> ([String; 2], impl Sized + use<>) {
     // Loopback addresses that are unique to this process leave every port free.
     let [_, high, middle, low] = std::process::id().to_be_bytes();
-    let hosts @ [first, second] =
-        &[64, 128].map(|base| format!("127.{}.{middle}.{low}", base + high));
+    let hosts = [64, 128].map(|base| format!("127.{}.{middle}.{low}", base + high));
+    let ([first, second], next_port, gateway_port) = (&hosts, port + 1, port + 2);
     let mut processes = Vec::new();
-    for host in hosts {
+    for host in &hosts {
         let document = shell.run_command(&format!(
             "bench prepare --workload workload.toml --host {host} --directory {host} \
-             --validators {first}:21000,{first}:21001,{second}:21000,{second}:21001 \
-             --gateways {second}:21100 --data-directory data --archive-directory archive"
+             --validators {first}:{port},{first}:{next_port},{second}:{port},{second}:{next_port} \
+             --gateways {second}:{gateway_port} --data-directory data --archive-directory archive"
         ));
         for process in document["processes"].as_array().unwrap() {
             let [name, config] = ["name", "config"].map(|key| process[key].as_str().unwrap());
-            let command = name.split('-').next().unwrap().replace("validator", "validator run");
+            let command = match name.split_once('-').unwrap() {
+                ("validator", "0") => first_command,
+                ("validator", _) => "validator run",
+                (role, _) => role,
+            };
             processes.push(shell.spawn_command(&format!("{command} --config {config}")));
         }
     }
     assert_eq!(processes.len(), 9);
+    (hosts, processes)
+}
 
+#[test]
+fn lock_check_fails_a_validator_that_accepts_conflicts_unless_it_is_declared() {
+    let shell = create_shell(&[EQUIVOCATION], "");
+    let ([host, _], _processes) =
+        start_hosts(&shell, 21100, "byzantine --behavior sign_everything");
+    let arguments = format!("bench --workload workload.toml --network {host}/network.toml");
+    let report = expect_exit_code(&mut shell.build_command(&arguments), 4);
+    assert!(report["lock_check"]["accepted"].as_u64() > Some(0), "{report}");
+    let violation = report["audit"]["violations"][0].as_str().unwrap();
+    assert!(violation.starts_with("validator 0 accepted two transfers"), "{violation}");
+
+    let report = shell.run_command(&format!("{arguments} --byzantine 0"));
+    assert!(report["lock_check"]["offered"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn locks_survive_a_crash_of_all_validators() {
+    let faults = "faults = [{ kind = 'kill', at_s = 1, duration_s = 1, count = 4 }]";
+    let shell = create_shell(&[PAYMENTS_AND_READS, EQUIVOCATION], faults);
+    let check = &shell.run_command("bench --workload workload.toml")["lock_check"];
+    assert!(check["refused_as_conflict"].as_u64() > Some(0), "{check}");
+    assert_eq!([&check["accepted"], &check["unanswered"]], [0, 0], "{check}");
+}
+
+#[test]
+fn runs_follow_each_other_on_prepared_hosts() {
+    let shell = create_shell(&[PAYMENTS_AND_READS, EQUIVOCATION], "");
+    let (hosts @ [first, _], _processes) = &start_hosts(&shell, 21000, "validator run");
     let network = format!("--network {first}/network.toml");
     let whole = shell.run_command(&format!("bench --workload workload.toml {network}"));
     assert_eq!(whole["initial_transfers"], 0);
@@ -145,6 +179,9 @@ fn runs_follow_each_other_on_prepared_hosts() {
     let merged = shell.run_command(&format!("bench merge results {network}"));
     assert!(merged["initial_transfers"].as_u64() > Some(0));
     assert_all_arrivals(&merged, "completed", &["retail", "reads", "equivocation"]);
+    let slot_count = merged["equivocation"]["slots"].as_u64().unwrap();
+    let refused_count = merged["lock_check"]["refused_as_conflict"].as_u64().unwrap();
+    assert!((3 * slot_count..=4 * slot_count).contains(&refused_count), "{merged}");
     shell.run_command("bench check history-0 history-1");
     let attacked_count: u64 =
         [whole, merged].iter().flat_map(|each| each["equivocation"]["slots"].as_u64()).sum();

@@ -3,7 +3,10 @@
 //! An attacker keeps any certificate that its votes form. So a slot is applied only if a gateway or
 //! a relay completes it, which [`super::resolution`] finds out after the drain.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::Result;
 use quorumpay_client::{Completion, Operation, Outcome, Reply, Route};
@@ -16,6 +19,7 @@ use super::{
     Partition, Plan,
     connections::Connections,
     is_equivocation,
+    lock_check::LockCheck,
     outputs::OutputSampler,
     recorder::{ArrivalResult, PUBLISH_INTERVAL, Recorder},
     resolution::resolve_slots,
@@ -34,6 +38,8 @@ use crate::{
 const PACING_INTERVAL: Duration = Duration::from_millis(5);
 /// A request id is the attack's index times this, plus the transfer's index.
 const IDS_PER_ATTACK: u64 = MAX_VALIDATORS as u64;
+/// The position of the lock check's transfer: beyond that of any group.
+const LOCK_CHECK_POSITION: usize = MAX_VALIDATORS;
 
 /// What is known about one attacked slot. The transfers can be signed again, so it omits them.
 pub struct AttackedSlot {
@@ -65,6 +71,9 @@ pub struct Equivocator<'a> {
     slots: Vec<AttackedSlot>,
     /// By index into `slots`, so the oldest is first.
     open: BTreeMap<usize, OpenAttack>,
+    lock_check: LockCheck,
+    /// The validators that have been Byzantine at any time.
+    ever_byzantine: BTreeSet<ValidatorIndex>,
 }
 
 impl<'a> Equivocator<'a> {
@@ -93,6 +102,8 @@ impl<'a> Equivocator<'a> {
             gateways,
             slots: Vec::new(),
             open: BTreeMap::new(),
+            lock_check: LockCheck::default(),
+            ever_byzantine: BTreeSet::new(),
         })
     }
 
@@ -118,15 +129,20 @@ impl<'a> Equivocator<'a> {
             let warning = format!("source {name:?} ended early: it has no unused sender left");
             self.recorder.measurements.warnings.insert(warning);
         }
-        let Self { plan, mut recorder, slots, client, gateways, .. } = self;
+        let Self { plan, mut recorder, mut slots, client, gateways, .. } = self;
         drop((client, gateways));
-        resolve_slots(plan, &mut recorder, slots).await?;
+        resolve_slots(plan, &mut recorder, &mut slots).await?;
+        let offers =
+            slots.iter().map(|slot| sign_conflict(plan, &slot.arrival, LOCK_CHECK_POSITION).0);
+        let measurements = &mut recorder.measurements;
+        self.lock_check.run(&plan.network, &self.ever_byzantine, offers, measurements).await;
         recorder.finish()
     }
 
     /// Starts the attacks that are due, closes those that timed out, and returns the next deadline.
     fn run_round(&mut self, now: Duration) -> Result<Duration> {
         let byzantine = (self.plan.get_byzantine)();
+        self.ever_byzantine.extend(&byzantine);
         while let Some(arrival) = self.schedule.pop_due(now) {
             self.recorder.record_arrival(&arrival, now);
             self.start_attack(arrival, &byzantine);
@@ -241,6 +257,7 @@ impl<'a> Equivocator<'a> {
         for (position, (id, acceptances)) in attack.transfers.into_iter().enumerate() {
             self.client.close_request(index as u64 * IDS_PER_ATTACK + position as u64);
             let votes = acceptances.get_votes();
+            votes.iter().for_each(|vote| self.lock_check.record_acceptance(index, vote));
             lockers.extend(votes.iter().map(|vote| vote.signer));
             visible_count += usize::from(votes.len() > committee.get_max_faulty());
             if acceptances.find_quorum(committee.get_quorum()).is_some() {
@@ -278,20 +295,23 @@ impl Plan {
 /// Signs one transfer for each group of `arrival`'s source, the same at every call. Each comes with
 /// the index of its recipient, if that is a genesis account.
 pub fn sign_conflicts(plan: &Plan, arrival: &Arrival) -> Vec<(SignedTransfer, Option<u32>)> {
-    let traffic = &plan.workload.traffic[arrival.source];
-    let TrafficKind::Equivocation { split, .. } = &traffic.kind else { return Vec::new() };
-    let sampler = OutputSampler::new(traffic, &plan.accounts);
-    let mut random = create_random(plan.traffic_seed, "conflicts", arrival.sender.into());
-    let (slot, key) =
-        (plan.get_attacked_slot(arrival.sender), plan.accounts.get_key(arrival.sender));
-    let (mut output, recipient) = sampler.draw_output(&mut random);
-    let sign_next = |_| {
-        let transfer = Transfer::new(slot, [output.clone()]).expect("the output is valid");
-        // Distinct amounts make the transfers conflict, whatever the source's selectors are.
-        output.amount.0 += 1;
-        (transfer.sign(plan.network.get_id(), &key), recipient)
+    let TrafficKind::Equivocation { split, .. } = &plan.workload.traffic[arrival.source].kind
+    else {
+        return Vec::new();
     };
-    split.iter().map(sign_next).collect()
+    (0..split.len()).map(|position| sign_conflict(plan, arrival, position)).collect()
+}
+
+/// Signs the transfer at `position` among those that conflict for the slot of `arrival`.
+fn sign_conflict(plan: &Plan, arrival: &Arrival, position: usize) -> (SignedTransfer, Option<u32>) {
+    let sampler = OutputSampler::new(&plan.workload.traffic[arrival.source], &plan.accounts);
+    let mut random = create_random(plan.traffic_seed, "conflicts", arrival.sender.into());
+    let (mut output, recipient) = sampler.draw_output(&mut random);
+    // Distinct amounts make the transfers conflict, whatever the source's selectors are.
+    output.amount.0 += position as u64;
+    let transfer = Transfer::new(plan.get_attacked_slot(arrival.sender), [output]);
+    let key = plan.accounts.get_key(arrival.sender);
+    (transfer.expect("the output is valid").sign(plan.network.get_id(), &key), recipient)
 }
 
 /// Divides `validators` into consecutive groups with the relative sizes in `split`.

@@ -10,6 +10,7 @@ mod connections;
 mod equivocation;
 mod http;
 mod job;
+mod lock_check;
 mod outputs;
 mod recorder;
 mod resolution;

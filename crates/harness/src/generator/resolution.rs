@@ -35,7 +35,7 @@ const MAX_ATTEMPTS: usize = 30;
 pub async fn resolve_slots(
     plan: &Plan,
     recorder: &mut Recorder<'_>,
-    mut slots: Vec<AttackedSlot>,
+    slots: &mut [AttackedSlot],
 ) -> Result<()> {
     let quorum = plan.network.get_committee().get_quorum();
     let mut doubtful: Vec<_> = (slots.iter_mut())
@@ -45,7 +45,7 @@ pub async fn resolve_slots(
         inspect_and_freeze(plan, &mut doubtful).await;
         sleep(COMPLETION_TIME).await;
     }
-    apply_completed(plan, recorder, &mut slots).await?;
+    apply_completed(plan, recorder, slots).await?;
     for slot in slots {
         let counts = &mut recorder.measurements.equivocation;
         counts.slots += 1;

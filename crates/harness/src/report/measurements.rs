@@ -26,6 +26,7 @@ pub struct Measurements {
     /// From a scheduled arrival until the generator handled it. It is part of every latency.
     pub pacing_delay: Latency,
     pub equivocation: EquivocationCounts,
+    pub lock_check: LockCheckCounts,
     /// The effect of every certified transfer, outside the measured time too.
     pub ledger: LedgerSummary,
     pub violations: Vec<String>,
@@ -60,6 +61,32 @@ pub struct EquivocationCounts {
     pub certified_twice: u64,
 }
 
+/// Offers of a conflicting transfer to a validator that had accepted another for the slot. The
+/// other counts add up to `offered`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockCheckCounts {
+    pub offered: u64,
+    pub refused_as_conflict: u64,
+    /// Mostly for a slot that is applied, which shows nothing about the lock.
+    pub refused_otherwise: u64,
+    /// In the incarnation of the first vote: a violation.
+    pub accepted: u64,
+    /// In a later incarnation, which supersedes the first vote.
+    pub accepted_after_recovery: u64,
+    pub unanswered: u64,
+}
+
+impl LockCheckCounts {
+    pub fn merge(&mut self, other: &Self) {
+        self.offered += other.offered;
+        self.refused_as_conflict += other.refused_as_conflict;
+        self.refused_otherwise += other.refused_otherwise;
+        self.accepted += other.accepted;
+        self.accepted_after_recovery += other.accepted_after_recovery;
+        self.unanswered += other.unanswered;
+    }
+}
+
 impl Measurements {
     pub fn new(workload: &Workload, audit_seed: u64) -> Self {
         let second_count = workload.duration.as_secs_f64().ceil() as usize;
@@ -75,6 +102,7 @@ impl Measurements {
             generator_cpu: Duration::ZERO,
             pacing_delay: Latency::default(),
             equivocation: EquivocationCounts::default(),
+            lock_check: LockCheckCounts::default(),
             ledger: LedgerSummary::new(audit_seed),
             violations: Vec::new(),
             warnings: BTreeSet::new(),
@@ -105,6 +133,7 @@ impl Measurements {
         self.equivocation.locked_at_quorum += other.equivocation.locked_at_quorum;
         self.equivocation.certified_once += other.equivocation.certified_once;
         self.equivocation.certified_twice += other.equivocation.certified_twice;
+        self.lock_check.merge(&other.lock_check);
         self.ledger.add_change(&other.ledger);
         other.violations.into_iter().for_each(|violation| self.add_violation(violation));
         self.warnings.extend(other.warnings);

@@ -12,7 +12,9 @@ pub(crate) mod tests;
 
 use indexmap::IndexMap;
 pub use latency::{Latency, Quantiles};
-pub use measurements::{EquivocationCounts, Measurements, SecondMeasurements, SourceMeasurements};
+pub use measurements::{
+    EquivocationCounts, LockCheckCounts, Measurements, SecondMeasurements, SourceMeasurements,
+};
 use quorumpay_protocol::NetworkId;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +42,8 @@ pub struct Report {
     pub faults: Vec<FaultInterval>,
     pub recoveries: Vec<Recovery>,
     pub equivocation: EquivocationCounts,
+    #[serde(default)]
+    pub lock_check: LockCheckCounts,
     pub audit: Audit,
     pub warnings: Vec<String>,
 }
@@ -165,6 +169,7 @@ impl Report {
             faults: Vec::new(),
             recoveries: Vec::new(),
             equivocation: measurements.equivocation,
+            lock_check: measurements.lock_check,
             audit: Audit {
                 passed: violations.is_empty(),
                 validator_count: audited_count,

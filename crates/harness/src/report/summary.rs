@@ -93,6 +93,20 @@ impl Report {
             );
             findings.push(("equivocation", text));
         }
+        let check = self.lock_check;
+        if check.offered > 0 {
+            let text = format!(
+                "{} conflicts offered, {} accepted ({} more after a recovery), {} refused as a \
+                 conflict, {} refused otherwise, {} unanswered",
+                check.offered,
+                check.accepted,
+                check.accepted_after_recovery,
+                check.refused_as_conflict,
+                check.refused_otherwise,
+                check.unanswered
+            );
+            findings.push(("lock check", text));
+        }
         findings.extend(self.audit.violations.iter().map(|text| ("VIOLATION", text.clone())));
         findings.extend(self.list_key_figures());
         findings
