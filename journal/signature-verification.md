@@ -134,19 +134,39 @@ the second compilation, because `#[target_feature]` cannot depend on a type para
 
 ## Coordinate hints and a key cache
 
-`experiments/coordinate-hints` times the decoding stage alone; the later stages would not change.
+A prototype, since removed, timed the decoding stage alone.
 
 | loaded machine, median ns per point | |
 | --- | --: |
-| square root (the product) | 281 |
+| square root | 281 |
 | check a supplied x | 10 |
 | hash map of 10,000, 1 million or 10 million keys, all hits, no prefetch | 22, 131, 196 |
 
-Hints for both points would save about 0.5 µs per signature, 40% of the cost at batch 1024, for 64 more bytes per transfer.
-They need no trust and no signature, so a gateway, which decompresses anyway, could attach them. They are not in the
-product: they change the wire format, and pay only where 64 bytes cost less than 0.5 µs, which holds on loopback (0.3 ns per
-byte) but hardly between the test machines (4 to 10 ns per byte at each end). A cache helps only `A`, costs 64 bytes or more
-per account, and loses most of its gain to cache misses once there are millions of accounts.
+A cache helps only `A`, costs 64 bytes or more per account, and loses most of its gain to cache misses once there are
+millions of accounts. It was not built.
+
+Hints were rejected at first, because they pay only where 64 bytes cost less than 0.5 µs, which holds on loopback (0.3 ns
+per byte) but hardly between the test machines (4 to 10 ns per byte at each end). Then the validators' signature checks
+turned out to be 40% of all CPU time at the peak, so hints are in the product, behind the gateway's `coordinate_hints`.
+
+- **One routine uses and produces them.** It checks `v x^2 = u` for each group of eight points. A group with a missing or
+  wrong hint takes its square roots as before, and overwrites its hints. The gateway starts with none and passes on the
+  result. In a job that mixes hinted and plain batches, only the groups at the boundaries lose their hints.
+- **Validity cannot depend on a hint.** The equation fixes `x` up to its sign, and the code that follows a square root also
+  takes a hint's sign from the encoding. So a negated hint or `x = 0` is no special case, and nothing is verified twice.
+- **Admission does not charge for hints**, which would have cut each budget by about 30% in transfers.
+- The search for invalid signatures takes no hints. The library neither uses nor produces them, and it also verifies up to
+  three signatures on AVX2, so an idle gateway without IFMA sends none.
+
+The kernel alone, from the `throughput` example. Best and (median, worst) of 7 runs on a **heavily loaded** Zen 5 (load
+average above 130), where differences under 10% are noise. All rows are from the build with hints.
+
+| µs per signature | IFMA, 32 | IFMA, 256 | IFMA, 1024 | AVX2, 256 | AVX2, 1024 |
+| --- | --: | --: | --: | --: | --: |
+| no hints | 3.31 (3.98, 5.35) | 1.95 (2.10, 3.11) | 1.49 (1.70, 2.08) | 9.5 (12.5, 19.4) | 7.8 (10.1, 15.4) |
+| producing hints | 3.20 (3.77, 4.36) | 1.89 (2.14, 2.57) | 1.54 (1.78, 2.11) | 9.9 (12.2, 19.9) | 8.0 (9.4, 15.7) |
+| wrong hints | 3.68 (3.78, 4.40) | 1.93 (2.17, 2.58) | 1.70 (1.80, 2.10) | 9.8 (12.3, 20.3) | 8.1 (10.3, 16.3) |
+| correct hints | 2.74 (2.96, 3.43) | 1.32 (1.48, 1.78) | 1.04 (1.10, 1.51) | 6.4 (9.4, 13.4) | 4.8 (6.9, 9.9) |
 
 ## Correctness
 
@@ -156,6 +176,8 @@ per account, and loses most of its gain to cache misses once there are millions 
   small-order cases, mixed order, non-canonical encodings, `s + L`, all 1,024 bit flips, errors that cancel, and sizes
   around every threshold. The mutation fuzzer (`QUORUMPAY_FUZZ_SEEDS`) found no disagreement in 10,000 seeds before
   the AVX2 kernel existed, and in 3,000 with it.
+- Each of those cases also runs with correct, negated, non-canonical, wrong, missing and mixed coordinate hints, which
+  were added after those fuzzing runs.
 - Five bugs were injected: cofactor 4, constant randomizers, two missing `s < L` checks, and a decoder that accepts
   everything. The last one survived, because an invalid point also fails the equation, so it got its own test.
 - The kernel has had no external audit, and has not been timed on Intel CPUs.

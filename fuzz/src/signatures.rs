@@ -1,7 +1,7 @@
 //! Every verification backend against `ed25519-consensus`, a separate ZIP 215 library.
 
 use ed25519_consensus::VerificationKey;
-use quorumpay_crypto::{Backend, PreparedKeys, PreparedSignature, SignedDigest};
+use quorumpay_crypto::{Backend, MISSING_HINT, PreparedKeys, PreparedSignature, SignedDigest};
 
 use crate::fixture::ACCOUNT_KEYS;
 
@@ -32,6 +32,23 @@ fn build_signature(&[fields, edge, ref bytes @ ..]: &[u8; 34]) -> SignedDigest {
     SignedDigest { public_key: values[0], digest: *bytes, signature }
 }
 
+/// Keeps the x-coordinate, or makes it negated (`p - x`), non-canonical (`p + x`), wrong or missing.
+fn mutate_coordinate(x: &mut [u8; 32], selector: u8) {
+    let operation = match selector % 16 {
+        0..4 => u8::borrowing_sub,
+        4 => u8::carrying_add,
+        5 => return x[usize::from(selector / 16)] ^= 1,
+        6 => return x.fill(0),
+        _ => return,
+    };
+    let mut modulus = [0xff; 32];
+    (modulus[0], modulus[31]) = (0xed, 0x7f);
+    let mut carry = false;
+    for (byte, modulus_byte) in x.iter_mut().zip(modulus) {
+        (*byte, carry) = operation(modulus_byte, *byte, carry);
+    }
+}
+
 fn verify_with_reference(signed: &SignedDigest) -> bool {
     VerificationKey::try_from(signed.public_key)
         .and_then(|key| key.verify(&signed.signature.into(), &signed.digest))
@@ -50,6 +67,16 @@ pub fn check_signatures(input: &[u8]) {
     for backend in Backend::list_supported() {
         let actual = (backend.verify_batch(&batch), backend.find_invalid(&batch));
         assert_eq!(actual, expected, "{backend:?}");
+        let mut hints = vec![MISSING_HINT; batch.len()];
+        assert_eq!(backend.find_invalid_with_hints(&batch, &mut hints), expected.1, "{backend:?}");
+        let is_valid = backend.verify_batch_with_hints(&batch, &mut hints);
+        assert_eq!(is_valid, expected.0, "{backend:?} with its own hints");
+        let selectors = batch.iter().flat_map(|signed| [signed.digest[3], signed.digest[4]]);
+        for (x, selector) in hints.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(selectors) {
+            mutate_coordinate(x, selector);
+        }
+        let is_valid = backend.verify_batch_with_hints(&batch, &mut hints);
+        assert_eq!(is_valid, expected.0, "{backend:?} with mutated hints");
         // Preparing a key costs as much as many verifications.
         if batch.len() <= 4 {
             let keys = PreparedKeys::with_backend(backend, &public_keys);

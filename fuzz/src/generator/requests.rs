@@ -2,7 +2,7 @@
 
 use quorumpay_client::Operation;
 use quorumpay_protocol::{
-    Announcement, BatchCertificate, Signed, ValidatorIndex,
+    Announcement, BatchCertificate, HintedBatch, Signed, ValidatorIndex,
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
     recovery::{Attestation, Challenge, Phase, RecoveryInput, ReportPage},
@@ -13,7 +13,12 @@ use super::Generator;
 impl Generator<'_> {
     pub fn generate_request(&mut self) -> Request {
         match self.choose_index(24) {
-            0..3 => Request::Vote(self.generate_batch()),
+            0..2 => Request::Vote(self.generate_batch()),
+            2 => {
+                let batch = self.generate_batch();
+                let hints = vec![[self.choose_index(256) as u8; 64]; batch.transfers.len()];
+                Request::HintedVote(HintedBatch { batch, hints })
+            }
             3 | 4 => {
                 let tree = self.generate_tree();
                 let (batch_id, votes) = (tree.get_batch_id(), self.generate_votes(&tree));

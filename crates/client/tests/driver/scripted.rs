@@ -8,7 +8,8 @@ use std::{
 
 use quorumpay_protocol::{
     AccountState, Address, Amount, Announcement, Ballot, Batch, BatchId, BatchTree, Certificate,
-    HashedRecord, Incarnation, Record, Signed, SignedTransfer, Slot, Transfer, ValidatorIndex,
+    HashedRecord, HintedBatch, Incarnation, Record, Signed, SignedTransfer, Slot, Transfer,
+    ValidatorIndex,
     message::{
         ApplyResult, ReadReply, RefusalReason, Rejection, Request, Response, SlotStatus, VoteReply,
     },
@@ -75,7 +76,9 @@ impl ScriptedValidator {
         Some(match (self.behavior, request) {
             (Behavior::Silent, _) => return None,
             (Behavior::Reject(rejection), _) => Response::Rejected(rejection),
-            (_, Request::Vote(batch)) => Response::Vote(self.vote_on_batch(test, batch)),
+            (_, Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. })) => {
+                Response::Vote(self.vote_on_batch(test, batch))
+            }
             (_, Request::Certify(certificate)) => {
                 let Some(batch) = self.batches.get(&certificate.batch_id) else {
                     return Some(Response::Rejected(Rejection::UnknownBatch));

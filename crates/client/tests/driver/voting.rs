@@ -2,7 +2,7 @@
 
 use quorumpay_client::driver::{DriverConfig, SpareVotes};
 use quorumpay_protocol::{
-    ValidatorIndex,
+    Batch, HintedBatch, MISSING_HINT, ValidatorIndex,
     limits::{MAX_BATCH_OUTPUTS, MAX_OUTPUTS},
     message::Request,
     testing::TestNetwork,
@@ -32,6 +32,28 @@ fn all_validators_vote_when_configured() {
     simulation.run_until_idle();
     assert_eq!(simulation.get_certificate(tag).proof.votes.len(), 27);
     assert_eq!(simulation.count_requests(|request| matches!(request, Request::Vote(_))), 40);
+}
+
+#[test]
+fn vote_requests_carry_the_hints_that_verification_produced_when_configured() {
+    let config = DriverConfig { coordinate_hints: true, ..DriverConfig::default() };
+    let mut simulation = Simulation::with_config(40, config);
+    let signed = simulation.test.sign_transfer(100, 0, &[(1, 1)]);
+    let tag = simulation.submit_transfer(&signed);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_certificate(tag).proof.votes.len(), 27);
+
+    let batch = Batch { transfers: vec![signed] };
+    let id = batch.compute_ids(simulation.test.network.get_id())[0];
+    let (digests, mut hints) = ([batch.transfers[0].to_signed_digest(&id)], vec![MISSING_HINT]);
+    assert!(quorumpay_crypto::find_invalid_with_hints(&digests, &mut hints).is_empty());
+    // Only the IFMA kernel produces a hint for a single signature.
+    let expected = if hints == [MISSING_HINT] {
+        Request::Vote(batch.into())
+    } else {
+        Request::HintedVote(HintedBatch { batch: batch.into(), hints })
+    };
+    assert_eq!(simulation.count_requests(|request| *request == expected), 30);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{
     AccountState, Amount, Batch, BatchCertificate, BatchId, Certificate, EquivocationProof,
-    Incarnation, IndexSet, RecordId, Signed, SignedTransfer, ValidatorIndex,
+    HintedBatch, Incarnation, IndexSet, RecordId, Signed, SignedTransfer, ValidatorIndex,
     message::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
         Rejection, Request, Response, SlotStatus, Status, VoteReply,
@@ -67,6 +67,10 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::Recover(RecoveryInput::Chain { reporter: SIGNER, start: 1, ids }),
         Request::GetStatus,
         Request::Audit { start: 1, seed: 2, bucket: Some(3) },
+        Request::HintedVote(HintedBatch {
+            batch: Batch { transfers: vec![signed.clone()] }.into(),
+            hints: vec![[6; 64]],
+        }),
     ]
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use quorumpay_protocol::{
+    codec,
     limits::TARGET_LIST_BYTES,
     message::{Envelope, Rejection, Request},
     recovery::RecoveryInput,
@@ -152,7 +153,7 @@ fn classify_request(role: Role, request: &Request) -> Result<Class, Rejection> {
 /// Even wrong ones add little CPU time, and they add less than half to the bytes of a batch.
 fn count_hint_bytes(request: &Request) -> usize {
     match request {
-        Request::HintedVote(hinted) => hinted.hints.as_flattened().len(),
+        Request::HintedVote(hinted) => codec::get_encoded_length(&hinted.hints),
         _ => 0,
     }
 }

@@ -1,6 +1,7 @@
 //! Overload, invalid signatures, unauthorized requests and a full disk.
 
 use quorumpay_protocol::{
+    Batch, HintedBatch, codec,
     message::{Rejection, Request, Response},
     recovery::RecoveryInput,
 };
@@ -87,6 +88,40 @@ fn invalid_signature_refuses_its_whole_batch_and_penalizes_only_its_connection()
         send_together(&mut cluster, vec![(UNLISTED, request)])[..],
         [Response::Vote(_)]
     ));
+}
+
+#[test]
+fn wrong_hints_change_no_response_in_a_job_of_hinted_and_plain_batches() {
+    let mut cluster = Cluster::start(4, 12);
+    let mut transfers: Vec<_> = (0..12).map(|account| cluster.sign_transfer(account, 1)).collect();
+    transfers[11].signature = transfers[0].signature;
+    let build_hinted_request = |transfers: &[_]| {
+        let batch = Batch { transfers: transfers.to_vec() }.into();
+        Request::HintedVote(HintedBatch { batch, hints: vec![[7; 64]; transfers.len()] })
+    };
+    let requests = [
+        build_hinted_request(&transfers[..5]),
+        build_vote_request(transfers[5..8].to_vec()),
+        build_hinted_request(&transfers[8..]),
+    ];
+    let responses = send_together(&mut cluster, requests.map(|request| (GATEWAY, request)).into());
+
+    assert!(matches!(
+        responses[..],
+        [Response::Vote(_), Response::Vote(_), Response::Rejected(Rejection::InvalidSignature)]
+    ));
+    assert_eq!(cluster.get_status(0).lock_count, 8);
+}
+
+#[test]
+fn hinted_batch_decodes_only_with_one_hint_per_transfer() {
+    let transfers = vec![Cluster::start(4, 1).sign_transfer(0, 1)];
+    for hint_count in 0..3 {
+        let batch = Batch { transfers: transfers.clone() }.into();
+        let hinted = HintedBatch { batch, hints: vec![[7; 64]; hint_count] };
+        let decoded = codec::decode::<HintedBatch>(&codec::encode(&hinted));
+        assert_eq!(decoded.ok(), (hint_count == 1).then_some(hinted));
+    }
 }
 
 #[test]
