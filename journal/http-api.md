@@ -23,6 +23,14 @@ After that change, on a machine with a load average of 70, 4 validators, 200,000
 15,000/s: 99 us in the gateway and 97 us in the generator. The gateway's profile is flat: 37% kernel, about 12%
 allocator, and no function of ours above 1.5%.
 
+Second wrong guess: the generator timed spendability by submitting 500 certificates per second, and every validator
+verifies each one. On the AVX2 machine at 12,500/s (`ad5de70`) that gave a p99 of 3.8 to 14.6 s and 171 to 206 us in the
+gateway. With 10 per second (`e2b92f7`) the p99 is 87 to 123 ms, at 168 to 173 us.
+
+So the target is missed on that machine: 5,900 payments/s per core, and goodput falls under overload (docs/http-api.md).
+That run was not profiled. Untested guesses: three worker threads serve both HTTP and the quorum driver, so HTTP work delays
+votes and shrinks the admission window; and at this low rate the fixed cost of each batch is a large part of the 170 us.
+
 ## ZIP 215 in Python
 
 libsodium refuses signatures that validators accept, and the shared vectors fail with it alone. What it accepts is
