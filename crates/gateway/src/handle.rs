@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crossbeam_channel::Sender;
+use flume::Sender;
 use parking_lot::Mutex;
 use quorumpay_client::{Failure, Operation, Reply, stream::TaggedOperation};
 use quorumpay_protocol::Network;

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crossbeam_channel::{Receiver, Sender};
+use flume::{Receiver, Sender};
 use parking_lot::Mutex;
 use quorumpay_client::{VerifiedOperation, verify_operations};
 use quorumpay_protocol::Network;
@@ -61,7 +61,7 @@ pub fn start_verifiers(
     network: &Arc<Network>,
     shared: &Arc<Shared>,
 ) -> io::Result<(Sender<Job>, mpsc::UnboundedReceiver<VerifiedJob>)> {
-    let (job_sender, jobs) = crossbeam_channel::unbounded();
+    let (job_sender, jobs) = flume::unbounded();
     let (verified_sender, verified_jobs) = mpsc::unbounded_channel();
     let queue = Arc::new(Mutex::new(JobQueue { jobs, next_batch_time: Instant::now() }));
     for index in 0..thread_count {

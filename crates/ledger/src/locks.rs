@@ -168,8 +168,20 @@ impl Ledger {
     #[inline]
     pub(crate) fn release_slot(&mut self, account: AccountIndex) {
         self.take_recent_lock(account);
+        self.accounts[account].take_flag(Flag::MayBeStale);
         if self.accounts[account].take_flag(Flag::HasArchivedSlot) {
             self.locks.set_archived(account, None);
+        }
+    }
+
+    /// Withholds the state of each account that is locked now, until its slot is applied or has an
+    /// equivocation proof. A slot that only a lost disk had applied comes back as a lock, and a read
+    /// must not show its sequence going backwards before relays have completed it again.
+    pub fn withhold_locked_accounts(&mut self) {
+        let archived = self.locks.archived.iter().filter(|(_, slot)| slot.proof.is_none());
+        let recent = self.locks.recent.iter().map(|(_, lock)| lock.account);
+        for account in archived.map(|(account, _)| *account).chain(recent) {
+            self.accounts[account].set_flag(Flag::MayBeStale);
         }
     }
 

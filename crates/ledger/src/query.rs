@@ -6,7 +6,11 @@ use quorumpay_protocol::{
     message::{AuditPage, compute_audit_checksum},
 };
 
-use crate::{AccountIndex, Ledger, TransferLocation, locks::LockState, table::Account};
+use crate::{
+    AccountIndex, Ledger, TransferLocation,
+    locks::LockState,
+    table::{Account, Flag},
+};
 
 /// Accounts in one audit page: about 0.3 ms of work, and 64 accounts per bucket on average.
 const AUDIT_PAGE_ACCOUNTS: u32 = 1 << 14;
@@ -44,6 +48,18 @@ impl Ledger {
         let states =
             self.accounts.read_many(&self.accounts.find_many(addresses), Account::get_state);
         states.into_iter().map(Option::unwrap_or_default).collect()
+    }
+
+    /// Returns the accounts for a client's read, or `None` if one of them is withheld.
+    pub fn read_public_accounts(&self, addresses: &[Address]) -> Option<Vec<AccountState>> {
+        let accounts = self.accounts.find_many(addresses);
+        let read = |account: &Account| (account.get_state(), account.has_flag(Flag::MayBeStale));
+        let states = std::iter::zip(&accounts, self.accounts.read_many(&accounts, read));
+        let states = states.map(|(account, state)| match (account, state) {
+            (Some(account), Some((state, true))) => self.locate_proof(*account).map(|_| state),
+            _ => Some(state.unwrap_or_default().0),
+        });
+        states.collect()
     }
 
     /// Returns the position of the only record in which a lookup of the applied `slot` can succeed.

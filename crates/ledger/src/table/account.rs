@@ -9,6 +9,8 @@ pub enum Flag {
     HasArchivedSlot = 1,
     /// The snapshot in progress already holds the account, ahead of its scan.
     IsSaved = 2,
+    /// The next slot may have been applied here before a disk loss.
+    MayBeStale = 4,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]

@@ -72,6 +72,25 @@ fn certificate_overrides_the_lock_and_releases_it() {
 }
 
 #[test]
+fn withheld_account_is_readable_once_its_slot_is_applied_or_proven_equivocated() {
+    let network = TestNetwork::new(4, &[100; 3]);
+    let mut ledger = create_ledger(&network);
+    let transfers = [0, 1].map(|sender| network.sign_transfer(sender, 0, &[(9, 5)]));
+    vote_on(&mut ledger, &transfers);
+    ledger.withhold_locked_accounts();
+    let read_sequences = |ledger: &quorumpay_ledger::Ledger| {
+        let read = |account| ledger.read_public_accounts(&[TestNetwork::derive_address(account)]);
+        [0, 1, 2].map(|account| read(account).map(|states| states[0].next_sequence))
+    };
+    assert_eq!(read_sequences(&ledger), [None, None, Some(0)]);
+    apply_batch(&network, &mut ledger, &transfers[..1]);
+    let later = [(0, 1), (1, 0)]
+        .map(|(sender, sequence)| network.sign_transfer(sender, sequence, &[(8, 5)]));
+    vote_on(&mut ledger, &later);
+    assert_eq!(read_sequences(&ledger), [Some(1), Some(0), Some(0)]);
+}
+
+#[test]
 fn conflicting_reports_make_the_validator_abstain() {
     let network = TestNetwork::new(4, &[100]);
     let mut ledger = create_ledger(&network);

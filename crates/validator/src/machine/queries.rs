@@ -5,7 +5,7 @@ use quorumpay_protocol::{
     EquivocationProof, SignedTransfer, Slot,
     codec::get_encoded_length,
     limits::TARGET_LIST_BYTES,
-    message::{ReadReply, ReadRequest, Response, SlotStatus},
+    message::{ReadReply, ReadRequest, Rejection, Response, SlotStatus},
 };
 
 use super::{
@@ -52,7 +52,10 @@ impl Archives {
 
 impl Validator {
     pub(super) fn read_accounts(&mut self, ticket: Ticket, request: &ReadRequest) {
-        let reply = ReadReply { accounts: self.ledger.read_accounts(&request.addresses) };
+        let Some(accounts) = self.ledger.read_public_accounts(&request.addresses) else {
+            return self.reject(ticket, Rejection::NotActive);
+        };
+        let reply = ReadReply { accounts };
         self.respond(ticket, Response::Read(self.sign_statement(&request.compute_hash(), reply)));
     }
 

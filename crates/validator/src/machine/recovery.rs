@@ -235,6 +235,10 @@ impl Validator {
         if self.ledger.get_roster().is_recovering() {
             self.ledger.set_recovering(false);
         }
+        // This is repeated at each start, because a restart may follow a recovery at once.
+        if self.ledger.get_roster().get_incarnation(self.index) > Incarnation(0) {
+            self.ledger.withhold_locked_accounts();
+        }
         (self.recovery.stage, self.recovery.settled) = (Stage::Active, None);
         tracing::info!("the validator is active");
     }

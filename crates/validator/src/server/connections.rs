@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use crossbeam_channel::Sender;
+use flume::Sender;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use quorumpay_protocol::{

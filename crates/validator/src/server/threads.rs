@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Result;
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
+use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use quorumpay_service::{Clock, Readiness};
 
 use super::{connections::Connections, monitoring};
