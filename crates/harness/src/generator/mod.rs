@@ -18,6 +18,7 @@ mod schedule;
 mod timer;
 mod votes;
 mod worker;
+mod zipf;
 
 use std::{
     sync::Arc,

@@ -7,11 +7,11 @@
 use std::{ops::Range, str::FromStr, time::Duration};
 
 use rand::{Rng, SeedableRng};
-use rand_distr::{Distribution, Exp1, Zipf};
+use rand_distr::Exp1;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 
-use super::is_equivocation;
+use super::{is_equivocation, zipf::Zipf};
 use crate::{
     accounts::derive_secret,
     workload::{Rate, Selector, Workload},
@@ -72,23 +72,18 @@ impl FromStr for Partition {
 /// Draws account indexes from a [`Selector`].
 pub struct AccountSampler {
     accounts: Range<u32>,
-    zipf: Option<Zipf<f64>>,
+    zipf: Option<Zipf>,
 }
 
 impl AccountSampler {
     pub fn new(selector: &Selector) -> Self {
-        let zipf = selector.zipf_exponent.map(|exponent| {
-            Zipf::new(selector.count.into(), exponent).expect("the selector is validated")
-        });
+        let zipf = selector.zipf_exponent.map(|exponent| Zipf::new(selector.count, exponent));
         Self { accounts: selector.get_range(), zipf }
     }
 
     pub fn draw_account(&self, random: &mut Random) -> u32 {
         match &self.zipf {
-            Some(zipf) => {
-                let rank = (zipf.sample(random) as u32).clamp(1, self.accounts.len() as u32);
-                self.accounts.start + (rank - 1)
-            }
+            Some(zipf) => self.accounts.start + (zipf.draw_rank(random) - 1),
             None => random.random_range(self.accounts.clone()),
         }
     }
