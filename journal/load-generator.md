@@ -55,3 +55,24 @@ Fifteen minutes of the six sources of `cluster-peak`, in one of eight shards, wi
 
 At 50,000 transfers/s and 4 million accounts, signing was 56% of the threads' samples. No other function of the generator
 exceeded 2%; most of the rest is cache misses on the account tables, and the kernel.
+
+`powf` in `rand_distr::Zipf` was 4% at the peak. The same envelope with a squeeze calls it once in place of three times:
+81 ns per draw became 61 ns (36 million ranks, exponents 0.25 and 0.9, three alternating runs on a loaded machine). The
+expected factor of three did not appear. With eight threads that each draw every sender, that is an estimated 0.2 us per
+transfer; it was not measured end to end. AWS-LC hashes the seed in every signature, but nearly every key signs once in a
+run, so a cache would only move that hash into the set-up, at 64 bytes per account. It was not built.
+
+## Lock check
+
+A lost vote leaves no trace in the ledger, and honest slots are applied within milliseconds, after which a validator refuses
+a conflict with or without its lock. So the check uses attacked slots, and counts refusals by reason. It runs after the
+slots are resolved, so that a new lock cannot change the ledger. Sampling was the fallback, and is not built: on a loaded
+machine, with four validators that were all killed for 11 s, resolving 120,001 slots and answering 249,349 offers took
+under 4 s, of which 2 s are a fixed wait. None was accepted, and 362 were refused for another reason than the lock.
+
+## Fan-in
+
+On a loaded machine, with four validators and 400,000 accounts, one of 200 shards of `cluster-fan-in` (502 clients, 252
+transfers/s) pinned to one core took 58 MB and about a fifth of that core. Its result for 8 s was 7 KB. The results of 200
+concurrent shards at 2% of the rate merged, with the audit, in 0.2 s. A shard wakes for the arrivals of all shards, up to
+once per millisecond, so the generator's CPU per transfer means little at a low rate per shard.

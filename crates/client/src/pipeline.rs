@@ -1,6 +1,12 @@
 //! The bulk interface: tagged operations in, verified completions out, many per message.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use quorumpay_protocol::{Network, SigningKey};
 use tokio::sync::mpsc;
@@ -53,6 +59,7 @@ impl ClientConfig {
 pub struct Pipeline {
     operations: mpsc::Sender<Vec<TaggedOperation>>,
     completions: mpsc::UnboundedSender<Vec<Completion>>,
+    is_connected: Arc<AtomicBool>,
 }
 
 impl Pipeline {
@@ -64,14 +71,22 @@ impl Pipeline {
     ) -> (Self, mpsc::UnboundedReceiver<Vec<Completion>>) {
         let (operations, input) = mpsc::channel(MAX_QUEUED_SENDS);
         let (completions, receiver) = mpsc::unbounded_channel();
-        let output = completions.clone();
+        let is_connected = Arc::new(AtomicBool::new(false));
+        let (output, flag) = (completions.clone(), is_connected.clone());
         match config.route {
             Route::Gateways => {
-                tokio::spawn(run(GatewayBackend::new(network, config), input, output))
+                tokio::spawn(run(GatewayBackend::new(network, config), input, output, flag))
             }
-            Route::Direct => tokio::spawn(run(DirectBackend::new(network, &config), input, output)),
+            Route::Direct => {
+                tokio::spawn(run(DirectBackend::new(network, &config), input, output, flag))
+            }
         };
-        (Self { operations, completions }, receiver)
+        (Self { operations, completions, is_connected }, receiver)
+    }
+
+    /// Returns whether a gateway, or on the direct route a quorum of validators, is connected.
+    pub fn is_connected(&self) -> bool {
+        self.is_connected.load(Relaxed)
     }
 
     /// Queues `operations` without blocking, from any thread. Beyond the pipeline's bounds they
@@ -92,6 +107,7 @@ async fn run(
     mut backend: impl Backend,
     mut input: mpsc::Receiver<Vec<TaggedOperation>>,
     output: mpsc::UnboundedSender<Vec<Completion>>,
+    is_connected: Arc<AtomicBool>,
 ) {
     let mut sends = Vec::new();
     let mut is_input_open = true;
@@ -110,6 +126,7 @@ async fn run(
             backend.submit_operations(operations);
         }
         let mut completions = backend.poll();
+        is_connected.store(backend.is_connected(), Relaxed);
         completions.append(&mut shed);
         if !completions.is_empty() {
             output.send(completions).ok();

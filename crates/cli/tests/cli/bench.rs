@@ -94,6 +94,15 @@ fn false_reads_of_more_than_f_validators_fail_the_run() {
 }
 
 #[test]
+fn clients_without_a_gateway_do_not_count_as_connected() {
+    let faults =
+        "faults = [{ kind = 'kill', role = 'gateway', at_s = 0, duration_s = 2, count = 2 }]";
+    let shell = create_shell(&[PAYMENTS_AND_READS], faults);
+    let connections = &shell.run_command("bench --workload workload.toml")["connections"];
+    assert_eq!([&connections["clients"], &connections["min_open"]], [8, 0]);
+}
+
+#[test]
 fn invalid_workload_names_the_key() {
     let shell = create_shell(&["{ name = 'a', kind = 'chain', rate = 1 }"], "");
     assert!(shell.expect_error(3, "bench --workload workload.toml").contains("`traffic[0].hops`"));
@@ -179,6 +188,9 @@ fn runs_follow_each_other_on_prepared_hosts() {
     let merged = shell.run_command(&format!("bench merge results {network}"));
     assert!(merged["initial_transfers"].as_u64() > Some(0));
     assert_all_arrivals(&merged, "completed", &["retail", "reads", "equivocation"]);
+    // Six clients for `retail`, and one in each shard for the other sources.
+    assert_eq!(merged["connections"]["clients"], 8);
+    assert!(merged["connections"]["min_open"].as_u64() > Some(0), "{merged}");
     let slot_count = merged["equivocation"]["slots"].as_u64().unwrap();
     let refused_count = merged["lock_check"]["refused_as_conflict"].as_u64().unwrap();
     assert!((3 * slot_count..=4 * slot_count).contains(&refused_count), "{merged}");

@@ -76,4 +76,8 @@ impl Backend for DirectBackend {
     fn get_open_count(&self) -> usize {
         self.open_count
     }
+
+    fn is_connected(&self) -> bool {
+        self.driver.get_driver().get_connected().len() >= self.network.get_committee().get_quorum()
+    }
 }

@@ -52,6 +52,10 @@ impl GatewaySet {
         self.gateways.len()
     }
 
+    pub fn is_any_connected(&self) -> bool {
+        self.gateways.iter().any(|gateway| gateway.is_connected)
+    }
+
     pub fn is_available(&self, index: usize) -> bool {
         self.gateways[index].is_available()
     }

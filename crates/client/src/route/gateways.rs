@@ -292,4 +292,8 @@ impl Backend for GatewayBackend {
     fn get_open_count(&self) -> usize {
         self.operations.len()
     }
+
+    fn is_connected(&self) -> bool {
+        self.gateways.is_any_connected()
+    }
 }

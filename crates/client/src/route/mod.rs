@@ -22,4 +22,7 @@ pub trait Backend: Send + 'static {
 
     /// Returns the number of operations that await their last reply.
     fn get_open_count(&self) -> usize;
+
+    /// Returns whether a gateway, or on the direct route a quorum of validators, is connected.
+    fn is_connected(&self) -> bool;
 }

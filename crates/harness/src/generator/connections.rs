@@ -9,7 +9,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::{Partition, Plan, http::HttpPool};
-use crate::workload::Interface;
+use crate::{report::ConnectionCounts, workload::Interface};
 
 /// The HTTP connections of one thread: its highest rate at a latency of 80 ms.
 const DEFAULT_HTTP_CONNECTIONS: usize = 256;
@@ -84,6 +84,18 @@ impl Connections {
     fn add_connection(&mut self, sender: Sender, replies: UnboundedReceiver<Vec<Completion>>) {
         self.replies.push(UnboundedReceiverStream::new(replies));
         self.connections.push(Connection { sender, queued: Vec::new() });
+    }
+
+    /// Counts the stream and direct clients, and those of them that are connected now.
+    pub fn count_connected(&self) -> ConnectionCounts {
+        let mut counts = ConnectionCounts::default();
+        for connection in &self.connections {
+            if let Sender::Pipeline(pipeline) = &connection.sender {
+                counts.clients += 1;
+                counts.min_open += u64::from(pipeline.is_connected());
+            }
+        }
+        counts
     }
 
     /// Adds `operation` to the frame that [`Self::flush`] sends on connection `index`.

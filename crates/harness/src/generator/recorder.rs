@@ -6,7 +6,7 @@ use anyhow::Result;
 use quorumpay_protocol::Transfer;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{Plan, schedule::Arrival};
+use super::{Plan, connections::Connections, schedule::Arrival};
 use crate::{
     history::{Event, HistoryBuffer},
     report::{Latency, Measurements, SourceMeasurements},
@@ -120,6 +120,18 @@ impl<'a> Recorder<'a> {
         if let Some(second) = self.get_measured_second(now) {
             self.measurements.transfer_counts[second] += 1;
             self.measurements.output_count += transfer.get_outputs().len() as u64;
+        }
+    }
+
+    /// Keeps the lowest count of open connections in the measured time. It counts only when
+    /// [`Self::publish_if_due`] is due, and so must be called before that.
+    pub fn sample_connections(&mut self, now: Duration, connections: &Connections) {
+        if now >= self.next_publish_time && self.get_measured_second(now).is_some() {
+            let (counts, lowest) =
+                (connections.count_connected(), &mut self.measurements.connections);
+            if lowest.clients == 0 || counts.min_open < lowest.min_open {
+                *lowest = counts;
+            }
         }
     }
 

@@ -25,6 +25,7 @@ pub struct Measurements {
     pub generator_cpu: Duration,
     /// From a scheduled arrival until the generator handled it. It is part of every latency.
     pub pacing_delay: Latency,
+    pub connections: ConnectionCounts,
     pub equivocation: EquivocationCounts,
     pub lock_check: LockCheckCounts,
     /// The effect of every certified transfer, outside the measured time too.
@@ -59,6 +60,14 @@ pub struct EquivocationCounts {
     pub locked_at_quorum: u64,
     pub certified_once: u64,
     pub certified_twice: u64,
+}
+
+/// The stream and direct clients of honest sources.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectionCounts {
+    pub clients: u64,
+    /// The sum of each thread's lowest number of connected clients in the measured time.
+    pub min_open: u64,
 }
 
 /// Offers of a conflicting transfer to a validator that had accepted another for the slot. The
@@ -101,6 +110,7 @@ impl Measurements {
             output_count: 0,
             generator_cpu: Duration::ZERO,
             pacing_delay: Latency::default(),
+            connections: ConnectionCounts::default(),
             equivocation: EquivocationCounts::default(),
             lock_check: LockCheckCounts::default(),
             ledger: LedgerSummary::new(audit_seed),
@@ -129,6 +139,8 @@ impl Measurements {
         self.output_count += other.output_count;
         self.generator_cpu += other.generator_cpu;
         self.pacing_delay.merge(&other.pacing_delay);
+        self.connections.clients += other.connections.clients;
+        self.connections.min_open += other.connections.min_open;
         self.equivocation.slots += other.equivocation.slots;
         self.equivocation.locked_at_quorum += other.equivocation.locked_at_quorum;
         self.equivocation.certified_once += other.equivocation.certified_once;

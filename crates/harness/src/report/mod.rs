@@ -13,7 +13,8 @@ pub(crate) mod tests;
 use indexmap::IndexMap;
 pub use latency::{Latency, Quantiles};
 pub use measurements::{
-    EquivocationCounts, LockCheckCounts, Measurements, SecondMeasurements, SourceMeasurements,
+    ConnectionCounts, EquivocationCounts, LockCheckCounts, Measurements, SecondMeasurements,
+    SourceMeasurements,
 };
 use quorumpay_protocol::NetworkId;
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ pub struct Report {
     pub cpu_us_per_transfer: CpuPerTransfer,
     pub validator: Option<ValidatorCosts>,
     pub pacing_delay_ms: Option<Quantiles>,
+    #[serde(default)]
+    pub connections: ConnectionCounts,
     pub validator_lag: Vec<LagSample>,
     pub faults: Vec<FaultInterval>,
     pub recoveries: Vec<Recovery>,
@@ -165,6 +168,7 @@ impl Report {
             cpu_us_per_transfer: CpuPerTransfer { generator, ..CpuPerTransfer::default() },
             validator: None,
             pacing_delay_ms: measurements.pacing_delay.get_quantiles(),
+            connections: measurements.connections,
             validator_lag: Vec::new(),
             faults: Vec::new(),
             recoveries: Vec::new(),

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use comfy_table::{CellAlignment, Table, presets::NOTHING};
 
-use super::{EquivocationCounts, Quantiles, Report};
+use super::{ConnectionCounts, EquivocationCounts, Quantiles, Report};
 
 const SOURCE_COLUMNS: [&str; 11] = [
     "source",
@@ -114,6 +114,11 @@ impl Report {
 
     fn list_key_figures(&self) -> Vec<(&'static str, String)> {
         let mut figures = Vec::new();
+        let ConnectionCounts { clients, min_open } = self.connections;
+        if clients > 0 {
+            let text = format!("at least {min_open} of {clients} clients connected throughout");
+            figures.push(("connections", text));
+        }
         if let Some(delay) = self.pacing_delay_ms {
             figures.push((
                 "pacing delay",

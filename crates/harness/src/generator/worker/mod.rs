@@ -128,6 +128,7 @@ impl<'a> Worker<'a> {
             if std::time::Instant::now() >= self.plan.start + deadline {
                 let is_behind = self.run_round(now);
                 round_time = if is_behind { Duration::ZERO } else { now };
+                self.recorder.sample_connections(now, &self.connections);
                 self.recorder.publish_if_due(now)?;
             }
             self.connections.flush();
