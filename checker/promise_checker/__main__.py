@@ -14,8 +14,8 @@ from .coverage import count_coverage
 from .record import Record
 from .scenario import record_run
 
-# One read must list every account, at most 4,096, and a run needs about 7.5 for each second.
-DURATIONS_S = range(10, 501)
+# One read must list every account, at most 4,096, and a run needs about 8.4 for each second.
+DURATIONS_S = range(10, 451)
 PRINTED_VIOLATIONS = 3
 
 

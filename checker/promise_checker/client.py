@@ -29,6 +29,7 @@ from .protocol import (
     Slot,
     Transfer,
     Vote,
+    compute_batch_id,
     compute_transfer_id,
     decode_vote,
     decode_votes,
@@ -54,8 +55,8 @@ Json = dict[str, Any]
 # A gateway answers within 2 s, so a longer silence means that it is paused or starved.
 HTTP_TIMEOUT = aiohttp.ClientTimeout(total=3)
 VALIDATOR_TIMEOUT_S = 1.5
-VOTE_REQUEST, READ_REQUEST = 0, 3
-VOTE_RESPONSE, READ_RESPONSE = 2, 4
+VOTE_REQUEST, CERTIFY_REQUEST, READ_REQUEST = 0, 1, 3
+VOTE_RESPONSE, APPLIED_RESPONSE, READ_RESPONSE = 2, 3, 4
 
 
 def parse_account(body: Json) -> Account:
@@ -211,8 +212,16 @@ class Client:
         self.record.direct_votes.append(DirectVote(signed.transfer, monotonic(), vote))
         return vote
 
-    async def request_votes(self, validators: Sequence[int], signed: SignedTransfer) -> None:
-        await asyncio.gather(*(self.request_vote(validator, signed) for validator in validators))
+    async def request_votes(self, validators: Sequence[int], signed: SignedTransfer) -> list[Vote]:
+        votes = await asyncio.gather(*(self.request_vote(index, signed) for index in validators))
+        return [vote for vote in votes if vote]
+
+    async def certify_batch(self, validator: int, certificate: Certificate) -> None:
+        transfer, proof = certificate
+        batch_id = compute_batch_id(compute_transfer_id(self.network, transfer), proof)
+        votes = encode_list([vote.encoding for vote in proof.votes])
+        request = bytes([CERTIFY_REQUEST]) + batch_id + votes
+        await self.call_validator(validator, request, APPLIED_RESPONSE)
 
     async def read_validator(self, validator: int, addresses: Sequence[bytes]) -> SignedRead | None:
         start, nonce = monotonic(), os.urandom(16)

@@ -1,6 +1,7 @@
 """A local network of the checker's own child processes, started by the documented commands."""
 
 import asyncio
+import contextlib
 import json
 import random
 import re
@@ -13,12 +14,15 @@ from pathlib import Path
 from time import monotonic
 from typing import Any
 
+from .record import Socket
+
 # The limit of every wait for something that must happen eventually.
 TIMEOUT_S = 60
 # Below Linux's ephemeral range, so that no outgoing connection takes a stopped process's port.
 PORTS = range(10_000, 32_000)
 # Far below the default, so that restarts and backups also involve snapshots.
 SNAPSHOT_INTERVAL_BYTES = 200_000
+TCP_LISTEN_STATE = "0A"
 LOOPBACK_ADDRESS = re.compile(r"127\.0\.0\.1:\d+")
 
 
@@ -109,6 +113,21 @@ class Cluster:
     def stop_all_processes(self) -> None:
         for name in list(self.processes):
             self.stop_process(name)
+
+    def list_sockets(self, name: str) -> list[Socket]:
+        directory = Path("/proc", str(self.processes[name].pid))
+        open_files = set()
+        for descriptor in (directory / "fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                open_files.add(str(descriptor.readlink()))
+        if not open_files:
+            return []
+        rows = [line.split() for line in (directory / "net/tcp").read_text().splitlines()[1:]]
+        return [
+            Socket(name, int(row[1].partition(":")[2], 16), row[3] == TCP_LISTEN_STATE)
+            for row in rows
+            if f"socket:[{row[9]}]" in open_files
+        ]
 
     async def start_command(self, *arguments: str | Path) -> asyncio.subprocess.Process:
         return await asyncio.create_subprocess_exec(

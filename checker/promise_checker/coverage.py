@@ -24,6 +24,7 @@ def count_coverage(record: Record) -> dict[str, int]:
         "superseded results": results["superseded"],
         "invalid results": results["invalid"],
         "refused certificates": statuses[422],
+        "validator sockets": len(record.validator_sockets),
         "direct reads": len(record.direct_reads),
         "signed replies from gateways": len(record.gateway_reads),
         "quorum reads": len(record.quorum_reads),

@@ -10,7 +10,7 @@ from time import monotonic
 from nacl.signing import SigningKey
 
 from .cluster import wait_until
-from .protocol import SignedTransfer
+from .protocol import SignedTransfer, assemble_certificate
 from .record import DISK_LOSSES, Fault, Intent, Round
 from .senders import Senders
 
@@ -43,7 +43,7 @@ SERVICE_FAULTS = (
 )
 MIN_ROUND_S, MAX_ROUND_S = 1.0, 3.0
 MAX_STARTUP_KILL_DELAY_S = 0.3
-KEYS_PER_ROUND = 3
+KEYS_PER_ROUND = 4
 
 Plan = list[tuple[str, str]]
 
@@ -51,6 +51,10 @@ Plan = list[tuple[str, str]]
 def cycle_shuffled(random: Random, size: int) -> Iterator[int]:
     while True:
         yield from random.sample(range(size), size)
+
+
+def list_validators(plan: Plan) -> list[int]:
+    return [int(name.partition("-")[2]) for _, name in plan if name.startswith("validator-")]
 
 
 class FaultInjector:
@@ -61,7 +65,7 @@ class FaultInjector:
         self.record = senders.record
         self.random = random
         self.duration_s = duration_s
-        max_round_count = max(len(ROUND_KINDS), int(duration_s / MIN_ROUND_S) + 1)
+        max_round_count = len(ROUND_KINDS) + int(duration_s / MIN_ROUND_S)
         self.keys: list[SigningKey] = senders.create_keys(max_round_count * KEYS_PER_ROUND)
 
     def plan_round(self, kind: str) -> Plan:
@@ -171,6 +175,20 @@ class FaultInjector:
         await asyncio.gather(*requests)
         return conflicting
 
+    async def apply_only_at(self, targets: Sequence[int]) -> bytes:
+        """Gives a new certificate to `targets` alone, and returns its sender."""
+        network, outputs = self.record.network, [self.senders.draw_output()]
+        signed = self.senders.sign_next(self.keys.pop(), outputs, Intent.ABANDONED)
+        votes = await self.client.request_votes(network.validators, signed)
+        if certificate := assemble_certificate(network, signed.transfer, votes):
+            await asyncio.gather(*(self.client.certify_batch(i, certificate) for i in targets))
+        return signed.transfer.slot.sender
+
+    async def read_account(self, validators: Sequence[int], address: bytes) -> bool:
+        """Returns whether all of `validators` answered."""
+        reads = (self.client.read_validator(index, [address]) for index in validators)
+        return all(await asyncio.gather(*reads))
+
     async def wait_for_votes(self, transfers: Sequence[SignedTransfer]) -> bool:
         """Offers `transfers` to each validator from the moment that it restarts until it votes."""
 
@@ -181,39 +199,46 @@ class FaultInjector:
         waits = [wait_for_vote(index, signed) for index in validators for signed in transfers]
         return all(await asyncio.gather(*waits))
 
-    async def run_round(self, plan: Plan, hold_s: float, *, has_quorum: bool) -> Round:
-        lies = [(kind, name) for kind, name in plan if kind in BEHAVIORS]
-        faults = [await self.inject_fault(*lie) for lie in lies]
-        for _, name in lies:
-            await self.wait_for_read(int(name.partition("-")[2]))
-        for name in (name for kind, name in plan if kind in ("rollback", "restore")):
+    async def run_round(self, kind: str, plan: Plan, hold_s: float) -> Round:
+        """Background faults begin before the slots are locked, and outlast the others' repair."""
+        lies = [entry for entry in plan if entry[0] in BEHAVIORS]
+        others = plan[len(lies) :]
+        targets = list_validators(others)
+        background = [await self.inject_fault(*lie) for lie in lies]
+        await wait_until(lambda: self.read_account(list_validators(lies), self.record.merchant))
+        for name in (name for fault, name in others if fault in ("rollback", "restore")):
             await self.create_backup(name)
             await asyncio.sleep(hold_s / 2)
-        targets = [int(name.partition("-")[2]) for _, name in plan if name.startswith("validator")]
-        conflicting = await self.lock_slots(targets)
-        faults += [await self.inject_fault(*fault) for fault in plan[len(lies) :]]
-        start = monotonic()
+        if kind == "lie_and_lose_disk":
+            # Otherwise relays would restore, before the recovery ends, what the targets forget.
+            for index in set(self.record.network.validators) - set(targets):
+                background.append(await self.inject_fault("pause", f"relay-{index}"))
+        conflicting = await self.lock_slots(list_validators(plan))
+        sender = await self.apply_only_at(targets)
+        await self.read_account(targets, sender)
+        faults = [await self.inject_fault(*entry) for entry in others]
+        start, has_quorum = monotonic(), kind in QUORUM_ROUND_KINDS
 
         async def has_new_payment() -> bool:
-            signing = self.record.signings[self.senders.final_transfers[-1].transfer]
-            return signing.intent == Intent.FUNDED and signing.time > start
+            transfers = self.senders.final_transfers[-1:]
+            signings = (self.record.signings[signed.transfer] for signed in transfers)
+            return any(intent == Intent.FUNDED and time > start for intent, time in signings)
 
         await asyncio.sleep(hold_s)
         if has_quorum:
             await wait_until(has_new_payment)
         end = monotonic()
-        # The liars keep lying while the others restart and recover.
-        for fault in faults[len(lies) :]:
+        for fault in faults:
             self.repair_fault(fault)
-        await self.interrupt_startups(faults[len(lies) :])
-        is_recovered = not lies or await self.wait_for_votes(conflicting)
-        for fault in faults[: len(lies)]:
+        await self.interrupt_startups(faults)
+        is_recovered = await self.wait_for_votes(conflicting)
+        await self.read_account(targets, sender)
+        for fault in background:
             self.repair_fault(fault)
         is_recovered = is_recovered and await self.wait_for_votes(conflicting)
-        return Round(tuple(faults), start, end, has_quorum, is_recovered)
-
-    async def wait_for_read(self, validator: int) -> None:
-        await wait_until(lambda: self.client.read_validator(validator, [self.record.merchant]))
+        for index in self.record.network.validators:
+            self.record.validator_sockets += self.cluster.list_sockets(f"validator-{index}")
+        return Round((*background, *faults), start, end, has_quorum, is_recovered)
 
     async def run_rounds(self) -> None:
         deadline = monotonic() + self.duration_s
@@ -229,7 +254,6 @@ class FaultInjector:
                 summary = f"{plan[0][0]} every process"
             print(f"round {len(self.record.rounds)}: {summary}", flush=True)
             hold_s = self.random.uniform(MIN_ROUND_S, MAX_ROUND_S)
-            has_quorum = kind in QUORUM_ROUND_KINDS
-            self.record.rounds.append(await self.run_round(plan, hold_s, has_quorum=has_quorum))
+            self.record.rounds.append(await self.run_round(kind, plan, hold_s))
             if not self.record.rounds[-1].is_recovered:
                 return

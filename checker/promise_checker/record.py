@@ -129,6 +129,14 @@ class Round(NamedTuple):
     """Whether every validator voted again afterwards."""
 
 
+class Socket(NamedTuple):
+    """A TCP socket of an honest validator's process."""
+
+    process: str
+    local_port: int
+    is_listening: bool
+
+
 @dataclass
 class Record:
     network: Network
@@ -147,6 +155,7 @@ class Record:
     wallet_calls: list[WalletCall] = field(default_factory=list)
     feed_pages: list[FeedPage] = field(default_factory=list)
     rounds: list[Round] = field(default_factory=list)
+    validator_sockets: list[Socket] = field(default_factory=list)
     unexpected_exits: list[str] = field(default_factory=list)
     # The rest is collected after the faults and the traffic have ended.
     final_reads: list[SignedRead] = field(default_factory=list)

@@ -39,6 +39,7 @@ from promise_checker.record import (
     Round,
     SignedRead,
     Signing,
+    Socket,
     Submission,
     WalletCall,
 )
@@ -114,6 +115,7 @@ def build_record() -> Record:
         wallet_calls=[build_wallet_call(FUNDING)],
         feed_pages=[FeedPage(5, False, (purchase,), 1)],
         rounds=[Round((Fault("kill", "validator-1", 2),), 2, 6, True, True)],
+        validator_sockets=[Socket("validator-0", 7000, state) for state in (True, False)],
         final_reads=[sign_read(index, 9, FINAL_ACCOUNTS) for index in NETWORK.validators],
         audit_verdict="passed",
         indexed_certificates={FUNDING.slot: certify_transfer(FUNDING)},

@@ -26,7 +26,16 @@ from records import (
 
 from promise_checker.checks import CHECKS, find_violations
 from promise_checker.protocol import Account, Certificate, Output, Slot, Transfer, Vote
-from promise_checker.record import DirectVote, FeedPage, Handover, Intent, QuorumRead, Signing
+from promise_checker.record import (
+    DirectVote,
+    Fault,
+    FeedPage,
+    Handover,
+    Intent,
+    QuorumRead,
+    Signing,
+    Socket,
+)
 
 CORRECT = build_record()
 (SUBMISSION,), (CALL,), (ROUND,) = CORRECT.submissions, CORRECT.wallet_calls, CORRECT.rounds
@@ -66,7 +75,8 @@ def add_certificate(transfer: Transfer) -> Changes:
     return {"indexed_certificates": certificates}
 
 
-WIPE = {"rounds": [ROUND._replace(faults=(ROUND.faults[0]._replace(kind="wipe"),))]}
+WIPE = {"rounds": [ROUND._replace(faults=(Fault("wipe", "validator-0", 6),))]}
+HONEST_ALICE = {"signings": {PURCHASE: CORRECT.signings[PURCHASE]}, "direct_votes": []}
 LAGGING = {"final_reads": [*CORRECT.final_reads[:3], sign_read(LIAR, 9, FUNDED_ACCOUNTS)]}
 MISPLACED_VOTE = DirectVote(PURCHASE, 7, sign_vote(0, CONFLICT))
 
@@ -100,6 +110,7 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         {"rounds": [ROUND._replace(is_recovered=False)]},
         {"unexpected_exits": ["relay-0 exited by itself with 101"]},
     ],
+    "validators_only_listen": [{"validator_sockets": [Socket("validator-0", 40_000, False)]}],
     "read_signatures_verify": [
         {"gateway_reads": [sign_read(0, 7, FINAL_ACCOUNTS)._replace(nonce=b"x" * 16)]}
     ],
@@ -110,7 +121,10 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
     ],
     "money_is_conserved": [add_read({MERCHANT: Account(60, 0, 2)})],
     "validators_converge": [LAGGING, {"audit_verdict": "failed"}],
-    "sequences_never_decrease": [add_read(FUNDED_ACCOUNTS)],
+    "sequences_never_decrease": [
+        add_read(FUNDED_ACCOUNTS),
+        add_read(FUNDED_ACCOUNTS) | WIPE | HONEST_ALICE,
+    ],
     "quorum_reads_are_bounded": [
         {"quorum_reads": [QuorumRead(ALICE, 1, 5, Account(70, 0, 1))]},
         {"quorum_reads": [QuorumRead(ALICE, 1, 5, Account(100, 1, 1))]},
@@ -168,6 +182,11 @@ def test_every_check_has_a_falsification() -> None:
 )
 def test_falsified_record_violates_check(name: str, changes: Changes) -> None:
     assert find_violations(dataclasses.replace(CORRECT, **changes))[name]
+
+
+def test_disk_loss_may_lower_the_sequence_of_an_equivocator() -> None:
+    changes = add_read(FUNDED_ACCOUNTS) | WIPE
+    assert not find_violations(dataclasses.replace(CORRECT, **changes))["sequences_never_decrease"]
 
 
 def test_saved_record_has_one_line_for_each_event(tmp_path: Path) -> None:

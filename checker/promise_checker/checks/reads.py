@@ -2,13 +2,14 @@
 
 import bisect
 import itertools
+import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 from ..encoding import Domain, compute_hash
 from ..evidence import Evidence, ReferenceLedger
 from ..protocol import Slot, encode_accounts, encode_read_request, is_signed
-from ..record import SignedRead
+from ..record import Intent, SignedRead
 
 
 def check_read_signatures_verify(evidence: Evidence) -> Iterator[str]:
@@ -63,7 +64,7 @@ def check_validators_converge(evidence: Evidence) -> Iterator[str]:
         yield f"the audit's verdict is {evidence.record.audit_verdict}"
 
 
-def find_regressions(reads: Iterable[SignedRead]) -> Iterator[str]:
+def find_regressions(reads: Iterable[SignedRead], ignored: Container[bytes]) -> Iterator[str]:
     """Compares each read with those that had ended when it started."""
     by_start = sorted(reads, key=lambda read: read.start)
     unfinished = sorted(by_start, key=lambda read: read.end, reverse=True)
@@ -73,7 +74,7 @@ def find_regressions(reads: Iterable[SignedRead]) -> Iterator[str]:
             for address, account in unfinished.pop().accounts.items():
                 highest[address] = max(highest[address], account.next_sequence)
         for address, account in read.accounts.items():
-            if account.next_sequence < highest[address]:
+            if account.next_sequence < highest[address] and address not in ignored:
                 yield (
                     f"validator {read.validator} at {read.end:.3f} reports sequence "
                     f"{account.next_sequence} for {address.hex()} after {highest[address]}"
@@ -81,10 +82,21 @@ def find_regressions(reads: Iterable[SignedRead]) -> Iterator[str]:
 
 
 def check_sequences_never_decrease(evidence: Evidence) -> Iterator[str]:
-    """An honest validator never reports a lower sequence, even after a crash or a disk loss."""
-    reads = evidence.list_honest_reads()
+    """An honest validator never reports a lower sequence, even after a crash or a disk loss.
+
+    The documented exception is the sequence of a sender who equivocated, across a disk loss.
+    """
+    signings = evidence.record.signings.items()
+    equivocators = {key.slot.sender for key, value in signings if value.intent == Intent.CONFLICT}
+    honest_reads = evidence.list_honest_reads()
     for validator in evidence.network.validators:
-        yield from find_regressions(read for read in reads if read.validator == validator)
+        reads = [read for read in honest_reads if read.validator == validator]
+        losses = evidence.list_disk_losses(f"validator-{validator}")
+        violations = set(find_regressions(reads, ignored=equivocators))
+        for start, end in itertools.pairwise([-math.inf, *losses, math.inf]):
+            between_losses = (read for read in reads if start < read.start and read.end < end)
+            violations.update(find_regressions(between_losses, ignored=()))
+        yield from sorted(violations)
 
 
 def check_quorum_reads_are_bounded(evidence: Evidence) -> Iterator[str]:

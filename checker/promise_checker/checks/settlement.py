@@ -139,3 +139,11 @@ def check_processes_recover(evidence: Evidence) -> Iterator[str]:
         if not entry.is_recovered:
             yield f"a validator did not vote after round {index}: {entry.faults}"
     yield from evidence.record.unexpected_exits
+
+
+def check_validators_only_listen(evidence: Evidence) -> Iterator[str]:
+    """Each connection that a validator has after a round is one that it accepted."""
+    sockets = set(evidence.record.validator_sockets)
+    for entry in sockets:
+        if entry._replace(is_listening=True) not in sockets:
+            yield f"{entry.process} has an outbound connection from port {entry.local_port}"
