@@ -101,7 +101,7 @@ class Scenario:
         certificates = assemble_direct_certificates(self.record)
         for certificate in certificates:
             if self.record.signings[certificate.transfer].intent == Intent.CONFLICT:
-                await self.client.submit_certificate(self.senders.choose_gateway(), certificate)
+                await wait_until(functools.partial(self.senders.deliver_conflict, certificate))
         certificates += filter(None, (entry.certificate for entry in self.record.submissions))
         slots = [certificate.transfer.slot for certificate in certificates]
         return slots + [found.slot for call in self.record.wallet_calls for found in call.receipts]

@@ -11,7 +11,7 @@ from nacl.signing import SigningKey
 from .client import Client
 from .cluster import wait_until
 from .encoding import UNITS_PER_COIN
-from .protocol import Output, SignedTransfer, Slot, Transfer, compute_transfer_id
+from .protocol import Certificate, Output, SignedTransfer, Slot, Transfer, compute_transfer_id
 from .record import Intent, Record
 
 # Each funded account gets this. An honest sender needs hours to spend it.
@@ -135,6 +135,15 @@ class Senders:
                 self.client.request_votes(honest[middle:] + liars, second),
             )
         await self.retry_conflict(self.random.choice(self.conflicts))
+
+    async def deliver_conflict(self, certificate: Certificate) -> bool:
+        """Hands over a withheld certificate, and then submits both transfers of its slot again."""
+        url, slot = self.choose_gateway(), certificate.transfer.slot
+        if await self.client.submit_certificate(url, certificate) != 204:
+            return False
+        (conflict,) = (pair for pair in self.conflicts if pair[0].transfer.slot == slot)
+        await self.client.submit_transfers(url, conflict)
+        return True
 
     async def send_conflicts(self, keys: Sequence[SigningKey], interval_s: float) -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -75,7 +75,7 @@ def add_certificate(transfer: Transfer) -> Changes:
     return {"indexed_certificates": certificates}
 
 
-WIPE = {"rounds": [ROUND._replace(faults=(Fault("wipe", "validator-0", 6),))]}
+WIPE: Changes = {"rounds": [ROUND._replace(faults=(Fault("wipe", "validator-0", 6),))]}
 HONEST_ALICE = {"signings": {PURCHASE: CORRECT.signings[PURCHASE]}, "direct_votes": []}
 LAGGING = {"final_reads": [*CORRECT.final_reads[:3], sign_read(LIAR, 9, FUNDED_ACCOUNTS)]}
 MISPLACED_VOTE = DirectVote(PURCHASE, 7, sign_vote(0, CONFLICT))
