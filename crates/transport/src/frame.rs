@@ -6,6 +6,9 @@ use crate::TransportError;
 
 const HEADER_LENGTH: usize = size_of::<u32>();
 
+/// A partial frame reserves at most this many times the bytes that have arrived.
+const MAX_RESERVE_FACTOR: usize = 16;
+
 /// An encoded empty frame.
 pub(crate) const KEEPALIVE: [u8; HEADER_LENGTH] = [0; HEADER_LENGTH];
 
@@ -43,6 +46,9 @@ impl FrameDecoder {
                 return Err(TransportError::FrameTooLong { length, max_length: self.max_length });
             }
             if length > remainder.len() {
+                // Growing in one step saves copies. The margin is for the start of the next frame.
+                let capacity = (length + length / 2).min(MAX_RESERVE_FACTOR * remainder.len());
+                self.buffer.reserve_exact(capacity.saturating_sub(remainder.len()));
                 return Ok(None);
             }
             self.offset += HEADER_LENGTH + length;
@@ -60,8 +66,10 @@ impl FrameDecoder {
     /// it fills half of it, so a queue that counts payload bytes also bounds memory.
     fn take_payload(&mut self, length: usize) -> Bytes {
         let range = self.offset - length..self.offset;
-        if range.end == self.buffer.len() && length >= self.buffer.capacity() / 2 {
-            Bytes::from(self.take_buffer()).slice(range)
+        if length >= self.buffer.capacity() / 2 {
+            let following = self.buffer[range.end..].to_vec();
+            self.offset = 0;
+            Bytes::from(std::mem::replace(&mut self.buffer, following)).slice(range)
         } else {
             Bytes::copy_from_slice(&self.buffer[range])
         }

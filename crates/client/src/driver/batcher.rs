@@ -92,7 +92,7 @@ impl<I> Batcher<I> {
             return Some(ClosedBatch { items, scope });
         }
         // Larger batches relieve busy validators. Powers of two keep the gateways' ticks aligned.
-        let queueing_delay = health.estimate_queueing_delay(now);
+        let queueing_delay = health.estimate_quorum_queueing_delay(now);
         let thresholds = [2 * self.min_delay, 5 * self.min_delay];
         let exponent = thresholds.iter().filter(|threshold| queueing_delay > **threshold).count();
         self.delay = self.min_delay * (1 << exponent);

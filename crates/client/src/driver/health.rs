@@ -133,6 +133,18 @@ impl Health {
     /// Returns the median time that requests spend queued at the validators. Unlike the
     /// latency, it does not grow with distance.
     pub fn estimate_queueing_delay(&self, now: Duration) -> Duration {
+        let delays = self.list_queueing_delays(now);
+        delays.get(delays.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// Returns the queueing delay of the slowest validator that a quorum needs. With f validators
+    /// down, that one sets every payment's latency.
+    pub fn estimate_quorum_queueing_delay(&self, now: Duration) -> Duration {
+        let delays = self.list_queueing_delays(now);
+        delays.get(self.quorum - 1).or(delays.last()).copied().unwrap_or_default()
+    }
+
+    fn list_queueing_delays(&self, now: Duration) -> Vec<Duration> {
         let entries = self.connected.iter().map(|index| self.get_entry(index));
         let mut delays: Vec<_> = entries
             .filter_map(|entry| {
@@ -140,7 +152,7 @@ impl Health {
             })
             .collect();
         delays.sort_unstable();
-        delays.get(delays.len() / 2).copied().unwrap_or_default()
+        delays
     }
 
     pub fn select_validators(&mut self, now: Duration) -> Selection {
