@@ -38,7 +38,7 @@ const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_millis(12);
 pub enum Input {
     Event(Event),
     /// Asks for the next chunk of the snapshot in progress.
-    ContinueSnapshot(Sender<Option<Vec<u8>>>),
+    ContinueSnapshot,
     Stop,
 }
 
@@ -82,14 +82,16 @@ impl Threads {
             }
         }
         let ((commit_sender, commits), (snapshot_sender, snapshots)) = (bounded(1), bounded(1));
+        let (chunk_sender, chunks) = bounded(1);
         let store_router = router.clone();
-        threads
-            .spawn("maintenance", move |inbox| run_maintenance(maintenance, &snapshots, inbox))?;
+        threads.spawn("maintenance", move |inbox| {
+            run_maintenance(maintenance, &snapshots, &chunks, inbox)
+        })?;
         threads.spawn("store", move |inbox| {
             run_store(store, &commits, &store_router, &snapshot_sender, inbox)
         })?;
         threads.spawn("state", move |_| {
-            run_state(validator, &inputs, &commit_sender, &router, &readiness)
+            run_state(validator, &inputs, &commit_sender, &chunk_sender, &router, &readiness)
         })?;
         Ok(threads)
     }
@@ -128,6 +130,7 @@ fn run_state(
     mut validator: Validator,
     inputs: &Receiver<Input>,
     commits: &Sender<Commit>,
+    chunks: &Sender<Option<Vec<u8>>>,
     router: &Router,
     readiness: &Readiness,
 ) -> Result<()> {
@@ -140,7 +143,7 @@ fn run_state(
             match input {
                 Input::Event(Event::Request { .. }) if stop_deadline.is_some() => {}
                 Input::Event(event) => validator.handle_event(clock.now(), event),
-                Input::ContinueSnapshot(reply) => drop(reply.send(validator.continue_snapshot())),
+                Input::ContinueSnapshot => drop(chunks.send(validator.continue_snapshot())),
                 Input::Stop => stop_deadline = Some(clock.now() + DRAIN_TIMEOUT),
             }
         }
@@ -208,6 +211,7 @@ fn lower_priority(class: Class) {
 fn run_maintenance(
     mut maintenance: Maintenance,
     snapshots: &Receiver<SnapshotRequest>,
+    chunks: &Receiver<Option<Vec<u8>>>,
     inbox: &Sender<Input>,
 ) -> Result<()> {
     let (mut is_snapshot_running, mut was_full) = (false, false);
@@ -227,9 +231,8 @@ fn run_maintenance(
         }
         let has_segment_work = maintenance.prepare_files()?;
         if is_snapshot_running {
-            let (reply, chunks) = bounded(1);
             // Either call fails only once the state machine has stopped.
-            let Ok(()) = inbox.send(Input::ContinueSnapshot(reply)) else { return Ok(()) };
+            let Ok(()) = inbox.send(Input::ContinueSnapshot) else { return Ok(()) };
             let Ok(chunk) = chunks.recv() else { return Ok(()) };
             maintenance.write_snapshot(chunk.as_deref())?;
             is_snapshot_running = chunk.is_some();
