@@ -26,10 +26,10 @@ applied. A request that blocks the head of a queue for 200 ms is repeated at tha
 | a peer that | costs |
 | --- | --- |
 | stalls | 200 ms for one chunk, then a pause of twice the time that it wasted |
-| serves other bytes, or a non-causal order | one drain of the 8 MiB pipeline, then a suspension of 1 to 60 s |
-| lists endless unknown ids | 8,192 queue entries |
+| serves other bytes, or a non-causal order | one drain of the 24 MiB pipeline, then a suspension of 1 to 60 s |
+| lists endless unknown ids | 16,384 queue entries |
 | lists endless known ids | one page in each of its turns, once it is past twice the own archive's length |
-| serves valid duplicates | 128 KiB/s after a burst of 2 MiB |
+| serves valid duplicates | as many bytes as it served usefully, a burst of 2 MiB, and then 128 KiB/s |
 | keeps changing its chain hash | one reset in 1 to 60 s |
 
 Charging for duplicates needed `ApplyResult::Duplicate`. Inferring them from the own archive fails: a
@@ -99,10 +99,56 @@ target/release/examples/catch_up target/release/quorumpay 40 1 2000000 125
 Both miss the target of 2 million. The relay's thread is busy for about a third of the time. The idle
 network of 40 uses 0.41 to 0.45 cores in the validators and 0.21 to 0.23 in the relays.
 
+## Second round: 570,000 transfers/s on separate machines
+
+With 4-core machines and 170 transfers per record, catch-up ran at 52 MB/s while the peers idled. The
+changes below were measured together, in one run each of `catch_up quorumpay 40 1 3000000 170` on a loaded
+32-core machine with AVX-512 IFMA. The shares come from `perf` in those runs. No window was measured alone.
+
+| | transfers/s | µs per transfer: validator | relay | all peers |
+| --- | --- | --- | --- | --- |
+| before | 0.51 million | 1.62 | 0.49 | 1.71 |
+| after | 2.31 million | 1.00 | 0.24 | 0.53 |
+| after, quiet machine without IFMA, 4 million transfers | 1.51 million | 1.56 | 0.36 | 0.55 |
+
+About an eighth of the first profile was the kernel clearing huge pages, which varies between runs, so part
+of the gain in the last two columns is noise.
+
+| change | reason or gain |
+| --- | --- |
+| one batch verification for the votes of a whole request | the curve arithmetic fell from about 2,500 samples to about 570 |
+| all workers for the relay's class, instead of half | without IFMA, verification alone needs two cores |
+| 24 requests in flight instead of 8, a 32 MiB buffer instead of one chunk for each peer, and queues of four pages | by calculation: the own archive's listing waits behind the pipeline three times, which used up a queue of two pages |
+| a hedge delay of at least twice the peer's last fetch | by calculation: 27 chunks on a link of 52 MB/s take 350 ms, so every head was fetched twice |
+| a snapshot pauses at most 12 ms between chunks | found by reading: catch-up adds rows at 56 MB/s and the pause assumed 32, so each chunk was larger than the last |
+| a validator that is far behind declines before it verifies the votes | one certificate verification for each live record |
+| at most 32 split records wait in the deferred set | bounds the parts that other relays fetch; a ledger test checks the bound |
+| compact transfers are decoded once | not measured alone |
+| useful bytes excuse as many duplicate bytes | the larger buffer can lose a race with the gateways as a whole, which would suspend every peer for a minute |
+
+Not done, because each was below 1% of the profile or is bounded anyway: skipping the verification of
+duplicates, and avoiding the copies of the roster's latest votes. Postponing snapshots during catch-up saves no
+disk writes, because a log that grows needs zero-filled segments of about the same size.
+
+**A wrong guess.** Counting every deferred record toward the limit of 32 made a validator decline whole
+records that arrived in a random order, and those are never split. Only partial records count.
+
+## Recovery beside permanent locks
+
+A recovering validator verified every lock of every reporter. It now drops the locks that it has adopted,
+applied or abstained on, and verifies the rest on the state machine's thread: reporters deliver the same page at the
+same time, so parallel jobs would all verify it. A reporter keeps its archive's data file open, and a page
+holds 4,096 locks instead of 2,048.
+
+None of this is measured alone, and it is not enough on a saturated machine. Before the larger pages,
+`disk-loss` on 32 cores without IFMA ran at half its offered rate, and the 8 recoveries took 65 s, until the load
+ended. Each page needs about five sequential waits for a commit or a low-priority worker, so requesting the next
+page before the previous one is adopted is the next step.
+
 ## Open
 
 - A returning validator applies some live records in parts, and every other relay then fetches those parts
-  as duplicates: about 900 records and 7 MB for each relay, after 13 of 40 validators missed 15 s at 20,000
+  as duplicates. Before the limit of 32 split records, that was about 900 records and 7 MB for each relay, after 13 of 40 validators missed 15 s at 20,000
   transfers/s. Listing the id of the enclosing record beside each part would avoid that.
 - Live latency during catch-up. With 40 validators on one saturated machine, throughput fell from about
   45,000 to under 15,000 transfers/s when 13 returned. The cause is not isolated. With 10 validators, 3

@@ -33,7 +33,7 @@ An equivocator's locks stay for good: 5,000 a second at each validator. A normal
 
 After an outage, many transfers of a live batch can be applied and the rest cannot. Applying just those
 would split each batch into records with new ids, each with 2 KB of votes and a hash for every omitted
-leaf, and all 39 other relays would fetch them. So a live record with more than 16 blocked transfers is
+leaf, and all 39 other relays would fetch them. So a live record with more than 8 blocked transfers among its first 256 is
 declined whole, and left to catch-up in archive order.
 
 A mode in which such a validator also refuses to vote was considered and dropped: 17 withheld

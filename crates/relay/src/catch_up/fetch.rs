@@ -15,7 +15,7 @@ use quorumpay_service::Backoff;
 
 use super::{
     Purpose,
-    missing::{MissingRecord, MissingRecords, Stage},
+    missing::{BUFFER_BYTES, MissingRecord, MissingRecords, Stage},
     peer_archive::PeerArchive,
 };
 use crate::context::{Context, Reply};
@@ -49,6 +49,9 @@ pub(super) struct Fetcher {
     lie_backoff: Backoff,
     /// When the duplicates served so far are paid off at the sustained rate.
     duplicate_debt_time: Duration,
+    /// Bytes of useful records that have not excused a duplicate yet. At the end of a catch-up, the
+    /// whole buffer can lose a race with the gateways, which must not suspend the peers.
+    credit_bytes: usize,
 }
 
 impl Fetcher {
@@ -62,6 +65,7 @@ impl Fetcher {
             pause_end_time: Duration::ZERO,
             lie_backoff: LIE_BACKOFF,
             duplicate_debt_time: Duration::ZERO,
+            credit_bytes: 0,
         }
     }
 
@@ -78,9 +82,16 @@ impl Fetcher {
         }
     }
 
+    /// Credits the peer for a record that the own validator lacked.
+    pub(super) fn record_useful(&mut self, byte_count: usize) {
+        self.credit_bytes = (self.credit_bytes + byte_count).min(BUFFER_BYTES);
+    }
+
     /// Charges the peer for a duplicate. Returns whether its burst is exhausted.
     pub(super) fn record_duplicate(&mut self, byte_count: usize, now: Duration) -> bool {
-        let cost = Duration::from_secs_f64(byte_count as f64 / DUPLICATE_BYTES_PER_SECOND);
+        let charged_bytes = byte_count.saturating_sub(self.credit_bytes);
+        self.credit_bytes = self.credit_bytes.saturating_sub(byte_count);
+        let cost = Duration::from_secs_f64(charged_bytes as f64 / DUPLICATE_BYTES_PER_SECOND);
         self.duplicate_debt_time = self.duplicate_debt_time.max(now) + cost;
         self.duplicate_debt_time > now + DUPLICATE_BURST
     }
@@ -188,5 +199,18 @@ impl Fetcher {
             self.pause_end_time = context.now + MIN_PAUSE + 2 * (context.now - reply.send_time);
         }
         has_released
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn useful_bytes_excuse_as_many_duplicate_bytes() {
+        let mut fetcher = Fetcher::new();
+        fetcher.record_useful(10 << 20);
+        assert!(!fetcher.record_duplicate(11 << 20, Duration::ZERO));
+        assert!(fetcher.record_duplicate(2 << 20, Duration::ZERO));
     }
 }

@@ -7,7 +7,7 @@ use quorumpay_protocol::{EncodedRecord, NetworkId, RecordId, ValidatorIndex};
 
 /// The peers divide this equally, and each may exceed its share by two chunks. It holds the requests
 /// in flight to the own validator, even if a third of the peers serve nothing.
-const BUFFER_BYTES: usize = 32 << 20;
+pub(super) const BUFFER_BYTES: usize = 32 << 20;
 
 /// How far a missing record has come. All peers share it, so a record is fetched once.
 pub(super) enum Stage {

@@ -288,6 +288,7 @@ impl CatchUp {
                     self.record_duplicate(context, record);
                 } else {
                     self.pace.count_supplied_record();
+                    self.peers[usize::from(record.server)].fetcher.record_useful(record.byte_count);
                 }
                 continue;
             }

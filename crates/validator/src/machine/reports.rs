@@ -21,9 +21,6 @@ use super::{
     scheduler::Task,
 };
 
-/// Each account contributes at most two transfers to a page.
-const MAX_PAGE_ACCOUNTS: usize = MAX_LIST_LENGTH / 2;
-
 /// The progress of one reporter's report.
 pub(super) struct Report {
     incarnation: Option<Incarnation>,
@@ -94,7 +91,7 @@ impl Validator {
         if self.ledger.get_roster().get_incarnation(challenge.subject) < announced {
             return self.reject(ticket, Rejection::Overloaded);
         }
-        let (accounts, next) = self.ledger.list_locks(AccountIndex(start), MAX_PAGE_ACCOUNTS);
+        let (accounts, next) = self.ledger.list_locks(AccountIndex(start), MAX_LIST_LENGTH);
         let mut page = ReportPage {
             start,
             next: next.map(|account| account.0),
@@ -105,7 +102,8 @@ impl Validator {
         let read = move |archives: &Archives| {
             let mut byte_count = 0;
             for (account, locations) in accounts {
-                if byte_count >= TARGET_LIST_BYTES {
+                let lock_count = page.locks.len() + locations.len();
+                if byte_count >= TARGET_LIST_BYTES || lock_count > MAX_LIST_LENGTH {
                     page.next = Some(account.0);
                     break;
                 }

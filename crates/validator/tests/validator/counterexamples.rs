@@ -10,13 +10,16 @@ use quorumpay_protocol::{
 use crate::support::{BALANCE, Cluster, build_vote_request};
 
 /// More locked accounts than one page of a report holds.
-const MULTI_PAGE_ACCOUNT_COUNT: usize = 2100;
+const MULTI_PAGE_ACCOUNT_COUNT: usize = 4200;
 
 /// Locks every account except 0 at `index`, so that its report has two pages.
 fn lock_other_accounts(cluster: &mut Cluster, index: usize) {
-    let transfers = (1..MULTI_PAGE_ACCOUNT_COUNT).map(|account| cluster.sign_transfer(account, 1));
-    let response = cluster.send_request(index, build_vote_request(transfers.collect()));
-    assert!(matches!(response, Response::Vote(reply) if reply.reasons.is_empty()));
+    let accounts = 1..MULTI_PAGE_ACCOUNT_COUNT;
+    let transfers: Vec<_> = accounts.map(|account| cluster.sign_transfer(account, 1)).collect();
+    for batch in transfers.chunks(MULTI_PAGE_ACCOUNT_COUNT / 2) {
+        let response = cluster.send_request(index, build_vote_request(batch.to_vec()));
+        assert!(matches!(response, Response::Vote(reply) if reply.reasons.is_empty()));
+    }
 }
 
 #[test]
