@@ -17,6 +17,9 @@ use crate::{
 /// Events handled between two polls, so that a flood cannot delay the timers.
 const MAX_EVENTS_PER_POLL: usize = 512;
 
+/// Beyond this, a send queue takes only certificates, for which its other three quarters remain.
+const MAX_QUEUED_REQUEST_BYTES: usize = VALIDATOR_OPTIONS.max_queued_bytes / 4;
+
 /// The owner alternates [`Self::wait_for_input`] and [`Self::poll`] in one task.
 pub struct ConnectedDriver<T> {
     driver: Driver<T>,
@@ -79,8 +82,10 @@ impl<T: Clone> ConnectedDriver<T> {
         for frame in output.frames.drain(..) {
             for validator in frame.validators.iter() {
                 // A closed connection is reported by its event.
-                let result = self.links.try_send(validator.into(), frame.bytes.clone());
-                if result == Err(SendError::Full) {
+                let Some(sender) = self.links.get_sender(validator.into()) else { continue };
+                let has_room =
+                    frame.is_delivery() || sender.get_queued_bytes() < MAX_QUEUED_REQUEST_BYTES;
+                if !has_room || sender.try_send(frame.bytes.clone()) == Err(SendError::Full) {
                     let (id, body) = (frame.request_id, Response::Rejected(Rejection::Overloaded));
                     self.driver.handle_response(now, validator, Envelope { id, body });
                     self.is_poll_due = true;

@@ -33,11 +33,17 @@ impl Engine {
         let mut jobs = Vec::new();
         // The latest time that an operation took from its arrival to the driver.
         let mut local_delay = Duration::ZERO;
+        // A moving average of the time from the start of a batch to its end.
+        let mut batch_duration = Duration::ZERO;
         loop {
             tokio::select! {
                 1.. = self.jobs.recv_many(&mut jobs, MAX_JOBS_PER_POLL) => {}
                 () = self.driver.wait_for_input() => {}
-                _ = adjustment.tick() => self.update_status(std::mem::take(&mut local_delay)),
+                _ = adjustment.tick() => {
+                    self.update_status(std::mem::take(&mut local_delay), batch_duration);
+                    // Without finished batches, the average fades within a second.
+                    batch_duration = batch_duration * 7 / 8;
+                }
             }
             for job in jobs.drain(..) {
                 local_delay = job.first().map_or(local_delay, |(t, _)| t.arrival_time.elapsed());
@@ -47,14 +53,20 @@ impl Engine {
             if !output.completions.is_empty() {
                 self.shared.send_completions(output.completions);
             }
-            output.batches.iter().for_each(|batch| self.shared.telemetry.record_batch(batch));
+            for batch in &output.batches {
+                self.shared.telemetry.record_batch(batch);
+                batch_duration = (3 * batch_duration + batch.duration) / 4;
+            }
         }
     }
 
-    fn update_status(&self, local_delay: Duration) {
+    fn update_status(&self, local_delay: Duration, batch_duration: Duration) {
         let (driver, now) = (self.driver.get_driver(), self.driver.get_time());
         let Shared { admission, telemetry } = &*self.shared;
-        let queueing_delay = local_delay + driver.estimate_queueing_delay(now);
+        // Validators that reject requests answer fast, so only the batch duration shows that
+        // overload. Half of it stays below the target for any round trip on Earth.
+        let queueing_delay =
+            local_delay + driver.estimate_queueing_delay(now).max(batch_duration / 2);
         let (connected_count, quorum) = (driver.get_connected().len(), self.quorum);
         telemetry.window.set(admission.adjust_window(queueing_delay) as f64);
         telemetry.in_flight.set(admission.get_in_flight() as f64);

@@ -22,6 +22,13 @@ pub struct Frame {
     pub bytes: Bytes,
 }
 
+impl Frame {
+    /// Returns whether the frame holds a certificate. A validator that misses one falls behind.
+    pub fn is_delivery(&self) -> bool {
+        matches!(Component::from_request_id(self.request_id), Component::Delivery)
+    }
+}
+
 /// One batch whose voting has ended.
 #[derive(Clone, Copy, Debug)]
 pub struct BatchStatistics {

@@ -138,10 +138,11 @@ impl Workload {
         self.check_senders()
     }
 
-    /// Estimates what a validator logs during the run: about 100 bytes per arrival.
+    /// Estimates what a validator logs during the run: about 100 bytes per arrival, plus the
+    /// padding of small commits and the segments that it keeps ready.
     pub fn estimate_log_bytes(&self) -> u64 {
         let rate: f64 = self.traffic.iter().map(|traffic| traffic.rate.get_peak()).sum();
-        (100.0 * rate * (self.warmup + self.duration).as_secs_f64()) as u64
+        (200.0 * rate * (self.warmup + self.duration).as_secs_f64()) as u64
     }
 
     pub fn get_genesis_balance(&self, account: u32) -> u64 {

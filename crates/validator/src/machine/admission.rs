@@ -103,7 +103,13 @@ impl Admission {
         let fair_share = budget / (usage.by_connection.len() + 1);
         let is_fair = own_cost == 0 || usage.total < budget / 2 || own_cost + cost <= fair_share;
         let is_penalized = self.penalties.get(&connection).is_some_and(|end| now < *end);
-        if usage.total >= budget || !is_fair || is_penalized {
+        // A refused certificate puts the validator behind, so batches must not crowd those out.
+        let is_certificate = matches!(request.body, Request::Certify(_) | Request::Apply(_));
+        let has_room = match class {
+            Class::Gateway if is_certificate => usage.total < 2 * budget,
+            _ => usage.total < budget && is_fair,
+        };
+        if !has_room || is_penalized {
             return Err(Rejection::Overloaded);
         }
         usage.total += cost;
@@ -135,7 +141,7 @@ impl Admission {
 }
 
 fn classify_request(role: Role, request: &Request) -> Result<Class, Rejection> {
-    use Request::{Apply, Certify, HintedVote, Read, Recover, Vote};
+    use Request::{Apply, Certify, GetStatus, HintedVote, Read, Recover, Vote};
     match (role, request) {
         (Role::Relay, _) => Ok(Class::Relay),
         (_, Recover(_)) => Err(Rejection::Unauthorized),
@@ -145,6 +151,8 @@ fn classify_request(role: Role, request: &Request) -> Result<Class, Rejection> {
         (Role::Public, Vote(_) | HintedVote(_) | Certify(_) | Apply(_) | Read(_)) => {
             Ok(Class::Public)
         }
+        // Monitoring must not wait behind archive reads.
+        (_, GetStatus) => Ok(Class::Public),
         _ => Ok(Class::Query),
     }
 }

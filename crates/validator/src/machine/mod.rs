@@ -8,6 +8,7 @@ mod admission;
 mod applying;
 mod effect;
 mod history;
+mod lag;
 mod outbox;
 mod queries;
 mod recovery;
@@ -30,6 +31,7 @@ use rand_chacha::ChaCha20Rng;
 use self::{
     admission::{Admission, Ticket},
     effect::JobResult,
+    lag::LagDetector,
     outbox::Outbox,
     recovery::Recovery,
     scheduler::{Scheduler, Task},
@@ -61,6 +63,7 @@ pub struct Validator {
     scheduler: Scheduler,
     pipelines: [VotePipeline; Class::COUNT],
     recovery: Recovery,
+    lag: LagDetector,
     outbox: Outbox,
     rng: ChaCha20Rng,
     is_disk_full: bool,
@@ -88,6 +91,7 @@ impl Validator {
             scheduler: Scheduler::default(),
             pipelines: Default::default(),
             recovery: Recovery::default(),
+            lag: LagDetector::default(),
             outbox: Outbox::new(log_bytes),
             rng,
             is_disk_full: false,
@@ -192,6 +196,11 @@ impl Validator {
 
     fn check_available(&self, request: &Request) -> Result<(), Rejection> {
         match request {
+            Request::Vote(_) | Request::HintedVote(_) | Request::Read(_)
+                if self.lag.is_catching_up(self.now) =>
+            {
+                Err(Rejection::Overloaded)
+            }
             Request::Vote(_) | Request::HintedVote(_) | Request::Report { .. } => {
                 self.check_active().and(self.check_writable())
             }

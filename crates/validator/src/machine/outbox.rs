@@ -74,6 +74,9 @@ impl Validator {
     pub(super) fn respond(&mut self, ticket: Ticket, body: Response) {
         self.admission.release(&ticket);
         self.outbox.withheld_cost += ticket.cost;
+        if let Response::Applied(results) = &body {
+            self.lag.record_results(self.now, ticket.class, results);
+        }
         self.outbox.is_urgent |=
             ticket.class == Class::Gateway && matches!(body, Response::Vote(_));
         let response = Envelope { id: ticket.request_id, body };
