@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import shutil
-import signal
 import sys
 import tempfile
 from pathlib import Path
@@ -47,8 +46,6 @@ def print_report(record: Record) -> bool:
 
 def main() -> int:
     arguments = parse_arguments()
-    # Both signals unwind the stack, which stops the network's processes.
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     directory = Path(tempfile.mkdtemp(prefix="quorumpay-checker-"))
     print(f"seed {arguments.seed}, {arguments.validators} validators, in {directory}", flush=True)
     cluster = Cluster(arguments.binary.resolve(), directory / "network", arguments.validators)

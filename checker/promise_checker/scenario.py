@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import signal
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
@@ -166,7 +167,11 @@ class Scenario:
 
 
 async def record_run(cluster: Cluster, seed: int, duration_s: float) -> Record:
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(VALIDATOR_CALL_THREADS))
+    loop, task = asyncio.get_running_loop(), asyncio.current_task()
+    assert task is not None
+    # Like SIGINT, SIGTERM cancels this task, which then stops the network's processes.
+    loop.add_signal_handler(signal.SIGTERM, task.cancel)
+    loop.set_default_executor(ThreadPoolExecutor(VALIDATOR_CALL_THREADS))
     network, random = Network.load(cluster.network_file), Random(f"roles {seed}")
     options = f"--wallet={cluster.directory}/wallets/treasury", f"--network={cluster.network_file}"
     treasury = await cluster.run_command("wallet", "address", *options)

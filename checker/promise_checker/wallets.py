@@ -63,7 +63,8 @@ class Wallet(ABC):
         start = monotonic()
         await self.send_request(key, outputs)
         try:
-            outcome, files, message = await asyncio.wait_for(self.receive_reply(key), kill_after_s)
+            async with asyncio.timeout(kill_after_s):
+                outcome, files, message = await self.receive_reply(key)
         except TimeoutError:
             await self.kill_process()
             outcome, files, message = Reply("killed" if kill_after_s < TIMEOUT_S else "timeout")

@@ -1,0 +1,72 @@
+# An independent check of the promises
+
+The other tests share code, and so mistakes, with the product. `checker/` was written by a model that read the brief, the
+docs and `--help`, and no source of the crates or the SDKs.
+
+## Promises and their checks
+
+| promise | source | checks |
+| --- | --- | --- |
+| A certificate has q valid, compatible votes | brief, protocol | `certificates_verify`, `forged_certificates_are_refused` |
+| No slot has two certificates | brief, guarantee 1 | `one_certificate_per_slot` |
+| An honest validator signs one transfer per slot, across restarts | brief, guarantee 1 | `one_vote_per_slot`, `incarnation_follows_disk_loss` |
+| Only the owner's signature moves money | guarantee 2 | `only_authorized_transfers_settle`, `honest_votes_are_valid` |
+| A certificate is final, and every validator applies it, even if abandoned | brief, guarantee 3 | `certificates_are_applied_everywhere` |
+| A debit needs the next sequence's certificate, and the balance | brief, guarantee 4 | `debits_have_certificates`, `no_overdraft_settles` |
+| Equal certificates give equal balances; the supply is constant | brief, guarantee 4 | `validators_converge`, `money_is_conserved` |
+| A read shows only applied certificates | brief, guarantee 5 | `reads_reflect_certificates`, `read_signatures_verify` |
+| A sequence never goes backwards | brief, guarantee 5 | `sequences_never_decrease` |
+| A quorum read is honest, and `min_sequence` gives read-your-writes | guarantee 5, HTTP API | `quorum_reads_are_bounded` |
+| Honest senders complete with f faults, and can spend a new credit | brief, guarantee 6 | `honest_transfers_complete`, `progress_with_f_faults` |
+| A refusal has a true reason; a replay gets the same transfer | brief, HTTP API | `results_are_true` |
+| A process returns after any fault, and exits with 0 on SIGTERM | operations, runbook | `processes_recover` |
+| A wallet or payroll pays once; a repeat returns the same receipt | guarantee 7, CLI, SDK guide | `wallets_pay_exactly_once`, `wallet_receipts_match` |
+| A wallet refuses overdrafts, reused keys and an outdated store | CLI, SDK guide | `wallet_outcomes_are_right` |
+| Validators never talk to each other | brief, guarantee 8 | `validators_only_listen` (one sample per round) |
+| A feed delivers each payment once, and its cursors stay valid | indexer | `feed_delivers_exactly_once`, `feed_cursors_stay_valid` |
+| The indexer serves all history and certificates | indexer | `indexer_has_all_history` |
+
+Not checked: latency, throughput and memory targets; power loss (SIGKILL keeps the page cache); partitions other than
+pauses; full disks; dishonest gateways; `votes=omit`; `Spendable` notices; `wallet receive`; the SDKs' `restore`; ZIP 215
+edge cases; rate and size limits. The bounds on a quorum read's balance are upper bounds only.
+
+## Design
+
+- HTTP alone cannot show a double vote, because a gateway returns only votes that made a certificate. So the checker also
+  speaks the validator protocol. Python's `ssl` lacks raw public keys, so it binds GnuTLS.
+- One read lists every account. Credits commute, so its sequences determine each balance, and the check is an equality.
+- Random traffic rarely has a lock pending at a fault. Each round therefore locks three slots and applies one certificate
+  at its targets just before the fault, and offers the conflicting transfers from the restart on.
+
+## Findings
+
+1. **A recovered validator signed a lower sequence** (`e074777`). Give a certificate to one validator, read sequence 1, and
+   wipe it. The others report the transfer only as a lock, so it became active and signed sequence 0 until relays completed
+   the slot: 6 of 6 directed trials. Random runs missed it, and so did the first runs with that schedule added, in which relays
+   presumably were faster than the recovery. Pausing the other relays reproduced it in 2 of 2 runs. `c72dadb` withholds
+   such reads: 0 of 6 trials. The check exempts a sender who equivocated, across a disk loss only, which is now a
+   documented limit. It still failed on the old executable with that exemption.
+2. A TLS client that offers no raw public key, as GnuTLS without a key, gets a fatal alert. The protocol page now says so.
+3. The SDK guide did not say that `recipient` is text. It does now. A parsed address still gives a confusing error.
+4. `sequence_not_reached` names no sequence, and the error for a short `nonce` no length. Not fixed here.
+5. Two statements of the brief hold with documented limits. One of two conflicting transfers may gain a quorum, and "one vote
+   per slot" holds per incarnation, so a disk loss may change a vote.
+
+## Runs
+
+Development profile, 1 to 3 runs at once on 6 cores of a loaded 32-core machine, a few hundred accounts, and at most about
+170 transfers/s. The schedules grew between rows, so a seed does not mean the same faults in each.
+
+| executable | validators: seeds | `--duration` | result |
+| --- | --- | --- | --- |
+| `4e5fbfa` | 4: 1, 2, 3; 7: 4, 5, 6 | 45 | passed, before the schedule of finding 1 |
+| `e074777` | 7: 11, 12, 13, 14 | 60 | passed, before the relays were paused |
+| `63d941a` | 4: 1, twice | 25 | **`sequences_never_decrease` violated** |
+| `5dc6f7a` | 4: 1, on 2 cores | 25 | passed; `checker/test.sh` took 67 s |
+| `5dc6f7a` | 4: 31, 32, 33; 7: 21, 22, 23 | 60 | passed: 82 rounds, 42,944 final HTTP transfers |
+
+Two control runs on `e074777` broke the assumptions on purpose. With f + 1 validators that sign everything, the checker
+found 17 slots with two certificates. With `validator init` after each wipe, it found nothing, and incarnations still rose,
+as the documented start-up check predicts.
+
+The checker's own bug: SIGTERM was first ignored in a background job, and then hung it. It now cancels the main task.
