@@ -59,6 +59,8 @@ def test_addresses():
     for case in vectors["invalid"]:
         with pytest.raises(qp.FormatError):
             NETWORK.parse_address(case["text"])
+    with pytest.raises(qp.FormatError, match="of type bytes, expected bech32m text"):
+        NETWORK.parse_address(bytes(32))
 
 
 @parametrize_cases(load_vectors("signatures"))

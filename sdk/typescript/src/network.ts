@@ -69,6 +69,9 @@ export class Network {
 
   /** Returns the public key of an address in lowercase or, as QR codes have it, uppercase. */
   parseAddress(text: string): Uint8Array {
+    if (typeof text !== "string") {
+      throw new FormatError(`address is of type ${typeof text}, expected bech32m text`);
+    }
     const reject = (cause: string) => new FormatError(`address ${JSON.stringify(text)} ${cause}`);
     const decoded = /^[0-9a-zA-Z]+$/.test(text) ? bech32m.decodeUnsafe(text) : undefined;
     if (!decoded) throw reject("has an invalid character or checksum");

@@ -71,6 +71,8 @@ test("addresses", () => {
   for (const text of listCases("addresses", "invalid").map((each) => getText(each, "text"))) {
     assert.throws(() => network.parseAddress(text), qp.FormatError, text);
   }
+  const publicKey = new Uint8Array(32) as unknown as string;
+  assert.throws(() => network.parseAddress(publicKey), /of type object, expected bech32m text/);
 });
 
 test("signature validity follows ZIP 215", () => {

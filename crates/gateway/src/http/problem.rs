@@ -96,6 +96,10 @@ impl Problem {
         Self { title, status: status.as_u16(), code, detail, result: None }
     }
 
+    pub fn get_code(&self) -> ProblemCode {
+        self.code
+    }
+
     pub fn with_result(self, result: TransferResult) -> Self {
         Self { result: Some(result.into()), ..self }
     }

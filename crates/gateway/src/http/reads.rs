@@ -11,14 +11,15 @@ use axum::{
     http::{HeaderName, header::CACHE_CONTROL},
     response::IntoResponse,
 };
+use hex::FromHex;
 use quorumpay_client::{Operation, Reply};
 use quorumpay_protocol::{Address, Slot};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
 
 use super::{
     clients::Client,
-    problem::Problem,
+    problem::{Problem, ProblemCode},
     schema::{
         Account, FieldError, Integer, NetworkDescription, SignedAccount, SignedAccounts,
         SignedTransfer, SlotReport,
@@ -45,9 +46,15 @@ pub struct SignedReadParameters {
     /// the replies that it has.
     sequence: Integer,
     /// 16 random bytes in hexadecimal, which each signature covers.
-    #[serde(with = "hex")]
+    #[serde(deserialize_with = "deserialize_nonce")]
     #[param(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     nonce: [u8; 16],
+}
+
+fn deserialize_nonce<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 16], D::Error> {
+    let text = String::deserialize(deserializer)?;
+    FromHex::from_hex(&text)
+        .map_err(|_| de::Error::custom(format!("expected 32 hexadecimal digits, found {text:?}")))
 }
 
 /// Read an account
@@ -70,7 +77,14 @@ pub async fn read_account(
         Reply::Account(state) => Some(Account::from(state)),
         _ => None,
     });
-    Ok((NO_STORE, Json(account.await?)))
+    let account = account.await.map_err(|problem| match problem.get_code() {
+        code @ ProblemCode::SequenceNotReached => Problem::new(
+            code,
+            format!("too few validators have reached min_sequence {min_sequence}"),
+        ),
+        _ => problem,
+    })?;
+    Ok((NO_STORE, Json(account)))
 }
 
 /// Collect signed reads of an account

@@ -111,6 +111,11 @@ async fn final_transfer_is_readable_and_its_resubmission_needs_no_validator() {
     assert!(slot["applied_count"].as_u64().unwrap() >= 2, "{slot}");
     let (status, problem) = api.get_json(&format!("{path}?min_sequence=2")).await;
     assert_eq!((status, &problem["code"]), (409, &json!("sequence_not_reached")));
+    assert_eq!(problem["detail"], "too few validators have reached min_sequence 2");
+    let (status, problem) = api.get_json(&format!("{path}/signed?sequence=1&nonce=00")).await;
+    let detail = problem["detail"].as_str().unwrap();
+    assert_eq!(status, 400, "{detail}");
+    assert!(detail.ends_with(r#"nonce: expected 32 hexadecimal digits, found "00""#), "{detail}");
 
     api.cluster.validators.clear();
     assert_eq!(api.post_json("transfers", &transfer).await, (200, result));

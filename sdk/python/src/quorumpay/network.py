@@ -77,6 +77,8 @@ class Network:
 
     def parse_address(self, text: str) -> bytes:
         """Returns the public key of an address in lowercase or, as QR codes have it, uppercase."""
+        if not isinstance(text, str):
+            raise FormatError(f"address is of type {type(text).__name__}, expected bech32m text")
         is_uppercase = text.isascii() and text.isupper()
         match = _ADDRESS_PATTERN.fullmatch(text.lower() if is_uppercase else text)
         prefix, characters = match.groups() if match else ("", "")
