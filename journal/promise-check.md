@@ -47,10 +47,25 @@ edge cases; rate and size limits. The bounds on a quorum read's balance are uppe
    such reads: 0 of 6 trials. The check exempts a sender who equivocated, across a disk loss only, which is now a
    documented limit. It still failed on the old executable with that exemption.
 2. A TLS client that offers no raw public key, as GnuTLS without a key, gets a fatal alert. The protocol page now says so.
-3. The SDK guide did not say that `recipient` is text. It does now. A parsed address still gives a confusing error.
-4. `sequence_not_reached` names no sequence, and the error for a short `nonce` no length. Not fixed here.
+3. The SDK guide did not say that `recipient` is text. It does now. A parsed address gave a confusing error; both SDKs
+   now name its type.
+4. `sequence_not_reached` named no sequence, and the error for a short `nonce` no length. They now name `min_sequence` and
+   the 32 digits.
 5. Two statements of the brief hold with documented limits. One of two conflicting transfers may gain a quorum, and "one vote
    per slot" holds per incarnation, so a disk loss may change a vote.
+
+## Review of the exemption
+
+A model that did not write `b2df737` reviewed its change to `check_sequences_never_decrease`. **Verdict: accepted.**
+
+- Senders who did not equivocate are compared over all reads, as before. The set of equivocators comes from the checker's
+  own signing record, so the product cannot enlarge it.
+- Equivocators are still compared between disk losses, per validator, and so across kills and restarts. Only a read that
+  overlaps the start of that validator's disk loss is compared with nothing.
+- Unit tests cover both sides: an honest sender's decrease across a wipe is a violation, and an equivocator's is not.
+- The check is weaker than before, as is the promise: the brief has no such exception, and guarantee 5 states it. The
+  exemption is also slightly wider than that limit, since it does not require that the lost disk was the only one with the
+  certificate. `reads_reflect_certificates` and `certificates_are_applied_everywhere` still cover those accounts.
 
 ## Runs
 
