@@ -16,7 +16,7 @@ from typing import Any
 
 from .record import Socket
 
-# The limit of every wait for something that must happen eventually.
+# The timeout of every wait for a condition that must become true.
 TIMEOUT_S = 60
 # Below Linux's ephemeral range, so that no outgoing connection takes a stopped process's port.
 PORTS = range(10_000, 32_000)

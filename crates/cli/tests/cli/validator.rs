@@ -185,7 +185,7 @@ async fn half_open_connections_are_closed() {
     let test = TestCluster::start(&[100]).await;
     let endpoint = &test.get_network().get_file().validators[0].endpoint;
     let mut before_handshake = TcpStream::connect(endpoint).await.unwrap();
-    // This end neither sends keepalives nor gives up, like a peer whose host has lost power.
+    // This end neither sends keepalives nor times out, like a peer whose host has lost power.
     let never = 10 * TIMEOUT;
     let options = ConnectionOptions {
         keepalive_interval: never,

@@ -13,7 +13,7 @@ use crate::{
     prompt::read_passphrase,
 };
 
-/// The wallet resubmits a transfer and surveys the validators when the client gives up, so that
+/// The wallet resubmits a transfer and surveys the validators when the client times out, so that
 /// happens several times within the default `--timeout`.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 
