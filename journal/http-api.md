@@ -27,9 +27,19 @@ Second wrong guess: the generator timed spendability by submitting 500 certifica
 verifies each one. On the AVX2 machine at 12,500/s (`ad5de70`) that gave a p99 of 3.8 to 14.6 s and 171 to 206 us in the
 gateway. With 10 per second (`e2b92f7`) the p99 is 87 to 123 ms, at 168 to 173 us.
 
-So the target is missed on that machine: 5,900 payments/s per core, and goodput falls under overload (docs/http-api.md).
+| `e2b92f7`, three runs each | certified/s | p50 | p99 | gateway CPU per payment | payments/s per gateway core |
+| --- | --- | --- | --- | --- | --- |
+| 12,500/s offered | 12,500 | 34 to 39 ms | 87 to 123 ms | 168 to 173 us | 5,900 |
+| 25,000/s offered | 8,600 to 12,600 | 6 to 9 s | 17 to 18 s | 233 to 349 us | 2,900 to 4,300 |
+
+So the target is missed on that machine: 5,900 payments/s per core, and goodput falls under overload.
 That run was not profiled. Untested guesses: three worker threads serve both HTTP and the quorum driver, so HTTP work delays
 votes and shrinks the admission window; and at this low rate the fixed cost of each batch is a large part of the 170 us.
+
+At `49f20d0`, on the same machine type, the target is still missed (docs/http-api.md has each run). At 12,500/s the p99 is 49
+to 111 ms, and the gateway's cost rose to 172 to 192 us. At 25,000/s two runs certified 17,900 and 20,300/s, and one, on a
+contended host, collapsed to 4,200/s. The two commits were not run alternately, and no change was measured alone. The 25,000/s
+runs used the binary of `8aec487`, which has the same Rust sources.
 
 ## ZIP 215 in Python
 

@@ -48,6 +48,7 @@ price is that fetching, verifying and committing do not overlap. Neither alterna
 | first | `indexer-feed`, 60 s | loaded, AVX-512 | 0.36 s | 1.6 s | 7.1 ms | 13.6 µs |
 | first | `indexer-feed`, 40 s, three runs | quiet, AVX2 | 0.36, 0.33, 0.27 s | 1.7, 1.2, 1.2 s | 2.3, 2.3, 2.1 ms | 11.4 to 12.3 µs |
 | first | `indexer-history`, 11.4 million credits | loaded, AVX-512 | 76 s | 133 s | 2.3 ms | |
+| second | `indexer-feed`, 40 s, three runs | quiet, AVX2 | 0.28, 0.17, 0.17 s | 0.50, 0.26, 0.26 s | 1.9, 2.0, 1.8 ms | 11.8, 10.2, 10.2 µs |
 
 The first version missed the lag target. The guess had been that inserts would dominate. A profile showed about half of the
 CPU time in duplicate detection, mostly in paging filter partitions through the block cache, and commits took 70% of the
@@ -55,7 +56,11 @@ wall time. The third row shows another limit: one client read its feed at about 
 decoded a whole chunk. At 30,000/s that leaves little room to catch up.
 
 The second version pins the upper filters, updates the three tables in parallel, and decodes each chunk once per page.
-It has not been measured, so whether it meets the lag target is open.
+It meets the lag target in all three runs. The first version is commit `71b4899` and the second `49f20d0`; the validators
+and gateways also changed between them, and the three changes were not measured separately. The virtual CPUs waited 20 s for
+the host in the second version's first run, and under 3 s in the others. Both versions were ready about 2 s after SIGKILL.
+`indexer-history`, where the first version's page p50 was 1.7 ms, was not repeated, so the rate at which a client now catches
+up on its feed is unknown.
 
 ## Not done
 
