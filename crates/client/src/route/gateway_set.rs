@@ -40,12 +40,15 @@ pub struct GatewaySet {
     network: Arc<Network>,
     identity: Option<SigningKey>,
     gateways: Vec<Gateway>,
+    /// Orders the fallbacks differently for each client. Otherwise all clients of a failed gateway
+    /// would move to one other, and exhaust its connections too.
+    rotation: usize,
 }
 
 impl GatewaySet {
     pub fn new(network: Arc<Network>, identity: Option<SigningKey>) -> Self {
         let gateways = network.get_file().gateways.iter().map(|_| Gateway::default()).collect();
-        Self { network, identity, gateways }
+        Self { network, identity, gateways, rotation: rand::random::<u16>().into() }
     }
 
     pub fn get_count(&self) -> usize {
@@ -60,11 +63,14 @@ impl GatewaySet {
         self.gateways[index].is_available()
     }
 
-    /// Returns the first gateway from index `start`, cyclically, that works, or else the first that
-    /// is available. Starts connecting to it if needed.
+    /// Returns the first gateway that works, or else the first that is available, among gateway
+    /// `start` and then the fallbacks. Starts connecting to it if needed.
     pub fn select_gateway(&mut self, now: Duration, start: usize) -> Option<usize> {
         let count = self.gateways.len();
-        let indexes = (0..count).map(|offset| (start % count + offset) % count);
+        let rotation = self.rotation;
+        let fallbacks = (1..count).map(move |offset| 1 + (offset + rotation) % (count - 1));
+        let offsets = (0..count.min(1)).chain(fallbacks);
+        let indexes = offsets.map(|offset| (start % count + offset) % count);
         let mut available = indexes.filter(|index| self.is_available(*index));
         let is_working = |gateway: &Gateway| !gateway.is_stalled && now >= gateway.distrusted_until;
         let working = available.clone().find(|index| is_working(&self.gateways[*index]));
