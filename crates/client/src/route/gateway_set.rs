@@ -4,6 +4,7 @@ use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer};
+use rand::seq::SliceRandom;
 
 use crate::{
     Operation,
@@ -40,19 +41,29 @@ pub struct GatewaySet {
     network: Arc<Network>,
     identity: Option<SigningKey>,
     gateways: Vec<Gateway>,
-    /// Orders the fallbacks differently for each client. Otherwise all clients of a failed gateway
-    /// would move to one other, and exhaust its connections too.
-    rotation: usize,
+    /// The fallback of each gateway: one cycle through all, which differs for each client.
+    /// Otherwise all clients of a failed gateway would move to one other, and exhaust it too.
+    fallbacks: Vec<usize>,
 }
 
 impl GatewaySet {
     pub fn new(network: Arc<Network>, identity: Option<SigningKey>) -> Self {
         let gateways = network.get_file().gateways.iter().map(|_| Gateway::default()).collect();
-        Self { network, identity, gateways, rotation: rand::random::<u16>().into() }
+        let mut cycle: Vec<usize> = (0..network.get_file().gateways.len()).collect();
+        cycle.shuffle(&mut rand::rng());
+        let mut fallbacks = cycle.clone();
+        for (position, index) in cycle.iter().enumerate() {
+            fallbacks[*index] = cycle[(position + 1) % cycle.len()];
+        }
+        Self { network, identity, gateways, fallbacks }
     }
 
     pub fn get_count(&self) -> usize {
         self.gateways.len()
+    }
+
+    pub fn get_fallback(&self, index: usize) -> usize {
+        self.fallbacks[index]
     }
 
     pub fn is_any_connected(&self) -> bool {
@@ -64,13 +75,11 @@ impl GatewaySet {
     }
 
     /// Returns the first gateway that works, or else the first that is available, among gateway
-    /// `start` and then the fallbacks. Starts connecting to it if needed.
+    /// `start` and then its fallbacks. Starts connecting to it if needed.
     pub fn select_gateway(&mut self, now: Duration, start: usize) -> Option<usize> {
         let count = self.gateways.len();
-        let rotation = self.rotation;
-        let fallbacks = (1..count).map(move |offset| 1 + (offset + rotation) % (count - 1));
-        let offsets = (0..count.min(1)).chain(fallbacks);
-        let indexes = offsets.map(|offset| (start % count + offset) % count);
+        let next = |index: &usize| Some(self.fallbacks[*index]);
+        let indexes = std::iter::successors(start.checked_rem(count), next).take(count);
         let mut available = indexes.filter(|index| self.is_available(*index));
         let is_working = |gateway: &Gateway| !gateway.is_stalled && now >= gateway.distrusted_until;
         let working = available.clone().find(|index| is_working(&self.gateways[*index]));

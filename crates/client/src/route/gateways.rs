@@ -51,7 +51,7 @@ impl OpenOperation {
         self.assignment = gateways.select_gateway(now, self.next_gateway).map(|index| (index, now));
         if let Some((index, _)) = self.assignment {
             gateways.queue_operation(index, tag, &self.operation);
-            self.next_gateway = index + 1;
+            self.next_gateway = gateways.get_fallback(index);
             self.resend_time =
                 now + REPLY_TIMEOUT * (1 << self.retry_count.min(MAX_TIMEOUT_DOUBLINGS));
         }
