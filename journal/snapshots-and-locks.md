@@ -36,6 +36,6 @@ would split each batch into records with new ids, each with 2 KB of votes and a 
 leaf, and all 39 other relays would fetch them. So a live record with more than 8 blocked transfers among its first 256 is
 declined whole, and left to catch-up in archive order.
 
-A mode in which such a validator also refuses to vote was considered and dropped: 17 withheld
+A mode in which such a validator also refuses to vote was at first dropped: 17 withheld
 certificates would let an attacker switch it on at 13 honest validators. Gateways prefer other voters
-instead, and can always ask it anyway.
+instead, and can always ask it anyway. That was not enough ([separate-machines.md](separate-machines.md)).

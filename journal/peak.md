@@ -1,0 +1,73 @@
+# The peak on one machine
+
+## Problem
+
+200,000 transfers/s through 40 validators on 32 virtual cores leaves 160 µs per transfer for everything. The tag `baseline`
+(`9fb19f0`) is the first commit that does the whole job. It already had the SIMD kernel and thrifty voting.
+
+The machine is a virtual one on a shared host. The generator signs the same way in every run, and its cost per transfer
+ranged from 16 to 27 µs, so the machine's own speed varied by 1.6 times. Until the last runs, builds ran beside the
+benchmarks. The steps below are single runs, and most were not measured alone.
+
+## Steps
+
+| change | transfers/s | p99 | validator µs | generator µs | what it showed |
+| --- | --: | --: | --: | --: | --- |
+| prefetch in groups of 128; locks in a slab | 148,000 | 20 s | 2.64 | 19.5 | CPU per transfer was fine, but the first seconds certified almost nothing, and the backlog never cleared |
+| `validator init` preallocates the log | 137,000 | 22 s | 3.16 | 24.0 | disk bytes per transfer fell from 181 to 100, and nothing else changed: the disk was a wrong guess |
+| mimalloc never purges | 190,500 | 19 s | 2.86 | 17.5 | 63% system time in the first seconds, clearing huge pages |
+| no huge pages for the heap; 2 workers per validator; hedge later under congestion; check a successor again after verification | 199,900 | 730 ms | 2.66 | 16.4 | RSS fell from 985 to 496 MB, widened batches from 35% to 1%, and refusals from 20,000 to 0 |
+| coordinate hints; channels that block at once | 193,800 | 1.5 s | 2.76 | 21.2 | relative to the generator, a validator became 20% cheaper; it receives 176 bytes per transfer instead of 126 |
+| the same on an otherwise idle machine | 200,000 | 231 ms | 2.77 | 21.0 | the machine is about 90% busy |
+
+## Against the baseline
+
+`retail`, alternately, three runs each, on an otherwise idle machine with IFMA:
+
+| commit | p50, ms | p99, ms | p99.99, ms | validator µs | network bytes | disk bytes |
+| --- | --- | --- | --- | --- | --: | --: |
+| `baseline` | 14.9, 15.5, 15.5 | 99, 188, 161 | 5,400, 5,000, 6,100 | 8.18, 8.34, 8.24 | 145 | 233 |
+| `a333cfa` | 12.3, 12.3, 13.5 | 28.1, 23.7, 27.2 | 40, 34, 34 | 7.60, 7.75, 8.14 | 199 | 147 |
+
+Without IFMA, `baseline` certified 11,000 to 14,000 transfers/s at 41 to 49 µs, and `200ce64` all 50,000 at 11.3 to 11.9 µs.
+
+## The account table under a hypervisor
+
+On 4-core machines the state thread took 2.1 µs per transfer and read, against an estimate of 0.3. The profile put it on
+the prefetch instructions and on the first use after them. A microbenchmark of 2.5 GB, in nanoseconds per access with 26
+of work:
+
+| group | no prefetch | prefetch to L2 | prefetch to L1 | plain loads | 12 ahead, inside the loop |
+| --: | --: | --: | --: | --: | --: |
+| 16 | 337 | 50 | 43 | 61 | 256 |
+| 256 | 376 | 46 | 33 | 43 | 148 |
+| 2,048 | 370 | 86 | 89 | 88 | 171 |
+
+So a whole batch is too large a group, and prefetches must be adjacent. `find_many` fell from about 14% of the profile to
+about 3%. The hash map of recent locks was another 5%, because a burst left it large and cold.
+
+## Where a validator's 2.8 µs go
+
+From a profile of the whole machine. A validator verifies 30 of every 40 transfers. The limits are for one unshared core
+([signature-verification.md](signature-verification.md)); here each core has a busy SMT sibling.
+
+| part | limit | measured | cause of the gap |
+| --- | --: | --: | --- |
+| sender signatures | 0.38 | 1.05 | SMT, and buckets that other processes evict from L2 |
+| ids and Merkle tree | 0.10 | 0.20 | SMT, padding and transposes |
+| account table, locks, log encoding, certificates, votes | 0.20 | 0.85 | seven TLB misses; three passes over each batch, on different cores |
+| TCP, TLS, decoding | 0.10 | 0.45 | copies in rustls and in framing |
+| log and archive | 0.05 | 0.20 | four device requests per commit |
+
+At a quarter of the rate, batches of 130 cost each validator about 600 µs beyond their transfers: 18 context switches, a
+commit, a vote and a certificate. That fixed cost, and 40 validators syncing one disk, set the latency of `retail`.
+
+## Not tried
+
+- Short references to known accounts. The gateway would need the account table.
+- Verifying live certificates of several gateways together. Catch-up does, and halves their cost.
+- One thread for connections and state, which would save about a third of the wake-ups. This is the next step, together
+  with keeping transfers in their encoded form instead of 176-byte structures.
+- Thrifty voting against asking everyone, at the peak on a quiet machine.
+- Cheaper batches of one. An equivocation costs each validator about 40 µs: its own vote signature, a slot query and a proof.
+  5,000 a second take a quarter of the machine, which is why `byzantine` and `disk-loss` saturate it.
