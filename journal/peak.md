@@ -71,3 +71,9 @@ commit, a vote and a certificate. That fixed cost, and 40 validators syncing one
 - Thrifty voting against asking everyone, at the peak on a quiet machine.
 - Cheaper batches of one. An equivocation costs each validator about 40 µs: its own vote signature, a slot query and a proof.
   5,000 a second take a quarter of the machine, which is why `byzantine` and `disk-loss` saturate it.
+
+## An unexplained result
+
+In `disk-loss`, the slowest recovery took 31.5 s at `49f20d0` and 55 s at `a333cfa`, one run each. The second overlapped the
+pause of 8 other validators, and 31,560 honest payments were unfinished. Alternating runs of the two commits would tell a
+regression from the machine's variation.
