@@ -22,7 +22,7 @@ use quorumpay_protocol::{
     limits::{MAX_BATCH_OUTPUTS, TARGET_LIST_BYTES},
     message::{Request, Response},
 };
-use rand::Rng;
+use rand::{Rng, seq::IteratorRandom};
 
 use self::{
     query::Query,
@@ -36,6 +36,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(250);
 /// equivocations with a third of the relays down. Each slot costs every validator a read, and an
 /// overloaded network has far more old locks than that, most of which their gateways will finish.
 const MAX_NETWORK_QUERY_SLOTS: usize = 3200;
+/// The sample is one in this many validators. Five of 40 miss an even split 3 times in 100.
+const VALIDATORS_PER_SAMPLE: usize = 8;
 /// Enough for queries that all wait for a silent peer.
 const MAX_QUERIES: usize = 4;
 /// The due slots fill at most this many queries, or four seconds. A slot beyond that waits for its
@@ -98,7 +100,12 @@ impl Completer {
         let finished: Vec<_> = self.queries.extract_if(.., is_finished).collect();
         for (_, mut query) in finished {
             submit_proofs(context, query.take_proofs());
-            self.complete_transfers(context, query.into_abandoned(committee));
+            if query.is_sample() {
+                let peers: Vec<_> = iter_peers(context).collect();
+                self.send_query(context, query.widen(peers.len(), context.now), peers);
+            } else {
+                self.complete_transfers(context, query.into_abandoned(committee));
+            }
         }
         if !self.due_slots.is_empty()
             && self.queries.len() < MAX_QUERIES
@@ -164,7 +171,7 @@ impl Completer {
         self.due_slots.truncate(MAX_DUE_QUERIES * get_max_query_slots(context));
     }
 
-    /// Queries the peers about the slots that the own validator has answered for, and returns the
+    /// Queries a sample of the peers about the slots that the own validator has answered for, and returns the
     /// other slots.
     fn start_query(
         &mut self,
@@ -175,13 +182,19 @@ impl Completer {
         self.query_time = Some(context.now + QUERY_INTERVAL);
         let Some(Response::Slots(statuses)) = response else { return due };
         let unanswered = due.split_off(statuses.len().min(due.len()));
-        let own_validator = context.own_validator;
-        let peers = context.network.get_committee().iter_indexes();
-        let peers: Vec<ValidatorIndex> = peers.filter(|index| *index != own_validator).collect();
-        let query = Query::new(&due, statuses, peers.len(), context.now);
+        let size = context.network.get_committee().get_size().div_ceil(VALIDATORS_PER_SAMPLE);
+        let connected: Vec<_> =
+            iter_peers(context).filter(|peer| context.is_connected(*peer)).collect();
+        let sample = connected.into_iter().choose_multiple(&mut context.random, size);
+        let query = Query::new(&due, statuses, sample.len(), context.now);
+        context.statistics.queried_slot_count += query.get_slots(0).len() as u64;
+        self.send_query(context, query, sample);
+        unanswered
+    }
+
+    fn send_query(&mut self, context: &mut Context, query: Query, peers: Vec<ValidatorIndex>) {
         let slots = query.get_slots(0);
         if !slots.is_empty() {
-            context.statistics.queried_slot_count += slots.len() as u64;
             let (query_id, request) = (self.next_query_id, Request::QuerySlots(slots));
             self.next_query_id += 1;
             self.queries.insert(query_id, query);
@@ -189,7 +202,6 @@ impl Completer {
                 context.send_request(peer, &request, Purpose::QueryPeer { query_id, offset: 0 });
             }
         }
-        unanswered
     }
 
     fn handle_peer_statuses(
@@ -220,6 +232,10 @@ impl Completer {
             context.send_request(reply.validator, &Request::QuerySlots(remaining), purpose);
         }
     }
+}
+
+fn iter_peers(context: &Context) -> impl Iterator<Item = ValidatorIndex> {
+    context.network.get_committee().iter_indexes().filter(|index| *index != context.own_validator)
 }
 
 fn get_max_query_slots(context: &Context) -> usize {

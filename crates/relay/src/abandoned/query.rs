@@ -1,4 +1,6 @@
-//! Reads a batch of slots at every validator, and decides between completion and proof.
+//! Reads a batch of slots at the peers, and decides between completion and proof.
+//!
+//! A sample of the peers proves most equivocations. Only the other slots are then read at every peer.
 //!
 //! The own validator is trusted for the transfer that it has locked. A peer's answer is unsigned,
 //! so only a conflicting transfer with a valid signature, or the same claim from f + 1 validators,
@@ -16,6 +18,9 @@ use super::schedule::DueSlot;
 /// How long a query waits for the validators beyond a quorum: over three wide-area round trips.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// How long a query waits for its sample: one wide-area round trip.
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(200);
+
 struct SlotEvidence {
     /// The own validator's lock. `None` once a conflict is proven.
     lock: Option<SignedTransfer>,
@@ -30,6 +35,7 @@ pub(super) struct InvalidTransfer;
 
 pub(super) struct Query {
     slots: Vec<SlotEvidence>,
+    is_sample: bool,
     start_time: Duration,
     /// Validators that have answered for every slot, the own one included.
     answered_count: usize,
@@ -40,7 +46,7 @@ pub(super) struct Query {
 }
 
 impl Query {
-    /// Starts with the slots that the own validator's `statuses` show as locked without a proof.
+    /// Starts the sample, with the slots that the own validator's `statuses` show as locked without a proof.
     pub(super) fn new(
         due: &[DueSlot],
         statuses: Vec<SlotStatus>,
@@ -57,14 +63,30 @@ impl Query {
             }),
             _ => None,
         });
+        Self::start(slots.collect(), true, peer_count, now)
+    }
+
+    fn start(slots: Vec<SlotEvidence>, is_sample: bool, peer_count: usize, now: Duration) -> Self {
         Self {
-            slots: slots.collect(),
+            slots,
+            is_sample,
             start_time: now,
             answered_count: 1,
             awaited_count: peer_count,
             proofs: Vec::new(),
             proof_bytes: 0,
         }
+    }
+
+    pub(super) fn is_sample(&self) -> bool {
+        self.is_sample
+    }
+
+    /// Starts over at all `peer_count` peers, with the slots that the sample has not proven.
+    pub(super) fn widen(self, peer_count: usize, now: Duration) -> Self {
+        let unproven = self.slots.into_iter().filter(|evidence| evidence.lock.is_some());
+        let slots = unproven.map(|slot| SlotEvidence { lock_count: 1, applied_count: 0, ..slot });
+        Self::start(slots.collect(), false, peer_count, now)
     }
 
     pub(super) fn get_slots(&self, offset: usize) -> Vec<Slot> {
@@ -121,6 +143,9 @@ impl Query {
     pub(super) fn get_end_time(&self, committee: &Committee) -> Option<Duration> {
         if self.awaited_count == 0 || self.slots.iter().all(|evidence| evidence.lock.is_none()) {
             return Some(self.start_time);
+        }
+        if self.is_sample {
+            return Some(self.start_time + SAMPLE_TIMEOUT);
         }
         (self.answered_count >= committee.get_quorum()).then(|| self.start_time + STRAGGLER_TIMEOUT)
     }
