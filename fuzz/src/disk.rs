@@ -64,7 +64,7 @@ pub fn check_ledger(input: &[u8]) {
     {
         let slots = [0, 1, 2, 3].map(|account| Slot { sender: get_address(account), sequence: 0 });
         ledger.locate_slots(&slots);
-        ledger.list_locks(quorumpay_ledger::AccountIndex(0), 16);
+        ledger.list_locks(quorumpay_ledger::AccountIndex(0), 16, u64::MAX);
         use_ledger(&mut ledger, vec![TEST.sign_transfer(2, 0, &[(0, 3)])]);
         let page = ledger.audit_accounts(0, 0, None);
         assert_eq!(page.balance_sum, TEST.network.get_file().genesis.supply);

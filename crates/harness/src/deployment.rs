@@ -139,7 +139,8 @@ impl ProcessSetup {
         if setup.colocated_count > 1 {
             // More workers than cores would only split batches that could be verified together.
             let core_share = available_parallelism()?.get() / setup.colocated_count;
-            config.insert("worker_threads".into(), i64::try_from(core_share.max(2))?.into());
+            let worker_count = quorumpay_validator::choose_worker_count(core_share);
+            config.insert("worker_threads".into(), i64::try_from(worker_count)?.into());
         }
         if let Some(directory) = &setup.archive_directory {
             config.insert("archive_directory".into(), encode_path(directory)?);

@@ -50,6 +50,8 @@ pub struct RecentLock {
     position: u16,
     pub(crate) account: AccountIndex,
     locked_at: Duration,
+    /// The log position of the first vote for it, or 0 if it predates the last start.
+    pub(crate) log_position: u64,
 }
 
 impl RecentLock {
@@ -81,6 +83,19 @@ pub(crate) struct ArchivedSlot {
     pub entry: Option<u64>,
     /// Two conflicting transfers. A slot with an abstention always has them, and both are funded.
     pub proof: Option<[u64; 2]>,
+    /// That of the recent lock, or 0. It only shortens reports, so a restart may forget it.
+    #[borsh(skip)]
+    pub log_position: u64,
+}
+
+impl ArchivedSlot {
+    pub fn locate_lock(&self) -> Option<TransferLocation> {
+        self.entry.filter(|_| self.state != LockState::Abstaining).map(TransferLocation::Archive)
+    }
+
+    pub fn locate_proof(&self) -> Option<[TransferLocation; 2]> {
+        self.proof.map(|entries| entries.map(TransferLocation::Archive))
+    }
 }
 
 /// Where a signed transfer is kept.
@@ -105,7 +120,7 @@ pub(crate) struct Locks {
 
 impl Locks {
     /// Replaces the archived slot of `account`, and keeps the counts.
-    pub fn set_archived(&mut self, account: AccountIndex, slot: Option<ArchivedSlot>) {
+    fn set_archived(&mut self, account: AccountIndex, slot: Option<ArchivedSlot>) {
         let previous = match slot {
             Some(slot) => self.archived.insert(account, slot),
             None => self.archived.remove(&account),
@@ -149,12 +164,14 @@ impl Ledger {
         proposal: &Arc<Proposal>,
         position: usize,
         now: Duration,
+        log_position: u64,
     ) {
         let lock = RecentLock {
             proposal: proposal.clone(),
             position: position as u16,
             account,
             locked_at: now,
+            log_position,
         };
         self.accounts[account].replace_recent_lock(Some(self.locks.recent.insert(lock)));
     }
@@ -170,6 +187,7 @@ impl Ledger {
         self.take_recent_lock(account);
         self.accounts[account].take_flag(Flag::MayBeStale);
         if self.accounts[account].take_flag(Flag::HasArchivedSlot) {
+            self.accounts[account].take_flag(Flag::HasProof);
             self.locks.set_archived(account, None);
         }
     }
@@ -208,7 +226,8 @@ impl Ledger {
         let entry = self.append_lock_entry(id, lock.get_transfer());
         // A slot that was archived while unlocked holds a proof, which stays as it is.
         let proof = self.get_archived_slot(account).and_then(|slot| slot.proof);
-        self.set_archived_slot(account, ArchivedSlot { state, entry: Some(entry), proof });
+        let (entry, log_position) = (Some(entry), lock.log_position);
+        self.set_archived_slot(account, ArchivedSlot { state, entry, proof, log_position });
     }
 
     fn append_lock_entry(&mut self, id: TransferId, transfer: &SignedTransfer) -> u64 {
@@ -219,9 +238,13 @@ impl Ledger {
         archive.record_count - 1
     }
 
-    fn set_archived_slot(&mut self, account: AccountIndex, slot: ArchivedSlot) {
+    pub(crate) fn set_archived_slot(&mut self, account: AccountIndex, slot: ArchivedSlot) {
         self.save_for_snapshot(account);
         self.accounts[account].set_flag(Flag::HasArchivedSlot);
+        match slot.proof {
+            Some(_) => self.accounts[account].set_flag(Flag::HasProof),
+            None => drop(self.accounts[account].take_flag(Flag::HasProof)),
+        }
         self.locks.set_archived(account, Some(slot));
     }
 

@@ -208,7 +208,7 @@ impl Ledger {
                 self.accounts.prefetch(group.flatten().copied());
             }
             let sender = sender.ok_or(LoadError::Inconsistent("a lock has an unknown sender"))?;
-            self.insert_lock(sender, &proposal, position, Duration::ZERO);
+            self.insert_lock(sender, &proposal, position, Duration::ZERO, 0);
         }
         Ok(())
     }

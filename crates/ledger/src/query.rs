@@ -14,6 +14,8 @@ use crate::{
 
 /// Accounts in one audit page: about 0.3 ms of work, and 64 accounts per bucket on average.
 const AUDIT_PAGE_ACCOUNTS: u32 = 1 << 14;
+/// Archived slots that one list of locks passes over: about 0.3 ms of work.
+const MAX_SCANNED_SLOTS: usize = 1 << 16;
 
 /// One slot, with the location of each signed transfer that the validator holds for it.
 #[derive(Clone, Debug)]
@@ -52,14 +54,12 @@ impl Ledger {
 
     /// Returns the accounts for a client's read, or `None` if one of them is withheld.
     pub fn read_public_accounts(&self, addresses: &[Address]) -> Option<Vec<AccountState>> {
-        let accounts = self.accounts.find_many(addresses);
-        let read = |account: &Account| (account.get_state(), account.has_flag(Flag::MayBeStale));
-        let states = std::iter::zip(&accounts, self.accounts.read_many(&accounts, read));
-        let states = states.map(|(account, state)| match (account, state) {
-            (Some(account), Some((state, true))) => self.locate_proof(*account).map(|_| state),
-            _ => Some(state.unwrap_or_default().0),
+        let states = self.accounts.read_many(&self.accounts.find_many(addresses), |account| {
+            let is_withheld =
+                account.has_flag(Flag::MayBeStale) && !account.has_flag(Flag::HasProof);
+            (!is_withheld).then(|| account.get_state())
         });
-        states.collect()
+        states.into_iter().map(|state| state.unwrap_or(Some(AccountState::default()))).collect()
     }
 
     /// Returns the position of the only record in which a lookup of the applied `slot` can succeed.
@@ -81,23 +81,13 @@ impl Ledger {
         } else if slot.sequence > next_sequence {
             return SlotLocation::SequenceGap;
         }
-        let proof = account.and_then(|account| self.locate_proof(account));
-        SlotLocation::Open { lock: account.and_then(|account| self.locate_lock(account)), proof }
-    }
-
-    fn locate_lock(&self, account: AccountIndex) -> Option<TransferLocation> {
-        if let Some(lock) = self.get_recent_lock(account) {
-            return Some(TransferLocation::Memory(lock.clone()));
+        let recent = account.and_then(|account| self.get_recent_lock(account));
+        let archived = account.and_then(|account| self.get_archived_slot(account));
+        let lock = recent.cloned().map(TransferLocation::Memory);
+        SlotLocation::Open {
+            lock: lock.or_else(|| archived?.locate_lock()),
+            proof: archived.and_then(|archived| archived.locate_proof()),
         }
-        let archived = self.get_archived_slot(account)?;
-        archived
-            .entry
-            .filter(|_| archived.state != LockState::Abstaining)
-            .map(TransferLocation::Archive)
-    }
-
-    fn locate_proof(&self, account: AccountIndex) -> Option<[TransferLocation; 2]> {
-        Some(self.get_archived_slot(account)?.proof?.map(TransferLocation::Archive))
     }
 
     /// Of the `slots` of consecutive entries of the lock archive from `start`, returns those that
@@ -105,37 +95,45 @@ impl Ledger {
     pub fn filter_pending_locks(&self, start: u64, slots: &[Slot]) -> Vec<Slot> {
         let accounts = self.accounts.find_many(slots.iter().map(|slot| &slot.sender));
         let pending = (start..).zip(slots).zip(accounts).filter_map(|((entry, slot), account)| {
-            let archived = self.get_archived_slot(account?)?;
-            (archived.entry == Some(entry) && archived.proof.is_none()).then_some(*slot)
+            let account =
+                account.filter(|account| !self.accounts[*account].has_flag(Flag::HasProof))?;
+            (self.get_archived_slot(account)?.entry == Some(entry)).then_some(*slot)
         });
         pending.collect()
     }
 
-    /// Lists, for the first `limit` locked accounts from `start`, the locked transfer, or both
-    /// transfers of an abstention. Also returns the next locked account.
+    /// Lists up to `limit` accounts from `start` that were locked at the log position `cutoff`, each
+    /// with the locked transfer, or both transfers of an abstention. Also returns where to continue.
     pub fn list_locks(
         &self,
         start: AccountIndex,
         limit: usize,
+        cutoff: u64,
     ) -> (Vec<(AccountIndex, Vec<TransferLocation>)>, Option<AccountIndex>) {
-        let archived = self.locks.archived.range(start..).map(|(account, _)| account);
-        let recent = self
-            .locks
-            .recent
-            .iter()
-            .map(|(_, lock)| &lock.account)
-            .filter(|account| **account >= start);
-        let mut accounts: Vec<_> = archived.take(limit + 1).chain(recent).copied().collect();
-        accounts.sort_unstable();
-        accounts.dedup();
-        let locks =
-            accounts.iter().take(limit).map(|&account| match self.get_lock_state(account) {
+        let mut archived = self.locks.archived.range(start..);
+        let mut locks: Vec<_> = (archived.by_ref().take(MAX_SCANNED_SLOTS))
+            .filter(|(_, slot)| slot.state != LockState::Unlocked && slot.log_position <= cutoff)
+            .map(|(account, slot)| match slot.state {
                 LockState::Abstaining => {
-                    (account, self.locate_proof(account).into_iter().flatten().collect())
+                    (*account, slot.locate_proof().into_iter().flatten().collect())
                 }
-                _ => (account, self.locate_lock(account).into_iter().collect()),
-            });
-        (locks.collect(), accounts.get(limit).copied())
+                _ => (*account, slot.locate_lock().into_iter().collect()),
+            })
+            .take(limit)
+            .collect();
+        let end = archived.next().map(|(account, _)| *account);
+        let recent = self.locks.recent.iter().map(|(_, lock)| lock).filter(|lock| {
+            lock.log_position <= cutoff
+                && lock.account >= start
+                && end.is_none_or(|end| lock.account < end)
+        });
+        locks.extend(
+            recent.map(|lock| (lock.account, vec![TransferLocation::Memory(lock.clone())])),
+        );
+        locks.sort_by_key(|(account, _)| *account);
+        let next = locks.get(limit).map(|(account, _)| *account).or(end);
+        locks.truncate(limit);
+        (locks, next)
     }
 
     /// Summarizes the accounts of one page from `start`, and lists those in `bucket`.

@@ -220,9 +220,8 @@ impl Ledger {
         account.address = row.address.map_or(account.address, |address| address.0);
         account.set_state(&row.state);
         account.set_last_record(row.last_record);
-        if row.archived_slot.is_some() {
-            account.set_flag(Flag::HasArchivedSlot);
-            self.locks.set_archived(row.index, row.archived_slot);
+        if let Some(slot) = row.archived_slot {
+            self.set_archived_slot(row.index, slot);
         }
     }
 }

@@ -92,7 +92,7 @@ impl Ledger {
             let sender = screening.refusals[index].map_or_else(|| self.check_debit(resolved), Err);
             let reason = match sender.map(|sender| (sender, self.get_lock_state(sender))) {
                 Ok((sender, LockState::Unlocked)) => {
-                    self.insert_lock(sender, proposal, index, now);
+                    self.insert_lock(sender, proposal, index, now, self.log_position + 1);
                     compact::push_transfer(resolved, &mut compact_transfers);
                     signatures.push(signed.signature);
                     continue;

@@ -19,6 +19,11 @@ use crate::Settings;
 /// Beyond this many workers, the state machine's thread is the limit.
 const MAX_DEFAULT_WORKERS: usize = 8;
 
+/// Returns the default of `worker_threads` for a validator that has `core_count` cores to itself.
+pub fn choose_worker_count(core_count: usize) -> usize {
+    if core_count < 2 { 0 } else { core_count.min(MAX_DEFAULT_WORKERS) }
+}
+
 /// An Ed25519 public key, in hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublicKey(
@@ -51,8 +56,9 @@ pub struct Config {
     /// The TLS identities of the gateways that share the reserved capacity.
     #[serde(default)]
     pub gateway_keys: Vec<PublicKey>,
-    /// Threads that verify the batches of listed gateways. The default is the number of cores.
-    pub worker_threads: Option<NonZero<usize>>,
+    /// Threads that verify the batches of listed gateways. With 0, the thread of the connections
+    /// does that, and runs the state machine too. The default is the number of cores, or 0 for one.
+    pub worker_threads: Option<usize>,
     /// The log size between two snapshots. The default grows with the number of accounts.
     pub snapshot_interval_bytes: Option<NonZero<u64>>,
     /// The validator stops voting and applying while a disk has less free space than this.
@@ -90,8 +96,8 @@ impl Config {
 
     pub(crate) fn build_settings(&self, network: &Network, key: SigningKey) -> Settings {
         let mut settings = Settings::new(network, key);
-        let core_count = available_parallelism().map_or(1, NonZero::get).min(MAX_DEFAULT_WORKERS);
-        settings.worker_count = self.worker_threads.map_or(core_count, NonZero::get);
+        let core_count = available_parallelism().map_or(1, NonZero::get);
+        settings.worker_count = self.worker_threads.unwrap_or(choose_worker_count(core_count));
         settings.min_free_bytes = self.min_free_bytes.unwrap_or(settings.min_free_bytes);
         let interval =
             self.snapshot_interval_bytes.map_or(settings.snapshot_interval_bytes, NonZero::get);

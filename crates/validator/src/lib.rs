@@ -13,7 +13,7 @@ mod server;
 mod store;
 
 pub use admin::{check_config, create_backup, initialize, restore_backup};
-pub use config::{Config, PublicKey};
+pub use config::{Config, PublicKey, choose_worker_count};
 pub use inline::InlineValidator;
 pub use machine::{
     Class, Client, Commit, Completion, ConnectionId, Effect, Event, Job, Output, Reply, Role,

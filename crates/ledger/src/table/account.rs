@@ -11,6 +11,8 @@ pub enum Flag {
     IsSaved = 2,
     /// The next slot may have been applied here before a disk loss.
     MayBeStale = 4,
+    /// The archived slot has an equivocation proof.
+    HasProof = 8,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]

@@ -100,7 +100,7 @@ fn conflicting_reports_make_the_validator_abstain() {
         create_proposal(&ledger, &[transfers[0].clone(), transfers[1].clone(), unfunded.clone()]);
     assert_eq!(ledger.adopt_locks(&reported, Duration::ZERO), [unfunded]);
     assert_eq!(vote_on(&mut ledger, &transfers), [Some(Conflict); 2]);
-    let (locks, _) = ledger.list_locks(quorumpay_ledger::AccountIndex(0), 10);
+    let (locks, _) = ledger.list_locks(quorumpay_ledger::AccountIndex(0), 10, u64::MAX);
     assert_eq!(locks.iter().map(|(_, transfers)| transfers.len()).collect::<Vec<_>>(), [2]);
 }
 

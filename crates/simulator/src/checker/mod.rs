@@ -288,7 +288,7 @@ impl Checker {
             );
         }
         // A report lists two transfers for a slot on which the validator abstains.
-        let (accounts, _) = ledger.list_locks(AccountIndex(0), ACCOUNT_COUNT);
+        let (accounts, _) = ledger.list_locks(AccountIndex(0), ACCOUNT_COUNT, u64::MAX);
         let abstentions = accounts.iter().filter(|(_, transfers)| transfers.len() > 1);
         self.coverage.add(Counter::Abstentions, abstentions.count() as u64);
         self.coverage.increment(Counter::RecoveriesCompleted);

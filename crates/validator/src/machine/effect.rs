@@ -7,7 +7,9 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::Uncommitted;
 
-use super::{Class, Client, ConnectionId, scheduler::Task, voting::VerifiedBatch};
+use super::{
+    Class, Client, ConnectionId, admission::Ticket, scheduler::Task, voting::VerifiedBatch,
+};
 
 pub enum Event {
     /// A decoded request, and the length of its frame.
@@ -81,4 +83,14 @@ pub(super) enum JobResult {
     /// The ids in the validator's own archive.
     RecordIds(Vec<RecordId>),
     Resume(Task),
+    /// Responses that leave at once. The job has read only the archives, or has followed the commit
+    /// of everything else that they depend on.
+    Durable(Vec<(Ticket, Response)>),
+}
+
+impl JobResult {
+    /// Returns [`Self::Durable`] for one request.
+    pub fn answer_request(ticket: Ticket, response: Response) -> Self {
+        Self::Durable(vec![(ticket, response)])
+    }
 }

@@ -43,22 +43,21 @@ impl Validator {
         &self,
         ticket: Ticket,
         read: impl FnOnce(&Archives) -> anyhow::Result<T> + Send + 'static,
-        resume: impl FnOnce(Ticket, T) -> Task + Send + 'static,
+        resume: impl FnOnce(Ticket, T) -> JobResult + Send + 'static,
     ) -> Job {
         let archives = self.archives.clone();
-        Job::new(ticket.class, move || {
-            JobResult::Resume(match read(&archives) {
-                Ok(value) => resume(ticket, value),
-                Err(error) => Task::Respond(ticket, report_unreadable(error)),
-            })
+        Job::new(ticket.class, move || match read(&archives) {
+            Ok(value) => resume(ticket, value),
+            Err(error) => JobResult::answer_request(ticket, report_unreadable(error)),
         })
     }
 
     pub(super) fn list_records(&mut self, ticket: Ticket, start: u64, limit: u16) {
         let limit = usize::from(limit).min(MAX_LIST_LENGTH);
-        let read = move |archives: &Archives| Ok(read_record_ids(&archives.records, start, limit)?);
-        let resume = |ticket, ids| Task::Respond(ticket, Response::RecordIds(ids));
-        self.outbox.push_job(self.create_read_job(ticket, read, resume));
+        let read = move |archives: &Archives| {
+            Ok(Response::RecordIds(read_record_ids(&archives.records, start, limit)?))
+        };
+        self.outbox.push_job(self.create_read_job(ticket, read, JobResult::answer_request));
     }
 
     pub(super) fn fetch_records(&mut self, ticket: Ticket, positions: Vec<u64>) {
@@ -75,7 +74,8 @@ impl Validator {
             Ok(payloads.into_iter())
         };
         let resume = |ticket, payloads| {
-            Task::ExpandRecords(ExpandTask { ticket, payloads, records: Vec::new(), byte_count: 0 })
+            let task = ExpandTask { ticket, payloads, records: Vec::new(), byte_count: 0 };
+            JobResult::Resume(Task::ExpandRecords(task))
         };
         self.outbox.push_job(self.create_read_job(ticket, read, resume));
     }
@@ -83,8 +83,8 @@ impl Validator {
     pub(super) fn expand_next_record(&mut self, mut task: ExpandTask) {
         let payload = task.payloads.next().filter(|_| task.byte_count < TARGET_LIST_BYTES);
         match payload.map(|payload| self.ledger.expand_record(&payload)) {
-            None => self.respond(task.ticket, Response::Records(task.records)),
-            Some(Err(error)) => self.respond(task.ticket, report_unreadable(error)),
+            None => self.respond_now(task.ticket, Response::Records(task.records)),
+            Some(Err(error)) => self.respond_now(task.ticket, report_unreadable(error)),
             Some(Ok(record)) => {
                 let record = record.encode();
                 task.byte_count += record.0.len();
@@ -99,14 +99,16 @@ impl Validator {
             return self.respond(ticket, Response::Certificate(None));
         };
         let read = move |archives: &Archives| read_payload(&archives.records, position);
-        let resume = move |ticket, payload| Task::ExtractCertificate(ticket, slot, payload);
+        let resume = move |ticket, payload| {
+            JobResult::Resume(Task::ExtractCertificate(ticket, slot, payload))
+        };
         self.outbox.push_job_after_commit(self.create_read_job(ticket, read, resume));
     }
 
     pub(super) fn extract_certificate(&mut self, ticket: Ticket, slot: &Slot, payload: &[u8]) {
         let record = match self.ledger.expand_record(payload) {
             Ok(record) => record,
-            Err(error) => return self.respond(ticket, report_unreadable(error)),
+            Err(error) => return self.respond_now(ticket, report_unreadable(error)),
         };
         let (network_id, slot) = (*self.network.get_id(), *slot);
         // The Merkle path needs the id of every transfer in the record.
@@ -115,10 +117,7 @@ impl Validator {
                 record.transfers.iter().position(|transfer| *transfer.get_slot() == slot);
             let hashed = record.compute_hashes(&network_id).ok();
             let certificate = position.and_then(|position| hashed?.extract_certificate(position));
-            JobResult::Resume(Task::Respond(
-                ticket,
-                Response::Certificate(certificate.map(Box::new)),
-            ))
+            JobResult::answer_request(ticket, Response::Certificate(certificate.map(Box::new)))
         }));
     }
 }

@@ -15,13 +15,14 @@ mod recovery;
 mod reports;
 mod scheduler;
 mod settings;
+mod signer;
 mod voting;
 
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
-    Network, Signed, Statement, ValidatorIndex,
+    Network, ValidatorIndex,
     message::{Envelope, Rejection, Request, Response, Status},
     recovery::{Phase, RecoveryInput},
 };
@@ -35,6 +36,7 @@ use self::{
     outbox::Outbox,
     recovery::Recovery,
     scheduler::{Scheduler, Task},
+    signer::Signer,
     voting::VotePipeline,
 };
 pub use self::{
@@ -56,6 +58,7 @@ pub(crate) struct Archives {
 pub struct Validator {
     network: Arc<Network>,
     index: ValidatorIndex,
+    signer: Arc<Signer>,
     settings: Settings,
     ledger: Ledger,
     archives: Archives,
@@ -81,8 +84,10 @@ impl Validator {
         log_bytes: u64,
         rng: ChaCha20Rng,
     ) -> Self {
+        let network = ledger.get_network().clone();
         let mut validator = Self {
-            network: ledger.get_network().clone(),
+            signer: Arc::new(Signer { network: network.clone(), index, key: settings.key.clone() }),
+            network,
             index,
             settings,
             ledger,
@@ -115,6 +120,9 @@ impl Validator {
                 }
                 JobResult::RecordIds(ids) => self.load_settled_records(ids),
                 JobResult::Resume(task) => self.scheduler.push_back(class, task),
+                JobResult::Durable(responses) => {
+                    responses.into_iter().for_each(|(ticket, body)| self.respond_now(ticket, body));
+                }
             },
             Event::Committed => self.outbox.finish_commit(),
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
@@ -123,7 +131,9 @@ impl Validator {
 
     fn admit_request(&mut self, client: Client, request: Envelope<Request>, frame_bytes: usize) {
         match self.admission.admit(self.now, client, &request, frame_bytes) {
-            Err(rejection) => self.outbox.push_rejection(client.connection, request.id, rejection),
+            Err(rejection) => {
+                self.outbox.push_reply(client.connection, request.id, Response::Rejected(rejection))
+            }
             Ok(ticket) => match request.body {
                 Request::Apply(records) => self.start_records(ticket, records),
                 body => self.scheduler.push_back(ticket.class, Task::Request(ticket, body)),
@@ -147,7 +157,6 @@ impl Validator {
         let Some(task) = self.scheduler.pop_ready() else { return false };
         match task {
             Task::Request(ticket, request) => self.serve_request(ticket, request),
-            Task::Respond(ticket, response) => self.respond(ticket, response),
             Task::Apply(task) => self.apply_next_record(task),
             Task::ExpandRecords(task) => self.expand_next_record(task),
             Task::ExtractCertificate(ticket, slot, payload) => {
@@ -155,7 +164,6 @@ impl Validator {
             }
             Task::FilterLocks(ticket, start, slots) => self.filter_locks(ticket, start, slots),
             Task::StoreProofs(ticket, proofs) => self.store_proofs(ticket, proofs),
-            Task::SignReport(ticket, challenge, page) => self.sign_report(ticket, &challenge, page),
             Task::AdoptPage(ticket, page) => self.adopt_page(ticket, page),
         }
         true
@@ -267,9 +275,5 @@ impl Validator {
     /// Returns whether every admitted request has been answered.
     pub fn is_idle(&self) -> bool {
         self.admission.is_empty() && self.outbox.is_empty()
-    }
-
-    fn sign_statement<T: Statement>(&self, context: &T::Context, body: T) -> Signed<T> {
-        Signed::sign(self.network.get_committee(), self.index, &self.settings.key, context, body)
     }
 }

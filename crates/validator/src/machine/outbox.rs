@@ -1,8 +1,8 @@
 //! Group commit: collects replies, and decides when they and the ledger's changes go to the log.
 //!
-//! One commit is in flight at a time. A listed gateway's vote starts the next at once. Everything
-//! else rides along with such a commit if one comes soon, because a sync of its own would delay
-//! the next vote.
+//! One commit is in flight at a time. A listed gateway's vote starts the next as soon as no other
+//! batch is queued. Everything else rides along with such a commit if one comes soon, because a sync
+//! of its own would delay the next vote.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -16,6 +16,8 @@ use super::{
 
 /// The longest time from one sync to the next while anything waits.
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a vote waits to share its commit with batches that have arrived: about one commit.
+const MAX_VOTE_DELAY: Duration = Duration::from_millis(1);
 /// No new work starts while this much waits for a slow disk, so the admission budgets fill up.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
 
@@ -24,7 +26,8 @@ pub(super) struct Outbox {
     withheld: Uncommitted<Vec<Output>>,
     /// The admission cost of the withheld replies.
     withheld_cost: usize,
-    is_urgent: bool,
+    /// When the oldest withheld vote for a listed gateway was signed.
+    first_vote_time: Option<Duration>,
     is_commit_running: bool,
     last_sync: Option<Duration>,
     /// Log bytes since the start of the last snapshot.
@@ -38,7 +41,7 @@ impl Outbox {
             immediate: VecDeque::new(),
             withheld: Uncommitted::new(Vec::new()),
             withheld_cost: 0,
-            is_urgent: false,
+            first_vote_time: None,
             is_commit_running: false,
             last_sync: None,
             log_bytes,
@@ -46,8 +49,9 @@ impl Outbox {
         }
     }
 
-    pub fn push_rejection(&mut self, connection: ConnectionId, id: u64, rejection: Rejection) {
-        let response = Envelope { id, body: Response::Rejected(rejection) };
+    /// Queues a reply that depends on no uncommitted state.
+    pub fn push_reply(&mut self, connection: ConnectionId, id: u64, body: Response) {
+        let response = Envelope { id, body };
         self.immediate.push_back(Output::Reply(Reply { connection, response }));
     }
 
@@ -77,18 +81,24 @@ impl Validator {
         if let Response::Applied(results) = &body {
             self.lag.record_results(self.now, ticket.class, results);
         }
-        self.outbox.is_urgent |=
-            ticket.class == Class::Gateway && matches!(body, Response::Vote(_));
+        if ticket.class == Class::Gateway && matches!(body, Response::Vote(_)) {
+            self.outbox.first_vote_time.get_or_insert(self.now);
+        }
         let response = Envelope { id: ticket.request_id, body };
         self.outbox.withheld.push(Output::Reply(Reply { connection: ticket.connection, response }));
     }
 
-    pub(super) fn reject(&mut self, ticket: Ticket, rejection: Rejection) {
+    /// Answers a request with a response that depends on no uncommitted state.
+    pub(super) fn respond_now(&mut self, ticket: Ticket, body: Response) {
         self.admission.release(&ticket);
+        self.outbox.push_reply(ticket.connection, ticket.request_id, body);
+    }
+
+    pub(super) fn reject(&mut self, ticket: Ticket, rejection: Rejection) {
         if rejection == Rejection::InvalidSignature {
             self.admission.penalize(self.now, ticket.connection);
         }
-        self.outbox.push_rejection(ticket.connection, ticket.request_id, rejection);
+        self.respond_now(ticket, Response::Rejected(rejection));
     }
 
     pub(super) fn is_backlogged(&self) -> bool {
@@ -105,9 +115,10 @@ impl Validator {
         if outbox.is_commit_running || (outbox.withheld.is_empty() && changes.is_empty()) {
             return None;
         }
-        let can_wait = !outbox.is_urgent
-            && !changes.log.is_empty()
-            && self.get_backlog_bytes() < MAX_BACKLOG_BYTES;
+        if let Some(time) = outbox.first_vote_time {
+            return Some(if self.has_gateway_work() { time + MAX_VOTE_DELAY } else { time });
+        }
+        let can_wait = !changes.log.is_empty() && self.get_backlog_bytes() < MAX_BACKLOG_BYTES;
         let last_sync = outbox.last_sync.filter(|_| can_wait);
         Some(last_sync.map_or(Duration::ZERO, |time| time + MAX_COMMIT_INTERVAL))
     }
@@ -119,7 +130,7 @@ impl Validator {
         }
         self.get_commit_time().filter(|time| *time <= now)?;
         let (outbox, changes) = (&mut self.outbox, self.ledger.take_changes());
-        (outbox.is_commit_running, outbox.is_urgent, outbox.withheld_cost) = (true, false, 0);
+        (outbox.is_commit_running, outbox.first_vote_time, outbox.withheld_cost) = (true, None, 0);
         if !changes.log.is_empty() {
             outbox.last_sync = Some(now);
             outbox.log_bytes += changes.log.len() as u64;

@@ -56,7 +56,10 @@ impl Validator {
             return self.reject(ticket, Rejection::NotActive);
         };
         let reply = ReadReply { accounts };
-        self.respond(ticket, Response::Read(self.sign_statement(&request.compute_hash(), reply)));
+        self.respond(
+            ticket,
+            Response::Read(self.signer.sign_statement(&request.compute_hash(), reply)),
+        );
     }
 
     pub(super) fn query_slots(&mut self, ticket: Ticket, slots: &[Slot]) {
@@ -71,10 +74,10 @@ impl Validator {
                     break;
                 }
             }
-            Ok(statuses)
+            Ok(Response::Slots(statuses))
         };
-        let resume = |ticket, statuses| Task::Respond(ticket, Response::Slots(statuses));
-        self.outbox.push_job_after_commit(self.create_read_job(ticket, read, resume));
+        let job = self.create_read_job(ticket, read, JobResult::answer_request);
+        self.outbox.push_job_after_commit(job);
     }
 
     pub(super) fn list_locks(&mut self, ticket: Ticket, cursor: u64) {
@@ -91,7 +94,8 @@ impl Validator {
             })?;
             Ok(slots)
         };
-        let resume = move |ticket, slots| Task::FilterLocks(ticket, cursor, slots);
+        let resume =
+            move |ticket, slots| JobResult::Resume(Task::FilterLocks(ticket, cursor, slots));
         self.outbox.push_job(self.create_read_job(ticket, read, resume));
     }
 

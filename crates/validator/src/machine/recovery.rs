@@ -24,7 +24,12 @@ use quorumpay_protocol::{
 };
 use rand::Rng;
 
-use super::{Class, Job, Validator, admission::Ticket, effect::JobResult, reports::Report};
+use super::{
+    Class, Job, Validator,
+    admission::Ticket,
+    effect::JobResult,
+    reports::{Cutoff, Report},
+};
 
 /// Each announcement costs every validator a log entry, so one signer gets one per interval.
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,6 +62,8 @@ pub(super) struct Recovery {
     pub stage: Stage,
     pub settled: Option<SettledRecords>,
     last_announcements: BTreeMap<ValidatorIndex, Duration>,
+    /// The latest report that this validator has started for each other one.
+    pub cutoffs: BTreeMap<ValidatorIndex, Cutoff>,
 }
 
 impl Recovery {
@@ -80,6 +87,8 @@ impl Validator {
     pub(super) fn start_attempt(&mut self) {
         let challenge = Challenge { subject: self.index, nonce: self.rng.random() };
         self.recovery.stage = Stage::Attesting { challenge, attesters: BTreeSet::new() };
+        // The locks that this attempt adopts replace votes from before any cutoff.
+        self.recovery.cutoffs.clear();
         if self.ledger.get_roster().is_recovering() && self.recovery.settled.is_none() {
             self.recovery.settled = Some(SettledRecords::default());
             let archive = self.archives.records.clone();
@@ -164,7 +173,7 @@ impl Validator {
             latest_vote: roster.get_latest_vote(challenge.subject).cloned(),
             latest_announcement: roster.get_announcement(challenge.subject).cloned(),
         };
-        let signed = self.sign_statement(challenge, attestation);
+        let signed = self.signer.sign_statement(challenge, attestation);
         self.respond(ticket, Response::Attestation(Box::new(signed)));
     }
 
@@ -226,7 +235,7 @@ impl Validator {
             );
         };
         tracing::info!(incarnation = incarnation.0, "announcing a new incarnation");
-        self.ledger.record_announcement(self.sign_statement(&(), incarnation));
+        self.ledger.record_announcement(self.signer.sign_statement(&(), incarnation));
         let reporters = self.iter_others().map(|reporter| (reporter, Report::default()));
         self.recovery.stage = Stage::Reporting { challenge, reports: reporters.collect() };
     }

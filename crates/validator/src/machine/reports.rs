@@ -21,6 +21,17 @@ use super::{
     scheduler::Task,
 };
 
+/// The moment whose locks all pages of one report list. A later lock was voted for with the subject's
+/// new incarnation in view, so no forgotten vote can join that vote. Without the cutoff, senders that
+/// lock slots faster than the pages advance would keep a recovery from ending.
+#[derive(Clone, Copy)]
+pub(super) struct Cutoff {
+    challenge: Challenge,
+    /// The subject's incarnation in the reporter's view.
+    incarnation: Incarnation,
+    log_position: u64,
+}
+
 /// The progress of one reporter's report.
 pub(super) struct Report {
     incarnation: Option<Incarnation>,
@@ -91,7 +102,8 @@ impl Validator {
         if self.ledger.get_roster().get_incarnation(challenge.subject) < announced {
             return self.reject(ticket, Rejection::Overloaded);
         }
-        let (accounts, next) = self.ledger.list_locks(AccountIndex(start), MAX_LIST_LENGTH);
+        let cutoff = self.choose_cutoff(challenge);
+        let (accounts, next) = self.ledger.list_locks(AccountIndex(start), MAX_LIST_LENGTH, cutoff);
         let mut page = ReportPage {
             start,
             next: next.map(|account| account.0),
@@ -99,6 +111,7 @@ impl Validator {
             locks: Vec::new(),
             archive: self.ledger.get_archive_cursor(),
         };
+        let signer = self.signer.clone();
         let read = move |archives: &Archives| {
             let mut byte_count = 0;
             for (account, locations) in accounts {
@@ -113,17 +126,22 @@ impl Validator {
                     page.locks.push(transfer);
                 }
             }
-            Ok(page)
+            Ok(Response::Report(signer.sign_statement(&challenge, page)))
         };
-        let resume = move |ticket, page| Task::SignReport(ticket, challenge, page);
-        self.outbox.push_job_after_commit(self.create_read_job(ticket, read, resume));
+        let job = self.create_read_job(ticket, read, JobResult::answer_request);
+        self.outbox.push_job_after_commit(job);
     }
 
-    pub(super) fn sign_report(&mut self, ticket: Ticket, challenge: &Challenge, page: ReportPage) {
-        match self.check_active() {
-            Ok(()) => self.respond(ticket, Response::Report(self.sign_statement(challenge, page))),
-            Err(rejection) => self.reject(ticket, rejection),
+    /// Returns the log position of the [`Cutoff`] for `challenge`. The validator is active. A later
+    /// cutoff is always safe, so one for each subject is enough.
+    fn choose_cutoff(&mut self, challenge: Challenge) -> u64 {
+        let incarnation = self.ledger.get_roster().get_incarnation(challenge.subject);
+        let new = Cutoff { challenge, incarnation, log_position: self.ledger.get_log_position() };
+        let cutoff = self.recovery.cutoffs.entry(challenge.subject).or_insert(new);
+        if (cutoff.challenge, cutoff.incarnation) != (challenge, incarnation) {
+            *cutoff = new;
         }
+        cutoff.log_position
     }
 
     pub(super) fn verify_page(&mut self, ticket: Ticket, page: Signed<ReportPage>) {

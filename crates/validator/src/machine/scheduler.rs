@@ -3,11 +3,7 @@
 
 use std::collections::VecDeque;
 
-use quorumpay_protocol::{
-    EquivocationProof, HashedRecord, Slot,
-    message::{Request, Response},
-    recovery::{Challenge, ReportPage},
-};
+use quorumpay_protocol::{EquivocationProof, HashedRecord, Slot, message::Request};
 
 use super::{
     Class, admission::Ticket, applying::ApplyTask, history::ExpandTask, reports::VerifiedPage,
@@ -19,7 +15,6 @@ const RECORD_STEP_COST: usize = 64 << 10;
 /// A new request, or the continuation of one after a job.
 pub(super) enum Task {
     Request(Ticket, Request),
-    Respond(Ticket, Response),
     Apply(ApplyTask),
     ExpandRecords(ExpandTask),
     /// The archive payload of the sender's last record.
@@ -27,7 +22,6 @@ pub(super) enum Task {
     /// The slots of consecutive entries of the lock archive, and the number of the first.
     FilterLocks(Ticket, u64, Vec<Slot>),
     StoreProofs(Ticket, Vec<EquivocationProof>),
-    SignReport(Ticket, Challenge, ReportPage),
     AdoptPage(Ticket, Option<VerifiedPage>),
 }
 
@@ -37,11 +31,9 @@ impl Task {
             Self::Apply(ApplyTask { ticket, .. })
             | Self::ExpandRecords(ExpandTask { ticket, .. }) => ticket.cost.min(RECORD_STEP_COST),
             Self::Request(ticket, _)
-            | Self::Respond(ticket, _)
             | Self::ExtractCertificate(ticket, ..)
             | Self::FilterLocks(ticket, ..)
             | Self::StoreProofs(ticket, _)
-            | Self::SignReport(ticket, ..)
             | Self::AdoptPage(ticket, _) => ticket.cost,
         }
     }

@@ -16,7 +16,8 @@ const DEFAULT_MIN_FREE_BYTES: u64 = 256 << 20;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub key: SigningKey,
-    /// The threads for [`Class::Gateway`], and for [`Class::Relay`]. The others get a fraction.
+    /// The threads for [`Class::Gateway`], and for [`Class::Relay`]. The others get a fraction, and
+    /// every class but the first at least one.
     pub worker_count: usize,
     pub snapshot_interval_bytes: u64,
     pub min_free_bytes: u64,
@@ -37,11 +38,12 @@ impl Settings {
         }
     }
 
-    /// Returns how many jobs of `class` run at once.
+    /// Returns how many threads run the jobs of `class`.
     pub fn get_worker_count(&self, class: Class) -> usize {
         match class {
-            Class::Gateway | Class::Relay => self.worker_count,
-            Class::Public | Class::Query => self.worker_count.div_ceil(4),
+            Class::Gateway => self.worker_count,
+            Class::Relay => self.worker_count.max(1),
+            Class::Public | Class::Query => self.worker_count.div_ceil(4).max(1),
         }
     }
 }

@@ -6,11 +6,12 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 use foldhash::HashMap;
 use quorumpay_ledger::{Proposal, Resolution, Screening};
 use quorumpay_protocol::{
-    Ballot, Batch, BatchCertificate, BatchId, BatchTree, CoordinateHint, MISSING_HINT, NetworkId,
-    message::{Rejection, Response, VoteReply},
+    Announcement, Ballot, Batch, BatchCertificate, BatchId, BatchTree, CoordinateHint,
+    MISSING_HINT, NetworkId,
+    message::{RefusalReason, Rejection, Response, VoteReply},
 };
 
-use super::{Class, Job, Validator, admission::Ticket, effect::JobResult};
+use super::{Class, Job, Validator, admission::Ticket, effect::JobResult, signer::Signer};
 
 /// Beyond this many signatures, a larger job gains little per signature and adds latency.
 const TARGET_JOB_TRANSFERS: usize = 2048;
@@ -36,6 +37,22 @@ pub(super) struct VerifiedBatch {
     screening: Screening,
     tree: BatchTree,
     is_valid: bool,
+}
+
+struct UnsignedVote {
+    ticket: Ticket,
+    batch_id: BatchId,
+    ballot: Ballot,
+    reasons: Vec<RefusalReason>,
+    announcements: Vec<Announcement>,
+}
+
+impl UnsignedVote {
+    fn sign(self, signer: &Signer) -> (Ticket, Response) {
+        let Self { ticket, batch_id, ballot, reasons, announcements } = self;
+        let vote = signer.sign_statement(&batch_id, ballot);
+        (ticket, Response::Vote(VoteReply { vote, reasons, announcements }))
+    }
 }
 
 pub(super) struct KeptBatch {
@@ -104,6 +121,12 @@ impl Validator {
         pipeline.staged.push(StagedBatch { ticket, batch, hints, screening });
     }
 
+    /// Returns whether requests of listed gateways wait for the state machine or for a worker.
+    pub(super) fn has_gateway_work(&self) -> bool {
+        self.scheduler.has_ready_task(Class::Gateway)
+            || !self.pipelines[Class::Gateway as usize].staged.is_empty()
+    }
+
     /// Returns when the staged batches of `class` go to a worker, if they wait for nothing else.
     pub(super) fn get_dispatch_time(&self, class: Class) -> Option<Duration> {
         let pipeline = &self.pipelines[class as usize];
@@ -111,7 +134,7 @@ impl Validator {
             return Some(Duration::ZERO);
         }
         let can_grow = self.scheduler.has_ready_task(class)
-            || pipeline.running_jobs.len() >= self.settings.get_worker_count(class);
+            || pipeline.running_jobs.len() >= self.settings.get_worker_count(class).max(1);
         (!pipeline.staged.is_empty() && !can_grow).then_some(pipeline.next_dispatch)
     }
 
@@ -134,7 +157,8 @@ impl Validator {
     }
 
     pub(super) fn finish_votes(&mut self, class: Class, serial: u64, batches: Vec<VerifiedBatch>) {
-        batches.into_iter().for_each(|batch| self.vote_on_batch(batch));
+        let votes = batches.into_iter().filter_map(|batch| self.vote_on_batch(batch)).collect();
+        self.send_votes(class, votes);
         let pipeline = &mut self.pipelines[class as usize];
         pipeline.running_jobs.remove(&serial);
         for (barrier, ticket, certificate) in mem::take(&mut pipeline.early_certificates) {
@@ -142,12 +166,13 @@ impl Validator {
         }
     }
 
-    fn vote_on_batch(&mut self, verified: VerifiedBatch) {
+    fn vote_on_batch(&mut self, verified: VerifiedBatch) -> Option<UnsignedVote> {
         let VerifiedBatch { ticket, proposal, screening, tree, is_valid } = verified;
         let validity = is_valid.then_some(()).ok_or(Rejection::InvalidSignature);
         // The phase may have changed while the job ran.
         if let Err(rejection) = validity.and(self.check_active()).and(self.check_writable()) {
-            return self.reject(ticket, rejection);
+            self.reject(ticket, rejection);
+            return None;
         }
         let (refused, reasons) = self.ledger.lock_batch(&proposal, &screening, self.now);
         let roster = self.ledger.get_roster();
@@ -157,12 +182,27 @@ impl Validator {
             log_position: self.ledger.get_log_position(),
             view: roster.get_view(),
         };
-        let vote = self.sign_statement(&tree.get_batch_id(), ballot);
-        let reply = VoteReply { vote, reasons, announcements: roster.get_announcements() };
+        let (batch_id, announcements) = (tree.get_batch_id(), roster.get_announcements());
         let (resolution, expires_at) = (screening.resolution, self.now + KEPT_DURATION);
         let kept = KeptBatch { proposal, resolution, tree, cost: ticket.cost, expires_at };
         self.pipelines[ticket.class as usize].keep_batch(kept);
-        self.respond(ticket, Response::Vote(reply));
+        Some(UnsignedVote { ticket, batch_id, ballot, reasons, announcements })
+    }
+
+    /// A signature is the largest cost of a batch of one, so only those for listed gateways are made
+    /// here. A worker of `class` makes the others, once their locks are durable.
+    fn send_votes(&mut self, class: Class, votes: Vec<UnsignedVote>) {
+        if class == Class::Gateway {
+            for vote in votes {
+                let (ticket, response) = vote.sign(&self.signer);
+                self.respond(ticket, response);
+            }
+        } else if !votes.is_empty() {
+            let signer = self.signer.clone();
+            self.outbox.push_job_after_commit(Job::new(class, move || {
+                JobResult::Durable(votes.into_iter().map(|vote| vote.sign(&signer)).collect())
+            }));
+        }
     }
 
     pub(super) fn apply_certificate(&mut self, ticket: Ticket, certificate: BatchCertificate) {

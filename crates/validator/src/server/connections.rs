@@ -3,19 +3,18 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use flume::Sender;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use quorumpay_protocol::{
     SigningKey, codec,
     limits::MAX_FRAME_BYTES,
-    message::{Envelope, Rejection, Request, Response, VALIDATOR_PROTOCOL},
+    message::{Envelope, Request, VALIDATOR_PROTOCOL},
 };
 use quorumpay_transport::{
     AcceptedConnection, ConnectionOptions, FrameReceiver, FrameSender, Listener, ListenerOptions,
 };
 
-use super::{monitoring, threads::Input};
+use super::{monitoring, state::Input, threads::Inbox};
 use crate::{Client, Config, ConnectionId, Event, PublicKey, Reply, Role};
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
@@ -32,7 +31,7 @@ impl Connections {
         self: &Arc<Self>,
         config: &Config,
         key: &SigningKey,
-        inbox: &Sender<Input>,
+        inbox: &Inbox,
     ) -> Result<()> {
         let mut options =
             ListenerOptions::new(ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES));
@@ -72,21 +71,15 @@ impl Connections {
         &self,
         client: Client,
         mut receiver: FrameReceiver,
-        inbox: &Sender<Input>,
+        inbox: &Inbox,
     ) -> Result<std::convert::Infallible> {
         let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
         loop {
             let frame = receiver.receive().await?;
             received_bytes.increment(frame.len() as u64);
             let request: Envelope<Request> = codec::decode(&frame)?;
-            let id = request.id;
             let event = Event::Request { client, request, frame_bytes: frame.len() };
-            if inbox.try_send(Input::Event(event)).is_err() {
-                let response = Envelope { id, body: Response::Rejected(Rejection::Overloaded) };
-                self.send_reply(&Reply { connection: client.connection, response });
-            }
-            // Frames that are already buffered would otherwise keep other connections waiting.
-            tokio::task::consume_budget().await;
+            inbox.send(Input::Event(event)).await.ok().context("the validator has stopped")?;
         }
     }
 

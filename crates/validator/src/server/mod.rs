@@ -1,14 +1,18 @@
-//! The validator process: the state machine, the store and maintenance on a thread each, a pool of
-//! workers for each class, and one thread for all connections.
+//! The validator process: the connections, the state machine, the store and maintenance on a thread
+//! each, and a pool of workers for each class.
 //!
 //! ```text
 //! connections --requests--> state --jobs--> workers --completions--> state
 //!                           state --commit--> store --replies--> connections
 //!                           state --snapshot chunks--> maintenance
 //! ```
+//!
+//! A validator with less than two cores has no workers for the listed gateways. One thread then
+//! receives, verifies, locks and signs their batches, which saves four wake-ups and stays in cache.
 
 mod connections;
 mod monitoring;
+mod state;
 mod threads;
 
 use std::{fs::File, sync::Arc, time::Instant};
@@ -18,14 +22,16 @@ use quorumpay_service::{
     AdminServer, Readiness, init_logging, raise_open_file_limit, wait_for_shutdown,
 };
 
-use self::{connections::Connections, threads::Threads};
+use tokio::runtime::Builder;
+
+use self::{connections::Connections, state::Input, threads::Threads};
 use crate::{Config, Store, admin::LockedDisks};
 
 /// Runs the validator until SIGINT or SIGTERM.
 pub fn run(config: &Config) -> Result<()> {
     init_logging(&config.log)?;
     raise_open_file_limit()?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let (network, key) = config.load_identity()?;
     let settings = config.build_settings(&network, key);
     let locked = LockedDisks::open(config)?;
@@ -55,13 +61,21 @@ pub fn run(config: &Config) -> Result<()> {
     tracing::info!(?status, duration = ?started_at.elapsed(), "loaded the state");
 
     let connections = Arc::new(Connections::default());
-    let threads = Threads::start(opened, &settings, connections.clone(), readiness)?;
-    runtime.block_on(async {
+    let (threads, state) = Threads::start(opened, &settings, connections.clone(), readiness)?;
+    let build_state_runtime =
+        || Builder::new_multi_thread().worker_threads(1).thread_name("state").enable_time().build();
+    let state_runtime = (settings.worker_count > 0).then(build_state_runtime).transpose()?;
+    let state = state_runtime.as_ref().unwrap_or(&runtime).spawn(state.run());
+    let serve = async {
         tokio::select! {
             result = connections.serve(config, &settings.key, threads.get_inbox()) => result?,
             () = wait_for_shutdown() => {}
         }
         // The connections stay open for the replies to admitted requests.
-        Ok(tokio::task::spawn_blocking(|| threads.stop()).await?)
-    })
+        threads.get_inbox().send(Input::Stop).await.ok();
+        anyhow::Ok(())
+    };
+    let run_state = async { state.await.context("the state machine failed") };
+    runtime.block_on(async { tokio::try_join!(serve, run_state) })?;
+    Ok(runtime.block_on(runtime.spawn_blocking(|| threads.join()))?)
 }

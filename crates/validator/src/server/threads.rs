@@ -9,21 +9,20 @@ use std::{
 
 use anyhow::Result;
 use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
-use quorumpay_service::{Clock, Readiness};
+use quorumpay_service::Readiness;
+use tokio::sync::mpsc;
 
-use super::{connections::Connections, monitoring};
+use super::{
+    connections::Connections,
+    state::{Input, StateTask},
+};
 use crate::{
-    Class, Commit, Effect, Event, Job, Maintenance, Opened, Output, Settings, SnapshotRequest,
-    Store, Validator,
+    Class, Commit, Event, Job, Maintenance, Opened, Output, Settings, SnapshotRequest, Store,
 };
 
-/// Requests beyond this are refused. The state machine empties its inbox between any two steps.
+/// Connections wait while this many inputs are queued. The state machine takes them between any two
+/// steps, and refuses the requests that exceed its budgets.
 const INBOX_CAPACITY: usize = 4096;
-/// Inputs taken between two steps, so that a flood of requests cannot stop the work on them.
-const MAX_INPUTS_PER_STEP: usize = 256;
-const STATUS_INTERVAL: Duration = Duration::from_millis(250);
-/// How long admitted requests may take to finish at shutdown.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time between two checks of free space and of archive write-back.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause between two steps of a snapshot or of preparing a segment.
@@ -34,66 +33,66 @@ const SNAPSHOT_BYTES_PER_SECOND: f64 = 32e6;
 /// faster than the rate above, so without this bound each chunk would be larger than the last.
 const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_millis(12);
 
-#[expect(clippy::large_enum_variant, reason = "nearly every input is an event")]
-pub enum Input {
-    Event(Event),
-    /// Asks for the next chunk of the snapshot in progress.
-    ContinueSnapshot,
-    Stop,
-}
+pub type Inbox = mpsc::Sender<Input>;
 
 /// Delivers outputs. The admission budgets bound the job queues.
 #[derive(Clone)]
-struct Router {
+pub struct Router {
     connections: Arc<Connections>,
-    pools: Vec<Sender<Job>>,
+    /// By class. The jobs of a class without workers run on the state machine's thread.
+    pools: Vec<Option<Sender<Job>>>,
 }
 
 impl Router {
-    fn route_output(&self, output: Output) {
+    pub fn has_workers(&self, class: Class) -> bool {
+        self.pools[class as usize].is_some()
+    }
+
+    pub fn route_output(&self, output: Output) {
         match output {
             Output::Reply(reply) => self.connections.send_reply(&reply),
-            Output::Job(job) => drop(self.pools[job.get_class() as usize].send(job)),
+            Output::Job(job) => {
+                let pool = self.pools[job.get_class() as usize].as_ref();
+                pool.expect("no commit holds a job of a class without workers").send(job).ok();
+            }
         }
     }
 }
 
 pub struct Threads {
-    inbox: Sender<Input>,
+    inbox: Inbox,
     handles: Vec<JoinHandle<()>>,
 }
 
 impl Threads {
+    /// Starts every thread but the state machine's, and returns its task. The threads end with it.
     pub fn start(
         Opened { validator, store, maintenance }: Opened,
         settings: &Settings,
         connections: Arc<Connections>,
         readiness: Readiness,
-    ) -> Result<Self> {
-        let (inbox, inputs) = bounded(INBOX_CAPACITY);
+    ) -> Result<(Self, StateTask)> {
+        let (inbox, inputs) = mpsc::channel(INBOX_CAPACITY);
         let mut threads = Self { inbox, handles: Vec::new() };
         let mut router = Router { connections, pools: Vec::new() };
         for class in Class::ALL {
-            let (pool, jobs) = unbounded();
-            router.pools.push(pool);
-            for _ in 0..settings.get_worker_count(class) {
+            let ((pool, jobs), worker_count) = (unbounded(), settings.get_worker_count(class));
+            router.pools.push((worker_count > 0).then_some(pool));
+            for _ in 0..worker_count {
                 let (name, jobs) = (format!("{class:?}-worker").to_lowercase(), jobs.clone());
                 threads.spawn(&name, move |inbox| run_worker(class, &jobs, inbox))?;
             }
         }
-        let ((commit_sender, commits), (snapshot_sender, snapshots)) = (bounded(1), bounded(1));
-        let (chunk_sender, chunks) = bounded(1);
+        let ((commits, commit_receiver), (snapshot_sender, snapshots)) = (bounded(1), bounded(1));
+        let (chunks, chunk_receiver) = bounded(1);
         let store_router = router.clone();
         threads.spawn("maintenance", move |inbox| {
-            run_maintenance(maintenance, &snapshots, &chunks, inbox)
+            run_maintenance(maintenance, &snapshots, &chunk_receiver, inbox)
         })?;
         threads.spawn("store", move |inbox| {
-            run_store(store, &commits, &store_router, &snapshot_sender, inbox)
+            run_store(store, &commit_receiver, &store_router, &snapshot_sender, inbox)
         })?;
-        threads.spawn("state", move |_| {
-            run_state(validator, &inputs, &commit_sender, &chunk_sender, &router, &readiness)
-        })?;
-        Ok(threads)
+        Ok((threads, StateTask { validator, inputs, commits, chunks, router, readiness }))
     }
 
     /// Starts a thread whose error or panic ends the process: after a failed sync or a violated
@@ -101,7 +100,7 @@ impl Threads {
     fn spawn(
         &mut self,
         name: &str,
-        body: impl FnOnce(&Sender<Input>) -> Result<()> + Send + 'static,
+        body: impl FnOnce(&Inbox) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let inbox = self.inbox.clone();
         self.handles.push(thread::Builder::new().name(name.into()).spawn(move || {
@@ -115,52 +114,14 @@ impl Threads {
         Ok(())
     }
 
-    pub fn get_inbox(&self) -> &Sender<Input> {
+    pub fn get_inbox(&self) -> &Inbox {
         &self.inbox
     }
 
-    /// Answers the admitted requests, and waits for every thread to end.
-    pub fn stop(self) {
-        self.inbox.send(Input::Stop).ok();
+    /// Waits for every thread to end, once the state machine's task has.
+    pub fn join(self) {
         self.handles.into_iter().for_each(|handle| drop(handle.join()));
     }
-}
-
-fn run_state(
-    mut validator: Validator,
-    inputs: &Receiver<Input>,
-    commits: &Sender<Commit>,
-    chunks: &Sender<Option<Vec<u8>>>,
-    router: &Router,
-    readiness: &Readiness,
-) -> Result<()> {
-    let clock = Clock::new();
-    let (mut next_status, mut stop_deadline, mut has_work) = (Duration::ZERO, None, true);
-    while stop_deadline.is_none_or(|deadline| !validator.is_idle() && clock.now() < deadline) {
-        let timeout = || validator.get_next_timeout().saturating_sub(clock.now());
-        let first = if has_work { None } else { inputs.recv_timeout(timeout()).ok() };
-        for input in first.into_iter().chain(inputs.try_iter()).take(MAX_INPUTS_PER_STEP) {
-            match input {
-                Input::Event(Event::Request { .. }) if stop_deadline.is_some() => {}
-                Input::Event(event) => validator.handle_event(clock.now(), event),
-                Input::ContinueSnapshot => drop(chunks.send(validator.continue_snapshot())),
-                Input::Stop => stop_deadline = Some(clock.now() + DRAIN_TIMEOUT),
-            }
-        }
-        let now = clock.now();
-        has_work = validator.run_step(now);
-        while let Some(effect) = validator.poll_effect(now) {
-            match effect {
-                Effect::Output(output) => router.route_output(output),
-                Effect::Commit(commit) => drop(commits.send(commit)),
-            }
-        }
-        if now >= next_status {
-            monitoring::record_status(&validator.get_status(), readiness);
-            next_status = now + STATUS_INTERVAL;
-        }
-    }
-    Ok(())
 }
 
 fn run_store(
@@ -168,7 +129,7 @@ fn run_store(
     commits: &Receiver<Commit>,
     router: &Router,
     snapshots: &Sender<SnapshotRequest>,
-    inbox: &Sender<Input>,
+    inbox: &Inbox,
 ) -> Result<()> {
     let sync_seconds = metrics::histogram!("quorumpay_validator_commit_seconds");
     let written_bytes = metrics::counter!("quorumpay_validator_log_bytes_total");
@@ -179,7 +140,7 @@ fn run_store(
             sync_seconds.record(started_at.elapsed());
             written_bytes.increment(log_bytes as u64);
         }
-        inbox.send(Input::Event(Event::Committed)).ok();
+        inbox.blocking_send(Input::Event(Event::Committed)).ok();
         committed.outputs.into_iter().for_each(|output| router.route_output(output));
         if let Some(request) = committed.snapshot {
             snapshots.send(request).ok();
@@ -188,10 +149,10 @@ fn run_store(
     Ok(())
 }
 
-fn run_worker(class: Class, jobs: &Receiver<Job>, inbox: &Sender<Input>) -> Result<()> {
+fn run_worker(class: Class, jobs: &Receiver<Job>, inbox: &Inbox) -> Result<()> {
     lower_priority(class);
     for job in jobs {
-        inbox.send(Input::Event(Event::Completed(job.run()))).ok();
+        inbox.blocking_send(Input::Event(Event::Completed(job.run()))).ok();
     }
     Ok(())
 }
@@ -212,7 +173,7 @@ fn run_maintenance(
     mut maintenance: Maintenance,
     snapshots: &Receiver<SnapshotRequest>,
     chunks: &Receiver<Option<Vec<u8>>>,
-    inbox: &Sender<Input>,
+    inbox: &Inbox,
 ) -> Result<()> {
     let (mut is_snapshot_running, mut was_full) = (false, false);
     loop {
@@ -227,12 +188,12 @@ fn run_maintenance(
                 ),
                 false => tracing::info!(headroom_bytes, "the disks have free space again"),
             }
-            inbox.send(Input::Event(Event::DiskFull(is_full))).ok();
+            inbox.blocking_send(Input::Event(Event::DiskFull(is_full))).ok();
         }
         let has_segment_work = maintenance.prepare_files()?;
         if is_snapshot_running {
             // Either call fails only once the state machine has stopped.
-            let Ok(()) = inbox.send(Input::ContinueSnapshot) else { return Ok(()) };
+            let Ok(()) = inbox.blocking_send(Input::ContinueSnapshot) else { return Ok(()) };
             let Ok(chunk) = chunks.recv() else { return Ok(()) };
             maintenance.write_snapshot(chunk.as_deref())?;
             is_snapshot_running = chunk.is_some();

@@ -299,3 +299,39 @@ fn restart_does_not_end_a_recovery() {
 
     assert_eq!(cluster.get_phase(0), Phase::Recovering);
 }
+
+#[test]
+fn report_omits_locks_that_follow_its_first_page() {
+    let mut cluster = Cluster::start(4, 3);
+    let [early, late, recent] = [0, 1, 2].map(|account| cluster.sign_transfer(account, 1));
+    cluster.collect_votes(&[2], &early);
+    cluster.wipe_and_announce(0, &[1]);
+    assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
+    cluster.collect_votes(&[2], &late);
+    cluster.collect_votes(&[2], &recent);
+    assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
+
+    // The next attempt has another challenge, and so a later cutoff.
+    cluster.wipe_and_announce(0, &[1]);
+    let expected = [early, late, recent];
+    assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, expected);
+    cluster.restart_node(2);
+    cluster.deliver_attestations(2, &[1]);
+    assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, expected);
+}
+
+#[test]
+fn report_requested_before_the_announcement_does_not_hide_later_locks() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, b] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0], &a);
+    cluster.wipe_node(0);
+    let (challenge, announcements) = cluster.get_challenge(0);
+    let response = cluster.send_request(2, Request::Report { challenge, announcements, start: 0 });
+    assert!(matches!(response, Response::Report(page) if page.body.locks.is_empty()));
+    cluster.collect_votes(&[2], &a);
+    cluster.recover_node(0, &[1, 2]);
+
+    assert!(cluster.assemble_certificate(&a).is_some());
+    assert_eq!(cluster.request_vote(0, &b), None);
+}
