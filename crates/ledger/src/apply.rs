@@ -3,10 +3,10 @@
 //!
 //! Applying one certificate never disables another, so every delivery order ends in the same state.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use quorumpay_protocol::{
-    BatchId, BatchTree, HashedRecord, IndexSet, Record, Slot, Transfer, Vote, codec,
+    Address, BatchId, BatchTree, HashedRecord, IndexSet, Record, Slot, Transfer, Vote, codec,
     message::{ApplyResult, RefusalReason},
 };
 
@@ -15,7 +15,7 @@ use crate::{
     deferred::DeferredPosition,
     log::{FORMAT_VERSION, LogEntry, RecordHeader},
     resolve::ResolvedTransfer,
-    table::PREFETCH_GROUP_LENGTH,
+    table::{Flag, PREFETCH_GROUP_LENGTH},
 };
 
 /// A missed batch blocks less than one transfer of a later batch on average. More than this many in
@@ -163,7 +163,8 @@ impl Ledger {
             let mut payload = codec::encode(&(FORMAT_VERSION, &header));
             payload.extend_from_slice(&compact_transfers);
             let batch_id = tree.get_batch_id();
-            self.changes.append_entry(&LogEntry::Apply { batch_id, record: payload.clone() });
+            self.changes
+                .append_entry(&LogEntry::Apply { batch_id, record: Cow::Borrowed(&payload) });
             self.archive_record(&batch_id, &header.indexes, votes, payload);
         }
         blocked
@@ -184,20 +185,38 @@ impl Ledger {
         account.balance -= resolved.transfer.get_total().0;
         account.next_sequence += 1;
         account.set_last_record(self.archive.record_count);
-        if !self.deferred.is_empty() {
+        if self.may_have_deferred(sender) {
             self.deferred.remove(resolved.transfer.get_slot());
             released.extend(self.find_next_deferred(sender));
         }
         for (output, recipient) in resolved.transfer.get_outputs().iter().zip(resolved.recipients) {
             let recipient =
-                recipient.unwrap_or_else(|| self.accounts.find_or_create(&output.recipient));
+                recipient.unwrap_or_else(|| self.find_or_create_account(&output.recipient));
             self.save_for_snapshot(recipient);
             self.accounts[recipient].add_credit(output.amount);
-            if !self.deferred.is_empty() {
+            if self.may_have_deferred(recipient) {
                 released.extend(self.find_next_deferred(recipient));
             }
         }
         Ok(())
+    }
+
+    fn find_or_create_account(&mut self, address: &Address) -> AccountIndex {
+        let account = self.accounts.find_or_create(address);
+        // A transfer can be deferred before its sender has an account.
+        if !self.deferred.is_empty() {
+            self.accounts[account].set_flag(Flag::MayHaveDeferred);
+        }
+        account
+    }
+
+    /// Saves most lookups in the deferred set, which stays occupied throughout a catch-up.
+    #[inline]
+    fn may_have_deferred(&mut self, account: AccountIndex) -> bool {
+        if self.deferred.is_empty() {
+            self.accounts[account].take_flag(Flag::MayHaveDeferred);
+        }
+        self.accounts[account].has_flag(Flag::MayHaveDeferred)
     }
 
     fn find_next_deferred(&self, account: AccountIndex) -> Option<DeferredPosition> {

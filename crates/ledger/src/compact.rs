@@ -22,10 +22,12 @@ use crate::{
 /// A little below the size of a payment between two accounts of a large table.
 const TYPICAL_TRANSFER_BYTES: usize = 12;
 
+#[inline]
 fn push_varint(value: u64, bytes: &mut Vec<u8>) {
     write_varint(&value, bytes).expect("writing to a vector cannot fail");
 }
 
+#[inline]
 fn push_account(account: Option<AccountIndex>, address: &Address, bytes: &mut Vec<u8>) {
     match account {
         Some(AccountIndex(index)) => push_varint(u64::from(index) + 1, bytes),

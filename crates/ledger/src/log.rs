@@ -1,6 +1,6 @@
 //! What the ledger stores, and the replay of its log.
 
-use std::{sync::Arc, time::Duration};
+use std::{borrow::Cow, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
@@ -9,8 +9,9 @@ use quorumpay_protocol::{
 };
 
 use crate::{
-    AccountIndex, Ledger, LoadError, Proposal, compact, resolve::ResolvedTransfer,
-    table::PREFETCH_GROUP_LENGTH,
+    AccountIndex, Ledger, LoadError, Proposal, compact,
+    resolve::ResolvedTransfer,
+    table::{Flag, PREFETCH_GROUP_LENGTH},
 };
 
 /// The first byte of each log payload, archive entry and snapshot chunk.
@@ -62,12 +63,12 @@ impl Changes {
 
 /// A log payload is the version byte and then any number of these.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum LogEntry {
+pub(crate) enum LogEntry<'a> {
     Lock(LoggedLocks),
     /// One step of application: the payload of its archive entry.
     Apply {
         batch_id: BatchId,
-        record: Vec<u8>,
+        record: Cow<'a, [u8]>,
     },
     Defer(Record),
     /// Signed transfers that conflict with the slot's lock, or with each other.
@@ -138,7 +139,9 @@ impl Ledger {
                     self.restore_replayed_locks(MAX_REPLAYED_LOCK_ENTRIES)?;
                     self.log_position += 1;
                 }
-                LogEntry::Apply { batch_id, record } => self.replay_record(&batch_id, record)?,
+                LogEntry::Apply { batch_id, record } => {
+                    self.replay_record(&batch_id, record.into_owned())?
+                }
                 LogEntry::Defer(record) => self.restore_deferred(record)?,
                 LogEntry::Conflict { transfers, abstains } => {
                     self.restore_replayed_locks(0)?;
@@ -217,6 +220,10 @@ impl Ledger {
     pub(crate) fn restore_deferred(&mut self, record: Record) -> Result<(), LoadError> {
         let record = record.compute_hashes(self.network.get_id());
         let record = record.map_err(|_| LoadError::Inconsistent("a deferred record is invalid"))?;
+        let senders = record.record.transfers.iter().map(|transfer| &transfer.get_slot().sender);
+        for sender in self.accounts.find_many(senders).into_iter().flatten() {
+            self.accounts[sender].set_flag(Flag::MayHaveDeferred);
+        }
         self.deferred.insert(record, |slot| {
             let sender = self.accounts.find(&slot.sender);
             sender.is_none_or(|sender| self.accounts[sender].next_sequence <= slot.sequence)

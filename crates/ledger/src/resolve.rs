@@ -22,7 +22,8 @@ impl Resolution {
         table: &AccountTable,
         transfers: impl IntoIterator<Item = &'a Transfer>,
     ) -> Self {
-        let mut addresses: Vec<&Address> = Vec::new();
+        let transfers = transfers.into_iter();
+        let mut addresses: Vec<&Address> = Vec::with_capacity(2 * transfers.size_hint().0);
         for transfer in transfers {
             addresses.push(&transfer.get_slot().sender);
             addresses.extend(transfer.get_outputs().iter().map(|output| &output.recipient));

@@ -21,7 +21,7 @@ impl From<Error> for DecodeError {
 
 /// Returns the encoding of `value`.
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(256);
+    let mut bytes = Vec::with_capacity(get_encoded_length(value));
     encode_into(value, &mut bytes);
     bytes
 }

@@ -19,6 +19,7 @@ pub struct IndexSet {
 
 impl IndexSet {
     /// Adds an index that is greater than all in the set.
+    #[inline]
     pub fn push(&mut self, index: usize) {
         assert!(
             (self.get_end()..MAX_BATCH_TRANSFERS).contains(&index),
@@ -40,6 +41,7 @@ impl IndexSet {
     }
 
     /// Returns the greatest index plus one, or 0 for the empty set.
+    #[inline]
     pub fn get_end(&self) -> usize {
         self.runs.last().map_or(0, |run| run.end.into())
     }

@@ -13,6 +13,8 @@ pub enum Flag {
     MayBeStale = 4,
     /// The archived slot has an equivocation proof.
     HasProof = 8,
+    /// A transfer of this sender may be deferred. No other sender has one.
+    MayHaveDeferred = 16,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]

@@ -1,0 +1,87 @@
+//! Measures the ledger's work for each transfer, which one thread of a validator has to do.
+//!
+//! Arguments: `ACCOUNTS TRANSFERS_PER_BATCH`. Signatures are not verified, and nothing is written.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use quorumpay_ledger::{Ledger, Proposal, RecordSource};
+use quorumpay_protocol::{
+    Address, Amount, Batch, BatchTree, Memo, Network, Output, SignedTransfer, Slot, Transfer,
+    genesis::write_genesis, message::ApplyResult, testing::TestNetwork,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const TRANSFERS_PER_PATH: usize = 2_000_000;
+
+fn make_address(account: usize) -> Address {
+    Address(bytemuck::cast([account as u64; 4]))
+}
+
+/// Returns the result of `work`, and adds its duration to `total`.
+fn measure<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let start_time = Instant::now();
+    let result = work();
+    *total += start_time.elapsed();
+    result
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments: Vec<usize> =
+        std::env::args().skip(1).map(|word| word.parse()).collect::<Result<_, _>>()?;
+    let [account_count, batch_length] = arguments[..] else {
+        return Err("expected ACCOUNTS TRANSFERS_PER_BATCH".into());
+    };
+    let (test, mut genesis) = (TestNetwork::new(40, &[1]), Vec::new());
+    let accounts = (0..account_count).map(|account| (make_address(account), Amount(1 << 36)));
+    let mut file = test.network.get_file().clone();
+    file.genesis = write_genesis(accounts, &mut genesis)?;
+    let network = Arc::new(Network::new(file)?);
+    let mut ledger = Ledger::from_genesis(network.clone(), &genesis[..])?;
+
+    let (mut sequences, mut random) = (vec![0; account_count], ChaCha8Rng::seed_from_u64(1));
+    let mut draw_batch = |first: usize| -> Vec<SignedTransfer> {
+        let draw_transfer = |number: usize| {
+            // A prime multiplier scatters the senders, and repeats none within a batch.
+            let sender = number * 2_654_435_761 % account_count;
+            let slot = Slot { sender: make_address(sender), sequence: sequences[sender] };
+            sequences[sender] += 1;
+            let recipient = make_address(random.random_range(0..account_count));
+            let output = Output { recipient, amount: Amount(1_000_000), memo: Memo::default() };
+            let transfer = Transfer::new(slot, [output]).expect("the amount is positive");
+            SignedTransfer { transfer, signature: [0; 64] }
+        };
+        (first..first + batch_length).map(draw_transfer).collect()
+    };
+    let mut record = test.certify_batch(&draw_batch(0));
+    ledger.apply_record(&record.clone().compute_hashes(network.get_id())?, RecordSource::CatchUp);
+
+    let [mut screen, mut lock, mut apply, mut catch_up] = [Duration::ZERO; 4];
+    for first in (batch_length..2 * TRANSFERS_PER_PATH).step_by(2 * batch_length) {
+        let proposal =
+            Proposal::new(Arc::new(Batch { transfers: draw_batch(first) }), network.get_id());
+        let tree = BatchTree::build(&proposal.ids);
+        let screening = measure(&mut screen, || ledger.screen_batch(&proposal.batch));
+        measure(&mut lock, || ledger.lock_batch(&proposal, &screening, Duration::ZERO));
+        let (resolution, indexes, votes) = (&screening.resolution, &record.indexes, &record.votes);
+        let live = measure(&mut apply, || {
+            ledger.apply_batch(&proposal, resolution, &tree, indexes, votes)
+        });
+
+        let batch = draw_batch(first + batch_length);
+        record.transfers = batch.into_iter().map(|signed| signed.transfer).collect();
+        let hashed = record.clone().compute_hashes(network.get_id())?;
+        let late = measure(&mut catch_up, || ledger.apply_record(&hashed, RecordSource::CatchUp));
+        assert!(matches!((live, late), (ApplyResult::Applied(_), ApplyResult::Applied(_))));
+        ledger.take_changes();
+    }
+    for (name, total) in
+        [("screen", screen), ("lock", lock), ("apply", apply), ("catch-up", catch_up)]
+    {
+        println!("{name}: {:.0} ns", total.as_secs_f64() * 1e9 / TRANSFERS_PER_PATH as f64);
+    }
+    Ok(())
+}
