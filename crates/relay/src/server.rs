@@ -8,7 +8,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_service::{
     AdminError, AdminServer, Clock, KeyFileError, LogError, Readiness, init_logging, load_key_file,
-    wait_for_shutdown,
+    lower_thread_priority, wait_for_shutdown,
 };
 use quorumpay_storage::OsDisk;
 use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer, TransportError};
@@ -23,6 +23,9 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// Requests to peers are small, except for lists of proofs and batches of about 1 MiB.
 const MAX_PEER_QUEUE_BYTES: usize = 8 << 20;
+
+/// A relay shares its validator's machine, where live traffic comes before catch-up.
+const NICENESS: i32 = 5;
 
 const LINK_OPTIONS: ConnectionOptions = ConnectionOptions {
     // During a recovery, the own validator can be sent a report page from every peer at once.
@@ -53,6 +56,7 @@ pub enum ServerError {
 /// Runs a relay on the calling thread until SIGINT or SIGTERM.
 pub fn run(config: Config) -> Result<(), ServerError> {
     init_logging(&config.log)?;
+    lower_thread_priority(NICENESS);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime
         .map_err(ServerError::Runtime)?

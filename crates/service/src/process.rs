@@ -1,4 +1,4 @@
-//! Signals and resource limits.
+//! Signals, priorities and resource limits.
 
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -18,6 +18,12 @@ pub fn wait_for_shutdown() -> impl Future<Output = ()> + Send + 'static {
         };
         tracing::info!(signal = signal_name, "shutting down");
     }
+}
+
+/// Adds `niceness` to the calling thread, and to the threads that it starts. Each step divides its
+/// share of a busy core by 1.25. A failure costs only speed, and is ignored.
+pub fn lower_thread_priority(niceness: i32) {
+    rustix::process::nice(niceness).ok();
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns it. The usual soft limit of

@@ -19,13 +19,17 @@ use std::{fs::File, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
 use quorumpay_service::{
-    AdminServer, Readiness, init_logging, raise_open_file_limit, wait_for_shutdown,
+    AdminServer, Readiness, init_logging, lower_thread_priority, raise_open_file_limit,
+    wait_for_shutdown,
 };
 
 use tokio::runtime::Builder;
 
 use self::{connections::Connections, state::Input, threads::Threads};
 use crate::{Config, Store, admin::LockedDisks};
+
+/// Loading keeps several cores busy for seconds, and yields them to live traffic on the same machine.
+const LOADER_NICENESS: i32 = 5;
 
 /// Runs the validator until SIGINT or SIGTERM.
 pub fn run(config: &Config) -> Result<()> {
@@ -43,6 +47,7 @@ pub fn run(config: &Config) -> Result<()> {
     let (disks, genesis, opened_settings) =
         (locked.disks.clone(), config.genesis.clone(), settings.clone());
     let open = move || {
+        lower_thread_priority(LOADER_NICENESS);
         Store::open(
             Arc::new(network),
             || File::open(&genesis),

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
-use quorumpay_service::Readiness;
+use quorumpay_service::{Readiness, lower_thread_priority};
 use tokio::sync::mpsc;
 
 use super::{
@@ -150,23 +150,21 @@ fn run_store(
 }
 
 fn run_worker(class: Class, jobs: &Receiver<Job>, inbox: &Inbox) -> Result<()> {
-    lower_priority(class);
+    lower_thread_priority(get_niceness(class));
     for job in jobs {
         inbox.blocking_send(Input::Event(Event::Completed(job.run()))).ok();
     }
     Ok(())
 }
 
-/// Leaves the cores to the listed gateways when they need them. On Linux, each step of niceness
-/// divides a thread's share by 1.25, so the other classes keep a third and a tenth of a full share.
-fn lower_priority(class: Class) {
-    let niceness = match class {
-        Class::Gateway => return,
+/// Leaves the cores to the listed gateways when they need them. The other classes keep a third and a
+/// tenth of a full share.
+fn get_niceness(class: Class) -> i32 {
+    match class {
+        Class::Gateway => 0,
         Class::Public => 5,
         Class::Relay | Class::Query => 10,
-    };
-    #[cfg(target_os = "linux")]
-    rustix::process::nice(niceness).ok();
+    }
 }
 
 fn run_maintenance(
