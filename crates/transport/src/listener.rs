@@ -16,6 +16,7 @@ use quorumpay_crypto::SigningKey;
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpSocket, TcpStream},
+    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -71,6 +72,7 @@ impl Listener {
             options: options.connection,
             shared_permits: Arc::new(Semaphore::new(options.max_connections)),
             reserved_permits: options.listed_keys.iter().map(create_reservation).collect(),
+            runtimes: options.runtimes,
             connections: connection_sender,
         });
         let accept_task = tokio::spawn(acceptor.run(socket, options.max_pending_handshakes));
@@ -112,6 +114,7 @@ struct Acceptor {
     options: ConnectionOptions,
     shared_permits: Arc<Semaphore>,
     reserved_permits: HashMap<PublicKey, Arc<Semaphore>>,
+    runtimes: HashMap<PublicKey, Handle>,
     connections: mpsc::Sender<AcceptedConnection>,
 }
 
@@ -168,7 +171,12 @@ impl Acceptor {
         };
         stream.write_all(&KEEPALIVE).await?;
         stream.flush().await?;
-        let (socket, tls) = stream.into_inner();
+        let (mut socket, tls) = stream.into_inner();
+        let runtime = peer_key.and_then(|key| self.runtimes.get(&key));
+        let _context = runtime.map(Handle::enter);
+        if runtime.is_some() {
+            socket = TcpStream::from_std(socket.into_std()?)?;
+        }
         let (receiver, sender) = start_connection(socket, tls.into(), Some(permit), self.options);
         Ok(AcceptedConnection { peer_key, peer_address, receiver, sender })
     }

@@ -1,6 +1,8 @@
 //! Limits and timeouts.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
+
+use tokio::runtime::Handle;
 
 use crate::PublicKey;
 
@@ -52,6 +54,8 @@ pub struct ListenerOptions {
     pub max_connections: usize,
     /// Clients that are admitted even when `max_connections` is reached.
     pub listed_keys: Vec<PublicKey>,
+    /// The runtimes that serve the connections of these clients, in place of the listener's own.
+    pub runtimes: HashMap<PublicKey, Handle>,
     /// The number of connections reserved for each listed key.
     pub connections_per_listed_key: usize,
     /// The limit on concurrent handshakes. At the limit, the oldest one is evicted.
@@ -60,12 +64,13 @@ pub struct ListenerOptions {
 
 impl ListenerOptions {
     /// Returns the default limits, with no listed keys.
-    pub const fn new(connection: ConnectionOptions) -> Self {
+    pub fn new(connection: ConnectionOptions) -> Self {
         Self {
             connection,
             // A gateway's 25,000 clients, with headroom.
             max_connections: 32_768,
             listed_keys: Vec::new(),
+            runtimes: HashMap::new(),
             // Covers replicas that share a key, and half-open connections that await their timeout.
             connections_per_listed_key: 64,
             // At most 64 KiB of handshake messages each: 256 MiB.

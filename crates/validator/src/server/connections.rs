@@ -13,6 +13,7 @@ use quorumpay_protocol::{
 use quorumpay_transport::{
     AcceptedConnection, ConnectionOptions, FrameReceiver, FrameSender, Listener, ListenerOptions,
 };
+use tokio::runtime::Handle;
 
 use super::{monitoring, state::Input, threads::Inbox};
 use crate::{Client, Config, ConnectionId, Event, PublicKey, Reply, Role};
@@ -27,17 +28,21 @@ pub struct Connections {
 
 impl Connections {
     /// Accepts connections until it is dropped. It returns only if the address cannot be bound.
+    /// Those of listed gateways move to `gateway_runtime`.
     pub async fn serve(
         self: &Arc<Self>,
         config: &Config,
         key: &SigningKey,
         inbox: &Inbox,
+        gateway_runtime: &Handle,
     ) -> Result<()> {
         let mut options =
             ListenerOptions::new(ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES));
         options.connection.max_queued_bytes = MAX_QUEUED_REPLY_BYTES;
         options.listed_keys =
             config.gateway_keys.iter().chain([&config.relay_key]).map(|key| key.0).collect();
+        let gateway_keys = config.gateway_keys.iter().filter(|key| **key != config.relay_key);
+        options.runtimes = gateway_keys.map(|key| (key.0, gateway_runtime.clone())).collect();
         let mut listener =
             Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
         tracing::info!(address = %listener.local_address(), "listening");
@@ -51,7 +56,8 @@ impl Connections {
             };
             self.update_senders(|senders| senders.insert(connection, sender));
             let (connections, inbox) = (self.clone(), inbox.clone());
-            tokio::spawn(async move {
+            let runtime = if role == Role::Gateway { gateway_runtime } else { &Handle::current() };
+            runtime.spawn(async move {
                 let Err(reason) =
                     connections.read_requests(Client { connection, role }, receiver, &inbox).await;
                 tracing::debug!(%peer_address, ?role, %reason, "closed a connection");

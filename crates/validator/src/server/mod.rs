@@ -1,5 +1,5 @@
-//! The validator process: the connections, the state machine, the store and maintenance on a thread
-//! each, and a pool of workers for each class.
+//! The validator process: the listed gateways' connections, all other connections, the state machine,
+//! the store and maintenance on a thread each, and a pool of workers for each class.
 //!
 //! ```text
 //! connections --requests--> state --jobs--> workers --completions--> state
@@ -22,14 +22,14 @@ use quorumpay_service::{
     AdminServer, Readiness, init_logging, lower_thread_priority, raise_open_file_limit,
     wait_for_shutdown,
 };
-
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 
 use self::{connections::Connections, state::Input, threads::Threads};
 use crate::{Config, Store, admin::LockedDisks};
 
-/// Loading keeps several cores busy for seconds, and yields them to live traffic on the same machine.
-const LOADER_NICENESS: i32 = 5;
+/// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
+/// busy, and yield it to the traffic of listed gateways.
+const BACKGROUND_NICENESS: i32 = 5;
 
 /// Runs the validator until SIGINT or SIGTERM.
 pub fn run(config: &Config) -> Result<()> {
@@ -47,7 +47,7 @@ pub fn run(config: &Config) -> Result<()> {
     let (disks, genesis, opened_settings) =
         (locked.disks.clone(), config.genesis.clone(), settings.clone());
     let open = move || {
-        lower_thread_priority(LOADER_NICENESS);
+        lower_thread_priority(BACKGROUND_NICENESS);
         Store::open(
             Arc::new(network),
             || File::open(&genesis),
@@ -67,13 +67,13 @@ pub fn run(config: &Config) -> Result<()> {
 
     let connections = Arc::new(Connections::default());
     let (threads, state) = Threads::start(opened, &settings, connections.clone(), readiness)?;
-    let build_state_runtime =
-        || Builder::new_multi_thread().worker_threads(1).thread_name("state").enable_time().build();
-    let state_runtime = (settings.worker_count > 0).then(build_state_runtime).transpose()?;
-    let state = state_runtime.as_ref().unwrap_or(&runtime).spawn(state.run());
+    let gateway_runtime = start_runtime("gateways")?;
+    let state_runtime = (settings.worker_count > 0).then(|| start_runtime("state")).transpose()?;
+    let state = state_runtime.as_ref().unwrap_or(&gateway_runtime).spawn(state.run());
+    lower_thread_priority(BACKGROUND_NICENESS);
     let serve = async {
         tokio::select! {
-            result = connections.serve(config, &settings.key, threads.get_inbox()) => result?,
+            result = connections.serve(config, &settings.key, threads.get_inbox(), gateway_runtime.handle()) => result?,
             () = wait_for_shutdown() => {}
         }
         // The connections stay open for the replies to admitted requests.
@@ -83,4 +83,9 @@ pub fn run(config: &Config) -> Result<()> {
     let run_state = async { state.await.context("the state machine failed") };
     runtime.block_on(async { tokio::try_join!(serve, run_state) })?;
     Ok(runtime.block_on(runtime.spawn_blocking(|| threads.join()))?)
+}
+
+/// Starts a runtime with one thread of its own.
+fn start_runtime(thread_name: &str) -> std::io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(1).thread_name(thread_name).enable_all().build()
 }

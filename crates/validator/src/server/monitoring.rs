@@ -1,5 +1,7 @@
 //! The validator's metrics and readiness.
 
+use std::sync::LazyLock;
+
 use metrics::{Counter, counter, gauge};
 use quorumpay_protocol::{
     message::{ApplyResult, Rejection, Response, Status},
@@ -36,12 +38,20 @@ fn get_rejection_counter(rejection: Rejection) -> Counter {
 }
 
 pub fn record_reply(response: &Response, frame_bytes: usize) {
-    counter!("quorumpay_validator_sent_bytes_total").increment(frame_bytes as u64);
+    // A lookup by name would cost more than the rest of a short reply.
+    static COUNTERS: LazyLock<[Counter; 3]> = LazyLock::new(|| {
+        [
+            counter!("quorumpay_validator_sent_bytes_total"),
+            counter!("quorumpay_validator_votes_total"),
+            counter!("quorumpay_validator_refused_transfers_total"),
+        ]
+    });
+    let [sent_bytes, votes, refused_transfers] = &*COUNTERS;
+    sent_bytes.increment(frame_bytes as u64);
     match response {
         Response::Vote(reply) => {
-            counter!("quorumpay_validator_votes_total").increment(1);
-            counter!("quorumpay_validator_refused_transfers_total")
-                .increment(reply.reasons.len() as u64);
+            votes.increment(1);
+            refused_transfers.increment(reply.reasons.len() as u64);
         }
         Response::Applied(results) if results.contains(&ApplyResult::Declined) => {
             counter!("quorumpay_validator_declined_requests_total").increment(1);
