@@ -4,10 +4,9 @@ use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer};
-use rand::seq::SliceRandom;
 
 use crate::{
-    Operation,
+    ClientConfig, Operation,
     stream::{CLIENT_OPTIONS, FrameBuilder},
 };
 
@@ -17,6 +16,40 @@ const DISTRUST_DURATION: Duration = Duration::from_secs(30);
 /// A gateway that owes a late reply and has sent nothing for this long is stalled.
 const MAX_SILENCE: Duration = Duration::from_millis(250);
 
+/// A link to a gateway other than the home gateway is closed when it has been unused for this long,
+/// so that each failover does not hold a descriptor there forever. It exceeds every reply timeout.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
+
+/// The order in which one operation tries the gateways: the first, and then the others in rotation.
+#[derive(Clone, Copy)]
+pub struct GatewayOrder {
+    first: u16,
+    /// Selects the second gateway. If it were equal for all operations, the whole load of a failed
+    /// gateway would move to one other.
+    rotation: u16,
+    /// The position of the next gateway to try.
+    position: u16,
+}
+
+impl GatewayOrder {
+    /// `first` and `rotation` are reduced modulo the gateway count when they are used.
+    pub fn new(first: u16, rotation: u16) -> Self {
+        Self { first, rotation, position: 0 }
+    }
+
+    /// Returns each position with its gateway index, starting at the next one to try.
+    fn iter_gateways(self, count: usize) -> impl Iterator<Item = (usize, usize)> + Clone {
+        (0..count).map(move |step| {
+            let position = (usize::from(self.position) + step) % count;
+            let offset = match position {
+                0 => 0,
+                _ => 1 + (usize::from(self.rotation) + position) % (count - 1),
+            };
+            (position, (usize::from(self.first) + offset) % count)
+        })
+    }
+}
+
 #[derive(Default)]
 struct Gateway {
     /// `None` until the gateway is needed.
@@ -24,6 +57,9 @@ struct Gateway {
     is_connected: bool,
     /// Set by an unanswered operation, and cleared by any frame or connection.
     is_stalled: bool,
+    /// Whether it was selected since [`GatewaySet::take_failures`] last reported it.
+    is_in_use: bool,
+    last_use_time: Duration,
     last_frame_time: Duration,
     distrusted_until: Duration,
     unsent: FrameBuilder,
@@ -41,55 +77,76 @@ pub struct GatewaySet {
     network: Arc<Network>,
     identity: Option<SigningKey>,
     gateways: Vec<Gateway>,
-    /// The fallback of each gateway: one cycle through all, which differs for each client.
-    /// Otherwise all clients of a failed gateway would move to one other, and exhaust it too.
-    fallbacks: Vec<usize>,
+    home: Option<usize>,
 }
 
 impl GatewaySet {
-    pub fn new(network: Arc<Network>, identity: Option<SigningKey>) -> Self {
-        let gateways = network.get_file().gateways.iter().map(|_| Gateway::default()).collect();
-        let mut cycle: Vec<usize> = (0..network.get_file().gateways.len()).collect();
-        cycle.shuffle(&mut rand::rng());
-        let mut fallbacks = cycle.clone();
-        for (position, index) in cycle.iter().enumerate() {
-            fallbacks[*index] = cycle[(position + 1) % cycle.len()];
-        }
-        Self { network, identity, gateways, fallbacks }
+    /// Starts connecting to the home gateway, if there is one.
+    pub fn new(network: Arc<Network>, config: &ClientConfig) -> Self {
+        let count = network.get_file().gateways.len();
+        let gateways = (0..count).map(|_| Gateway::default()).collect();
+        let home = config.home_gateway.and_then(|index| index.checked_rem(count));
+        let mut set = Self { network, identity: config.identity.clone(), gateways, home };
+        home.into_iter().for_each(|index| set.open_link(index));
+        set
+    }
+
+    pub fn get_home(&self) -> Option<usize> {
+        self.home
     }
 
     pub fn get_count(&self) -> usize {
         self.gateways.len()
     }
 
-    pub fn get_fallback(&self, index: usize) -> usize {
-        self.fallbacks[index]
-    }
-
     pub fn is_any_connected(&self) -> bool {
         self.gateways.iter().any(|gateway| gateway.is_connected)
     }
 
-    pub fn is_available(&self, index: usize) -> bool {
-        self.gateways[index].is_available()
+    /// Returns the next gateway of `order` that works, or else the next that is available, and
+    /// advances `order` past it. Starts connecting to it if needed.
+    pub fn select_gateway(&mut self, now: Duration, order: &mut GatewayOrder) -> Option<usize> {
+        let candidates = order.iter_gateways(self.gateways.len());
+        let mut available = candidates.filter(|(_, index)| self.gateways[*index].is_available());
+        let is_working = |gateway: &Gateway| !gateway.is_stalled && now >= gateway.distrusted_until;
+        let working = available.clone().find(|(_, index)| is_working(&self.gateways[*index]));
+        let (position, index) = working.or_else(|| available.next())?;
+        order.position = position as u16 + 1;
+        self.open_link(index);
+        let gateway = &mut self.gateways[index];
+        (gateway.is_in_use, gateway.last_use_time) = (true, now);
+        Some(index)
     }
 
-    /// Returns the first gateway that works, or else the first that is available, among gateway
-    /// `start` and then its fallbacks. Starts connecting to it if needed.
-    pub fn select_gateway(&mut self, now: Duration, start: usize) -> Option<usize> {
-        let count = self.gateways.len();
-        let next = |index: &usize| Some(self.fallbacks[*index]);
-        let indexes = std::iter::successors(start.checked_rem(count), next).take(count);
-        let mut available = indexes.filter(|index| self.is_available(*index));
-        let is_working = |gateway: &Gateway| !gateway.is_stalled && now >= gateway.distrusted_until;
-        let working = available.clone().find(|index| is_working(&self.gateways[*index]));
-        let index = working.or_else(|| available.next())?;
+    fn open_link(&mut self, index: usize) {
         self.gateways[index].link.get_or_insert_with(|| {
             let entry = &self.network.get_file().gateways[index];
             let peer = Peer { endpoint: entry.endpoint.clone(), key: entry.public_key };
             Links::start([peer], self.identity.as_ref(), CLIENT_OPTIONS)
         });
-        Some(index)
+    }
+
+    /// Returns the gateways that have become unavailable since they were selected.
+    pub fn take_failures(&mut self) -> Vec<usize> {
+        let mut failures = Vec::new();
+        for (index, gateway) in self.gateways.iter_mut().enumerate() {
+            if gateway.is_in_use && !gateway.is_available() {
+                gateway.is_in_use = false;
+                failures.push(index);
+            }
+        }
+        failures
+    }
+
+    /// Without a home gateway, every link may be an account's first choice, and all stay open.
+    pub fn close_idle_links(&mut self, now: Duration) {
+        let Some(home) = self.home else { return };
+        for (index, gateway) in self.gateways.iter_mut().enumerate() {
+            if index != home && now >= gateway.last_use_time + MAX_IDLE_DURATION {
+                *gateway =
+                    Gateway { distrusted_until: gateway.distrusted_until, ..Gateway::default() };
+            }
+        }
     }
 
     /// Queues an operation for [`Self::flush_operations`]. It is dropped if the gateway is not
@@ -156,5 +213,19 @@ impl GatewaySet {
                 (gateway.is_connected, gateway.unsent) = (false, FrameBuilder::default());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn order_visits_each_gateway_once_and_rotations_share_the_second_position() {
+        let list_indexes = |rotation| {
+            Vec::from_iter(GatewayOrder::new(6, rotation).iter_gateways(4).map(|(_, index)| index))
+        };
+        assert_eq!([0, 1, 2].map(list_indexes), [[2, 0, 1, 3], [2, 1, 3, 0], [2, 3, 0, 1]]);
+        assert_eq!(Vec::from_iter(GatewayOrder::new(6, 5).iter_gateways(1)), [(0, 0)]);
     }
 }

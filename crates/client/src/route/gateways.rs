@@ -4,14 +4,18 @@
 //! disconnects, stalls, lies, or answers `overloaded` or `pending`. A verified result is accepted
 //! from any of them.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use quorumpay_protocol::{Certificate, Network, Record};
+use quorumpay_protocol::{Address, Certificate, Network, Record};
 use quorumpay_service::Clock;
 use quorumpay_transport::LinkEvent;
 
-use super::{Backend, gateway_set::GatewaySet, verifier::Verifier};
+use super::{
+    Backend,
+    gateway_set::{GatewayOrder, GatewaySet},
+    verifier::Verifier,
+};
 use crate::{
     CertifiedTransfer, ClientConfig, Completion, Failure, Operation, Outcome, PendingReason, Reply,
     connected_driver::sleep_until,
@@ -30,31 +34,51 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 const BUSY_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// Events of one gateway between two polls, so that a flood cannot delay the others.
 const MAX_EVENTS_PER_POLL: usize = 64;
+/// From this many open operations, a client spreads a failed gateway's share over all others by
+/// address. A lighter client uses one fallback, and so needs only one more connection.
+const MIN_SPREAD_OPERATIONS: usize = 32;
 
 struct OpenOperation {
     caller_tag: u64,
     operation: Operation,
     /// The gateway that owes a reply, and when the operation was sent to it.
     assignment: Option<(usize, Duration)>,
-    /// The index from which the next gateway is selected.
-    next_gateway: usize,
+    order: GatewayOrder,
     resend_time: Duration,
     retry_count: u32,
     deadline: Duration,
     /// Whether the caller has the certificate, and waits only until the transfer is spendable.
     is_final: bool,
+    /// Whether the assigned gateway was asked a second time.
+    is_repeated: bool,
     last_reply: Option<Box<Reply>>,
 }
 
 impl OpenOperation {
     fn send(&mut self, now: Duration, tag: u64, gateways: &mut GatewaySet) {
-        self.assignment = gateways.select_gateway(now, self.next_gateway).map(|index| (index, now));
-        if let Some((index, _)) = self.assignment {
-            gateways.queue_operation(index, tag, &self.operation);
-            self.next_gateway = gateways.get_fallback(index);
-            self.resend_time =
-                now + REPLY_TIMEOUT * (1 << self.retry_count.min(MAX_TIMEOUT_DOUBLINGS));
+        let Some(index) = gateways.select_gateway(now, &mut self.order) else {
+            return self.schedule_resend(now);
+        };
+        gateways.queue_operation(index, tag, &self.operation);
+        (self.assignment, self.is_repeated) = (Some((index, now)), false);
+        self.resend_time = now + REPLY_TIMEOUT * (1 << self.retry_count.min(MAX_TIMEOUT_DOUBLINGS));
+    }
+
+    /// Sends the operation to its next gateway, unless the assigned one is only busy.
+    fn handle_timeout(&mut self, now: Duration, tag: u64, gateways: &mut GatewaySet) {
+        if let Some((index, sent_at)) = self.assignment {
+            let busy_end = sent_at + BUSY_REPLY_TIMEOUT;
+            if !gateways.record_timeout(now, index) && now < busy_end {
+                self.resend_time = busy_end.min(now + REPLY_TIMEOUT);
+                return;
+            }
+            self.retry_count += 1;
         }
+        self.send(now, tag, gateways);
+    }
+
+    fn get_timer(&self, tag: u64) -> Reverse<(Duration, u64)> {
+        Reverse((self.resend_time.min(self.deadline), tag))
     }
 
     fn schedule_resend(&mut self, now: Duration) {
@@ -86,6 +110,11 @@ pub struct GatewayBackend {
     verifier: Verifier,
     /// By the tag on the wire, which is never reused.
     operations: HashMap<u64, OpenOperation>,
+    /// Due times with their tags, so that a sweep costs nothing for an operation that is not due.
+    /// An entry is stale unless it equals the timer of an open operation.
+    timers: BinaryHeap<Reverse<(Duration, u64)>>,
+    /// The [`GatewayOrder`] rotation of a light client, which differs between clients.
+    rotation: u16,
     next_tag: u64,
     sweep_time: Duration,
     completions: Vec<Completion>,
@@ -93,16 +122,14 @@ pub struct GatewayBackend {
 
 impl GatewayBackend {
     pub fn new(network: Arc<Network>, config: ClientConfig) -> Self {
-        let mut gateways = GatewaySet::new(network.clone(), config.identity.clone());
-        if let Some(home) = config.home_gateway {
-            gateways.select_gateway(Duration::ZERO, home);
-        }
         Self {
+            gateways: GatewaySet::new(network.clone(), &config),
             config,
             clock: Clock::new(),
-            gateways,
             verifier: Verifier::new(network),
             operations: HashMap::default(),
+            timers: BinaryHeap::new(),
+            rotation: rand::random(),
             next_tag: 0,
             sweep_time: Duration::ZERO,
             completions: Vec::new(),
@@ -147,7 +174,7 @@ impl GatewayBackend {
         ));
         // The cover cannot be verified without a transfer that another gateway has completed.
         if transfers.len() < tags.len() {
-            return self.resend_operations(now, gateway, &tags);
+            return self.repeat_operations(now, gateway, &tags);
         }
         let record = Record { leaf_count, indexes, cover, votes, transfers };
         let Some(record) = self.verifier.verify_record(record).map(Arc::new) else {
@@ -208,34 +235,60 @@ impl GatewayBackend {
                 && open.is_assigned_to(gateway)
             {
                 open.schedule_resend(now);
+                self.timers.push(open.get_timer(*tag));
+            }
+        }
+    }
+
+    /// Asks `gateway` once more for certificates that it has just sent. It has them in its cache,
+    /// whereas another gateway would have to fetch each one from a validator.
+    fn repeat_operations(&mut self, now: Duration, gateway: usize, tags: &[u64]) {
+        for tag in tags {
+            let Some(open) = self.operations.get_mut(tag) else { continue };
+            if open.is_assigned_to(gateway) && !std::mem::replace(&mut open.is_repeated, true) {
+                self.gateways.queue_operation(gateway, *tag, &open.operation);
+            } else {
+                self.resend_operations(now, gateway, &[*tag]);
             }
         }
     }
 
     fn sweep_operations(&mut self, now: Duration) {
         self.sweep_time = now + SWEEP_INTERVAL;
-        self.operations.retain(|tag, open| {
+        for gateway in self.gateways.take_failures() {
+            let operations = self.operations.iter_mut();
+            for (tag, open) in operations.filter(|(_, open)| open.is_assigned_to(gateway)) {
+                open.send(now, *tag, &mut self.gateways);
+                self.timers.push(open.get_timer(*tag));
+            }
+        }
+        while let Some(&timer @ Reverse((time, tag))) = self.timers.peek()
+            && time <= now
+        {
+            self.timers.pop();
+            let open = self.operations.get_mut(&tag);
+            let Some(open) = open.filter(|open| open.get_timer(tag) == timer) else { continue };
             if now >= open.deadline || self.gateways.get_count() == 0 {
                 let reply = open.take_timeout_reply();
                 self.completions.push(Completion { tag: open.caller_tag, reply });
-                return false;
+                self.operations.remove(&tag);
+            } else {
+                open.handle_timeout(now, tag, &mut self.gateways);
+                self.timers.push(open.get_timer(tag));
             }
-            let is_due = now >= open.resend_time;
-            match open.assignment {
-                Some((index, _)) if !self.gateways.is_available(index) => open.resend_time = now,
-                Some((index, sent_at)) if is_due => {
-                    let is_stalled = self.gateways.record_timeout(now, index);
-                    if !is_stalled && now < sent_at + BUSY_REPLY_TIMEOUT {
-                        return true;
-                    }
-                    open.retry_count += 1;
-                }
-                None if is_due => {}
-                _ => return true,
-            }
-            open.send(now, *tag, &mut self.gateways);
-            true
-        });
+        }
+        self.gateways.close_idle_links(now);
+    }
+
+    fn choose_order(&self, operation: &Operation) -> GatewayOrder {
+        let Address(address) = operation.get_address();
+        let [first, rotation] =
+            [0, 1].map(|index| u16::from_le_bytes(address.as_chunks().0[index]));
+        let is_light = self.operations.len() < MIN_SPREAD_OPERATIONS;
+        GatewayOrder::new(
+            self.gateways.get_home().map_or(first, |home| home as u16),
+            if is_light { self.rotation } else { rotation },
+        )
     }
 }
 
@@ -243,20 +296,20 @@ impl Backend for GatewayBackend {
     fn submit_operations(&mut self, operations: Vec<TaggedOperation>) {
         let now = self.clock.now();
         for (caller_tag, operation) in operations {
-            let [first_byte, second_byte, ..] = operation.get_address().0;
-            let address_gateway = u16::from_le_bytes([first_byte, second_byte]).into();
             let mut open = OpenOperation {
                 caller_tag,
+                order: self.choose_order(&operation),
                 operation,
                 assignment: None,
-                next_gateway: self.config.home_gateway.unwrap_or(address_gateway),
                 resend_time: now,
                 retry_count: 0,
                 deadline: now + self.config.timeout,
                 is_final: false,
+                is_repeated: false,
                 last_reply: None,
             };
             open.send(now, self.next_tag, &mut self.gateways);
+            self.timers.push(open.get_timer(self.next_tag));
             self.operations.insert(self.next_tag, open);
             self.next_tag += 1;
         }

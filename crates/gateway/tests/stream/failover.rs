@@ -2,6 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
+use parking_lot::Mutex;
 use quorumpay_client::{
     Client, Failure, Operation, Outcome, PendingReason, Refusal, Reply, Route,
     stream::{FinalTransfers, GatewayMessage, TaggedOperation, decode_frame},
@@ -13,7 +14,7 @@ use quorumpay_protocol::{
 };
 use tokio::task::JoinHandle;
 
-use crate::cluster::{Cluster, INITIAL_BALANCE, bind_mock_gateway, create_client_config};
+use crate::cluster::{Cluster, INITIAL_BALANCE, TIMEOUT, bind_mock_gateway, create_client_config};
 
 /// Starts a gateway that serves one connection with `answer`. The task returns what it received.
 fn start_mock_gateway(
@@ -128,6 +129,43 @@ async fn payments_finish_when_their_gateway_crashes_or_shuts_down() {
             panic!("the recipient cannot spend its 200 credits")
         };
     }
+}
+
+#[tokio::test]
+async fn busy_client_spreads_the_load_of_a_failed_gateway() {
+    let cluster = Cluster::start();
+    let failed_address = bind_mock_gateway().local_address();
+    let answer = |tag, _: &Operation| {
+        Some(GatewayMessage::Reply { tag, reply: Reply::Account(AccountState::default()) })
+    };
+    let (addresses, mocks): (Vec<_>, Vec<_>) = (0..3).map(|_| start_mock_gateway(answer)).unzip();
+    let client = cluster.connect_client(&[&[failed_address], &addresses[..]].concat());
+    let reads = (0..600).map(|index| client.read_account(TestNetwork::derive_address(index), 0));
+    futures::future::try_join_all(reads).await.unwrap();
+    drop(client);
+    for mock in mocks {
+        let received = tokio::time::timeout(TIMEOUT, mock).await.unwrap().unwrap();
+        assert!(received.len() > 100, "a fallback received {} of 600 reads", received.len());
+    }
+}
+
+#[tokio::test]
+async fn certificates_beside_an_unknown_tag_are_requested_again_from_the_same_gateway() {
+    let cluster = Cluster::start();
+    let transfers = [0, 1].map(|sender| cluster.test.sign_transfer(sender, 0, &[(2, 1)]));
+    let record = cluster.test.certify_batch(&transfers[..1]);
+    let Record { leaf_count, indexes, cover, votes, .. } = cluster.test.certify_batch(&transfers);
+    let with_unknown_tag = FinalTransfers { tags: vec![0, 77], leaf_count, indexes, cover, votes };
+    let first_reply = Mutex::new(Some(GatewayMessage::Final(with_unknown_tag)));
+    let (address, _mock) = start_mock_gateway(move |tag, _| {
+        first_reply.lock().take().or_else(|| Some(to_final_message(tag, &record)))
+    });
+    let (fallback_address, _fallback) = start_mock_gateway(|tag, _| {
+        let reply = Reply::Outcome(Outcome::Refused(Refusal::InsufficientFunds));
+        Some(GatewayMessage::Reply { tag, reply })
+    });
+    let client = cluster.connect_client(&[address, fallback_address]);
+    assert!(matches!(client.submit(transfers[0].clone()).await, Outcome::Final(_)));
 }
 
 #[tokio::test]
