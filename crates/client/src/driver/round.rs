@@ -110,6 +110,11 @@ impl Round {
         now >= self.deadline
     }
 
+    /// Returns whether the current wait, before or after widening, is over.
+    pub fn has_waited(&self, now: Duration) -> bool {
+        self.wait_end.is_none_or(|time| time <= now)
+    }
+
     /// Returns whether the wait after widening is over.
     pub fn is_overdue(&self) -> bool {
         self.wait_end.is_none()

@@ -25,6 +25,18 @@ fn overdraft_is_refused_without_widening_its_batch() {
 }
 
 #[test]
+fn replay_does_not_widen_its_batch_when_a_spare_voter_is_slow() {
+    let mut simulation = Simulation::new(40);
+    simulation.set_round_trip(0..1, 80);
+    let replayed = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    simulation.apply_transfer(0..40, &replayed);
+    let tags = [simulation.submit_transfer(&replayed), simulation.submit_payment()];
+    simulation.run_until_idle();
+    simulation.get_final_latencies(tags[0]..tags[1] + 1);
+    assert_eq!(simulation.count_requests(|request| matches!(request, Request::Vote(_))), 30);
+}
+
+#[test]
 fn overdraft_is_refused_although_thirteen_accept_it() {
     let mut simulation = Simulation::new(40);
     simulation.set_behavior(0..13, Behavior::AcceptEverything);
