@@ -7,7 +7,7 @@ use quorumpay_client::{
     ConnectedDriver,
     stream::{GATEWAY_OPTIONS, decode_frame},
 };
-use quorumpay_protocol::{Network, SigningKey};
+use quorumpay_protocol::{Network, SigningKey, limits::MAX_VALIDATORS};
 use quorumpay_service::{
     AdminServer, Readiness, init_logging, load_key_file, raise_open_file_limit, wait_for_shutdown,
 };
@@ -32,20 +32,22 @@ use crate::{
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval between checks while draining, and the time that the last frames get to leave.
 const FLUSH_DELAY: Duration = Duration::from_millis(50);
+/// Descriptors that clients cannot take: one for each possible validator, and 64 for files, the
+/// runtime and the administrative server.
+const RESERVED_DESCRIPTORS: usize = MAX_VALIDATORS + 64;
 
 /// Runs a gateway until SIGINT or SIGTERM. The paths in `config` must be resolved.
 pub fn run(config: Config) -> anyhow::Result<()> {
     init_logging(&config.log)?;
     let network = Arc::new(Network::load(&config.network).context("configuration key `network`")?);
     let key = load_key_file(&config.key).context("configuration key `key`")?;
-    let open_file_limit = raise_open_file_limit().context("cannot raise the open file limit")?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(config.get_worker_threads()).enable_all().build()?.block_on(async {
         let (shutdown, readiness) = (wait_for_shutdown(), Readiness::new());
         let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
         let mut gateway = Gateway::start(&config, network, &key, readiness)?;
         let (address, http_address) = (gateway.get_address(), gateway.get_http_address());
-        tracing::info!(%address, ?http_address, open_file_limit, "gateway is listening");
+        tracing::info!(%address, ?http_address, "gateway is listening");
         tokio::select! {
             () = shutdown => gateway.shut_down().await,
             result = &mut gateway.engine_task => result.context("the engine task failed")?,
@@ -74,8 +76,12 @@ impl Gateway {
         key: &SigningKey,
         readiness: Readiness,
     ) -> anyhow::Result<Self> {
-        let listener = Listener::bind(config.listen, key, ListenerOptions::new(GATEWAY_OPTIONS))
-            .context("configuration key `listen`")?;
+        let open_file_limit =
+            raise_open_file_limit().context("cannot raise the open file limit")?;
+        let options = build_listener_options(open_file_limit.try_into().unwrap_or(usize::MAX));
+        tracing::info!(open_file_limit, options.max_connections, "set the connection limit");
+        let listener =
+            Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
         let admission = Admission::new(config.get_max_in_flight());
         let shared = Arc::new(Shared { admission, telemetry: Telemetry::new() });
         let (job_sender, jobs) = start_verifiers(config.get_verifier_threads(), &network, &shared)
@@ -138,6 +144,16 @@ impl Gateway {
     }
 }
 
+/// Returns limits under which new clients are refused before the descriptors run out, so that the
+/// gateway can still reconnect to validators, and a refused client fails over without a timeout.
+fn build_listener_options(open_file_limit: usize) -> ListenerOptions {
+    let defaults = ListenerOptions::new(GATEWAY_OPTIONS);
+    let available_count = open_file_limit.saturating_sub(RESERVED_DESCRIPTORS).max(2);
+    let max_pending_handshakes = defaults.max_pending_handshakes.min(available_count.div_ceil(16));
+    let max_connections = defaults.max_connections.min(available_count - max_pending_handshakes);
+    ListenerOptions { max_connections, max_pending_handshakes, ..defaults }
+}
+
 /// Owns the connection tasks, which end with it.
 async fn accept_connections(
     mut listener: Listener,
@@ -170,4 +186,20 @@ async fn serve_connection(connection: AcceptedConnection, handle: GatewayHandle)
         }
     };
     tracing::debug!(%peer_address, error, "client disconnected");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_cannot_take_the_reserved_descriptors() {
+        let get_limits = |open_file_limit| {
+            let options = build_listener_options(open_file_limit);
+            (options.max_connections, options.max_pending_handshakes)
+        };
+        assert_eq!(get_limits(20_000), (18_450, 1230));
+        assert_eq!(get_limits(1 << 20), (32_768, 4096));
+        assert_eq!(get_limits(100), (1, 1));
+    }
 }

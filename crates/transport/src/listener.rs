@@ -131,6 +131,10 @@ impl Acceptor {
                     continue;
                 }
             };
+            // Without listed keys no handshake can succeed now, and refused clients keep retrying.
+            if self.reserved_permits.is_empty() && self.shared_permits.available_permits() == 0 {
+                continue;
+            }
             while handshakes.pop_front_if(|(_, task)| task.is_finished()).is_some() {}
             if handshakes.len() >= max_pending_handshakes
                 && let Some((eviction_time, oldest_task)) = handshakes.pop_front()
