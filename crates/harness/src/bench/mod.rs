@@ -94,6 +94,7 @@ impl<'a> Bench<'a> {
         get_byzantine: Box<dyn Fn() -> Vec<ValidatorIndex> + Send + Sync>,
     ) -> Result<Run<'a>> {
         let Self { workload, shard, notify, .. } = self;
+        let set_up_start = Instant::now();
         let history = self.history_path.as_deref().map(HistoryWriter::create).transpose()?;
         // Shards need one audit seed without talking to each other.
         let audit_seed = self.start_time.map_or_else(rand::random, get_unix_ms);
@@ -111,7 +112,16 @@ impl<'a> Bench<'a> {
         let book = AccountBook::new(&workload, accounts.clone(), shard, baseline.senders);
         let start_time = self.start_time.unwrap_or(SystemTime::now() + CONNECT_TIME);
         let delay = start_time.duration_since(SystemTime::now()).map_err(|error| {
-            anyhow!("the set-up ended {:.1?} after --start-at", error.duration())
+            let cause = match baseline.applied_count {
+                0 => "",
+                _ => ", which grows with the round trip on a network that has applied transfers",
+            };
+            anyhow!(
+                "--start-at passed {:.1?} before the set-up ended: reading the network's state took \
+                 {:.1?}{cause}; choose a later time",
+                error.duration(),
+                set_up_start.elapsed()
+            )
         })?;
         let run = RunDescription {
             name: workload.name.clone(),
