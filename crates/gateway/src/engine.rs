@@ -62,7 +62,7 @@ impl Engine {
 
     fn update_status(&self, local_delay: Duration, batch_duration: Duration) {
         let (driver, now) = (self.driver.get_driver(), self.driver.get_time());
-        let Shared { admission, telemetry } = &*self.shared;
+        let Shared { admission, telemetry, .. } = &*self.shared;
         // Validators that reject requests answer fast, so only the batch duration shows that
         // overload. Half of it stays below the target for any round trip on Earth.
         let queueing_delay =

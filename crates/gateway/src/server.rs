@@ -24,7 +24,6 @@ use crate::{
     engine::Engine,
     http::{HttpListener, build_router},
     session::{Shared, Sink},
-    telemetry::Telemetry,
     verifier::start_verifiers,
 };
 
@@ -83,7 +82,7 @@ impl Gateway {
         let listener =
             Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
         let admission = Admission::new(config.get_max_in_flight());
-        let shared = Arc::new(Shared { admission, telemetry: Telemetry::new() });
+        let shared = Arc::new(Shared::new(admission));
         let (job_sender, jobs) = start_verifiers(config.get_verifier_threads(), &network, &shared)
             .context("cannot start the verifier threads")?;
         // The first verification builds the keys' table, which must not delay the first payments.

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Instant,
 };
@@ -100,9 +100,14 @@ pub type Job = Vec<(Ticket, Operation)>;
 pub struct Shared {
     pub admission: Admission,
     pub telemetry: Telemetry,
+    reply_count: AtomicUsize,
 }
 
 impl Shared {
+    pub fn new(admission: Admission) -> Self {
+        Self { admission, telemetry: Telemetry::new(), reply_count: AtomicUsize::new(0) }
+    }
+
     /// Answers the operations that are shed, and returns the others.
     pub fn admit_operations(
         &self,
@@ -135,7 +140,11 @@ impl Shared {
     /// Sends each session its replies together, in their original order.
     pub fn send_completions(&self, mut completions: Vec<Completion<Ticket>>) {
         let is_final = |reply: &Reply| matches!(reply, Reply::Outcome(Outcome::Final(_)));
-        for Completion { tag, reply } in completions.iter().step_by(LATENCY_SAMPLE_INTERVAL) {
+        // The interval spans calls, so that it does not favor replies that leave alone.
+        let earlier_count = self.reply_count.fetch_add(completions.len(), Ordering::Relaxed);
+        let start = earlier_count.wrapping_neg() % LATENCY_SAMPLE_INTERVAL;
+        let samples = completions.iter().skip(start).step_by(LATENCY_SAMPLE_INTERVAL);
+        for Completion { tag, reply } in samples {
             if is_final(reply) {
                 self.telemetry.finality.record(tag.arrival_time.elapsed());
             }
