@@ -18,6 +18,8 @@ const MAX_RETRY_BURST: Duration = Duration::from_millis(50);
 pub struct Job {
     pub arrival: Arrival,
     pub task: Task,
+    /// The time of the first attempt.
+    pub start_time: Duration,
     pub attempt_count: u32,
     /// Whether the last reply before the end of the drain was a refusal.
     pub is_refused: bool,

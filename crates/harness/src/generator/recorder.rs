@@ -9,7 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 use super::{Plan, connections::Connections, schedule::Arrival};
 use crate::{
     history::{Event, HistoryBuffer},
-    report::{Latency, Measurements, SourceMeasurements},
+    report::{Latency, Measurements},
 };
 
 /// How often a thread adds to the shared [`Progress`].
@@ -100,16 +100,17 @@ impl<'a> Recorder<'a> {
         }
     }
 
-    /// Records the age of `arrival`, if it is measured, in the histogram that `select` returns.
-    pub fn record_age(
-        &mut self,
-        arrival: &Arrival,
-        now: Duration,
-        select: fn(&mut SourceMeasurements) -> &mut Latency,
-    ) {
+    /// Records the age of `arrival`, if it is measured, as its time until spendable.
+    pub fn record_spendable(&mut self, arrival: &Arrival, now: Duration) {
         if arrival.time >= self.plan.workload.warmup {
             let age = now.min(self.plan.get_drain_end()).saturating_sub(arrival.time);
-            select(&mut self.measurements.sources[arrival.source]).record(age);
+            self.measurements.sources[arrival.source].spendable.record(age);
+        }
+    }
+
+    pub fn record_overload_refusal(&mut self, arrival: &Arrival, delay: Duration) {
+        if arrival.time >= self.plan.workload.warmup {
+            self.measurements.sources[arrival.source].overload_refusal.record(delay);
         }
     }
 

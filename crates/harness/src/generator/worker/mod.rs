@@ -185,7 +185,7 @@ impl<'a> Worker<'a> {
     fn record_expired(&mut self, job: &Job, now: Duration) {
         let Job { arrival, task, is_refused, .. } = job;
         match task {
-            Task::Spendable => self.recorder.record_age(arrival, now, |each| &mut each.spendable),
+            Task::Spendable => self.recorder.record_spendable(arrival, now),
             _ if *is_refused => self.recorder.record_result(arrival, ArrivalResult::Refused, now),
             _ => self.recorder.record_result(arrival, ArrivalResult::Unfinished, now),
         }
@@ -194,7 +194,8 @@ impl<'a> Worker<'a> {
     fn start_job(&mut self, arrival: Arrival, task: Task, now: Duration) {
         let tag = self.next_tag;
         self.next_tag += 1;
-        self.jobs.insert(tag, Job { arrival, task, attempt_count: 0, is_refused: false });
+        let job = Job { arrival, task, start_time: now, attempt_count: 0, is_refused: false };
+        self.jobs.insert(tag, job);
         self.send_job(tag, now);
     }
 

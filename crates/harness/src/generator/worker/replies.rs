@@ -72,7 +72,7 @@ impl Worker<'_> {
             (Task::Spendable, reply) => {
                 // A payment that no quorum acknowledges counts with its age at the end.
                 let time = if let Reply::Spendable = reply { now } else { Duration::MAX };
-                return self.recorder.record_age(&arrival, time, |source| &mut source.spendable);
+                return self.recorder.record_spendable(&arrival, time);
             }
             (&Task::Read { address, min_sequence }, &Reply::Account(state)) => {
                 self.recorder.record_event(|| Event::Read { address, min_sequence, state });
@@ -97,7 +97,7 @@ impl Worker<'_> {
             }
             (_, Reply::Outcome(Overloaded) | Reply::Failed(Failure::Overloaded)) => {
                 if job.attempt_count == 1 {
-                    self.recorder.record_age(&arrival, now, |source| &mut source.overload_refusal);
+                    self.recorder.record_overload_refusal(&arrival, now - job.start_time);
                 }
                 return self.schedule_retry(tag, job, true, now);
             }
