@@ -40,7 +40,8 @@ pub struct Config {
     pub worker_threads: Option<NonZeroUsize>,
     /// The number of threads for sender signatures: one per core, up to 8.
     pub verifier_threads: Option<NonZeroUsize>,
-    /// The batching delay under load: 5. Give all gateways the same value, to align their batches.
+    /// The batching delay under load: 5, or more if the network file lists over four gateways. Give
+    /// all gateways the same value, to align their batches.
     pub batch_delay_ms: Option<u8>,
     /// The upper bound of the adaptive window, in payments: 65,536.
     pub max_in_flight: Option<NonZeroUsize>,
@@ -94,16 +95,26 @@ impl Config {
         self.max_in_flight.map_or(DEFAULT_MAX_IN_FLIGHT, NonZeroUsize::get)
     }
 
-    pub(crate) fn to_driver_config(&self) -> DriverConfig {
-        let defaults = DriverConfig::default();
-        let batch_delay = self.batch_delay_ms.map(|delay| Duration::from_millis(delay.into()));
+    pub(crate) fn to_driver_config(&self, gateway_count: usize) -> DriverConfig {
+        let batch_delay_ms = self.batch_delay_ms.unwrap_or(choose_batch_delay_ms(gateway_count));
         DriverConfig {
             spare_votes: self.spare_votes.unwrap_or_default(),
-            batch_delay: batch_delay.unwrap_or(defaults.batch_delay),
+            batch_delay: Duration::from_millis(batch_delay_ms.into()),
             cached_outputs: self.cached_outputs.unwrap_or(DEFAULT_CACHED_OUTPUTS) as usize,
             coordinate_hints: self.coordinate_hints.unwrap_or(true),
-            ..defaults
+            ..DriverConfig::default()
         }
+    }
+}
+
+/// Every batch of every gateway costs each validator two messages, a signature and the verification
+/// of a certificate. Beyond about 1,500 batches per second, that adds more latency than a shorter
+/// delay saves (journal/separate-machines.md).
+fn choose_batch_delay_ms(gateway_count: usize) -> u8 {
+    match gateway_count {
+        ..=4 => 5,
+        5..=15 => 10,
+        _ => 20,
     }
 }
 

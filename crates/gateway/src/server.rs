@@ -88,8 +88,9 @@ impl Gateway {
         // The first verification builds the keys' table, which must not delay the first payments.
         network.get_committee().get_prepared_keys().verify_batch(&[]);
         let draining = CancellationToken::new();
+        let driver_config = config.to_driver_config(network.get_file().gateways.len());
         let engine = Engine {
-            driver: ConnectedDriver::start(network.clone(), config.to_driver_config(), Some(key)),
+            driver: ConnectedDriver::start(network.clone(), driver_config, Some(key)),
             jobs,
             shared: shared.clone(),
             quorum: network.get_committee().get_quorum(),
