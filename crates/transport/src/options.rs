@@ -36,9 +36,10 @@ impl ConnectionOptions {
             // Half a second of a gateway's 15 MB/s to one validator.
             max_queued_bytes: 8 << 20,
             handshake_timeout: Duration::from_secs(5),
-            keepalive_interval: Duration::from_secs(1),
-            // Tolerates four lost or delayed keepalives.
-            receive_timeout: Duration::from_secs(5),
+            // A relay lists each of 39 peers every 2 s, so its connections need no keepalive.
+            keepalive_interval: Duration::from_millis(2500),
+            // Tolerates a peer that stalls for four seconds.
+            receive_timeout: Duration::from_millis(6500),
             // Longer than `receive_timeout`, because a live peer stops reading as backpressure.
             send_timeout: Duration::from_secs(10),
         }

@@ -11,7 +11,7 @@ use quorumpay_storage::Uncommitted;
 use rand::Rng;
 
 use super::{
-    Class, Commit, ConnectionId, Effect, Job, Output, Reply, Validator, admission::Ticket,
+    Class, Commit, ConnectionId, Effect, Job, Output, Reply, Settings, Validator, admission::Ticket,
 };
 
 /// The longest time from one sync to the next while anything waits.
@@ -20,6 +20,12 @@ const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_VOTE_DELAY: Duration = Duration::from_millis(1);
 /// No new work starts while this much waits for a slow disk, so the admission budgets fill up.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
+
+/// Returns log bytes by which the next snapshot comes early, so that validators do not all write
+/// theirs at the same time.
+pub(super) fn draw_head_start(settings: &Settings, rng: &mut impl Rng) -> u64 {
+    rng.random_range(0..=settings.snapshot_interval_bytes / 4)
+}
 
 pub(super) struct Outbox {
     immediate: VecDeque<Output>,
@@ -143,8 +149,7 @@ impl Validator {
         if starts_snapshot {
             self.ledger.start_snapshot();
             outbox.is_snapshot_running = true;
-            // The head start keeps validators from writing their snapshots at the same time.
-            outbox.log_bytes = self.rng.random_range(0..=interval / 4);
+            outbox.log_bytes = draw_head_start(&self.settings, &mut self.rng);
         }
         let outputs = mem::replace(&mut outbox.withheld, Uncommitted::new(Vec::new()));
         Some(Effect::Commit(Commit { changes, outputs, starts_snapshot }))
