@@ -120,9 +120,7 @@ impl Validator {
                 }
                 JobResult::RecordIds(ids) => self.load_settled_records(ids),
                 JobResult::Resume(task) => self.scheduler.push_back(class, task),
-                JobResult::Durable(responses) => {
-                    responses.into_iter().for_each(|(ticket, body)| self.respond_now(ticket, body));
-                }
+                JobResult::Durable(responses) => self.release_responses(responses),
             },
             Event::Committed => self.outbox.finish_commit(),
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
