@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, getpriority_process, kill_process, setpriority_process};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::sleep;
 
 use super::{
@@ -24,9 +24,6 @@ use crate::{
     workload::{Behavior, Role},
 };
 
-/// The scheduler shares the cores by thread, and every payment passes through the few threads of the
-/// gateways and the load generator. At equal priority, 40 busy validators leave each a quarter core.
-const VALIDATOR_NICENESS: i32 = 7;
 const LOG_TAIL_LINES: usize = 15;
 const FAILURE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -106,11 +103,6 @@ impl Process {
         let child = spawn_child(&mut command).with_context(|| {
             format!("cannot start {} from {}", self.id, self.executable.display())
         })?;
-        if matches!(self.id.role, Role::Validator | Role::Relay) {
-            // The threads that the child starts inherit it. A failure costs only speed.
-            let niceness = getpriority_process(None).unwrap_or(0) + VALIDATOR_NICENESS;
-            setpriority_process(Some(Pid::from_child(&child)), niceness).ok();
-        }
         let earlier_usage = state.earlier_usage.combine(state.current_usage);
         *state = State { child: Some(child), earlier_usage, ..State::default() };
         Ok(())

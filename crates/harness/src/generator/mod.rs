@@ -43,9 +43,9 @@ use crate::{
     workload::{DRAIN, Interface, Traffic, TrafficKind, Workload},
 };
 
-/// Honest arrivals per second of one thread. At 14 us each they take a third of a core, so a
-/// thread absorbs bursts without queueing.
-const RATE_PER_WORKER: f64 = 25_000.0;
+/// Honest arrivals per second of one thread. At 14 us each they take a sixth of a core, so a thread
+/// keeps up even with its fair share of a machine that 40 validators saturate.
+const RATE_PER_WORKER: f64 = 12_500.0;
 /// Equivocations per second of one thread, each with a frame and a vote for every validator.
 const RATE_PER_EQUIVOCATOR: f64 = 1_250.0;
 /// A balance read costs about this fraction of a transfer, because it is not signed.
