@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use quorumpay_ledger::{Ledger, Proposal, RecordSource, decode_lock_entry};
 use quorumpay_protocol::{
-    Batch, EquivocationProof, SignedTransfer, Slot, ValidatorIndex, codec,
+    Batch, SignedTransfer, Slot, ValidatorIndex, codec,
     genesis::{read_genesis, write_genesis},
     limits::MAX_ARCHIVE_LENGTH,
     recovery::ArchiveCursor,
@@ -76,7 +76,7 @@ pub fn generate_ledger_seeds() -> Vec<Vec<u8>> {
     let conflict = [1, 2].map(|amount| TEST.sign_transfer(2, 0, &[(0, amount)]));
     let deferred = TEST.certify_batch(&[TEST.sign_transfer(1, 2, &[(0, 1)])]);
     let deferred = deferred.compute_hashes(TEST.network.get_id()).expect("the record is valid");
-    ledger.store_proof(EquivocationProof(conflict));
+    ledger.store_proof(conflict.into());
     ledger.apply_record(&deferred, RecordSource::Live);
     use_ledger(&mut ledger, vec![TEST.sign_transfer(1, 0, &[(0, 300)])]);
     use_ledger(&mut ledger, vec![TEST.sign_transfer(0, 1, &[(1, 1)])]);

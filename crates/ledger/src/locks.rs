@@ -248,9 +248,31 @@ impl Ledger {
         self.locks.set_archived(account, Some(slot));
     }
 
-    /// Stores a proof with verified signatures, if its slot is next and has none yet.
-    pub fn store_proof(&mut self, proof: EquivocationProof) {
-        self.store_conflict(proof.0.into(), false);
+    /// Returns the proofs whose slot is next and has none yet, each with the id that it is locked on.
+    pub fn select_new_proofs(
+        &self,
+        proofs: Vec<EquivocationProof>,
+    ) -> Vec<(EquivocationProof, Option<TransferId>)> {
+        let senders = self.accounts.find_many(proofs.iter().map(|proof| &proof.get_slot().sender));
+        let select_proof = |(proof, sender): (EquivocationProof, Option<AccountIndex>)| {
+            let account = &self.accounts[sender?];
+            if account.next_sequence != proof.get_slot().sequence
+                || account.has_flag(Flag::HasProof)
+            {
+                return None;
+            }
+            match self.get_lock_state(sender?) {
+                LockState::Locked(id) => Some((proof, Some(id))),
+                LockState::Unlocked | LockState::Abstaining => Some((proof, None)),
+            }
+        };
+        proofs.into_iter().zip(senders).filter_map(select_proof).collect()
+    }
+
+    /// Stores a proof, if its slot is next and has none yet. `transfers` have verified signatures, and
+    /// omit the one that the slot is locked on.
+    pub fn store_proof(&mut self, transfers: Vec<SignedTransfer>) {
+        self.store_conflict(transfers, false);
     }
 
     /// Stores a proof from `transfers`: two that conflict, or one that conflicts with the lock.

@@ -1,8 +1,9 @@
 //! Serves account reads, slot queries, the list of old locks and equivocation proofs.
 
+use quorumpay_crypto::SignedDigest;
 use quorumpay_ledger::{SlotLocation, TransferLocation, decode_lock_entry};
 use quorumpay_protocol::{
-    EquivocationProof, SignedTransfer, Slot,
+    EquivocationProof, NetworkId, SignedTransfer, Slot, TransferId,
     codec::get_encoded_length,
     limits::TARGET_LIST_BYTES,
     message::{ReadReply, ReadRequest, Rejection, Response, SlotStatus},
@@ -105,25 +106,37 @@ impl Validator {
         self.respond(ticket, Response::Locks { slots, cursor });
     }
 
-    pub(super) fn verify_proofs(&mut self, ticket: Ticket, mut proofs: Vec<EquivocationProof>) {
-        let slots: Vec<Slot> = proofs.iter().map(|proof| *proof.get_slot()).collect();
-        let mut locations = self.ledger.locate_slots(&slots).into_iter();
-        proofs.retain(|_| matches!(locations.next(), Some(SlotLocation::Open { proof: None, .. })));
-        let network_id = *self.network.get_id();
+    pub(super) fn verify_proofs(&mut self, ticket: Ticket, proofs: Vec<EquivocationProof>) {
+        let (proofs, network_id) = (self.ledger.select_new_proofs(proofs), *self.network.get_id());
         self.outbox.push_job(Job::new(ticket.class, move || {
-            let (proofs, pairs): (Vec<_>, Vec<_>) = (proofs.into_iter())
-                .filter_map(|proof| proof.to_signed_digests(&network_id).map(|pair| (proof, pair)))
-                .unzip();
-            let mut proofs: Vec<_> = proofs.into_iter().map(Some).collect();
-            for invalid in quorumpay_crypto::find_invalid(pairs.as_flattened()) {
-                proofs[invalid / 2] = None;
-            }
-            JobResult::Resume(Task::StoreProofs(ticket, proofs.into_iter().flatten().collect()))
+            JobResult::Resume(Task::StoreProofs(ticket, verify_proofs(&network_id, proofs)))
         }));
     }
 
-    pub(super) fn store_proofs(&mut self, ticket: Ticket, proofs: Vec<EquivocationProof>) {
-        proofs.into_iter().for_each(|proof| self.ledger.store_proof(proof));
+    pub(super) fn store_proofs(&mut self, ticket: Ticket, proofs: Vec<Vec<SignedTransfer>>) {
+        proofs.into_iter().for_each(|transfers| self.ledger.store_proof(transfers));
         self.respond(ticket, Response::Done);
     }
+}
+
+/// Takes each proof with the id that its slot is locked on, and returns the other transfers of each
+/// valid one. The lock's own signature was verified when it was taken.
+fn verify_proofs(
+    network_id: &NetworkId,
+    proofs: Vec<(EquivocationProof, Option<TransferId>)>,
+) -> Vec<Vec<SignedTransfer>> {
+    let (mut conflicts, mut signatures, mut owners) = (Vec::new(), Vec::new(), Vec::new());
+    for (proof, locked_id) in proofs {
+        let Some(pair) = proof.to_signed_digests(network_id) else { continue };
+        let is_new = |digest: &SignedDigest| Some(TransferId(digest.digest)) != locked_id;
+        let (transfers, digests): (Vec<_>, Vec<_>) =
+            proof.0.into_iter().zip(pair).filter(|(_, digest)| is_new(digest)).unzip();
+        signatures.extend(digests);
+        owners.resize(signatures.len(), conflicts.len());
+        conflicts.push(Some(transfers));
+    }
+    for invalid in quorumpay_crypto::find_invalid(&signatures) {
+        conflicts[owners[invalid]] = None;
+    }
+    conflicts.into_iter().flatten().collect()
 }

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use quorumpay_protocol::{EquivocationProof, HashedRecord, Slot, message::Request};
+use quorumpay_protocol::{HashedRecord, SignedTransfer, Slot, message::Request};
 
 use super::{
     Class, admission::Ticket, applying::ApplyTask, history::ExpandTask, reports::VerifiedPage,
@@ -21,7 +21,8 @@ pub(super) enum Task {
     ExtractCertificate(Ticket, Slot, Vec<u8>),
     /// The slots of consecutive entries of the lock archive, and the number of the first.
     FilterLocks(Ticket, u64, Vec<Slot>),
-    StoreProofs(Ticket, Vec<EquivocationProof>),
+    /// For each proof, its verified transfers other than the slot's lock.
+    StoreProofs(Ticket, Vec<Vec<SignedTransfer>>),
     AdoptPage(Ticket, Option<VerifiedPage>),
 }
 

@@ -15,9 +15,12 @@ use super::{Class, Job, Validator, admission::Ticket, effect::JobResult, signer:
 
 /// Beyond this many signatures, a larger job gains little per signature and adds latency.
 const TARGET_JOB_TRANSFERS: usize = 2048;
-/// Unlisted clients send batches of one. Collecting them for this long lets them share one
-/// multi-scalar multiplication, which makes a signature several times cheaper.
-const PUBLIC_DISPATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// Unlisted clients send batches of one. Collecting them lets them share one multi-scalar
+/// multiplication, which makes a signature several times cheaper, and the wake-ups of their jobs. Each
+/// batch of a job delays the next job by this much, so the interval grows above 2,000 batches/s.
+const PUBLIC_DELAY_PER_BATCH: Duration = Duration::from_micros(500);
+const MIN_PUBLIC_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_PUBLIC_INTERVAL: Duration = Duration::from_millis(20);
 /// A certificate that takes longer than this must bring its transfers along.
 const KEPT_DURATION: Duration = Duration::from_secs(1);
 /// The bound on each class's kept batches, in admission cost: 450,000 transfers.
@@ -148,7 +151,9 @@ impl Validator {
         (pipeline.next_serial, pipeline.staged_transfer_count) = (serial + 1, 0);
         pipeline.running_jobs.insert(serial);
         if class == Class::Public {
-            pipeline.next_dispatch = self.now + PUBLIC_DISPATCH_INTERVAL;
+            let interval = PUBLIC_DELAY_PER_BATCH * staged.len() as u32;
+            pipeline.next_dispatch =
+                self.now + interval.clamp(MIN_PUBLIC_INTERVAL, MAX_PUBLIC_INTERVAL);
         }
         let network_id = *self.network.get_id();
         let work = move || JobResult::Votes(serial, verify_batches(&network_id, staged));

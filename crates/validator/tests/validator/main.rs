@@ -3,5 +3,6 @@
 mod admission;
 mod counterexamples;
 mod format;
+mod proofs;
 mod restart;
 mod support;
