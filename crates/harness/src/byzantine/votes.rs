@@ -50,6 +50,11 @@ impl Liar {
             }
             _ => IndexSet::default(),
         };
+        if matches!(response, Response::Vote(real) if real.vote.body == ballot && real.reasons.is_empty())
+        {
+            // The real vote is the same, signature included.
+            return;
+        }
         // One hint for the whole batch is the most likely to add up with other liars' hints.
         let reason = *REASONS.choose(&mut rand::rng()).expect("the list is not empty");
         let reasons = vec![reason; ballot.refused.len()];

@@ -52,6 +52,10 @@ const RATE_PER_EQUIVOCATOR: f64 = 1_250.0;
 const READ_COST: f64 = 0.1;
 /// An HTTP request, with its own TLS record, JSON and Merkle path, costs about this many transfers.
 const HTTP_COST: f64 = 8.0;
+/// A replay's certificate is often of a batch whose votes the connection has to verify again.
+const REPLAY_COST: f64 = 3.0;
+/// A direct payment takes two requests to each validator.
+const DIRECT_COST: f64 = 100.0;
 
 /// Everything that the threads of one run share.
 pub struct Plan {
@@ -102,6 +106,9 @@ impl Plan {
         let honest_load = self.get_peak_load(|traffic| match traffic.kind {
             TrafficKind::Equivocation { .. } => 0.0,
             _ if traffic.interface == Interface::Http => HTTP_COST,
+            _ if traffic.interface == Interface::Direct => DIRECT_COST,
+            TrafficKind::Abandoned { .. } => DIRECT_COST,
+            TrafficKind::Replay => REPLAY_COST,
             TrafficKind::BalanceRead => READ_COST,
             _ => 1.0,
         });
