@@ -17,6 +17,8 @@ use crate::http::HttpConfig;
 const MAX_DEFAULT_WORKER_THREADS: usize = 3;
 /// Without AVX-512 IFMA a thread verifies 45,000 signatures/s. An idle thread costs nothing.
 const MAX_DEFAULT_VERIFIER_THREADS: usize = 8;
+/// An HTTP payment takes about 100 us of such a thread, so these carry 80,000 per second.
+const MAX_DEFAULT_HTTP_THREADS: usize = 8;
 /// Five seconds of the peak rate, in about 280 MB.
 const DEFAULT_CACHED_OUTPUTS: u32 = 1 << 20;
 /// A quarter of a second at 250,000 transfers/s, which covers a wide-area round trip.
@@ -36,10 +38,12 @@ pub struct Config {
     /// Whether vote requests carry coordinate hints: true. They save each voter a third of its
     /// signature check, for 64 more bytes per transfer (journal/signature-verification.md).
     pub coordinate_hints: Option<bool>,
-    /// The number of threads for connections and the quorum driver: one per core, up to 3.
+    /// The number of threads for the binary interface and the quorum driver: one per core, up to 3.
     pub worker_threads: Option<NonZeroUsize>,
     /// The number of threads for sender signatures: one per core, up to 8.
     pub verifier_threads: Option<NonZeroUsize>,
+    /// The number of threads for the HTTP API: one per core, up to 8.
+    pub http_threads: Option<NonZeroUsize>,
     /// The batching delay under load: 5, or more if the network file lists over four gateways. Give
     /// all gateways the same value, to align their batches.
     pub batch_delay_ms: Option<u8>,
@@ -66,6 +70,7 @@ impl Config {
             coordinate_hints: None,
             worker_threads: None,
             verifier_threads: None,
+            http_threads: None,
             batch_delay_ms: None,
             max_in_flight: None,
             cached_outputs: None,
@@ -89,6 +94,10 @@ impl Config {
 
     pub(crate) fn get_verifier_threads(&self) -> usize {
         get_thread_count(self.verifier_threads, MAX_DEFAULT_VERIFIER_THREADS)
+    }
+
+    pub(crate) fn get_http_threads(&self) -> usize {
+        get_thread_count(self.http_threads, MAX_DEFAULT_HTTP_THREADS)
     }
 
     pub(crate) fn get_max_in_flight(&self) -> usize {

@@ -13,6 +13,7 @@ use quorumpay_service::{
 };
 use quorumpay_transport::{AcceptedConnection, Listener, ListenerOptions};
 use tokio::{
+    runtime::{Builder, Handle},
     task::JoinSet,
     time::{Instant, sleep},
 };
@@ -40,11 +41,22 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     init_logging(&config.log)?;
     let network = Arc::new(Network::load(&config.network).context("configuration key `network`")?);
     let key = load_key_file(&config.key).context("configuration key `key`")?;
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(config.get_worker_threads()).enable_all().build()?.block_on(async {
+    let start_runtime = |name: &str, thread_count| {
+        Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .thread_name(name)
+            .enable_all()
+            .build()
+    };
+    let http_runtime =
+        config.http.as_ref().map(|_| start_runtime("http", config.get_http_threads()));
+    let http_runtime = http_runtime.transpose()?;
+    start_runtime("worker", config.get_worker_threads())?.block_on(async {
         let (shutdown, readiness) = (wait_for_shutdown(), Readiness::new());
         let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
-        let mut gateway = Gateway::start(&config, network, &key, readiness)?;
+        let http_runtime =
+            http_runtime.as_ref().map_or_else(Handle::current, |own| own.handle().clone());
+        let mut gateway = Gateway::start(&config, network, &key, readiness, &http_runtime)?;
         let (address, http_address) = (gateway.get_address(), gateway.get_http_address());
         tracing::info!(%address, ?http_address, "gateway is listening");
         tokio::select! {
@@ -69,11 +81,15 @@ pub struct Gateway {
 impl Gateway {
     /// Starts a gateway on the current Tokio runtime. Of the files in `config`, it reads only those
     /// of `http.tls`.
+    ///
+    /// HTTP requests run on `http_runtime`. On the driver's own, each vote would queue behind thousands
+    /// of them, and the admission window would shrink for that delay.
     pub fn start(
         config: &Config,
         network: Arc<Network>,
         key: &SigningKey,
         readiness: Readiness,
+        http_runtime: &Handle,
     ) -> anyhow::Result<Self> {
         let open_file_limit =
             raise_open_file_limit().context("cannot raise the open file limit")?;
@@ -101,13 +117,13 @@ impl Gateway {
         let address = listener.local_address();
         let accept = accept_connections(listener, handle.clone(), draining.clone());
         let http = config.http.as_ref().map(|config| {
-            let handle = handle.clone();
+            let (handle, _context) = (handle.clone(), http_runtime.enter());
             HttpListener::bind(config, build_router(config)?, move || handle.create_client())
         });
         let http = http.transpose()?;
         Ok(Self {
             http_address: http.as_ref().map(HttpListener::get_address),
-            _http_task: (http.map(|http| tokio::spawn(http.run(draining.clone()))))
+            _http_task: (http.map(|http| http_runtime.spawn(http.run(draining.clone()))))
                 .map(AbortOnDropHandle::new),
             address,
             handle,

@@ -68,7 +68,14 @@ impl Cluster {
         let mut config = Config::new("".into(), "".into(), get_loopback_address());
         configure(&mut config);
         let network = self.test.network.clone();
-        Gateway::start(&config, network, &derive_gateway_key(), Readiness::new()).unwrap()
+        Gateway::start(
+            &config,
+            network,
+            &derive_gateway_key(),
+            Readiness::new(),
+            &tokio::runtime::Handle::current(),
+        )
+        .unwrap()
     }
 
     /// Returns a network file that lists these gateways.
