@@ -29,6 +29,8 @@ pub enum TransportError {
     ClosedByPeer,
     #[error("the connection was closed locally")]
     ClosedLocally,
+    #[error("the connection was aborted locally")]
+    Aborted,
     #[error("TLS error: {0}")]
     Tls(rustls::Error),
     #[error("socket error: {0}")]

@@ -55,6 +55,11 @@ impl FrameSender {
         self.queue.close(TransportError::ClosedLocally);
     }
 
+    /// Ends the connection at once and discards the queued frames, unless it is already closing.
+    pub fn abort(&self) {
+        self.queue.close(TransportError::Aborted);
+    }
+
     /// Returns whether the connection has stopped accepting frames.
     pub fn is_closed(&self) -> bool {
         self.queue.state.lock().is_closed

@@ -3,27 +3,25 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use foldhash::HashMap;
-use parking_lot::RwLock;
 use quorumpay_protocol::{
     SigningKey, codec,
     limits::MAX_FRAME_BYTES,
     message::{Envelope, Request, VALIDATOR_PROTOCOL},
 };
 use quorumpay_transport::{
-    AcceptedConnection, ConnectionOptions, FrameReceiver, FrameSender, Listener, ListenerOptions,
+    AcceptedConnection, ConnectionOptions, FrameReceiver, Listener, ListenerOptions,
 };
 use tokio::runtime::Handle;
 
-use super::{monitoring, state::Input, threads::Inbox};
-use crate::{Client, Config, ConnectionId, Event, PublicKey, Reply, Role};
+use super::{monitoring, senders::Senders, state::Input, threads::Inbox};
+use crate::{Client, Config, Event, PublicKey, Reply, Role};
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
 const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct Connections {
-    senders: RwLock<HashMap<ConnectionId, FrameSender>>,
+    senders: Senders,
 }
 
 impl Connections {
@@ -47,36 +45,30 @@ impl Connections {
             Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
         tracing::info!(address = %listener.local_address(), "listening");
         for connection in 0.. {
-            let AcceptedConnection { peer_key, peer_address, receiver, sender } =
+            let AcceptedConnection { peer_key, peer_address, mut receiver, sender } =
                 listener.accept().await;
             let role = match peer_key.map(PublicKey) {
                 Some(key) if key == config.relay_key => Role::Relay,
                 Some(key) if config.gateway_keys.contains(&key) => Role::Gateway,
                 _ => Role::Public,
             };
-            self.update_senders(|senders| senders.insert(connection, sender));
+            let client = Client { connection, role };
+            self.senders.insert_sender(client, sender);
             let (connections, inbox) = (self.clone(), inbox.clone());
             let runtime = if role == Role::Gateway { gateway_runtime } else { &Handle::current() };
             runtime.spawn(async move {
-                let Err(reason) =
-                    connections.read_requests(Client { connection, role }, receiver, &inbox).await;
+                let Err(reason) = connections.read_requests(client, &mut receiver, &inbox).await;
                 tracing::debug!(%peer_address, ?role, %reason, "closed a connection");
-                connections.update_senders(|senders| senders.remove(&connection));
+                connections.senders.remove_sender(connection);
             });
         }
         Ok(())
     }
 
-    fn update_senders<T>(&self, update: impl FnOnce(&mut HashMap<ConnectionId, FrameSender>) -> T) {
-        let mut senders = self.senders.write();
-        update(&mut senders);
-        metrics::gauge!("quorumpay_validator_connections").set(senders.len() as f64);
-    }
-
     async fn read_requests(
         &self,
         client: Client,
-        mut receiver: FrameReceiver,
+        receiver: &mut FrameReceiver,
         inbox: &Inbox,
     ) -> Result<std::convert::Infallible> {
         let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
@@ -91,11 +83,8 @@ impl Connections {
 
     /// Queues a reply without blocking. Any thread may call it.
     pub fn send_reply(&self, reply: &Reply) {
-        let Some(sender) = self.senders.read().get(&reply.connection).cloned() else { return };
         let frame = codec::encode(&reply.response);
         monitoring::record_reply(&reply.response.body, frame.len());
-        if sender.try_send(frame.into()).is_err() {
-            sender.close();
-        }
+        self.senders.send_frame(reply.connection, frame.into());
     }
 }

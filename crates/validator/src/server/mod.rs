@@ -12,6 +12,7 @@
 
 mod connections;
 mod monitoring;
+mod senders;
 mod state;
 mod threads;
 
