@@ -7,8 +7,9 @@
 //!                           state --snapshot chunks--> maintenance
 //! ```
 //!
-//! A validator with less than two cores has no workers for the listed gateways. One thread then
-//! receives, verifies, locks and signs their batches, which saves four wake-ups and stays in cache.
+//! A validator with less than two cores has no workers for the listed gateways. One thread then serves
+//! all connections, runs the state machine and verifies those gateways' batches, which saves four
+//! wake-ups for each batch and keeps it in the cache.
 
 mod connections;
 mod monitoring;
@@ -68,10 +69,14 @@ pub fn run(config: &Config) -> Result<()> {
 
     let connections = Arc::new(Connections::default());
     let (threads, state) = Threads::start(opened, &settings, connections.clone(), readiness)?;
-    let gateway_runtime = start_runtime("gateways")?;
-    let state_runtime = (settings.worker_count > 0).then(|| start_runtime("state")).transpose()?;
-    let state = state_runtime.as_ref().unwrap_or(&gateway_runtime).spawn(state.run());
-    lower_thread_priority(BACKGROUND_NICENESS);
+    let mut own_runtimes = None;
+    if settings.worker_count > 0 {
+        own_runtimes = Some([start_runtime("gateways")?, start_runtime("state")?]);
+        lower_thread_priority(BACKGROUND_NICENESS);
+    }
+    let [gateway_runtime, state_runtime] =
+        own_runtimes.as_ref().map_or([&runtime; 2], <[_; 2]>::each_ref);
+    let state = state_runtime.spawn(state.run());
     let serve = async {
         tokio::select! {
             result = connections.serve(config, &settings.key, threads.get_inbox(), gateway_runtime.handle()) => result?,
