@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     message::{Envelope, Rejection, Response},
 };
 use quorumpay_service::Clock;
-use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer, SendError};
+use quorumpay_transport::{ConnectionOptions, LinkEvent, LinkEvents, Links, Peer, SendError};
 
 use crate::{
     VALIDATOR_OPTIONS, VerifiedOperation,
@@ -17,8 +17,12 @@ use crate::{
 /// Events handled between two polls, so that a flood cannot delay the timers.
 const MAX_EVENTS_PER_POLL: usize = 512;
 
-/// Beyond this, a send queue takes only certificates, for which its other three quarters remain.
-const MAX_QUEUED_REQUEST_BYTES: usize = VALIDATOR_OPTIONS.max_queued_bytes / 4;
+/// Beyond this, a send queue takes only certificates, for which it has as much room again. It holds the
+/// 40,000 transfers that an overloaded gateway has in flight: if a burst of them did not fit, every
+/// validator would be penalized at once, and each batch would go to all. The queues share the frames.
+const MAX_QUEUED_REQUEST_BYTES: usize = 8 << 20;
+const LINK_OPTIONS: ConnectionOptions =
+    ConnectionOptions { max_queued_bytes: 2 * MAX_QUEUED_REQUEST_BYTES, ..VALIDATOR_OPTIONS };
 
 /// The owner alternates [`Self::wait_for_input`] and [`Self::poll`] in one task.
 pub struct ConnectedDriver<T> {
@@ -39,7 +43,7 @@ impl<T: Clone> ConnectedDriver<T> {
     ) -> Self {
         let validators = network.get_file().validators.iter();
         let peers = validators.map(|v| Peer { endpoint: v.endpoint.clone(), key: v.public_key });
-        let (links, events) = Links::start(peers, identity, VALIDATOR_OPTIONS);
+        let (links, events) = Links::start(peers, identity, LINK_OPTIONS);
         let driver = Driver::new(network, config, rand::random());
         Self { driver, links, events, clock: Clock::new(), is_poll_due: false }
     }
