@@ -32,6 +32,7 @@ mod reply;
 mod route;
 pub mod stream;
 mod validator_connection;
+mod verifier;
 
 pub use client::Client;
 pub use connected_driver::ConnectedDriver;
@@ -40,5 +41,5 @@ pub use pipeline::{ClientConfig, Pipeline, Route};
 pub use reply::{
     CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
 };
-pub use route::Verifier;
 pub use validator_connection::{ConnectionError, VALIDATOR_OPTIONS, ValidatorConnection};
+pub use verifier::Verifier;

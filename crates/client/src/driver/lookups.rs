@@ -2,7 +2,8 @@
 //! transfer of a conflicting one.
 //!
 //! A lookup asks one hinting validator at a time, and at most f + 1 of them, which include an
-//! honest one if there are that many. Conflict lookups for one validator share a request.
+//! honest one if there are that many. Conflict lookups for one validator share a request, and
+//! the certificate lookups of one poll go to one validator, so that they share packets.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,14 +23,16 @@ use super::{
     rate_limit::RateLimit,
     voting::Candidate,
 };
-use crate::{CertifiedTransfer, operation::verify_transfers};
+use crate::{CertifiedTransfer, Verifier, operation::verify_transfers};
 
-/// A fetched certificate costs q signature checks, so this rate takes about a third of the thread.
+/// The first certificate of a batch costs q signature checks, so this rate takes at most about a
+/// third of the thread.
 const REQUESTS_PER_S: u32 = 4000;
-const REQUEST_BURST: u32 = 32;
-/// Waiting lookups of each kind: one second of requests. It covers the transfers that clients resend
-/// when another gateway fails.
-const MAX_QUEUED_LOOKUPS: usize = REQUESTS_PER_S as usize;
+/// The lookups of one batch at that rate and a long batching delay, so that they leave together.
+const REQUEST_BURST: u32 = 128;
+/// Waiting lookups of each kind. They stay admitted at a gateway, and must leave most of its
+/// smallest window, 4,096, to payments.
+const MAX_QUEUED_LOOKUPS: usize = 1024;
 /// Slots in one request, whose verification takes about a millisecond.
 const MAX_SLOTS_PER_REQUEST: usize = 256;
 /// A validator gets twice its vote latency plus this, because it may read its disk.
@@ -83,24 +86,30 @@ pub struct Lookups {
     requests: BTreeMap<u64, OpenRequest>,
     findings: Vec<(Lookup, Finding)>,
     rate_limit: RateLimit,
+    verifier: Verifier,
+    /// The index of the queue that was served last.
+    turn: usize,
+    /// Selects among the hinting validators, and advances with each poll that has lookups.
     rotation: usize,
 }
 
 impl Lookups {
     pub fn new(network: Arc<Network>) -> Self {
         Self {
+            verifier: Verifier::new(network.clone()),
             network,
             queues: Default::default(),
             requests: BTreeMap::new(),
             findings: Vec::new(),
             rate_limit: RateLimit::new(REQUESTS_PER_S, REQUEST_BURST),
+            turn: 0,
             rotation: 0,
         }
     }
 
     pub fn start_lookup(&mut self, lookup: Lookup) {
         // Hints that may be lies cannot displace confirmed ones.
-        let limit = if lookup.is_confirmed { MAX_QUEUED_LOOKUPS } else { MAX_QUEUED_LOOKUPS / 16 };
+        let limit = if lookup.is_confirmed { MAX_QUEUED_LOOKUPS } else { MAX_QUEUED_LOOKUPS / 4 };
         match &mut self.queues[lookup.kind as usize] {
             queue if queue.len() < limit => queue.push_back(lookup),
             _ => self.findings.push((lookup, Finding::Shed)),
@@ -116,7 +125,7 @@ impl Lookups {
             (LookupKind::Certificate, Response::Certificate(certificate)) => {
                 let certified = certificate
                     .filter(|found| found.transfer.get_slot() == lookups[0].get_slot())
-                    .and_then(|found| CertifiedTransfer::verify(&self.network, &found).ok());
+                    .and_then(|found| self.verifier.verify_certificate(&found));
                 vec![certified.map(Finding::Certificate)]
             }
             (LookupKind::Conflict, Response::Slots(statuses)) => {
@@ -152,12 +161,13 @@ impl Lookups {
         for lookup in expired.into_iter().flat_map(|(_, request)| request.lookups) {
             self.continue_lookup(lookup);
         }
+        self.rotation += usize::from(self.has_queued_lookups());
         while self.has_queued_lookups() && self.rate_limit.try_acquire(now) {
             // The kinds take turns while both have lookups.
-            self.rotation += 1;
-            let turn = self.rotation % 2;
-            let kind = if self.queues[turn].is_empty() { 1 - turn } else { turn };
-            self.send_request(now, kind, health, outbox);
+            if !self.queues[1 - self.turn].is_empty() {
+                self.turn = 1 - self.turn;
+            }
+            self.send_request(now, self.turn, health, outbox);
         }
         std::mem::take(&mut self.findings)
     }
@@ -195,7 +205,7 @@ impl Lookups {
         let connected = first.sources & health.get_connected();
         let healthy = connected & health.get_healthy(now);
         let sources = if healthy.is_empty() { connected } else { healthy };
-        let Some(validator) = sources.iter().nth(self.rotation / 2 % sources.len().max(1)) else {
+        let Some(validator) = sources.iter().nth(self.rotation % sources.len().max(1)) else {
             return self.findings.push((first, Finding::Shed));
         };
         let mut lookups = vec![first];

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use quorumpay_protocol::{Hash, Network};
 
-use super::{Backend, verifier::remove_forged_reads};
+use super::Backend;
 use crate::{
     ClientConfig, Completion, ConnectedDriver, Operation, Outcome, Reply, driver::DriverConfig,
-    operation::build_read_request, stream::TaggedOperation, verify_operations,
+    operation::build_read_request, stream::TaggedOperation, verifier::remove_forged_reads,
+    verify_operations,
 };
 
 #[derive(Clone)]

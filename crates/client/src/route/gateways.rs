@@ -14,10 +14,10 @@ use quorumpay_transport::LinkEvent;
 use super::{
     Backend,
     gateway_set::{GatewayOrder, GatewaySet},
-    verifier::Verifier,
 };
 use crate::{
     CertifiedTransfer, ClientConfig, Completion, Failure, Operation, Outcome, PendingReason, Reply,
+    Verifier,
     connected_driver::sleep_until,
     stream::{FinalTransfers, GatewayMessage, TaggedOperation, decode_frame},
 };

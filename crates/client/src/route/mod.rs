@@ -3,11 +3,9 @@
 mod direct;
 mod gateway_set;
 mod gateways;
-mod verifier;
 
 pub use direct::DirectBackend;
 pub use gateways::GatewayBackend;
-pub use verifier::Verifier;
 
 use crate::{Completion, stream::TaggedOperation};
 

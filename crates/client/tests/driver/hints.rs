@@ -37,6 +37,28 @@ fn replay_does_not_widen_its_batch_when_a_spare_voter_is_slow() {
 }
 
 #[test]
+fn replays_of_one_batch_ask_one_validator_and_their_excess_is_shed_at_once() {
+    let mut simulation = Simulation::new(4);
+    let transfers = (0..1100).map(|sender| simulation.test.sign_transfer(sender, 0, &[(1, 1)]));
+    let transfers = Vec::from_iter(transfers);
+    let record =
+        simulation.test.certify_batch(&transfers).verify(&simulation.test.network).unwrap();
+    for validator in &mut simulation.validators {
+        validator.apply_record(&record);
+    }
+    let tags = Vec::from_iter(transfers.iter().map(|each| simulation.submit_transfer(each)));
+    simulation.run_for(2);
+    let lookups = simulation.requests.iter().filter(|(_, request)| is_lookup(request));
+    let recipients = Vec::from_iter(lookups.map(|(validators, _)| *validators));
+    assert_eq!(recipients, [recipients[0]; 128]);
+    for tag in &tags[1024..] {
+        assert_eq!(simulation.get_reply(*tag), Reply::Outcome(Outcome::Overloaded));
+    }
+    simulation.run_until_idle();
+    simulation.get_final_latencies(0..1024);
+}
+
+#[test]
 fn overdraft_is_refused_although_thirteen_accept_it() {
     let mut simulation = Simulation::new(40);
     simulation.set_behavior(0..13, Behavior::AcceptEverything);

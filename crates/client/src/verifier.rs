@@ -1,4 +1,5 @@
-//! Checks everything in a gateway's reply that can be checked. Every terminal outcome can.
+//! Checks certificates, and everything else in a gateway's reply that can be checked. Every terminal
+//! outcome can.
 
 use std::sync::Arc;
 
