@@ -122,11 +122,16 @@ impl Lookups {
         }
         let Some(OpenRequest { lookups, .. }) = self.requests.remove(&id) else { return };
         let findings = match (lookups[0].kind, response) {
-            (LookupKind::Certificate, Response::Certificate(certificate)) => {
-                let certified = certificate
-                    .filter(|found| found.transfer.get_slot() == lookups[0].get_slot())
-                    .and_then(|found| self.verifier.verify_certificate(&found));
-                vec![certified.map(Finding::Certificate)]
+            (LookupKind::Certificate, Response::Certificate(Some(certificate)))
+                if certificate.transfer.get_slot() == lookups[0].get_slot() =>
+            {
+                vec![self.verifier.verify_certificate(&certificate).map(Finding::Certificate)]
+            }
+            (LookupKind::Certificate, Response::Certificate(_)) => {
+                // An old slot takes f + 1 such answers. If each were charged, the slots of waiting
+                // lookups would become old too, and the queue would never drain.
+                self.rate_limit.release_token();
+                vec![None]
             }
             (LookupKind::Conflict, Response::Slots(statuses)) => {
                 self.find_conflicts(&lookups, statuses)

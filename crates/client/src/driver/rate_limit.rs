@@ -26,4 +26,9 @@ impl RateLimit {
         }
         is_available
     }
+
+    /// Returns a token whose work turned out to cost nothing.
+    pub fn release_token(&mut self) {
+        self.full_at = self.full_at.saturating_sub(self.interval);
+    }
 }

@@ -41,11 +41,7 @@ fn replays_of_one_batch_ask_one_validator_and_their_excess_is_shed_at_once() {
     let mut simulation = Simulation::new(4);
     let transfers = (0..1100).map(|sender| simulation.test.sign_transfer(sender, 0, &[(1, 1)]));
     let transfers = Vec::from_iter(transfers);
-    let record =
-        simulation.test.certify_batch(&transfers).verify(&simulation.test.network).unwrap();
-    for validator in &mut simulation.validators {
-        validator.apply_record(&record);
-    }
+    simulation.apply_batch(0..4, &transfers);
     let tags = Vec::from_iter(transfers.iter().map(|each| simulation.submit_transfer(each)));
     simulation.run_for(2);
     let lookups = simulation.requests.iter().filter(|(_, request)| is_lookup(request));
@@ -143,6 +139,23 @@ fn old_slot_is_pending_after_f_plus_one_lookups() {
     assert_eq!(simulation.get_reply(tag), pending);
     assert_eq!(simulation.count_requests(is_lookup), 14);
     assert_eq!(simulation.get_latency(tag), to_duration(2 + 14 * 2));
+}
+
+#[test]
+fn old_slots_take_one_token_of_the_lookup_rate_each() {
+    let mut simulation = Simulation::new(40);
+    let sign_transfers = |sequence| {
+        let senders = 0..100;
+        Vec::from_iter(senders.map(|each| simulation.test.sign_transfer(each, sequence, &[(1, 1)])))
+    };
+    let [old, new] = [0, 1].map(sign_transfers);
+    for transfers in [&old, &new] {
+        simulation.apply_batch(0..40, transfers);
+    }
+    let tags = Vec::from_iter(old.iter().map(|each| simulation.submit_transfer(each)));
+    simulation.run_until_idle();
+    assert_eq!(simulation.count_requests(is_lookup), 100 * 14);
+    assert!(tags.iter().all(|tag| simulation.get_latency(*tag) == to_duration(2 + 14 * 2)));
 }
 
 #[test]

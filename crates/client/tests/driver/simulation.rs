@@ -76,8 +76,11 @@ impl Simulation {
 
     /// Applies a transfer at some validators, without the driver.
     pub fn apply_transfer(&mut self, validators: Range<usize>, transfer: &SignedTransfer) {
-        let record = self.test.certify_batch(std::slice::from_ref(transfer));
-        let record = record.verify(&self.test.network).unwrap();
+        self.apply_batch(validators, std::slice::from_ref(transfer));
+    }
+
+    pub fn apply_batch(&mut self, validators: Range<usize>, transfers: &[SignedTransfer]) {
+        let record = self.test.certify_batch(transfers).verify(&self.test.network).unwrap();
         for validator in &mut self.validators[validators] {
             validator.apply_record(&record);
         }
