@@ -13,6 +13,10 @@ use crate::{
 /// How long a gateway that sent a false reply is avoided.
 const DISTRUST_DURATION: Duration = Duration::from_secs(30);
 
+/// How long new operations avoid a gateway that shed one: several times what its queue takes to
+/// drain. Otherwise a gateway that cannot carry its share would keep receiving all of it.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+
 /// A gateway that owes a late reply and has sent nothing for this long is stalled.
 const MAX_SILENCE: Duration = Duration::from_millis(250);
 
@@ -38,7 +42,7 @@ impl GatewayOrder {
     }
 
     /// Returns each position with its gateway index, starting at the next one to try.
-    fn iter_gateways(self, count: usize) -> impl Iterator<Item = (usize, usize)> + Clone {
+    fn iter_gateways(self, count: usize) -> impl Iterator<Item = (usize, usize)> {
         (0..count).map(move |step| {
             let position = (usize::from(self.position) + step) % count;
             let offset = match position {
@@ -62,10 +66,16 @@ struct Gateway {
     last_use_time: Duration,
     last_frame_time: Duration,
     distrusted_until: Duration,
+    overloaded_until: Duration,
     unsent: FrameBuilder,
 }
 
 impl Gateway {
+    /// Returns a sort key that prefers a working gateway, and then one that is not overloaded.
+    fn get_rank(&self, now: Duration) -> (bool, bool) {
+        (self.is_stalled || now < self.distrusted_until, now < self.overloaded_until)
+    }
+
     /// A gateway is available during its first connection attempt too.
     fn is_available(&self) -> bool {
         self.is_connected
@@ -103,14 +113,13 @@ impl GatewaySet {
         self.gateways.iter().any(|gateway| gateway.is_connected)
     }
 
-    /// Returns the next gateway of `order` that works, or else the next that is available, and
-    /// advances `order` past it. Starts connecting to it if needed.
+    /// Returns the next available gateway of `order` with the best rank, and advances `order`
+    /// past it. Starts connecting to it if needed.
     pub fn select_gateway(&mut self, now: Duration, order: &mut GatewayOrder) -> Option<usize> {
         let candidates = order.iter_gateways(self.gateways.len());
-        let mut available = candidates.filter(|(_, index)| self.gateways[*index].is_available());
-        let is_working = |gateway: &Gateway| !gateway.is_stalled && now >= gateway.distrusted_until;
-        let working = available.clone().find(|(_, index)| is_working(&self.gateways[*index]));
-        let (position, index) = working.or_else(|| available.next())?;
+        let available = candidates.filter(|(_, index)| self.gateways[*index].is_available());
+        let (position, index) =
+            available.min_by_key(|(_, index)| self.gateways[*index].get_rank(now))?;
         order.position = position as u16 + 1;
         self.open_link(index);
         let gateway = &mut self.gateways[index];
@@ -173,6 +182,10 @@ impl GatewaySet {
         let gateway = &mut self.gateways[index];
         gateway.is_stalled |= now >= gateway.last_frame_time + MAX_SILENCE;
         gateway.is_stalled
+    }
+
+    pub fn record_overload(&mut self, now: Duration, index: usize) {
+        self.gateways[index].overloaded_until = now + OVERLOAD_DURATION;
     }
 
     pub fn record_false_reply(&mut self, now: Duration, index: usize) {

@@ -211,6 +211,7 @@ impl GatewayBackend {
         let is_in_order = !is_submit || open.is_final != matches!(reply, Reply::Outcome(_));
         let is_result = match reply {
             Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded) => {
+                self.gateways.record_overload(now, gateway);
                 !self.config.resend_overloaded && open.is_assigned_to(gateway)
             }
             Reply::Outcome(Outcome::Pending(reason)) => reason == PendingReason::AlreadyApplied,

@@ -150,6 +150,21 @@ async fn busy_client_spreads_the_load_of_a_failed_gateway() {
 }
 
 #[tokio::test]
+async fn caller_that_resends_by_itself_leaves_an_overloaded_gateway() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (address, _mock) = start_mock_gateway(|tag, _| {
+        Some(GatewayMessage::Reply { tag, reply: Reply::Outcome(Outcome::Overloaded) })
+    });
+    let mut config = create_client_config(Route::Gateways);
+    config.resend_overloaded = false;
+    let client = Client::connect(cluster.build_network(&[address, gateway.get_address()]), config);
+    let transfer = cluster.test.sign_transfer(0, 0, &[(1, 1)]);
+    assert_eq!(client.submit(transfer.clone()).await, Outcome::Overloaded);
+    assert!(matches!(client.submit(transfer).await, Outcome::Final(_)));
+}
+
+#[tokio::test]
 async fn certificates_beside_an_unknown_tag_are_requested_again_from_the_same_gateway() {
     let cluster = Cluster::start();
     let transfers = [0, 1].map(|sender| cluster.test.sign_transfer(sender, 0, &[(2, 1)]));
