@@ -26,6 +26,16 @@ fn create_sparse_network(balances: &[u64]) -> TestNetwork {
     network
 }
 
+fn rebuild_ledger(network: &TestNetwork, chunks: &[Vec<u8>], log: &[Vec<u8>]) -> Ledger {
+    let mut ledger = create_ledger(network);
+    chunks.iter().for_each(|chunk| ledger.load_snapshot_chunk(chunk).unwrap());
+    for payload in log.iter().filter(|payload| !payload.is_empty()) {
+        ledger.replay(payload).unwrap();
+    }
+    ledger.finish_replay().unwrap();
+    ledger
+}
+
 /// Returns everything that a restart must preserve. It changes the ledger.
 fn describe_state(
     mut ledger: Ledger,
@@ -73,16 +83,41 @@ fn snapshot_taken_during_changes_equals_the_log_up_to_its_start() {
         assert!(chunks.len() > 3);
 
         let rebuild = |chunks: &[Vec<u8>], log: &[Vec<u8>]| {
-            let mut ledger = create_ledger(&network);
-            chunks.iter().for_each(|chunk| ledger.load_snapshot_chunk(chunk).unwrap());
-            log.iter()
-                .filter(|payload| !payload.is_empty())
-                .for_each(|payload| drop(ledger.replay(payload).unwrap()));
-            ledger.finish_replay().unwrap();
-            describe_state(ledger, &probes)
+            describe_state(rebuild_ledger(&network, chunks, log), &probes)
         };
         assert_eq!(rebuild(&chunks, &[]), rebuild(&[], &log[..start]), "seed {seed}");
         assert_eq!(rebuild(&chunks, &log[start..]), describe_state(ledger, &probes), "seed {seed}");
+    }
+}
+
+/// Each certificate arrives once, so only the deferred set can apply one that came too early.
+#[test]
+fn deferred_transfers_are_released_after_restarts_from_snapshots_and_logs() {
+    let balances = [1000, 300];
+    let network = TestNetwork::new(4, &balances);
+    for seed in 0..100 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut model = Model::new(&balances, ACCOUNT_COUNT);
+        let mut transfers: Vec<_> =
+            (0..60).map(|_| model.generate_transfer(&network, &mut rng)).collect();
+        // The deferred set becomes empty after each group.
+        transfers.chunks_mut(rng.random_range(2..30)).for_each(|group| group.shuffle(&mut rng));
+
+        let (mut ledger, mut chunks, mut log) = (create_ledger(&network), Vec::new(), Vec::new());
+        for batch in transfers.chunks(rng.random_range(1..4)) {
+            ledger.apply_record(&certify_batch(&network, batch), RecordSource::CatchUp);
+            log.push(ledger.take_changes().log);
+            if rng.random_ratio(1, 4) {
+                ledger.start_snapshot();
+                chunks = std::iter::from_fn(|| ledger.continue_snapshot()).collect();
+                log.clear();
+            }
+            if rng.random_ratio(1, 4) {
+                ledger = rebuild_ledger(&network, &chunks, &log);
+            }
+        }
+        assert_eq!(read_states(&ledger, ACCOUNT_COUNT), model.states, "seed {seed}");
+        assert_eq!(ledger.get_counts().deferred_transfers, 0, "seed {seed}");
     }
 }
 

@@ -2,5 +2,6 @@
 
 mod apply;
 mod durability;
+mod report;
 mod support;
 mod vote;

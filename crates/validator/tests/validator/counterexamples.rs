@@ -335,3 +335,17 @@ fn report_requested_before_the_announcement_does_not_hide_later_locks() {
     assert!(cluster.assemble_certificate(&a).is_some());
     assert_eq!(cluster.request_vote(0, &b), None);
 }
+
+#[test]
+fn reporter_that_recovers_without_a_restart_lists_the_locks_that_it_adopted() {
+    let mut cluster = Cluster::start(7, 1);
+    let [a, _] = cluster.sign_equivocation();
+    cluster.collect_votes(&[2], &a);
+    cluster.wipe_and_announce(0, &[1, 2]);
+    assert_eq!(cluster.fetch_page(0, 1, 0).body.locks, []);
+    let announcement = cluster.forge_statement(1, &(), Incarnation(1));
+    cluster.send_request(1, Request::Announce(vec![announcement]));
+    cluster.recover_node(1, &[2, 3, 4]);
+
+    assert_eq!(cluster.fetch_page(0, 1, 0).body.locks, [a]);
+}

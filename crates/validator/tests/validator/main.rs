@@ -6,3 +6,4 @@ mod format;
 mod proofs;
 mod restart;
 mod support;
+mod workers;

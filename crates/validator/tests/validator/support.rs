@@ -98,6 +98,11 @@ impl Cluster {
         self.get_status(index).phase
     }
 
+    /// Returns the validator for a test that schedules its jobs and commits, and the current time.
+    pub fn get_validator(&mut self, index: usize) -> (&mut InlineValidator, Duration) {
+        (self.nodes[index].validator.as_mut().unwrap(), self.now)
+    }
+
     pub fn advance_time(&mut self) {
         self.now += REQUEST_INTERVAL;
     }

@@ -1,0 +1,73 @@
+//! Statements that a worker signs while the state machine moves on.
+
+use quorumpay_protocol::{
+    Incarnation,
+    message::{Envelope, Rejection, Request, Response},
+};
+use quorumpay_validator::{Client, Effect, Event, Opened, Output, Role};
+
+use crate::support::{Cluster, build_vote_request};
+
+const CLIENT: Client = Client { connection: 1, role: Role::Public };
+
+/// Runs `request` at validator 1 up to its commit, and `intervening` before the job of that commit
+/// completes. Returns the response to `request`.
+fn delay_signing_job(cluster: &mut Cluster, request: Request, intervening: Request) -> Response {
+    cluster.advance_time();
+    let (inline, now) = cluster.get_validator(1);
+    inline.submit_request(now, CLIENT, Envelope { id: 0, body: request });
+    let Opened { validator, store, .. } = &mut inline.0;
+    let job = loop {
+        match validator.poll_effect(now) {
+            Some(Effect::Commit(commit)) => {
+                let mut outputs = store.commit(commit).unwrap().outputs;
+                validator.handle_event(now, Event::Committed);
+                if let Some(Output::Job(job)) = outputs.pop() {
+                    break job;
+                }
+            }
+            Some(Effect::Output(Output::Job(job))) => {
+                validator.handle_event(now, Event::Completed(job.run()));
+            }
+            Some(Effect::Output(Output::Reply(reply))) => {
+                panic!("{:?} left before the commit", reply.response)
+            }
+            None => assert!(validator.run_step(now), "no commit holds a job for the request"),
+        }
+    };
+    inline.submit_request(now, CLIENT, Envelope { id: 1, body: intervening });
+    inline.run_until_idle(now).unwrap();
+    inline.0.validator.handle_event(now, Event::Completed(job.run()));
+    let mut replies = inline.run_until_idle(now).unwrap().into_iter();
+    replies.find(|reply| reply.response.id == 0).unwrap().response.body
+}
+
+fn build_announcement(cluster: &Cluster, signer: usize) -> Request {
+    Request::Announce(vec![cluster.forge_statement(signer, &(), Incarnation(1))])
+}
+
+#[test]
+fn vote_is_withheld_after_its_view_changes_and_its_lock_stays() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, b] = cluster.sign_equivocation();
+    let request = build_vote_request(vec![a]);
+    let response = delay_signing_job(&mut cluster, request.clone(), Request::GetStatus);
+    assert!(matches!(response, Response::Vote(_)), "{response:?}");
+
+    let announcement = build_announcement(&cluster, 0);
+    let response = delay_signing_job(&mut cluster, request, announcement);
+    assert_eq!(response, Response::Rejected(Rejection::Overloaded));
+    assert_eq!(cluster.request_vote(1, &b), None);
+}
+
+#[test]
+fn report_is_withheld_after_its_signer_starts_to_recover() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.wipe_and_announce(0, &[1]);
+    let (challenge, announcements) = cluster.get_challenge(0);
+    let request = Request::Report { challenge, announcements, start: 0 };
+    let own_announcement = build_announcement(&cluster, 1);
+
+    let response = delay_signing_job(&mut cluster, request, own_announcement);
+    assert_eq!(response, Response::Rejected(Rejection::NotActive));
+}
