@@ -8,7 +8,10 @@ use quorumpay_protocol::{
 use quorumpay_storage::Uncommitted;
 
 use super::{
-    Class, Client, ConnectionId, admission::Ticket, scheduler::Task, voting::VerifiedBatch,
+    Class, Client, ConnectionId,
+    admission::Ticket,
+    scheduler::Task,
+    voting::{UnsignedVote, VerifiedBatch},
 };
 
 pub enum Event {
@@ -83,14 +86,9 @@ pub(super) enum JobResult {
     /// The ids in the validator's own archive.
     RecordIds(Vec<RecordId>),
     Resume(Task),
-    /// Responses that leave at once. The job has read only the archives, or has followed the commit
-    /// of everything else that they depend on.
-    Durable(Vec<(Ticket, Response)>),
-}
-
-impl JobResult {
-    /// Returns [`Self::Durable`] for one request.
-    pub fn answer_request(ticket: Ticket, response: Response) -> Self {
-        Self::Durable(vec![(ticket, response)])
-    }
+    /// Votes whose locks are durable.
+    SignedVotes(Vec<(UnsignedVote, Response)>),
+    /// A response that leaves at once. The job has read only the archives, or has followed the commit
+    /// of everything else that it depends on.
+    Durable(Ticket, Response),
 }

@@ -48,7 +48,7 @@ impl Validator {
         let archives = self.archives.clone();
         Job::new(ticket.class, move || match read(&archives) {
             Ok(value) => resume(ticket, value),
-            Err(error) => JobResult::answer_request(ticket, report_unreadable(error)),
+            Err(error) => JobResult::Durable(ticket, report_unreadable(error)),
         })
     }
 
@@ -57,7 +57,7 @@ impl Validator {
         let read = move |archives: &Archives| {
             Ok(Response::RecordIds(read_record_ids(&archives.records, start, limit)?))
         };
-        self.outbox.push_job(self.create_read_job(ticket, read, JobResult::answer_request));
+        self.outbox.push_job(self.create_read_job(ticket, read, JobResult::Durable));
     }
 
     pub(super) fn fetch_records(&mut self, ticket: Ticket, positions: Vec<u64>) {
@@ -117,7 +117,7 @@ impl Validator {
                 record.transfers.iter().position(|transfer| *transfer.get_slot() == slot);
             let hashed = record.compute_hashes(&network_id).ok();
             let certificate = position.and_then(|position| hashed?.extract_certificate(position));
-            JobResult::answer_request(ticket, Response::Certificate(certificate.map(Box::new)))
+            JobResult::Durable(ticket, Response::Certificate(certificate.map(Box::new)))
         }));
     }
 }

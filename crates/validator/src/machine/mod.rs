@@ -120,7 +120,8 @@ impl Validator {
                 }
                 JobResult::RecordIds(ids) => self.load_settled_records(ids),
                 JobResult::Resume(task) => self.scheduler.push_back(class, task),
-                JobResult::Durable(responses) => self.release_responses(responses),
+                JobResult::SignedVotes(votes) => self.release_votes(votes),
+                JobResult::Durable(ticket, response) => self.release_response(ticket, response),
             },
             Event::Committed => self.outbox.finish_commit(),
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
@@ -229,6 +230,7 @@ impl Validator {
 
     fn run_housekeeping(&mut self) {
         self.admission.expire_penalties(self.now);
+        self.recovery.cutoffs.retain(|_, cutoff| self.now < cutoff.expires_at);
         self.pipelines.iter_mut().for_each(|pipeline| pipeline.expire_batches(self.now));
         let has_more = !self.is_disk_full && self.ledger.archive_old_locks(self.now);
         // A backlog of old locks is worked off in slices, with time for requests between them.

@@ -100,17 +100,11 @@ impl Validator {
         self.outbox.push_reply(ticket.connection, ticket.request_id, body);
     }
 
-    /// Sends what a job has prepared, except for statements that the validator would no longer sign.
-    /// So no vote leaves after a report with a later view.
-    pub(super) fn release_responses(&mut self, responses: Vec<(Ticket, Response)>) {
-        let view = self.ledger.get_roster().get_view();
-        for (ticket, body) in responses {
-            let validity = match &body {
-                Response::Vote(reply) if reply.vote.body.view != view => Err(Rejection::Overloaded),
-                Response::Vote(_) | Response::Report(_) => self.check_active(),
-                _ => Ok(()),
-            };
-            self.respond_now(ticket, validity.map_or_else(Response::Rejected, |()| body));
+    /// Sends what a job has prepared, except for a report that the validator would no longer sign.
+    pub(super) fn release_response(&mut self, ticket: Ticket, body: Response) {
+        match (&body, self.check_active()) {
+            (Response::Report(_), Err(rejection)) => self.reject(ticket, rejection),
+            _ => self.respond_now(ticket, body),
         }
     }
 

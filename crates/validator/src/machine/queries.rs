@@ -77,7 +77,7 @@ impl Validator {
             }
             Ok(Response::Slots(statuses))
         };
-        let job = self.create_read_job(ticket, read, JobResult::answer_request);
+        let job = self.create_read_job(ticket, read, JobResult::Durable);
         self.outbox.push_job_after_commit(job);
     }
 

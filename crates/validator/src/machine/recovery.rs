@@ -25,7 +25,7 @@ use quorumpay_protocol::{
 use rand::Rng;
 
 use super::{
-    Class, Job, Validator,
+    Class, ConnectionId, Job, Validator,
     admission::Ticket,
     effect::JobResult,
     reports::{Cutoff, Report},
@@ -62,8 +62,8 @@ pub(super) struct Recovery {
     pub stage: Stage,
     pub settled: Option<SettledRecords>,
     last_announcements: BTreeMap<ValidatorIndex, Duration>,
-    /// The latest report that this validator has started for each other one.
-    pub cutoffs: BTreeMap<ValidatorIndex, Cutoff>,
+    /// The report that this validator is serving on each connection.
+    pub cutoffs: BTreeMap<ConnectionId, Cutoff>,
 }
 
 impl Recovery {

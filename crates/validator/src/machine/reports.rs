@@ -4,7 +4,7 @@
 //! of the reporter's archive is applied here, and every reported lock is adopted. Adopting a validly
 //! signed lock early, or from a report that never completes, is as safe as voting for it.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use quorumpay_ledger::{AccountIndex, Proposal};
 use quorumpay_protocol::{
@@ -17,9 +17,12 @@ use quorumpay_protocol::{
 };
 
 use super::{
-    Archives, Job, Validator, admission::Ticket, effect::JobResult, recovery::Stage,
+    Archives, ConnectionId, Job, Validator, admission::Ticket, effect::JobResult, recovery::Stage,
     scheduler::Task,
 };
+
+/// How long a cutoff is kept after a page. A later one is always safe.
+const CUTOFF_LIFETIME: Duration = Duration::from_secs(10);
 
 /// The moment whose locks all pages of one report list. A later lock was voted for with the subject's
 /// new incarnation in view, so no forgotten vote can join that vote. Without the cutoff, senders that
@@ -30,6 +33,7 @@ pub(super) struct Cutoff {
     /// The subject's incarnation in the reporter's view.
     incarnation: Incarnation,
     log_position: u64,
+    pub expires_at: Duration,
 }
 
 /// The progress of one reporter's report.
@@ -102,7 +106,7 @@ impl Validator {
         if self.ledger.get_roster().get_incarnation(challenge.subject) < announced {
             return self.reject(ticket, Rejection::Overloaded);
         }
-        let cutoff = self.choose_cutoff(challenge);
+        let cutoff = self.choose_cutoff(ticket.connection, challenge);
         let (accounts, next) = self.ledger.list_locks(AccountIndex(start), MAX_LIST_LENGTH, cutoff);
         let mut page = ReportPage {
             start,
@@ -128,20 +132,21 @@ impl Validator {
             }
             Ok(Response::Report(signer.sign_statement(&challenge, page)))
         };
-        let job = self.create_read_job(ticket, read, JobResult::answer_request);
+        let job = self.create_read_job(ticket, read, JobResult::Durable);
         self.outbox.push_job_after_commit(job);
     }
 
-    /// Returns the log position of the [`Cutoff`] for `challenge`. The validator is active. A later
-    /// cutoff is always safe, so one for each subject is enough.
-    fn choose_cutoff(&mut self, challenge: Challenge) -> u64 {
+    /// Returns the log position of the [`Cutoff`] for `challenge`. The validator is active. Anyone may
+    /// request a report, so each connection has its own cutoff, which no other can move.
+    fn choose_cutoff(&mut self, connection: ConnectionId, challenge: Challenge) -> u64 {
         let incarnation = self.ledger.get_roster().get_incarnation(challenge.subject);
-        let new = Cutoff { challenge, incarnation, log_position: self.ledger.get_log_position() };
-        let cutoff = self.recovery.cutoffs.entry(challenge.subject).or_insert(new);
-        if (cutoff.challenge, cutoff.incarnation) != (challenge, incarnation) {
-            *cutoff = new;
-        }
-        cutoff.log_position
+        let log_position = (self.recovery.cutoffs.get(&connection))
+            .filter(|cutoff| (cutoff.challenge, cutoff.incarnation) == (challenge, incarnation))
+            .map_or(self.ledger.get_log_position(), |cutoff| cutoff.log_position);
+        let expires_at = self.now + CUTOFF_LIFETIME;
+        let cutoff = Cutoff { challenge, incarnation, log_position, expires_at };
+        self.recovery.cutoffs.insert(connection, cutoff);
+        log_position
     }
 
     pub(super) fn verify_page(&mut self, ticket: Ticket, page: Signed<ReportPage>) {

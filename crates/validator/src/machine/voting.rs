@@ -42,7 +42,7 @@ pub(super) struct VerifiedBatch {
     is_valid: bool,
 }
 
-struct UnsignedVote {
+pub(super) struct UnsignedVote {
     ticket: Ticket,
     batch_id: BatchId,
     ballot: Ballot,
@@ -51,10 +51,12 @@ struct UnsignedVote {
 }
 
 impl UnsignedVote {
-    fn sign(self, signer: &Signer) -> (Ticket, Response) {
-        let Self { ticket, batch_id, ballot, reasons, announcements } = self;
-        let vote = signer.sign_statement(&batch_id, ballot);
-        (ticket, Response::Vote(VoteReply { vote, reasons, announcements }))
+    fn sign(&self, signer: &Signer) -> Response {
+        Response::Vote(VoteReply {
+            vote: signer.sign_statement(&self.batch_id, self.ballot.clone()),
+            reasons: self.reasons.clone(),
+            announcements: self.announcements.clone(),
+        })
     }
 }
 
@@ -199,14 +201,35 @@ impl Validator {
     fn send_votes(&mut self, class: Class, votes: Vec<UnsignedVote>) {
         if class == Class::Gateway {
             for vote in votes {
-                let (ticket, response) = vote.sign(&self.signer);
-                self.respond(ticket, response);
+                let response = vote.sign(&self.signer);
+                self.respond(vote.ticket, response);
             }
         } else if !votes.is_empty() {
             let signer = self.signer.clone();
             self.outbox.push_job_after_commit(Job::new(class, move || {
-                JobResult::Durable(votes.into_iter().map(|vote| vote.sign(&signer)).collect())
+                let responses: Vec<_> = votes.iter().map(|vote| vote.sign(&signer)).collect();
+                JobResult::SignedVotes(votes.into_iter().zip(responses).collect())
             }));
+        }
+    }
+
+    /// Sends the votes that a worker has signed. One whose view is outdated by now is signed again, so
+    /// that no vote leaves after a report with a later view, and announcements cannot starve a client.
+    pub(super) fn release_votes(&mut self, votes: Vec<(UnsignedVote, Response)>) {
+        let view = self.ledger.get_roster().get_view();
+        for (mut vote, response) in votes {
+            let has_recovered =
+                vote.ballot.view.get_incarnation(self.index) != view.get_incarnation(self.index);
+            if has_recovered || self.check_active().is_err() {
+                self.reject(vote.ticket, Rejection::NotActive);
+            } else if vote.ballot.view == view {
+                self.respond_now(vote.ticket, response);
+            } else {
+                vote.ballot.view = view.clone();
+                vote.announcements = self.ledger.get_roster().get_announcements();
+                let response = vote.sign(&self.signer);
+                self.respond(vote.ticket, response);
+            }
         }
     }
 
