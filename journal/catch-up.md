@@ -140,10 +140,41 @@ applied or abstained on, and verifies the rest on the state machine's thread: re
 same time, so parallel jobs would all verify it. A reporter keeps its archive's data file open, and a page
 holds 4,096 locks instead of 2,048.
 
-None of this is measured alone, and it is not enough on a saturated machine. Before the larger pages,
+None of this is measured alone, and it was not enough on a saturated machine. Before the larger pages,
 `disk-loss` on 32 cores without IFMA ran at half its offered rate, and the 8 recoveries took 65 s, until the load
-ended. Each page needs about five sequential waits for a commit or a low-priority worker, so requesting the next
-page before the previous one is adopted is the next step.
+ended. With IFMA they took 31.5, 55 and 32.5 s in three runs. After 55 s they overlapped the pause of 8 others, and
+31,560 honest payments were unfinished.
+
+The first guess was that each page waits too often, and that pages should be pipelined. The cause was that the report
+never stopped growing. Attackers locked 5,000 accounts a second ahead of the page cursor, and 8 recoveries read each of
+those at 32 reporters, at about 5 µs: 6 cores just to keep pace, which is about what the machine had left.
+
+A lock taken after the reporter recorded the announcement is useless to the recovery, because its vote excludes the forgotten
+ones. So a report now ends at a **cutoff**, the reporter's log position at its first page.
+
+| option | verdict |
+| --- | --- |
+| cap the account range at the first page | an attacker chooses accounts inside it |
+| page through the lock archive by entry | it holds dead entries, and is renumbered at a restart |
+| put the cutoff into the request and the page | changes the format, and the recovering side must check it |
+| **the reporter remembers it, in memory** | chosen: forgetting it only makes the report longer |
+
+The cutoff belongs to a challenge and to the subject's incarnation in the reporter's view. Without the incarnation, anyone who saw
+the challenge could fix a cutoff before the announcement; a test shows the double-spend. It was first kept per subject, which let any
+client move it, and is now kept per connection. With workers signing the pages as well, the slowest recovery took 13.9 s while the host
+took 38% of the cores, and 10.5 s at 8%.
+
+## Four cores
+
+With the lagging validator and its relay pinned to 4 cores, catch-up ran at 1.5 million transfers/s and 1.8 µs, so those cores allow
+2.2 million at best. The profile is flat: workers 33%, TLS, copies and listing 27%, the state thread 18%.
+`cargo run --release -p quorumpay-ledger --example state_thread 40000000 170` shows that three quarters of the state thread's
+360 to 460 ns are four TLB misses in the address lookup. Workers could do the index half of that, which needs a concurrent index and
+saves no CPU in total, so it was not built. A flag in the account now saves three lookups in the deferred set, which stays occupied
+throughout a catch-up with live traffic; that was not measured alone.
+
+A limit on the catch-up rate would protect live p99 on one machine. It was rejected: ten minutes in 120 s needs 6.6 times the live
+rate, which is half of what `outage-short` reaches, and a limit by the live rate would slow a replacement on a quiet network.
 
 ## Open
 

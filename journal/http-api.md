@@ -41,6 +41,11 @@ to 111 ms, and the gateway's cost rose to 172 to 192 us. At 25,000/s two runs ce
 contended host, collapsed to 4,200/s. The two commits were not run alternately, and no change was measured alone. The 25,000/s
 runs used the binary of `8aec487`, which has the same Rust sources.
 
+The first of those guesses was right. In a profile of a collapse (2,567/s, IFMA), the machine was 70% idle, the gateway's three threads
+were full, and a batch took 580 ms because each vote queued behind 10,000 HTTP tasks. The window shrank to its minimum, and the
+resends added more HTTP work. With HTTP on threads of its own, the next run certified all 25,000/s with a p99 of 53 ms. The cost per
+payment did not fall: 163 µs, of which the driver's fixed cost per batch is 38, and the rest is flat.
+
 ## ZIP 215 in Python
 
 libsodium refuses signatures that validators accept, and the shared vectors fail with it alone. What it accepts is

@@ -62,18 +62,33 @@ From a profile of the whole machine. A validator verifies 30 of every 40 transfe
 At a quarter of the rate, batches of 130 cost each validator about 600 µs beyond their transfers: 18 context switches, a
 commit, a vote and a certificate. That fixed cost, and 40 validators syncing one disk, set the latency of `retail`.
 
+## One thread per validator, and what remains
+
+[validator-threads.md](validator-threads.md) took a fifth off the validators. The host was then about 20% slower than for the runs above:
+the earlier thread layout cost 3.3 µs instead of 2.8, and no longer held the rate. A profile of the peak, in percent of the machine:
+
+| bucket additions | other signature work | hashing | ledger, decoding, TLS | store | generator | gateways | relays | idle |
+| --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 19 | 7 | 5 | 31 | 4 | 15 | 9 | 3 | 6 |
+
+Each validator's thread runs 44% of the time and waits for a core for 40%, although about a tenth of the machine is idle. So the
+peak's latency is run-queue delay. Asking 28 or 27 voters instead of 30 saved 0.1 to 0.3 µs, and left p99 at 225 and 218 ms.
+
+In `retail` the shared disk is the limit. It completes 2,000 flushes a second, one at a time, and is 93% busy with them. A commit needs
+two, and this file system has no journal, so each `fdatasync` also writes the inode: a commit takes 3 to 5 ms. Batches of 8 ms instead
+of 5 saved 0.9 µs, and raised p99 from 31 to 39 ms.
+
+## Overload
+
+At twice the peak, 874 of 884 batches went to all 40 validators, which added a third to the signature checks. The first guess was that
+refusals in small retry batches had penalized every validator; scaling those penalties changed nothing. A burst of batches overflowed all
+2 MB send queues at once, and each overflow counted as a rejection. With 8 MB, 14 of 510 batches were widened. Goodput did not rise
+measurably, because the generator takes a quarter of the machine to offer that load.
+
 ## Not tried
 
 - Short references to known accounts. The gateway would need the account table.
 - Verifying live certificates of several gateways together. Catch-up does, and halves their cost.
-- One thread for connections and state, which would save about a third of the wake-ups. This is the next step, together
-  with keeping transfers in their encoded form instead of 176-byte structures.
-- Thrifty voting against asking everyone, at the peak on a quiet machine.
-- Cheaper batches of one. An equivocation costs each validator about 40 µs: its own vote signature, a slot query and a proof.
-  5,000 a second take a quarter of the machine, which is why `byzantine` and `disk-loss` saturate it.
-
-## An unexplained result
-
-In `disk-loss`, the slowest recovery took 31.5 s at `49f20d0` and 55 s at `a333cfa`, one run each. The second overlapped the
-pause of 8 other validators, and 31,560 honest payments were unfinished. Alternating runs of the two commits would tell a
-regression from the machine's variation.
+- Keeping transfers in their encoded form instead of 176-byte structures: an estimated 4% of the machine.
+- Wider windows in the multi-scalar multiplication. By calculation they gain nothing at 2,000 signatures. Randomizers of 64 bits would
+  save a sixth of the bucket additions, and were rejected for their forgery probability.
