@@ -160,7 +160,7 @@ ones. So a report now ends at a **cutoff**, the reporter's log position at its f
 | **the reporter remembers it, in memory** | chosen: forgetting it only makes the report longer |
 
 The cutoff belongs to a challenge and to the subject's incarnation in the reporter's view. Without the incarnation, anyone who saw
-the challenge could fix a cutoff before the announcement; a test shows the double-spend. It was first kept per subject, which let any
+the challenge could fix a cutoff before the announcement; a test follows that schedule. It was first kept per subject, which let any
 client move it, and is now kept per connection. With workers signing the pages as well, the slowest recovery took 13.9 s while the host
 took 38% of the cores, and 10.5 s at 8%.
 

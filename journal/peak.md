@@ -64,8 +64,8 @@ commit, a vote and a certificate. That fixed cost, and 40 validators syncing one
 
 ## One thread per validator, and what remains
 
-[validator-threads.md](validator-threads.md) took a fifth off the validators. The host was then about 20% slower than for the runs above:
-the earlier thread layout cost 3.3 µs instead of 2.8, and no longer held the rate. A profile of the peak, in percent of the machine:
+[validator-threads.md](validator-threads.md) took a fifth off the validators. The host was probably slower then than for the runs above:
+two workers per validator cost 3.3 µs instead of 2.8, and no longer held the rate. A profile of the peak, in percent of the machine:
 
 | bucket additions | other signature work | hashing | ledger, decoding, TLS | store | generator | gateways | relays | idle |
 | --: | --: | --: | --: | --: | --: | --: | --: | --: |

@@ -3,8 +3,8 @@
 ## Problem
 
 A batch passed through five threads: connections, state, a worker, state, the store, connections. With its certificate that
-was nine wake-ups, and the batch changed cores three times. On a virtual machine a wake-up cost 30 to 190 µs of CPU, counting the
-cold caches. With 40 validators on 32 cores, each hop also waited in a run queue, 2.4 ms on average under load.
+was nine wake-ups, and the batch changed cores three times. With 40 validators on 32 busy cores, a thread that woke up
+waited 2.4 ms in a run queue on average.
 
 Most runs below shared their host: it took 0 to 58% of the cores, and that changed within minutes. Runs with over 5% are not
 used. The alternating runs had a quiet 32-core machine without IFMA.
@@ -15,7 +15,7 @@ With `worker_threads = 0`, one thread serves the connections, runs the state mac
 It yields to the sockets every 200 µs. After a verification it polls them once before it commits, so that the batches of one
 tick share a commit; a vote waits at most 1 ms for that.
 
-| `peak-one-machine`, 8 s, IFMA, two runs each | validator µs | p99 |
+| `peak-one-machine`, 8 s, IFMA, at niceness 7 and 0 | validator µs | p99 |
 | --- | --- | --- |
 | one thread | 2.73, 2.67 | 214, 224 ms |
 | two workers, state and connections apart | 3.35, 3.30 | 8.9, 9.0 s: overloaded |
