@@ -6,6 +6,7 @@ use quorumpay_protocol::{
     message::{Rejection, Request, Response},
     recovery::{Phase, RecoveryInput, RecoveryTask, ReportStep},
 };
+use quorumpay_validator::{Client, Role};
 
 use crate::support::{BALANCE, Cluster, build_vote_request};
 
@@ -348,4 +349,20 @@ fn reporter_that_recovers_without_a_restart_lists_the_locks_that_it_adopted() {
     cluster.recover_node(1, &[2, 3, 4]);
 
     assert_eq!(cluster.fetch_page(0, 1, 0).body.locks, [a]);
+}
+
+#[test]
+fn another_client_cannot_move_the_cutoff_of_a_report() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.wipe_and_announce(0, &[1]);
+    assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, []);
+    cluster.collect_votes(&[2], &cluster.sign_transfer(0, 1));
+    let (mut challenge, announcements) = cluster.get_challenge(0);
+    challenge.nonce[0] ^= 1;
+    let client = Client { connection: 9, role: Role::Public };
+    cluster.exchange_requests(
+        2,
+        vec![(client, Request::Report { challenge, announcements, start: 0 })],
+    );
+    assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, []);
 }

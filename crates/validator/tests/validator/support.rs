@@ -158,7 +158,7 @@ impl Cluster {
         }
     }
 
-    fn compute_batch_id(&self, transfer: &SignedTransfer) -> BatchId {
+    pub fn compute_batch_id(&self, transfer: &SignedTransfer) -> BatchId {
         BatchTree::build(&[transfer.transfer.compute_id(self.test.network.get_id())]).get_batch_id()
     }
 

@@ -1,7 +1,7 @@
 //! Statements that a worker signs while the state machine moves on.
 
 use quorumpay_protocol::{
-    Incarnation,
+    Incarnation, ValidatorIndex,
     message::{Envelope, Rejection, Request, Response},
 };
 use quorumpay_validator::{Client, Effect, Event, Opened, Output, Role};
@@ -47,17 +47,30 @@ fn build_announcement(cluster: &Cluster, signer: usize) -> Request {
 }
 
 #[test]
-fn vote_is_withheld_after_its_view_changes_and_its_lock_stays() {
+fn vote_is_signed_again_after_its_view_changes_and_its_lock_stays() {
     let mut cluster = Cluster::start(4, 1);
     let [a, b] = cluster.sign_equivocation();
-    let request = build_vote_request(vec![a]);
+    let request = build_vote_request(vec![a.clone()]);
     let response = delay_signing_job(&mut cluster, request.clone(), Request::GetStatus);
     assert!(matches!(response, Response::Vote(_)), "{response:?}");
 
     let announcement = build_announcement(&cluster, 0);
     let response = delay_signing_job(&mut cluster, request, announcement);
-    assert_eq!(response, Response::Rejected(Rejection::Overloaded));
+    let Response::Vote(reply) = response else { panic!("expected a vote, got {response:?}") };
+    assert_eq!(reply.vote.body.view.get_incarnation(ValidatorIndex(0)), Incarnation(1));
+    assert_eq!(reply.announcements.len(), 1);
+    assert!(reply.vote.verify(cluster.test.network.get_committee(), &cluster.compute_batch_id(&a)));
     assert_eq!(cluster.request_vote(1, &b), None);
+}
+
+#[test]
+fn vote_is_withheld_after_its_signer_starts_to_recover() {
+    let mut cluster = Cluster::start(4, 1);
+    let request = build_vote_request(vec![cluster.sign_transfer(0, 1)]);
+    let own_announcement = build_announcement(&cluster, 1);
+
+    let response = delay_signing_job(&mut cluster, request, own_announcement);
+    assert_eq!(response, Response::Rejected(Rejection::NotActive));
 }
 
 #[test]
