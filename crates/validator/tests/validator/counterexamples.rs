@@ -313,6 +313,7 @@ fn report_omits_locks_that_follow_its_first_page() {
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
 
     // The next attempt has another challenge, and so a later cutoff.
+    cluster.shorten_request_interval();
     cluster.wipe_and_announce(0, &[1]);
     let expected = [early, late, recent];
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, expected);
@@ -324,6 +325,7 @@ fn report_omits_locks_that_follow_its_first_page() {
 #[test]
 fn report_requested_before_the_announcement_does_not_hide_later_locks() {
     let mut cluster = Cluster::start(4, 1);
+    cluster.shorten_request_interval();
     let [a, b] = cluster.sign_equivocation();
     cluster.collect_votes(&[0], &a);
     cluster.wipe_node(0);
@@ -340,6 +342,7 @@ fn report_requested_before_the_announcement_does_not_hide_later_locks() {
 #[test]
 fn reporter_that_recovers_without_a_restart_lists_the_locks_that_it_adopted() {
     let mut cluster = Cluster::start(7, 1);
+    cluster.shorten_request_interval();
     let [a, _] = cluster.sign_equivocation();
     cluster.collect_votes(&[2], &a);
     cluster.wipe_and_announce(0, &[1, 2]);

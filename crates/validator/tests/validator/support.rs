@@ -47,6 +47,7 @@ pub struct Cluster {
     /// The q honest validators. The Byzantine ones follow them in the committee.
     pub nodes: Vec<Node>,
     now: Duration,
+    request_interval: Duration,
     start_count: u8,
     /// Every accepting vote so far, as an adversary would keep them.
     votes: Vec<(BatchId, Vote)>,
@@ -65,8 +66,14 @@ impl Cluster {
             node
         };
         let nodes = (0..test.network.get_committee().get_quorum()).map(create_node).collect();
-        let mut cluster =
-            Self { test, nodes, now: Duration::ZERO, start_count: 0, votes: Vec::new() };
+        let mut cluster = Self {
+            test,
+            nodes,
+            now: Duration::ZERO,
+            request_interval: REQUEST_INTERVAL,
+            start_count: 0,
+            votes: Vec::new(),
+        };
         (0..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
         (0..cluster.nodes.len()).for_each(|index| cluster.pass_start_up_check(index));
         cluster
@@ -104,7 +111,13 @@ impl Cluster {
     }
 
     pub fn advance_time(&mut self) {
-        self.now += REQUEST_INTERVAL;
+        self.now += self.request_interval;
+    }
+
+    /// Keeps a whole recovery within the lifetime of a report's cutoff. An expired cutoff would let a
+    /// test pass without the rule that replaces it.
+    pub fn shorten_request_interval(&mut self) {
+        self.request_interval = POLL_INTERVAL;
     }
 
     /// Submits all `requests` at the current time, and returns the replies in their order of departure.
