@@ -43,9 +43,9 @@ use crate::{
     workload::{DRAIN, Interface, Traffic, TrafficKind, Workload},
 };
 
-/// Honest arrivals per second of one thread. At 14 us each they take a sixth of a core, so a thread
-/// keeps up even with its fair share of a machine that 40 validators saturate.
-const RATE_PER_WORKER: f64 = 12_500.0;
+/// Honest arrivals per second of one thread. At 14 us each they take a third of a core. Each thread
+/// also wakes up every millisecond, so halving this costs half a core at the peak.
+const RATE_PER_WORKER: f64 = 25_000.0;
 /// Equivocations per second of one thread, each with a frame and a vote for every validator.
 const RATE_PER_EQUIVOCATOR: f64 = 1_250.0;
 /// A balance read costs about this fraction of a transfer, because it is not signed.
@@ -113,7 +113,8 @@ impl Plan {
             _ => 1.0,
         });
         let equivocation_load = self.get_peak_load(|traffic| is_equivocation(traffic).into());
-        let mut worker_count = (honest_load / RATE_PER_WORKER).ceil() as u32;
+        // A spare thread keeps a small pool from needing more than its share of a saturated machine.
+        let mut worker_count = (honest_load / RATE_PER_WORKER + 0.5).ceil() as u32;
         let gateway_count = self.network.get_file().gateways.len() as u32;
         if worker_count > gateway_count {
             // Then one connection for each worker loads the gateways evenly.
