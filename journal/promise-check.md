@@ -85,3 +85,49 @@ found 17 slots with two certificates. With `validator init` after each wipe, it 
 as the documented start-up check predicts.
 
 The checker's own bug: SIGTERM was first ignored in a background job, and then hung it. It now cancels the main task.
+
+## Second check: `5dfb13d`
+
+The validator's threads, its recovery reports, the relay's queries and the client's failover had changed. Another model,
+which wrote none of that, reviewed `afe9510..5dfb13d` and repeated the check. The checker's code is unchanged. **No safety
+violation was found, and every honest transfer completed.**
+
+Release profile, 4 to 6 runs at once on one 32-core machine, so no latency here means anything. No run was repeated to pass.
+
+| run | validators | `worker_threads` | result |
+| --- | --- | --- | --- |
+| `checker/run --duration 50`, seeds 51, 52, 55 | 4, 7, 10 | 0 | 27 of 27 checks each; 33 rounds, 18,689 final HTTP transfers |
+| The same, seeds 53, 54, 56 | 4, 7, 10 | 8, 4, 3 | 27 of 27 checks each; 32 rounds, 19,176 final HTTP transfers |
+| `checker/faults-under-load.toml`, twice | 13 | 0, then 2 | Audit and history passed. Each: 4,400 transfers/s, 46,340 attacked slots, none certified twice, 12 of 12 recoveries |
+| `checker/split-votes.toml` | 13 | 0 | Audit and history passed; 0 of 27,105 split slots certified |
+| A one-off script: 8,200 transfers/s, 8 SIGTERMs, and 120 clients that fetch records and never read | 4 | 0 and 2 | Audit and history passed. Each exit was 0, within 0.5 s. Peak RSS 715 MB, with 62 clients disconnected |
+| Simulator, seeds 0 to 499 | | | Passed |
+
+Only the first two rows are independent of the product's code; the next three use `bench --history` and `bench check`.
+Earlier trials also passed: seeds 41 and 42 and the third row on `23af9e5`, and the fourth and fifth rows on `c8879d4`. Only that
+trial evicted slow readers with `worker_threads = 0`, 27 of them; on `5dfb13d` they did not reach the bound in that mode.
+
+| promise | verdict |
+| --- | --- |
+| Each of the 18 in the first table | Held, within the limits that [the guarantees](../docs/guarantees.md) state |
+| Nothing is signed for a client before its lock is durable, or after a recovery starts | Held in `validator/workers.rs`; not tested with a power loss |
+| A report omits only locks after its cutoff, and later equivocations cannot delay a recovery | Held in `ledger/report.rs` and `counterexamples.rs`, after finding 6 |
+| A deferred transfer is applied once it can be, across restarts | Held in `ledger/durability.rs` |
+| A relay completes abandoned transfers, and helps neither half of a split | Held for splits that reached every validator; see finding 9 |
+| A client fails over from a killed or paused gateway | Held. The slowest stream payment took 5.0 s, in runs that at times exceed f faults |
+| The unread replies of unlisted clients are bounded | Held |
+
+6. **Any client could move a report's cutoff**, by requesting a report with another nonce. That was safe, but let
+   equivocations delay a recovery again. `594f202` keeps a cutoff for each connection. Keying it on the incarnation alone was
+   rejected: after an abandoned announcement, it could omit a lock that guarantee 5 needs.
+7. **Announcements could starve direct clients**, found by reading: a vote was rejected if the view changed while a worker
+   signed it, and each of f liars may announce once per second. `594f202` signs it again. The adapted test is as strict.
+8. **That fix made three safety tests vacuous.** A cutoff now expires after 10 s, and the tests let 2 s pass per request, so
+   they passed with the challenge comparison, the incarnation comparison or `cutoffs.clear()` removed. Since `e8c7979` each
+   removal fails one test.
+9. In the SIGTERM run, one transfer was certified in 10 of 9,142 split slots, without a liar (6 in the trial). Those slots
+   have 30 collected votes, so presumably one validator missed each, and the only holder of the other transfer was down for a
+   relay's query. A relay that sees no conflict in q replies completes the transfer by design. This was not traced.
+
+Not covered, besides the first list: committees above 13, rates above 8,200 transfers/s, separate machines, overload and
+the client's avoidance of an overloaded gateway, the gateway's descriptor limit, and a dishonest relay as a real process.
