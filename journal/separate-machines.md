@@ -19,6 +19,56 @@ With 13 down, every payment waits for the slowest of 27 machines. Six gateways a
 their clocks are not aligned, so a validator spends 6 µs per transfer. The batch delay followed the median validator's
 queue, which hid the slowest; it now follows the q-th.
 
+### Where the time goes
+
+A second series used 4 million accounts and runs of 20 to 56 s, with the traffic of `cluster-peak`. A one-byte echo ran beside
+the load, from a gateway's machine to every validator's and to the load machines.
+
+- **Reads take as long as payments** (p99 68 against 71 ms), so signatures and `fdatasync` are not the tail.
+- **A gateway's tunnel is one thread**, 74% busy at 280 MB/s. Under load the echo to the 27th validator took 5 to 11 ms at p50
+  and 13 to 34 ms at p99, and the one to a load machine 3 to 6 and 9 to 19 ms.
+- **Hosts set the tail.** A gateway whose host took 1.5 cores had a mean finality of 44 to 81 ms while its peers had 14 to 30.
+  With 13 down, the fastest validator answered a batch in 4 to 6 ms and the slowest in 15 to 40. The affected machines changed
+  within minutes, so replacing them would not help.
+
+Consecutive runs differed more than the settings did. So one build changed its settings every second, in a cycle of eight, for
+56 s. The table has the medians of the per-second p50 and p99 in ms, with six gateways. Staggered gateways divide the delay
+evenly between them.
+
+| delay | ticks | coordinate hints | all up | 13 down |
+| --- | --- | --- | --- | --- |
+| 10 ms | aligned | on | 31, 54 | 44, 83 |
+| 10 ms | staggered | on | 31, 60 | 46, 77 |
+| 5 ms | aligned | on | 33, 63 | 46, 77 |
+| 5 ms | staggered | on | 33, 60 | 45, 79 |
+| 10 ms | aligned | off | 28, 45 | 47, 73 |
+| 10 ms | staggered | off | 32, 50 | 47, 92 |
+| 5 ms | aligned | off | 32, 59 | 53, 87 |
+| 5 ms | staggered | off | 33, 74 | 49, 97 |
+
+Hints cost a gateway 65 MB/s and save a validator 0.1 to 0.15 cores: they lose with all up, and win at p50 with 13 down. They
+stay on. A delay of 10 ms is no worse than 5 with six gateways. With twelve it is better (p99 61 against 112 ms; without hints
+100 and 77 against 143 and 107), so the default now follows the number of gateways. The step to 20 ms at 16 gateways is an
+extrapolation.
+
+| also tried, one run each | result |
+| --- | --- |
+| 12 gateways of 4 cores instead of 6 of 8 | p50 28 instead of 32 ms, but a host that takes 1.9 cores hurts more: p99 89 to 215 ms with 13 down, against 79 |
+| Doubling the delay only after 200 ms of queueing, or never | p99 215 and 131 ms, against 159. Within the noise, so the simpler rule stays |
+| 6 worker threads; 6 spare votes; a delay of 3 ms | p99 137, 68 and 87 ms, against 67 |
+
+## Wide area
+
+Gateways, clients and ten validators share a region; the others are 30, 90 and 150 ms away. The first attempts missed
+`--start-at`, because the shards read their senders' state across regions. New networks need no such read.
+
+| p50 and p99 in ms, 20 s | `bbr` | `cubic` |
+| --- | --- | --- |
+| no loss | 119, 219 | 116, 153 |
+| 0.1% loss | 117, 194 | 120, 169 |
+
+The first figure for `bbr` had a load machine that lost two cores. At most 2% of the batches widened, and the buffers needed no change.
+
 ## Congestion collapse
 
 In the first full outage run, goodput fell to 15,000/s at second 820 and stayed there with all validators up. Gateways
@@ -36,7 +86,7 @@ The next full run had no payment over 0.5 s.
 
 `cluster-peak` with 5 ms batches, while 750 other cores were busy on the same hosts, still degraded to a p99 of 27 s when 13
 validators were cut off, although it kept 197,000/s. With 10 ms batches and less contention it held. Which of the two
-mattered was not separated.
+mattered was not separated. With less contention, 5 ms held with 13 down (p99 82 ms): the delay doubled by itself.
 
 ## Catch-up
 
@@ -46,16 +96,4 @@ thread is now 78% busy, with records of 170 transfers. Live records are declined
 
 ## A gateway fails
 
-Its clients resend to one other gateway. In `cluster-peak` their replays then miss that gateway's cache, and each costs a
-validator a whole record's hashes. p99 rose to 14 s, and took over 20 s to return. The lookups are the suspect; that was not
-profiled.
-
-In the fan-in run, 100,000 connections carried 50,000 transfers/s for about 50 s, with a p99 of 80 to 180 ms at the one
-shard examined. Then one gateway machine's tunnels stalled. Its 12,500 clients all moved to the next gateway, which reached
-the limit of 20,000 descriptors and passed its own clients on. The run failed, and has no audit. Each client now has its own
-random order of fallbacks. That fix has not run at scale.
-
-## Next
-
-Store inner Merkle hashes in records, so that a certificate lookup hashes 32 transfers instead of all. Choose the batch
-delay from the number of gateways. Repeat the gateway failure and the fan-in run.
+[client-failover.md](client-failover.md) has the collapses after a gateway's failure, and the fan-in run.

@@ -1,0 +1,76 @@
+# A client's failover
+
+Figures are from [separate machines](separate-machines.md): 40 validators, 6 gateways, 200,000 transfers/s. Each is one run.
+
+## Problem
+
+Four runs collapsed, and none recovered while the load lasted.
+
+| run | symptom |
+| --- | --- |
+| `cluster-peak`, one gateway killed | p99 of 9 to 14 s for over 20 s |
+| `cluster-fan-in`, one gateway stalled | its clients exhausted the descriptors of the next one |
+| `cluster-peak` with 60 connections, all up | p99 of 32 s; 3 million payments shed |
+| `cluster-outage`, one gateway's host took 2.5 of its cores | p99 of 57 s, while the five others shed nothing |
+
+## Wrong guess
+
+The first suspect was the validators' hashing of a whole record for each certificate lookup. Under 13,000 lookups per second
+a validator used 1.2 to 1.4 cores instead of 1.0 to 1.1, and was never the limit. The gateway's machine was: its tunnel is one
+thread, which is 74% busy at 280 MB/s and passes about 400.
+
+## Replays at another gateway
+
+The third run was an accident. A change of the generator's thread count gave each thread three connections, so two thirds of the
+20,000 replays per second reached a gateway that had not seen the transfer. A gateway's failure has the same effect for a few
+seconds, and anyone can cause it on purpose. The loop:
+
+1. Each lookup cost the driver's thread q signature checks, and four packets of its own.
+2. A lookup for a sender that had paid again took f + 1 requests, each charged to the limit of 4,000 per second. So the longer
+   replays waited, the more of them took 14 tokens.
+3. Up to 4,000 lookups waited, and stayed admitted. The smallest admission window is 4,096, so payments were shed.
+4. Each shed replay came back, and went to 30 validators again.
+
+The test for the changes sends five sixths of the replays to another gateway, with 4 million accounts, which makes step 2 worse.
+
+| changes | payments, p99 | replays, p99 | replays shed |
+| --- | --: | --: | --: |
+| Verify a batch's votes once; one validator for the lookups of a poll; 1,024 waiting | 1,078 ms | 16 s | 88% |
+| The same, without coordinate hints | 97 ms | 16 s | 84% |
+@@X@@
+
+## A gateway that is too slow
+
+The fourth run's gateway shed 4 million operations. The generator resends by itself, and the client sent every resend and every
+new operation to the same home gateway. New operations now avoid a gateway for 1 s after it sheds one. On the same machines,
+with all validators up, the per-second p99 of the affected clients then stayed at 0.1 to 0.7 s.
+
+That is still ten times the others'. A gateway sheds only when it is 200 ms behind, and the client does not compare latencies.
+Choosing gateways by latency is the next step; it was not built.
+
+## Other changes
+
+These come from reading the code, and their gains were not measured alone. The old build did not collapse again when a gateway was
+killed in a 40 s run (p99 96 ms), so the cause of the first run is inferred.
+
+- **The sweep visited every open operation every 20 ms.** With 80,000 of them and no gateway, a generator thread fell half a
+  million arrivals behind. A heap of due times replaced the scan.
+- **A busy client moved all of a failed gateway's load to one other.** From 32 open operations, the address selects the fallback.
+  A light client keeps one fallback, because each further one is a connection, and closes it after 10 s without use.
+- **One unknown tag sent a whole frame's transfers to the next gateway**, which had to look each one up. The client now asks the
+  same gateway once more.
+- **A replay kept its batch open until the hedge**, which sent the batch to validators that had applied it, and penalized their
+  refusals.
+- **A gateway refuses clients before its descriptors run out**, and without a handshake.
+
+## Fan-in
+
+100,400 clients on 200 one-core machines, 12 gateways: p99 77 ms. With one gateway paused for good, its 8,333 clients spread over
+the 11 others, which then had 9,061 to 9,125 connections. Per-second p99 was 0.44 to 0.65 s for five seconds, because each client
+finds the silence by its own 500 ms timeout. No run reached a gateway's connection limit.
+
+## The 20 s refusal
+
+At twice the capacity, the first refusal of a shed payment took 20 s at p99. The figure counted from the scheduled arrival, and so
+included the time for which the arrival waited in the generator for its sender's previous transfer. It now counts from the first
+attempt.
