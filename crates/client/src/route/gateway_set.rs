@@ -13,9 +13,9 @@ use crate::{
 /// How long a gateway that sent a false reply is avoided.
 const DISTRUST_DURATION: Duration = Duration::from_secs(30);
 
-/// How long new operations avoid a gateway that shed one: several times what its queue takes to
-/// drain. Otherwise a gateway that cannot carry its share would keep receiving all of it.
-const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+/// How long new operations avoid a gateway that shed one. It is short, so that only the excess
+/// moves: a transfer that moves is missing from the home gateway's cache when it is resubmitted.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(50);
 
 /// A gateway that owes a late reply and has sent nothing for this long is stalled.
 const MAX_SILENCE: Duration = Duration::from_millis(250);

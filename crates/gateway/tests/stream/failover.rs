@@ -161,7 +161,10 @@ async fn caller_that_resends_by_itself_leaves_an_overloaded_gateway() {
     let client = Client::connect(cluster.build_network(&[address, gateway.get_address()]), config);
     let transfer = cluster.test.sign_transfer(0, 0, &[(1, 1)]);
     assert_eq!(client.submit(transfer.clone()).await, Outcome::Overloaded);
-    assert!(matches!(client.submit(transfer).await, Outcome::Final(_)));
+    // On a loaded machine, a resend may come after the gateway is no longer avoided.
+    let resend =
+        async { while !matches!(client.submit(transfer.clone()).await, Outcome::Final(_)) {} };
+    tokio::time::timeout(TIMEOUT, resend).await.expect("every resend went to the first gateway");
 }
 
 #[tokio::test]
