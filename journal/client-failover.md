@@ -37,16 +37,39 @@ The test for the changes sends five sixths of the replays to another gateway, wi
 | --- | --: | --: | --: |
 | Verify a batch's votes once; one validator for the lookups of a poll; 1,024 waiting | 1,078 ms | 16 s | 88% |
 | The same, without coordinate hints | 97 ms | 16 s | 84% |
-@@X@@
+| With hints, no token for an answer without a certificate, and a client that avoids a shedding gateway (below) | 230 ms | 525 ms | 0.1% |
 
 ## A gateway that is too slow
 
 The fourth run's gateway shed 4 million operations. The generator resends by itself, and the client sent every resend and every
-new operation to the same home gateway. New operations now avoid a gateway for 1 s after it sheds one. On the same machines,
-with all validators up, the per-second p99 of the affected clients then stayed at 0.1 to 0.7 s.
+new operation to the same home gateway. New operations now avoid a gateway after it sheds one. With 1 s of avoidance,
+on the same machines, the whole outage run had a p99 of 519 ms and no unfinished payment.
 
-That is still ten times the others'. A gateway sheds only when it is 200 ms behind, and the client does not compare latencies.
+The slow gateway's clients still waited several times longer than the others. A gateway sheds only when it is 200 ms behind, and the client does not compare latencies.
 Choosing gateways by latency is the next step; it was not built.
+
+## What still collapses
+
+`cluster-peak` with 40 million accounts, through 13 validators cut off, slow and lying, and then a gateway killed:
+
+| gateways | hints | avoidance | replays sent to another gateway | p99 | unfinished payments | collapse |
+| --: | --- | --- | --- | --: | --: | --- |
+| 6 | on | 1 s | none | 22 s | 35,759 | after the partition healed |
+| 6 | on | 50 ms | two thirds | 19 s | 20,728 | at the end of the slow phase |
+| 6 | off | 50 ms | two thirds | 455 ms | 0 | none, but p99 is 0.7 to 4.7 s from 5 s after the kill to the end |
+| 10 | on | 50 ms | four fifths | 166 ms | 0 | none |
+
+With hints, six gateways use three quarters of their tunnels before any fault. Once they shed, goodput stays at about 95% of the offered
+rate, and the backlog grows. Three things appear to sustain that; they were not separated.
+
+- Avoidance moves transfers away from their home gateway, so their replays miss its cache. That is why it now lasts 50 ms. The change
+  was not measured alone, because the generator's connection count changed between the two runs.
+- A certificate holds each vote's set of refused indexes. Longer batches contain more replays, so each fetched certificate grows, and a
+  gateway received 41 to 45 MB/s instead of 17.
+- A shed replay goes to 30 validators again before its lookup.
+
+Next: remember the ids that validators have reported as applied, so that a resend skips the vote, and fetch a batch's votes once
+for all of its transfers.
 
 ## Other changes
 

@@ -92,7 +92,8 @@ mattered was not separated. With less contention, 5 ms held with 13 down (p99 82
 
 570,000 transfers/s at first, limited by the relay's windows ([catch-up.md](catch-up.md)), and then 1.1 million. The state
 thread is now 78% busy, with records of 170 transfers. Live records are declined and fetched again, so the net gain is
-200,000/s less.
+200,000/s less. A later run took 154 s instead of 175, at the same gross rate; 11 of the 13 were current by second 138. Its live p99
+rose from 242 to 586 ms during catch-up, with one gateway whose host took 1.5 cores on average.
 
 ## A gateway fails
 
