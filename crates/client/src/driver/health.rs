@@ -18,6 +18,9 @@ const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
 const LATENCY_TOLERANCE: Duration = Duration::from_millis(8);
 /// The hedge delay is one and a half quorum latencies plus this.
 const HEDGE_MARGIN: Duration = Duration::from_millis(4);
+/// Beyond this median queueing delay, only one spare vote is requested: the others' signature checks
+/// would lengthen the queues by more than they shorten the wait for a quorum.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 /// A validator is silent when a request has waited four of its latencies plus this.
 const SILENCE_MARGIN: Duration = Duration::from_millis(100);
 /// An avoided validator gets one request in this interval, in addition to the selected ones.
@@ -167,20 +170,24 @@ impl Health {
         let near_count = ranked.partition_point(|e| e.0 <= quorum_latency + LATENCY_TOLERANCE);
         let (size, rotation) = (self.validators.len(), self.rotation);
         ranked[..near_count].sort_unstable_by_key(|e| (usize::from(e.1) + size - rotation) % size);
+        let (is_thrifty, queueing_delay) =
+            (self.selection_size < size, self.estimate_queueing_delay(now));
         ranked.truncate(self.selection_size);
+        if is_thrifty && queueing_delay > OVERLOAD_DELAY {
+            ranked.truncate(self.quorum + 1);
+        }
         if let Some((_, last)) = ranked[..near_count.min(ranked.len())].last() {
             self.rotation = (usize::from(*last) + 1) % size;
         }
 
         let selected: ValidatorSet = ranked.iter().map(|(_, index)| *index).collect();
-        let is_thrifty = self.selection_size < size;
         let probed = (self.connected - selected).iter().filter(|index| {
             let entry = self.get_entry(*index);
             let is_near = entry.estimate_latency(now) <= quorum_latency + LATENCY_TOLERANCE;
             !is_thrifty || (!(is_near && entry.is_healthy(now)) && entry.is_probe_due(now))
         });
         // When most validators queue, the others do too, and asking them would only add load.
-        let congestion = self.estimate_queueing_delay(now).saturating_sub(LATENCY_TOLERANCE);
+        let congestion = queueing_delay.saturating_sub(LATENCY_TOLERANCE);
         let hedge_delay = quorum_latency * 3 / 2 + HEDGE_MARGIN + 2 * congestion;
         Selection { selected, probed: probed.collect(), hedge_delay }
     }
@@ -257,5 +264,30 @@ impl Health {
 
     fn get_entry_mut(&mut self, validator: ValidatorIndex) -> &mut ValidatorHealth {
         &mut self.validators[usize::from(validator)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn overloaded_validators_are_asked_for_one_spare_vote() {
+        let network = TestNetwork::new(40, &[1]).network;
+        let committee = network.get_committee();
+        let mut health = Health::new(committee, SpareVotes::default(), 0);
+        committee.iter_indexes().for_each(|validator| health.handle_connected(validator));
+        let mut now = Duration::ZERO;
+        for (request_id, (latency_ms, expected_count)) in (0..).zip([(5, 30), (90, 28), (5, 30)]) {
+            now += Duration::from_secs(1);
+            health.record_request(now, health.get_connected(), request_id);
+            now += Duration::from_millis(latency_ms);
+            for validator in committee.iter_indexes() {
+                health.record_response(now, validator, request_id, true);
+            }
+            assert_eq!(health.select_validators(now).selected.len(), expected_count);
+        }
     }
 }
