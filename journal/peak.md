@@ -78,6 +78,28 @@ In `retail` the shared disk is the limit. It completes 2,000 flushes a second, o
 two, and this file system has no journal, so each `fdatasync` also writes the inode: a commit takes 3 to 5 ms. Batches of 8 ms instead
 of 5 saved 0.9 µs, and raised p99 from 31 to 39 ms.
 
+## The host decides the peak
+
+The peak needs about 30 cores, so a few percent of host speed separate 200 ms from seconds. Runs of 20 s unless stated:
+
+| build | steal, % | transfers/s | p99 | validator µs |
+| --- | --- | --- | --- | --- |
+| `a333cfa`, on a faster host | not recorded | 200,000 | 122, 157, 243 ms | 2.81 |
+| `41077ea` | 1 | 199,000 | 340 ms | 2.61 |
+| `acb69ee`, 8 s, so without a snapshot | 1, 3 | 199,000 in the first | 210, 181 ms | 2.54 in the first |
+| `fcf21cd`, with twice the generator threads | 3, 6 | 171,000, 179,000 | 14, 9.9 s | 3.00, 2.77 |
+| `b1b60bf` | 7 | 187,000 | 6.3 s | 2.73 |
+| one spare vote under overload (the figures in the docs) | 2, 1, 4 | 197,000, 197,000, 187,000 | 1.4, 1.8, 10.7 s | 2.78, 2.83, 2.85 |
+| `afe9510`, which is `a333cfa`'s validator, right after those | 2 | 148,000, with 135,000 unfinished | 18.7 s | 3.58 |
+| `8b98df7`, right after that | 1 | 154,000, with 83,000 unfinished | 18.4 s | 3.57 |
+
+The last two rows suggest that the host had become slower, and that the later builds are no regression. They are single runs. In the
+first two runs with one spare vote, per-second p99 stayed under 0.7 s until second 13 to 14, which is about when the snapshots are due.
+
+`retail` alternated with `baseline` on that host: p99 44, 41 and 66 ms against 119 ms, 5.0 s and 368 ms, at 7.6, 7.6 and 6.4 µs against
+7.9, 7.4 and 7.9. Without IFMA, `fcf21cd` alternated with `afe9510`: 206, 112 and 120 ms against 5.1 s, 5.7 s and 466 ms. In the same
+runs, `disk-loss` at half rate recovered in 11.1, 9.1 and 8.7 s against 47.7, 22.0 and 35.3 s.
+
 ## Overload
 
 At twice the peak, 874 of 884 batches went to all 40 validators, which added a third to the signature checks. The first guess was that
@@ -87,6 +109,7 @@ measurably, because the generator takes a quarter of the machine to offer that l
 
 ## Not tried
 
+- `spare_votes = "all"` against thrifty voting at the peak. The machine has no room for a third more signature checks.
 - Short references to known accounts. The gateway would need the account table.
 - Verifying live certificates of several gateways together. Catch-up does, and halves their cost.
 - Keeping transfers in their encoded form instead of 176-byte structures: an estimated 4% of the machine.

@@ -60,4 +60,5 @@ frames never precede a batch; that was not measured alone. The table also shows 
 
 **Validators below the generator and the gateways would free the few threads that every payment passes.** Those had a quarter of a
 core each, and were runnable 93% of the time. With niceness 7, together with the separate thread, p99 rose from 131 to 191-335 ms,
-and `byzantine` shed two thirds of its attack. The generator got more threads instead.
+and `byzantine` shed two thirds of its attack. Twice as many generator threads cost half a core at the peak and
+did not help `byzantine` either, so only small pools get a spare thread.
