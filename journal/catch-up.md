@@ -166,8 +166,8 @@ took 38% of the cores, and 10.5 s at 8%.
 
 ## Four cores
 
-With the lagging validator and its relay pinned to 4 cores, catch-up ran at 1.5 million transfers/s and 1.8 µs, so those cores allow
-2.2 million at best. The profile is flat: workers 33%, TLS, copies and listing 27%, the state thread 18%.
+With the lagging validator and its relay pinned to 4 cores, catch-up ran at 1.5 million transfers/s and 1.8 µs on a contended host. On a
+quieter one, three later runs reached 1.87 to 2.07 million at 1.3 to 1.6 µs. The profile is flat: workers 33%, TLS, copies and listing 27%, the state thread 18%.
 `cargo run --release -p quorumpay-ledger --example state_thread 40000000 170` shows that three quarters of the state thread's
 360 to 460 ns are four TLB misses in the address lookup. Workers could do the index half of that, which needs a concurrent index and
 saves no CPU in total, so it was not built. A flag in the account now saves three lookups in the deferred set, which stays occupied
