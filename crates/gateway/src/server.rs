@@ -9,11 +9,12 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{Network, SigningKey, limits::MAX_VALIDATORS};
 use quorumpay_service::{
-    AdminServer, Readiness, init_logging, load_key_file, raise_open_file_limit, wait_for_shutdown,
+    AdminServer, Readiness, init_logging, load_key_file, raise_open_file_limit, start_runtime,
+    wait_for_shutdown,
 };
 use quorumpay_transport::{AcceptedConnection, Listener, ListenerOptions};
 use tokio::{
-    runtime::{Builder, Handle},
+    runtime::Handle,
     task::JoinSet,
     time::{Instant, sleep},
 };
@@ -41,13 +42,6 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     init_logging(&config.log)?;
     let network = Arc::new(Network::load(&config.network).context("configuration key `network`")?);
     let key = load_key_file(&config.key).context("configuration key `key`")?;
-    let start_runtime = |name: &str, thread_count| {
-        Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .thread_name(name)
-            .enable_all()
-            .build()
-    };
     let http_runtime =
         config.http.as_ref().map(|_| start_runtime("http", config.get_http_threads()));
     let http_runtime = http_runtime.transpose()?;

@@ -17,4 +17,4 @@ pub use key_file::{
     KeyFileError, create_private_file, generate_key_file, load_key_file, write_key_file,
 };
 pub use logging::{LogConfig, LogError, LogFormat, init_logging};
-pub use process::{lower_thread_priority, raise_open_file_limit, wait_for_shutdown};
+pub use process::{lower_thread_priority, raise_open_file_limit, start_runtime, wait_for_shutdown};

@@ -1,6 +1,9 @@
-//! Signals, priorities and resource limits.
+//! Signals, threads and resource limits.
 
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    runtime::{Builder, Runtime},
+    signal::unix::{SignalKind, signal},
+};
 
 /// Returns a future that completes at the first SIGINT or SIGTERM after this call. The handlers are
 /// installed by the call, not by the first poll, so call it before reporting readiness.
@@ -18,6 +21,12 @@ pub fn wait_for_shutdown() -> impl Future<Output = ()> + Send + 'static {
         };
         tracing::info!(signal = signal_name, "shutting down");
     }
+}
+
+/// Starts a Tokio runtime with `thread_count` threads of its own.
+pub fn start_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(thread_count).thread_name(thread_name).enable_all().build()
 }
 
 /// Adds `niceness` to the calling thread, and to the threads that it starts. Each step divides its

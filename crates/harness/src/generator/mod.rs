@@ -113,7 +113,7 @@ impl Plan {
             _ => 1.0,
         });
         let equivocation_load = self.get_peak_load(|traffic| is_equivocation(traffic).into());
-        // A spare thread keeps a small pool from needing more than its share of a saturated machine.
+        // Half a thread of headroom keeps a small pool within its share of a saturated machine.
         let mut worker_count = (honest_load / RATE_PER_WORKER + 0.5).ceil() as u32;
         let gateway_count = self.network.get_file().gateways.len() as u32;
         if worker_count > gateway_count {

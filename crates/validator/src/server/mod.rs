@@ -22,9 +22,9 @@ use std::{fs::File, sync::Arc, time::Instant};
 use anyhow::{Context, Result};
 use quorumpay_service::{
     AdminServer, Readiness, init_logging, lower_thread_priority, raise_open_file_limit,
-    wait_for_shutdown,
+    start_runtime, wait_for_shutdown,
 };
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
 
 use self::{connections::Connections, state::Input, threads::Threads};
 use crate::{Config, Store, admin::LockedDisks};
@@ -71,7 +71,7 @@ pub fn run(config: &Config) -> Result<()> {
     let (threads, state) = Threads::start(opened, &settings, connections.clone(), readiness)?;
     let mut own_runtimes = None;
     if settings.worker_count > 0 {
-        own_runtimes = Some([start_runtime("gateways")?, start_runtime("state")?]);
+        own_runtimes = Some([start_runtime("gateways", 1)?, start_runtime("state", 1)?]);
         lower_thread_priority(BACKGROUND_NICENESS);
     }
     let [gateway_runtime, state_runtime] =
@@ -89,9 +89,4 @@ pub fn run(config: &Config) -> Result<()> {
     let run_state = async { state.await.context("the state machine failed") };
     runtime.block_on(async { tokio::try_join!(serve, run_state) })?;
     Ok(runtime.block_on(runtime.spawn_blocking(|| threads.join()))?)
-}
-
-/// Starts a runtime with one thread of its own.
-fn start_runtime(thread_name: &str) -> std::io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(1).thread_name(thread_name).enable_all().build()
 }
