@@ -47,7 +47,16 @@ fn use_ledger(ledger: &mut Ledger, transfers: Vec<SignedTransfer>) {
 /// A ledger that loads must conserve the supply and keep working.
 pub fn check_ledger(input: &[u8]) {
     let mut ledger = create_ledger();
-    limit_memory(input, || (decode_lock_entry(input).ok(), ledger.expand_record(input).ok()));
+    let converter = ledger.create_record_converter();
+    limit_memory(input, || (decode_lock_entry(input).ok(), converter.expand_record(input).ok()));
+    if let Ok(exported) = converter.export_record(input) {
+        let imported = converter.import_record(&exported).map(|(record, _)| record);
+        assert_eq!(
+            imported.ok(),
+            converter.expand_record(input).ok(),
+            "an export changes a record"
+        );
+    }
     let Some((chunk, payload)) = (input.split_first_chunk())
         .and_then(|(length, rest)| rest.split_at_checked(u16::from_le_bytes(*length).into()))
     else {

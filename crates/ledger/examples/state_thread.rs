@@ -3,11 +3,12 @@
 //! Arguments: `ACCOUNTS TRANSFERS_PER_BATCH`. Signatures are not verified, and nothing is written.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, mpsc},
+    thread,
     time::{Duration, Instant},
 };
 
-use quorumpay_ledger::{Ledger, Proposal, RecordSource};
+use quorumpay_ledger::{AccountIndex, Ledger, Proposal, RecordConverter, RecordSource};
 use quorumpay_protocol::{
     Address, Amount, Batch, BatchTree, Memo, Network, Output, SignedTransfer, Slot, Transfer,
     genesis::write_genesis, message::ApplyResult, testing::TestNetwork,
@@ -19,6 +20,10 @@ const TRANSFERS_PER_PATH: usize = 2_000_000;
 
 fn make_address(account: usize) -> Address {
     Address(bytemuck::cast([account as u64; 4]))
+}
+
+fn parse_address(address: &Address) -> Option<AccountIndex> {
+    Some(AccountIndex(bytemuck::cast::<_, [u64; 4]>(address.0)[0] as u32))
 }
 
 /// Returns the result of `work`, and adds its duration to `total`.
@@ -59,6 +64,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut record = test.certify_batch(&draw_batch(0));
     ledger.apply_record(&record.clone().compute_hashes(network.get_id())?, RecordSource::CatchUp);
 
+    // As in a validator, importing must not load the accounts into the TLB of the ledger's thread.
+    let ((jobs, job_receiver), (import_sender, imports)) = (mpsc::channel(), mpsc::channel());
+    thread::spawn(move || {
+        job_receiver.iter().try_for_each(|(converter, compact): (RecordConverter, _)| {
+            import_sender.send(converter.import_record(&compact)).ok()
+        })
+    });
+
     let [mut screen, mut lock, mut apply, mut catch_up] = [Duration::ZERO; 4];
     for first in (batch_length..2 * TRANSFERS_PER_PATH).step_by(2 * batch_length) {
         let proposal =
@@ -73,8 +86,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
         let batch = draw_batch(first + batch_length);
         record.transfers = batch.into_iter().map(|signed| signed.transfer).collect();
-        let hashed = record.clone().compute_hashes(network.get_id())?;
-        let late = measure(&mut catch_up, || ledger.apply_record(&hashed, RecordSource::CatchUp));
+        let addresses = record.transfers.iter().flat_map(Transfer::iter_addresses);
+        let compact = record.encode_compact(&addresses.map(parse_address).collect::<Vec<_>>());
+        jobs.send((ledger.create_record_converter(), compact))?;
+        let (imported, resolution) = imports.recv()??;
+        let hashed = imported.compute_hashes(network.get_id())?;
+        let late = measure(&mut catch_up, || ledger.apply_imported_record(&hashed, resolution));
         assert!(matches!((live, late), (ApplyResult::Applied(_), ApplyResult::Applied(_))));
         ledger.take_changes();
     }

@@ -7,13 +7,14 @@ use std::{borrow::Cow, sync::Arc};
 
 use quorumpay_protocol::{
     Address, BatchId, BatchTree, HashedRecord, IndexSet, Record, Slot, Transfer, Vote, codec,
+    compact::RecordHeader,
     message::{ApplyResult, RefusalReason},
 };
 
 use crate::{
-    AccountIndex, ArchiveEntry, Ledger, Proposal, Resolution, compact,
+    AccountIndex, ArchiveEntry, Ledger, Proposal, Resolution,
     deferred::DeferredPosition,
-    log::{FORMAT_VERSION, LogEntry, RecordHeader},
+    log::{FORMAT_VERSION, LogEntry},
     resolve::ResolvedTransfer,
     table::{Flag, PREFETCH_GROUP_LENGTH},
 };
@@ -25,6 +26,8 @@ const MAX_BLOCKED_SAMPLES: usize = 8;
 /// A missed batch splits about three records until the relay supplies it, so more show a long gap.
 const MAX_SPLIT_RECORDS: usize = 32;
 const SAMPLE_LENGTH: usize = 2 * PREFETCH_GROUP_LENGTH;
+/// After a long gap most transfers are blocked, so the first step of a sample usually decides.
+const SAMPLE_STEP_LENGTH: usize = 2 * MAX_BLOCKED_SAMPLES;
 
 /// Where a record comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,8 +58,27 @@ impl Ledger {
 
     /// Applies a record that the caller has verified.
     pub fn apply_record(&mut self, hashed: &HashedRecord, source: RecordSource) -> ApplyResult {
+        let resolution = Resolution::new(&self.accounts, &hashed.record.transfers);
+        self.apply_resolved_record(hashed, &resolution, source)
+    }
+
+    /// Applies a record from [`crate::RecordConverter::import_record`] that the caller has verified.
+    pub fn apply_imported_record(
+        &mut self,
+        hashed: &HashedRecord,
+        mut resolution: Resolution,
+    ) -> ApplyResult {
+        resolution.complete(&self.accounts, &hashed.record.transfers);
+        self.apply_resolved_record(hashed, &resolution, RecordSource::CatchUp)
+    }
+
+    fn apply_resolved_record(
+        &mut self,
+        hashed: &HashedRecord,
+        resolution: &Resolution,
+        source: RecordSource,
+    ) -> ApplyResult {
         let Record { indexes, transfers, votes, .. } = &hashed.record;
-        let resolution = Resolution::new(&self.accounts, transfers);
         let leaves: Vec<Leaf> = indexes.iter().zip(resolution.attach(transfers)).collect();
         self.apply_leaves(&hashed.tree, votes, &leaves, source)
     }
@@ -112,8 +134,12 @@ impl Ledger {
     pub fn is_far_behind<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> bool {
         self.is_far_behind && {
             let sample: Vec<_> = transfers.take(SAMPLE_LENGTH).collect();
-            let resolution = Resolution::new(&self.accounts, sample.iter().copied());
-            self.count_blocked(resolution.attach(sample).iter()) > MAX_BLOCKED_SAMPLES
+            let mut blocked_count = 0;
+            sample.chunks(SAMPLE_STEP_LENGTH).any(|step| {
+                let resolution = Resolution::new(&self.accounts, step.iter().copied());
+                blocked_count += self.count_blocked(resolution.attach(step.iter().copied()).iter());
+                blocked_count > MAX_BLOCKED_SAMPLES
+            })
         }
     }
 
@@ -151,7 +177,7 @@ impl Ledger {
             match self.execute_transfer(resolved, released) {
                 Ok(()) => {
                     indexes.push(*index);
-                    compact::push_transfer(resolved, &mut compact_transfers);
+                    resolved.push_compact(&mut compact_transfers);
                 }
                 Err(RefusalReason::Applied) => {}
                 Err(_) => blocked.push(*leaf),
@@ -220,8 +246,8 @@ impl Ledger {
     }
 
     fn find_next_deferred(&self, account: AccountIndex) -> Option<DeferredPosition> {
-        let account = &self.accounts[account];
-        self.deferred.find(&Slot { sender: account.get_address(), sequence: account.next_sequence })
+        let sender = *self.accounts.get_address(account);
+        self.deferred.find(&Slot { sender, sequence: self.accounts[account].next_sequence })
     }
 
     pub(crate) fn archive_record(

@@ -18,18 +18,20 @@ mod vote;
 
 use std::{collections::VecDeque, io::Read, sync::Arc};
 
+pub use quorumpay_protocol::compact::AccountIndex;
 use quorumpay_protocol::{
     Address, Network, NetworkId, codec::DecodeError, genesis::GenesisError, recovery::ArchiveCursor,
 };
 
 pub use crate::{
     apply::RecordSource,
+    compact::RecordConverter,
     locks::{Proposal, RecentLock, TransferLocation},
     log::{ArchiveEntry, Changes, decode_lock_entry},
     query::{Counts, SlotLocation},
     resolve::Resolution,
     roster::Roster,
-    table::{AccountIndex, get_loader_count},
+    table::get_loader_count,
     vote::Screening,
 };
 use crate::{

@@ -4,8 +4,8 @@ use std::{borrow::Cow, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Announcement, Batch, BatchId, Hash, IndexSet, NetworkId, Record, Signature, SignedTransfer,
-    Vote, codec, message::RefusalReason,
+    Announcement, Batch, BatchId, Hash, NetworkId, Record, Signature, SignedTransfer, codec,
+    compact::RecordHeader, message::RefusalReason,
 };
 
 use crate::{
@@ -89,16 +89,7 @@ pub(crate) struct LoggedLocks {
     pub signatures: Vec<Signature>,
 }
 
-/// The payload of a record's archive entry is the version byte, this, and the compact transfers.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct RecordHeader {
-    pub leaf_count: u16,
-    pub indexes: IndexSet,
-    pub cover: Vec<Hash>,
-    pub votes: Arc<[Vote]>,
-}
-
-/// Returns the header and the compact transfers of a record's payload.
+/// Returns the header and the compact transfers that follow the version byte of a record's payload.
 fn split_record(payload: &[u8]) -> Result<(RecordHeader, &[u8]), LoadError> {
     let mut bytes = strip_version(payload)?;
     Ok((RecordHeader::deserialize(&mut bytes)?, bytes))
@@ -110,13 +101,6 @@ pub fn decode_lock_entry(payload: &[u8]) -> Result<SignedTransfer, LoadError> {
 }
 
 impl Ledger {
-    /// Restores the record that an entry of the record archive holds.
-    pub fn expand_record(&self, payload: &[u8]) -> Result<Record, LoadError> {
-        let (RecordHeader { leaf_count, indexes, cover, votes }, bytes) = split_record(payload)?;
-        let (transfers, _) = compact::expand_transfers(&self.accounts, bytes)?;
-        Ok(Record { leaf_count, indexes, cover, votes, transfers })
-    }
-
     /// Starts an empty log. Later entries refer to genesis accounts by index, so they would replay
     /// on another network's genesis without an error.
     pub fn record_network_id(&mut self) {
@@ -166,7 +150,7 @@ impl Ledger {
             && let Some(logged) = self.replayed_locks.pop_front()
         {
             let (transfers, resolution) =
-                compact::expand_transfers(&self.accounts, &logged.transfers)?;
+                compact::expand_transfers(self.accounts.get_address_reader(), &logged.transfers)?;
             let (mut locks, mut senders) = (Vec::new(), Vec::new());
             for (resolved, signature) in resolution.attach(&transfers).iter().zip(logged.signatures)
             {
@@ -184,7 +168,8 @@ impl Ledger {
         let (header, compact_transfers) = split_record(&payload)?;
         // The usual lock entry is released as a whole, and then need not even be decoded.
         self.replayed_locks.retain(|locks| locks.transfers != compact_transfers);
-        let (transfers, resolution) = compact::expand_transfers(&self.accounts, compact_transfers)?;
+        let (transfers, resolution) =
+            compact::expand_transfers(self.accounts.get_address_reader(), compact_transfers)?;
         // The log holds the release of each deferred transfer as a step of its own.
         let mut released = Vec::new();
         for group in resolution.attach(&transfers).chunks(PREFETCH_GROUP_LENGTH) {

@@ -151,8 +151,9 @@ impl Ledger {
                 page.next = Some(index);
                 break;
             }
-            let account = &self.accounts[AccountIndex(index)];
-            let (address, state) = (account.get_address(), account.get_state());
+            let account = AccountIndex(index);
+            let address = *self.accounts.get_address(account);
+            let state = self.accounts[account].get_state();
             let (account_bucket, checksum) = compute_audit_checksum(seed, &address, &state);
             let sum = &mut page.checksums[usize::from(account_bucket)];
             *sum = sum.wrapping_add(checksum);

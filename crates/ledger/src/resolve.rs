@@ -1,13 +1,16 @@
 //! Looks up the accounts of many transfers at once, so that later passes need no hash lookup.
 
-use quorumpay_protocol::{Address, Transfer};
+use quorumpay_protocol::{
+    Address, Transfer,
+    compact::{AccountIndexes, push_transfer},
+};
 
-use crate::table::{AccountIndex, AccountTable};
+use crate::{AccountIndex, table::AccountTable};
 
 /// For each transfer of a list, the sender's account and then each recipient's. `None` means that
-/// the account did not exist at the time of the lookup; it may exist now.
+/// the account was not looked up, or did not exist at the time of the lookup; it may exist now.
 #[derive(Clone, Debug, Default)]
-pub struct Resolution(pub(crate) Vec<Option<AccountIndex>>);
+pub struct Resolution(pub(crate) AccountIndexes);
 
 /// A transfer and its part of a [`Resolution`].
 #[derive(Clone, Copy)]
@@ -31,6 +34,16 @@ impl Resolution {
         Self(table.find_many(addresses))
     }
 
+    /// Looks up the accounts of `transfers` that are still `None`.
+    pub(crate) fn complete(&mut self, table: &AccountTable, transfers: &[Transfer]) {
+        let addresses = transfers.iter().flat_map(Transfer::iter_addresses);
+        let unresolved = addresses.zip(&self.0).filter(|(_, account)| account.is_none());
+        let found = table.find_many(unresolved.map(|(address, _)| address));
+        for (account, found) in self.0.iter_mut().filter(|account| account.is_none()).zip(found) {
+            *account = found;
+        }
+    }
+
     /// Pairs the resolution with the `transfers` that it was made from.
     pub(crate) fn attach<'a>(
         &'a self,
@@ -49,6 +62,13 @@ impl Resolution {
 impl ResolvedTransfer<'_> {
     pub fn iter_accounts(&self) -> impl Iterator<Item = AccountIndex> {
         self.sender.into_iter().chain(self.recipients.iter().flatten().copied())
+    }
+
+    /// Appends the compact form to `bytes`.
+    #[inline]
+    pub fn push_compact(&self, bytes: &mut Vec<u8>) {
+        let accounts = std::iter::once(self.sender).chain(self.recipients.iter().copied());
+        push_transfer(self.transfer, accounts, bytes);
     }
 
     #[inline]

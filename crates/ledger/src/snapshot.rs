@@ -108,7 +108,7 @@ impl Ledger {
         if let Some(scan) = &mut self.snapshot
             && !(is_genesis && is_unused && archived_slot.is_none())
         {
-            let address = (!is_genesis).then(|| account.get_address());
+            let address = (!is_genesis).then(|| *self.accounts.get_address(index));
             let (state, last_record) = (account.get_state(), account.get_last_record());
             let row = AccountRow { index, address, state, last_record, archived_slot };
             codec::encode_into(&SnapshotItem::Account(row), &mut scan.chunk);
@@ -188,6 +188,9 @@ impl Ledger {
     /// Follows the last chunk of a snapshot. It checks the invariants that keep the ledger's
     /// arithmetic from overflowing, which a checksum cannot do for a snapshot that was written wrong.
     pub fn check_snapshot(&self) -> Result<(), LoadError> {
+        if self.accounts.get_address_reader().len() < self.accounts.len() {
+            return Err(LoadError::Inconsistent("the snapshot's accounts have no end"));
+        }
         let (mut balance_sum, mut sequence_sum) = (0, 0);
         for account in (0..self.accounts.len()).map(|index| &self.accounts[AccountIndex(index)]) {
             balance_sum += u128::from(account.balance);
@@ -211,17 +214,19 @@ impl Ledger {
             return Err(LoadError::Inconsistent("a snapshot row is beyond the account count"));
         }
         self.accounts.prefetch(rows.iter().map(|row| row.index));
-        rows.drain(..).for_each(|row| self.load_account_row(row));
-        Ok(())
+        rows.drain(..).try_for_each(|row| self.load_account_row(row))
     }
 
-    fn load_account_row(&mut self, row: AccountRow) {
+    fn load_account_row(&mut self, row: AccountRow) -> Result<(), LoadError> {
+        if let Some(address) = row.address {
+            self.accounts.load_address(row.index, address)?;
+        }
         let account = &mut self.accounts[row.index];
-        account.address = row.address.map_or(account.address, |address| address.0);
         account.set_state(&row.state);
         account.set_last_record(row.last_record);
         if let Some(slot) = row.archived_slot {
             self.set_archived_slot(row.index, slot);
         }
+        Ok(())
     }
 }

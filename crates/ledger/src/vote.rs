@@ -9,7 +9,7 @@ use std::{cmp::Ordering, sync::Arc, time::Duration};
 use quorumpay_protocol::{Batch, IndexSet, SignedTransfer, message::RefusalReason};
 
 use crate::{
-    AccountIndex, Ledger, Proposal, Resolution, compact,
+    AccountIndex, Ledger, Proposal, Resolution,
     locks::LockState,
     log::{LogEntry, LoggedLocks},
     resolve::ResolvedTransfer,
@@ -93,7 +93,7 @@ impl Ledger {
             let reason = match sender.map(|sender| (sender, self.get_lock_state(sender))) {
                 Ok((sender, LockState::Unlocked)) => {
                     self.insert_lock(sender, proposal, index, now, self.log_position + 1);
-                    compact::push_transfer(resolved, &mut compact_transfers);
+                    resolved.push_compact(&mut compact_transfers);
                     signatures.push(signed.signature);
                     continue;
                 }

@@ -55,7 +55,12 @@ impl BorshDeserialize for HintedBatch {
 pub(crate) fn check_batch_size<'a>(
     transfers: impl Iterator<Item = &'a Transfer>,
 ) -> io::Result<()> {
-    match transfers.map(|transfer| transfer.get_outputs().len()).sum() {
+    check_output_total(transfers.map(|transfer| transfer.get_outputs().len()).sum())
+}
+
+#[inline]
+pub(crate) fn check_output_total(output_count: usize) -> io::Result<()> {
+    match output_count {
         1..=MAX_BATCH_OUTPUTS => Ok(()),
         count => Err(codec::reject(format!(
             "batch has {count} outputs, expected 1 to {MAX_BATCH_OUTPUTS}"

@@ -11,6 +11,7 @@ mod batch;
 mod certificate;
 pub mod codec;
 mod committee;
+pub mod compact;
 pub mod genesis;
 mod hash;
 mod index_set;

@@ -13,6 +13,7 @@ use crate::{
     EncodedRecord, EquivocationProof, Hash, HintedBatch, Incarnation, RecordId, Signed,
     SignedTransfer, Slot, Statement, Vote,
     codec::{self, read_list, read_position, read_validator_list},
+    compact::CompactRecord,
     recovery::{
         ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
     },
@@ -74,6 +75,11 @@ pub enum Request {
     Audit { start: u32, seed: u64, bucket: Option<u8> },
     /// [`Request::Vote`] with coordinate hints, which never affect the response.
     HintedVote(HintedBatch),
+    /// [`Request::FetchRecords`] in the compact form. Answered by [`Response::CompactRecords`].
+    FetchCompactRecords(#[borsh(deserialize_with = "read_list")] Vec<u64>),
+    /// [`Request::Apply`] in the compact form, accepted from the validator's own relay only. A record
+    /// whose id differs from the one beside it is invalid.
+    ApplyCompact(#[borsh(deserialize_with = "read_list")] Vec<(RecordId, CompactRecord)>),
 }
 
 /// A list of variable-size items may answer only a prefix of the request, but at least one item.
@@ -101,6 +107,8 @@ pub enum Response {
     Task(RecoveryTask),
     Status(Status),
     Audit(AuditPage),
+    /// Ends like [`Response::Records`].
+    CompactRecords(#[borsh(deserialize_with = "read_list")] Vec<CompactRecord>),
 }
 
 /// Why a validator did not serve a request.

@@ -122,7 +122,7 @@ impl HashedRecord {
     }
 }
 
-/// A record in its encoding, which a relay forwards without decoding it.
+/// A record in its encoding, so that a malformed one does not spoil the rest of its list.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EncodedRecord(pub Vec<u8>);
 

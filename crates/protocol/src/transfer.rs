@@ -132,6 +132,12 @@ impl Transfer {
         &self.outputs
     }
 
+    /// Iterates over the sender and then each recipient.
+    pub fn iter_addresses(&self) -> impl Iterator<Item = &Address> {
+        let recipients = self.outputs.iter().map(|output| &output.recipient);
+        std::iter::once(&self.slot.sender).chain(recipients)
+    }
+
     /// Iterates over the sender and then each recipient, for a decoder that fills them in later.
     pub fn iter_addresses_mut(&mut self) -> impl Iterator<Item = &mut Address> {
         let recipients = self.outputs.iter_mut().map(|output| &mut output.recipient);

@@ -42,9 +42,7 @@ pub(crate) enum Purpose {
         step: Step,
         ids: Vec<RecordId>,
     },
-    FetchRecords {
-        record_count: usize,
-    },
+    FetchRecords(Vec<RecordId>),
     ApplyRecords {
         peer: ValidatorIndex,
         record_count: usize,
@@ -178,7 +176,7 @@ impl Courier {
             Some(Delivery::Applied(time)) => *time < job.report_time,
             _ => true,
         });
-        let mut positions = Vec::new();
+        let (mut positions, mut ids) = (Vec::new(), Vec::new());
         for (position, id) in job.missing.iter().take(MAX_FETCH_RECORDS) {
             if let Some(Delivery::Started(time)) = self.deliveries.get(id)
                 && context.now < *time + CLAIM_TIMEOUT
@@ -188,11 +186,12 @@ impl Courier {
             }
             self.deliveries.insert(*id, Delivery::Started(context.now));
             positions.push(*position);
+            ids.push(*id);
         }
         if !positions.is_empty() {
             job.is_busy = true;
-            let purpose = Purpose::FetchRecords { record_count: positions.len() };
-            context.send_request(peer, &Request::FetchRecords(positions), purpose);
+            let purpose = Purpose::FetchRecords(ids);
+            context.send_request(peer, &Request::FetchCompactRecords(positions), purpose);
         }
         !job.missing.is_empty()
     }
@@ -225,11 +224,12 @@ impl Courier {
                     self.queue_missing_records(peer, &ids, reply.send_time);
                 }
             }
-            (Purpose::FetchRecords { record_count }, Some(Response::Records(records)))
-                if (1..=record_count).contains(&records.len()) =>
+            (Purpose::FetchRecords(ids), Some(Response::CompactRecords(records)))
+                if (1..=ids.len()).contains(&records.len()) =>
             {
-                let purpose = Purpose::ApplyRecords { peer, record_count };
-                context.send_own_request(&Request::Apply(records), purpose);
+                let purpose = Purpose::ApplyRecords { peer, record_count: ids.len() };
+                let request = Request::ApplyCompact(ids.into_iter().zip(records).collect());
+                context.send_own_request(&request, purpose);
             }
             (Purpose::ApplyRecords { peer, record_count }, Some(Response::Applied(results))) => {
                 let job = &mut self.jobs[usize::from(peer)];
@@ -246,7 +246,7 @@ impl Courier {
                 }
                 job.is_busy = false;
             }
-            (Purpose::FetchRecords { .. }, _) => self.finish_step(context, peer, false),
+            (Purpose::FetchRecords(_), _) => self.finish_step(context, peer, false),
             (Purpose::ApplyRecords { peer, .. }, _) => self.finish_step(context, peer, false),
         }
     }

@@ -15,6 +15,7 @@ use quorumpay_protocol::{
     Address, Amount, Announcement, Ballot, Batch, BatchId, BatchTree, Certificate, ChainHash,
     EquivocationProof, Incarnation, IndexSet, Memo, Output, Record, RecordId, Signed,
     SignedTransfer, Slot, Statement, Transfer, ValidatorIndex, Vote,
+    compact::{AccountIndex, CompactRecord},
     limits::{MAX_BATCH_TRANSFERS, MAX_MEMO_BYTES, MAX_OUTPUTS},
     recovery::{ArchiveCursor, Challenge},
 };
@@ -214,6 +215,26 @@ impl<'a> Generator<'a> {
             _ => {}
         }
         record
+    }
+
+    /// Returns a record and the id to expect. An account index is sometimes wrong or out of range.
+    fn generate_compact_record(&mut self) -> (RecordId, CompactRecord) {
+        let record = self.generate_record();
+        let mut id = *self.record_ids.last().expect("generate_record adds an id");
+        let genesis_count = TEST.network.get_file().genesis.account_count as usize;
+        let find_account = |address: &Address| {
+            let index = (0..genesis_count).find(|index| get_address(*index) == *address)?;
+            Some(AccountIndex(index as u32))
+        };
+        let addresses = record.transfers.iter().flat_map(Transfer::iter_addresses);
+        let mut accounts: Vec<_> = addresses.map(find_account).collect();
+        match (self.choose_index(16), accounts.first_mut()) {
+            (13, _) => id = self.generate_record_id(),
+            (14, Some(sender)) => *sender = Some(AccountIndex(self.generate_integer() as u32)),
+            (15, _) => accounts.clear(),
+            _ => {}
+        }
+        (id, record.encode_compact(&accounts))
     }
 
     fn generate_certificate(&mut self, slot: Slot) -> Box<Certificate> {

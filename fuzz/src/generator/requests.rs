@@ -12,7 +12,7 @@ use super::Generator;
 
 impl Generator<'_> {
     pub fn generate_request(&mut self) -> Request {
-        match self.choose_index(24) {
+        match self.choose_index(27) {
             0..2 => Request::Vote(self.generate_batch()),
             2 => {
                 let batch = self.generate_batch();
@@ -54,6 +54,8 @@ impl Generator<'_> {
                 seed: self.generate_integer(),
                 bucket: self.generate_option(|this| this.generate_address().0[0]),
             },
+            20 => Request::FetchCompactRecords(self.generate_long_list(Self::generate_integer)),
+            21 | 22 => Request::ApplyCompact(self.generate_list(Self::generate_compact_record)),
             _ => Request::Recover(self.generate_recovery_input()),
         }
     }

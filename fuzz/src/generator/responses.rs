@@ -28,7 +28,7 @@ impl Generator<'_> {
                 let reasons = reasons.into_iter().cycle().take(reason_count).collect();
                 Response::Vote(VoteReply { vote, reasons, announcements })
             }
-            Request::Certify(_) | Request::Apply(_) => {
+            Request::Certify(_) | Request::Apply(_) | Request::ApplyCompact(_) => {
                 Response::Applied(self.generate_long_list(Self::generate_apply_result))
             }
             Request::Read(read) => {
@@ -60,6 +60,9 @@ impl Generator<'_> {
             Request::FetchRecords(_) => {
                 Response::Records(self.generate_list(|this| this.generate_record().encode()))
             }
+            Request::FetchCompactRecords(_) => Response::CompactRecords(
+                self.generate_list(|this| this.generate_compact_record().1),
+            ),
             Request::ListLocks { .. } => Response::Locks {
                 slots: self.generate_list(Self::generate_slot),
                 cursor: self.generate_integer(),

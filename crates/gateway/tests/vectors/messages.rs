@@ -10,6 +10,7 @@ use quorumpay_client::{
 use quorumpay_protocol::{
     AccountState, Amount, Batch, BatchCertificate, BatchId, Certificate, EquivocationProof,
     HintedBatch, Incarnation, IndexSet, RecordId, Signed, SignedTransfer, ValidatorIndex,
+    compact::{AccountIndex, CompactRecord},
     message::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
         Rejection, Request, Response, SlotStatus, Status, VoteReply,
@@ -45,6 +46,11 @@ fn describe_envelope(body: impl Debug + BorshSerialize) -> Value {
     describe_message(&body, &Envelope { id: ID, body: &body })
 }
 
+/// Writes the sender as a genesis index, and the recipient as an address.
+fn encode_compact(certificate: &Certificate) -> CompactRecord {
+    certificate.to_record().unwrap().encode_compact(&[Some(AccountIndex(0)), None])
+}
+
 fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Request> {
     let (slot, votes) = (*signed.transfer.get_slot(), certificate.proof.votes.clone());
     let announcements = vec![wrap_statement(Incarnation(1))];
@@ -71,6 +77,8 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
             batch: Batch { transfers: vec![signed.clone()] }.into(),
             hints: vec![[6; 64]],
         }),
+        Request::FetchCompactRecords(vec![1, 2]),
+        Request::ApplyCompact(vec![(RecordId([5; 32]), encode_compact(certificate))]),
     ]
 }
 
@@ -127,6 +135,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
             checksums: [3; 256].into(),
             accounts: vec![(slot.sender, STATE)],
         }),
+        Response::CompactRecords(vec![encode_compact(certificate)]),
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }

@@ -2,6 +2,7 @@
 
 use quorumpay_protocol::{
     Address, Ballot, BatchId, ChainHash, EncodedRecord, Incarnation, Record, RecordId, Slot,
+    compact::{AccountIndex, CompactRecord},
     limits::MAX_ARCHIVE_LENGTH,
     limits::MAX_LIST_LENGTH,
     message::{RecordIds, Response},
@@ -38,6 +39,7 @@ impl Liar {
         match (subject, response) {
             (_, Response::RecordIds(list)) => falsify_ids(tactic, list),
             (_, Response::Records(records)) => self.falsify_records(tactic, records),
+            (_, Response::CompactRecords(records)) => falsify_compact_records(tactic, records),
             (_, Response::Locks { slots, cursor }) => falsify_locks(tactic, slots, cursor),
             (Subject::Challenge(challenge), Response::Attestation(signed)) => {
                 **signed =
@@ -104,6 +106,30 @@ fn falsify_ids(tactic: Tactic, list: &mut RecordIds) {
         Tactic::Forge => list.start.chain = ChainHash(rand::random()),
         Tactic::Stall | Tactic::Comply => {}
     }
+}
+
+fn falsify_compact_records(tactic: Tactic, records: &mut Vec<CompactRecord>) {
+    match (tactic, records.last().cloned()) {
+        (Tactic::Omit, Some(_)) => drop(records.remove(0)),
+        // A valid record, which has another id than all the others.
+        (Tactic::Flood, Some(last)) => records.fill(last),
+        (Tactic::Forge, _) => records.iter_mut().for_each(forge_compact_record),
+        _ => {}
+    }
+}
+
+/// Drops a vote, or replaces the first recipient by another account or by an index beyond the genesis.
+fn forge_compact_record(compact: &mut CompactRecord) {
+    let Ok((mut record, mut accounts)) = Record::decode_compact(&compact.0, u32::MAX) else {
+        return;
+    };
+    let other_index = accounts[1].map_or(0, |AccountIndex(index)| index ^ 1);
+    match rand::random_range(0..3) {
+        0 => record.votes = record.votes.iter().skip(1).cloned().collect(),
+        1 => accounts[1] = Some(AccountIndex(other_index)),
+        _ => accounts[1] = Some(AccountIndex(u32::MAX - 1)),
+    }
+    *compact = record.encode_compact(&accounts);
 }
 
 fn forge_record(mut record: Record) -> Record {

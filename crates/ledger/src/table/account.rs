@@ -1,7 +1,7 @@
-//! One account, packed into one cache line.
+//! The state of one account, packed into the half of a cache line that its address leaves.
 
 use bytemuck::{Pod, Zeroable};
-use quorumpay_protocol::{AccountState, Address, Amount};
+use quorumpay_protocol::{AccountState, Amount};
 
 /// Properties of an account that would otherwise cost a lookup in another structure.
 #[derive(Clone, Copy)]
@@ -18,9 +18,8 @@ pub enum Flag {
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
+#[repr(C)]
 pub struct Account {
-    pub address: [u8; 32],
     pub balance: u64,
     pub next_sequence: u64,
     /// 48 bits last for 300 years at 30,000 credits per second.
@@ -43,10 +42,6 @@ fn narrow<const N: usize>(value: u64) -> [u8; N] {
 }
 
 impl Account {
-    pub fn get_address(&self) -> Address {
-        Address(self.address)
-    }
-
     pub fn get_state(&self) -> AccountState {
         let (balance, credit_count) = (Amount(self.balance), widen(self.credit_count));
         AccountState { balance, next_sequence: self.next_sequence, credit_count }

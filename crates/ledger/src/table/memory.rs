@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytemuck::Pod;
-use memmap2::MmapMut;
+use memmap2::{MmapMut, MmapRaw};
 use smallvec::SmallVec;
 
 /// One transparent huge page. With small pages, nearly every access would also miss the TLB.
@@ -35,6 +35,11 @@ impl<T: Pod> Block<T> {
             memory.advise(memmap2::Advice::HugePage).ok();
         }
         Self { memory, item: PhantomData }
+    }
+
+    /// Returns the mapping, which is aligned to a page.
+    pub fn into_raw(self) -> MmapRaw {
+        self.memory.into()
     }
 }
 

@@ -4,49 +4,40 @@ mod account;
 mod index;
 mod memory;
 mod parallel;
+mod rows;
 
 use std::{
     hash::BuildHasher,
     io::Read,
-    mem,
     ops::{Index, IndexMut},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::quality::RandomState;
 use quorumpay_protocol::{
     Address,
-    codec::{read_varint, write_varint},
     genesis::{GenesisSummary, read_genesis},
 };
 
 pub use self::{
     account::{Account, Flag},
-    memory::PREFETCH_GROUP_LENGTH,
+    memory::{PREFETCH_GROUP_LENGTH, prefetch},
     parallel::get_loader_count,
+    rows::AddressReader,
 };
 use self::{
     index::HashIndex,
-    memory::{Block, prefetch},
+    memory::Block,
+    rows::{ROWS_PER_BLOCK, Rows},
 };
-use crate::LoadError;
+use crate::{AccountIndex, LoadError};
 
 /// Below this, huge pages would cost more memory and zeroing than they save in TLB misses.
 const MIN_HUGE_PAGE_ACCOUNTS: usize = 1 << 15;
 
-/// An account's position in this validator's table. Other validators number accounts differently.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct AccountIndex(
-    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")] pub u32,
-);
-
 pub struct AccountTable {
-    blocks: Vec<Block<Account>>,
+    /// The accounts whose addresses are not published are being loaded, and are not in `index` yet.
+    rows: Rows,
     length: u32,
-    /// The accounts from here on are being loaded, and are not in `index` yet.
-    indexed_length: u32,
     index: HashIndex,
     /// Secret, because senders choose recipient addresses. No output depends on it.
     hasher: RandomState,
@@ -58,18 +49,20 @@ impl AccountTable {
     pub fn from_genesis(genesis: impl Read, summary: &GenesisSummary) -> Result<Self, LoadError> {
         let count = summary.account_count as usize;
         let mut table = Self::with_capacity(count);
-        let (block_length, thread_count) = (Block::<Account>::LENGTH, get_loader_count(count));
-        let mut prefaulted =
-            (thread_count > 1).then(|| Block::prefault(count.div_ceil(block_length), thread_count));
+        let thread_count = get_loader_count(count);
+        let mut prefaulted = (thread_count > 1)
+            .then(|| Block::prefault(count.div_ceil(ROWS_PER_BLOCK), thread_count));
         read_genesis(genesis, summary, |chunk| {
             let (start, end) = (table.length, table.length + chunk.len() as u32);
-            if table.blocks.len() * block_length < end as usize {
-                table.blocks.extend(prefaulted.as_mut().and_then(Iterator::next));
+            if table.rows.get_capacity() < end as usize
+                && let Some(block) = prefaulted.as_mut().and_then(Iterator::next)
+            {
+                table.rows.push_block(block);
             }
             table.grow(end);
-            for (index, (address, balance)) in (start..).zip(chunk) {
-                let account = &mut table[AccountIndex(index)];
-                (account.address, account.balance) = (address.0, balance.0);
+            for (account, (address, balance)) in (start..).map(AccountIndex).zip(chunk) {
+                table.rows.set_address(account, *address);
+                table[account].balance = balance.0;
             }
         })?;
         table.index_loaded_accounts().map_err(LoadError::RepeatedAddress)?;
@@ -79,14 +72,7 @@ impl AccountTable {
     fn with_capacity(capacity: usize) -> Self {
         let is_huge = capacity >= MIN_HUGE_PAGE_ACCOUNTS;
         let index = HashIndex::with_capacity(capacity);
-        Self {
-            blocks: Vec::new(),
-            length: 0,
-            indexed_length: 0,
-            index,
-            hasher: Default::default(),
-            is_huge,
-        }
+        Self { rows: Rows::default(), length: 0, index, hasher: Default::default(), is_huge }
     }
 
     pub fn len(&self) -> u32 {
@@ -94,8 +80,17 @@ impl AccountTable {
     }
 
     #[inline]
+    pub fn get_address(&self, account: AccountIndex) -> &Address {
+        self.get_address_reader().get_address(account)
+    }
+
+    pub fn get_address_reader(&self) -> &AddressReader {
+        self.rows.get_address_reader()
+    }
+
+    #[inline]
     fn find_hashed(&self, hash: u32, address: &Address) -> Option<AccountIndex> {
-        self.index.iter_candidates(hash).find(|account| self[*account].address == address.0)
+        self.index.iter_candidates(hash).find(|account| self.get_address(*account) == address)
     }
 
     pub fn find(&self, address: &Address) -> Option<AccountIndex> {
@@ -151,29 +146,44 @@ impl AccountTable {
         self.find_hashed(hash, address).unwrap_or_else(|| {
             let account = AccountIndex(self.length);
             self.grow(self.length + 1);
-            self[account].address = address.0;
+            self.rows.set_address(account, *address);
+            self.rows.publish_addresses(self.length);
             self.index.insert(hash, account);
-            self.indexed_length = self.length;
             account
         })
     }
 
-    /// Appends accounts up to a total of `length`. A loader then sets the address of each, and calls
-    /// [`Self::index_loaded_accounts`].
+    /// Appends accounts up to a total of `length`. A loader then calls [`Self::load_address`] for
+    /// each, and [`Self::index_loaded_accounts`].
     pub fn grow(&mut self, length: u32) {
-        while self.blocks.len() * Block::<Account>::LENGTH < length as usize {
-            self.blocks.push(Block::new(self.is_huge || !self.blocks.is_empty()));
+        while self.rows.get_capacity() < length as usize {
+            self.rows.push_block(Block::new(self.is_huge || self.rows.get_capacity() > 0));
         }
         self.length = self.length.max(length);
     }
 
+    /// Sets the address of an account that is being loaded.
+    pub fn load_address(
+        &mut self,
+        account: AccountIndex,
+        address: Address,
+    ) -> Result<(), LoadError> {
+        if account.0 < self.get_address_reader().len() {
+            return Err(LoadError::Inconsistent("a snapshot row replaces an account's address"));
+        }
+        self.rows.set_address(account, address);
+        Ok(())
+    }
+
     /// Makes the loaded accounts findable, or returns an address that occurs twice.
     pub fn index_loaded_accounts(&mut self) -> Result<(), Address> {
-        let accounts = mem::replace(&mut self.indexed_length, self.length)..self.length;
-        let get_address = |account| get_account(&self.blocks, account).get_address();
-        let compute_hash = |account| hash_address(&self.hasher, &get_address(account));
+        let accounts = self.get_address_reader().len()..self.length;
+        self.rows.publish_addresses(self.length);
+        let get_address = |account| self.rows.get_address_reader().get_address(account);
+        let compute_hash = |account| hash_address(&self.hasher, get_address(account));
         let is_equal = |left, right| get_address(left) == get_address(right);
-        self.index.insert_many(accounts, compute_hash, is_equal).map_err(get_address)
+        let result = self.index.insert_many(accounts, compute_hash, is_equal);
+        result.map_err(|account| *get_address(account))
     }
 }
 
@@ -184,26 +194,19 @@ fn hash_address(hasher: &RandomState, address: &Address) -> u32 {
     hasher.hash_one((low, high)) as u32
 }
 
-#[inline]
-fn get_account(blocks: &[Block<Account>], AccountIndex(index): AccountIndex) -> &Account {
-    let length = Block::<Account>::LENGTH;
-    &blocks[index as usize / length][index as usize % length]
-}
-
 impl Index<AccountIndex> for AccountTable {
     type Output = Account;
 
     #[inline]
     fn index(&self, account: AccountIndex) -> &Account {
-        get_account(&self.blocks, account)
+        &self.rows[account]
     }
 }
 
 impl IndexMut<AccountIndex> for AccountTable {
     #[inline]
-    fn index_mut(&mut self, AccountIndex(index): AccountIndex) -> &mut Account {
-        let length = Block::<Account>::LENGTH;
-        &mut self.blocks[index as usize / length][index as usize % length]
+    fn index_mut(&mut self, account: AccountIndex) -> &mut Account {
+        &mut self.rows[account]
     }
 }
 
@@ -228,14 +231,37 @@ mod tests {
         let mut table = AccountTable::from_genesis(&genesis[..], &summary).unwrap();
         // As a snapshot adds accounts, which here exceed the capacity of the index.
         table.grow(2 * COUNT);
-        (COUNT..2 * COUNT).for_each(|n| table[AccountIndex(n)].address = make_address(n).0);
+        (COUNT..2 * COUNT)
+            .for_each(|n| table.load_address(AccountIndex(n), make_address(n)).unwrap());
         table.index_loaded_accounts().unwrap();
         for number in (0..2 * COUNT).step_by(7) {
             assert_eq!(table.find(&make_address(number)), Some(AccountIndex(number)));
         }
         table.grow(2 * COUNT + 1);
-        table[AccountIndex(2 * COUNT)].address = make_address(5).0;
+        table.load_address(AccountIndex(2 * COUNT), make_address(5)).unwrap();
         assert_eq!(table.index_loaded_accounts(), Err(make_address(5)));
+    }
+
+    #[test]
+    fn reader_keeps_its_addresses_while_the_table_changes_and_after_it_is_dropped() {
+        const COUNT: u32 = ROWS_PER_BLOCK as u32;
+        let mut table = AccountTable::with_capacity(0);
+        (0..COUNT).for_each(|number| _ = table.find_or_create(&make_address(number)));
+        let reader = table.get_address_reader().clone();
+        let check_addresses = || {
+            assert_eq!(reader.len(), COUNT);
+            assert!((0..COUNT).all(|n| *reader.get_address(AccountIndex(n)) == make_address(n)));
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(check_addresses);
+            for number in 0..3 * COUNT {
+                let account = table.find_or_create(&make_address(number));
+                table[account].add_credit(Amount(u64::MAX));
+            }
+        });
+        assert!(table.load_address(AccountIndex(0), make_address(1)).is_err());
+        drop(table);
+        check_addresses();
     }
 
     #[test]

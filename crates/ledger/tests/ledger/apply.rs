@@ -37,9 +37,13 @@ fn any_delivery_order_with_duplicates_gives_the_same_state_and_supply() {
         // The archive is in causal order, and each of its records verifies alone.
         let mut follower = create_ledger(&network);
         for entry in ledger.take_changes().records {
-            let record =
-                ledger.expand_record(&entry.payload).unwrap().verify(&network.network).unwrap();
-            let result = follower.apply_record(&record, RecordSource::CatchUp);
+            let converter = ledger.create_record_converter();
+            let exported = converter.export_record(&entry.payload).unwrap();
+            let (record, resolution) =
+                follower.create_record_converter().import_record(&exported).unwrap();
+            assert_eq!(record, converter.expand_record(&entry.payload).unwrap(), "seed {seed}");
+            let record = record.verify(&network.network).unwrap();
+            let result = follower.apply_imported_record(&record, resolution);
             assert_eq!(
                 result,
                 ApplyResult::Applied(quorumpay_protocol::RecordId(entry.id)),

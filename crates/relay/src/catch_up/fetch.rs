@@ -27,16 +27,16 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// a round trip, so the size stays an eighth below that of the peer's last truncated response.
 const MIN_CHUNK_BYTES: usize = TARGET_LIST_BYTES / 8;
 const MAX_CHUNK_BYTES: usize = TARGET_LIST_BYTES * 7 / 8;
-/// The chunk length before the size of the peer's records is known: 1 MB of 400-transfer records.
+/// The chunk length before the size of the peer's records is known: 256 KB of 400-transfer records.
 const INITIAL_CHUNK_LENGTH: usize = 32;
 /// The pause after a fetch that yields nothing, plus twice the time that the fetch took.
 const MIN_PAUSE: Duration = Duration::from_millis(100);
 const LIE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
-/// The sustained rate at which a peer may serve duplicates: 13 such peers add a tenth to the
-/// 15 MB/s of peak traffic.
+/// The sustained rate at which a peer may serve duplicates: 13 such peers add a third to the
+/// records of peak traffic, 5 MB/s in the compact form.
 const DUPLICATE_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
-/// A burst of two chunks of duplicates is free: a lost race with a gateway is nobody's fault.
-const DUPLICATE_BURST: Duration = Duration::from_secs(16);
+/// A burst of 1 MiB, up to four chunks, is free: a lost race with a gateway is nobody's fault.
+const DUPLICATE_BURST: Duration = Duration::from_secs(8);
 
 pub(super) struct Fetcher {
     /// No record below this position of the peer's archive is in [`Stage::Listed`].
@@ -145,7 +145,7 @@ impl Fetcher {
         if self.is_fetching {
             context.send_request(
                 peer.index,
-                &Request::FetchRecords(positions),
+                &Request::FetchCompactRecords(positions),
                 Purpose::Fetch(ids),
             );
         }
@@ -163,7 +163,9 @@ impl Fetcher {
         self.is_fetching = false;
         let peer = reply.validator;
         let records = match reply.response {
-            Some(Response::Records(records)) if (1..=ids.len()).contains(&records.len()) => records,
+            Some(Response::CompactRecords(records)) if (1..=ids.len()).contains(&records.len()) => {
+                records
+            }
             _ => {
                 context.record_peer_failure(peer);
                 Vec::new()

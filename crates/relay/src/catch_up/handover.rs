@@ -7,11 +7,7 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::{
-    RecordId, ValidatorIndex,
-    limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
-    message::Request,
-};
+use quorumpay_protocol::{RecordId, ValidatorIndex, limits::MAX_LIST_LENGTH, message::Request};
 
 use super::{
     Purpose,
@@ -20,13 +16,15 @@ use super::{
 };
 use crate::context::Context;
 
-/// Requests of up to 1 MiB in flight: 100 ms of work at 2 million transfers/s, which covers the
-/// validator's verification and two group commits on a slow disk.
-const MAX_REQUESTS_IN_FLIGHT: usize = 24;
+/// About 10,000 transfers between genesis accounts, which one job expands to 2.5 MB.
+const MAX_REQUEST_BYTES: usize = 256 << 10;
+/// Up to 150 ms of work at 2 million transfers/s, which covers the validator's verification and two
+/// group commits on a slow disk.
+const MAX_REQUESTS_IN_FLIGHT: usize = 32;
 /// The pause after a failure. The usual one is `Overloaded`, and then live traffic comes first.
 const FAILURE_PAUSE: Duration = Duration::from_millis(20);
 
-/// One record of an `Apply` request.
+/// One record of an `ApplyCompact` request.
 pub(crate) struct SentRecord {
     pub(super) id: RecordId,
     pub(super) server: ValidatorIndex,
@@ -68,11 +66,11 @@ impl Handover {
                         let byte_count = record.0.len();
                         request_bytes += byte_count;
                         let is_full = sent.len() == MAX_LIST_LENGTH
-                            || (request_bytes > TARGET_LIST_BYTES && !sent.is_empty());
+                            || (request_bytes > MAX_REQUEST_BYTES && !sent.is_empty());
                         if is_full || !has_capacity {
                             break;
                         }
-                        records.push(record.clone());
+                        records.push((*id, record.clone()));
                         sent.push(SentRecord { id: *id, server: *server, byte_count });
                         missing.set_sent(id, true);
                     }
@@ -85,7 +83,7 @@ impl Handover {
             }
             self.request_count += 1;
             let purpose = Purpose::Apply { source: peer.index, records: sent };
-            context.send_own_request(&Request::Apply(records), purpose);
+            context.send_own_request(&Request::ApplyCompact(records), purpose);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use quorumpay_protocol::{EncodedRecord, NetworkId, RecordId, ValidatorIndex};
+use quorumpay_protocol::{RecordId, ValidatorIndex, compact::CompactRecord};
 
 /// The peers divide this equally, and each may exceed its share by two chunks. It holds the requests
 /// in flight to the own validator, even if a third of the peers serve nothing.
@@ -19,7 +19,7 @@ pub(super) enum Stage {
     /// The bytes are unverified. They are kept while `is_sent`, in case the validator sheds them.
     Fetched {
         server: ValidatorIndex,
-        record: EncodedRecord,
+        record: CompactRecord,
         is_sent: bool,
     },
     /// The validator has applied it, and the own cursor does not cover that yet.
@@ -60,13 +60,6 @@ impl MissingRecords {
 
     pub(super) fn get_stage(&self, id: &RecordId) -> Option<&Stage> {
         self.get(id).map(|record| &record.stage)
-    }
-
-    /// Decodes the fetched bytes of `id`, and returns whether they are of another record.
-    pub(super) fn has_wrong_bytes(&self, id: &RecordId, network_id: &NetworkId) -> bool {
-        let Some(Stage::Fetched { record, .. }) = self.get_stage(id) else { return false };
-        let hashed = record.decode().ok().and_then(|record| record.compute_hashes(network_id).ok());
-        hashed.is_none_or(|hashed| hashed.compute_id() != *id)
     }
 
     /// Returns whether `server`'s records occupy less than its share of the buffer.

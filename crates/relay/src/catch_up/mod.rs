@@ -297,15 +297,10 @@ impl CatchUp {
             let is_first_failure = self.handover.record_failure(context.now);
             let liar = match result {
                 None => None,
-                Some(ApplyResult::Deferred(id)) if id == record.id => {
+                // The validator has checked the id, so the bytes are right and the order is not.
+                Some(ApplyResult::Deferred(_) | ApplyResult::Declined) => {
                     is_first_failure.then_some(source)
                 }
-                // This result has no id to expose the server with.
-                Some(ApplyResult::Declined) => is_first_failure.then(|| {
-                    let is_wrong =
-                        self.missing.has_wrong_bytes(&record.id, context.network.get_id());
-                    if is_wrong { record.server } else { source }
-                }),
                 Some(_) => Some(record.server),
             };
             liars.extend(liar);

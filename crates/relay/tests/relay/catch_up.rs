@@ -47,7 +47,7 @@ fn relay_does_not_race_a_gateway() {
 fn backlog_is_fetched_once_evenly_and_in_causal_order() {
     let mut cluster = Cluster::start(7);
     cluster.stop_validator(0);
-    cluster.apply_records(1..7, &cluster.build_records(1, 0..1200, 400));
+    cluster.apply_records(1..7, &cluster.build_records(1, 0..1200, 1000));
     cluster.start_validator(0);
     cluster.wait_until(5 * SECOND, |cluster| {
         let status = cluster.get_status(0);
@@ -111,8 +111,8 @@ fn shed_requests_are_resent_without_a_new_fetch() {
     let mut cluster = Cluster::start(4);
     let mut apply_count = 0;
     cluster.nodes[0].own_behavior = Some(Box::new(move |request, response| {
-        apply_count += usize::from(matches!(request, Request::Apply(_)));
-        let is_shed = matches!(request, Request::Apply(_)) && apply_count % 3 == 1;
+        apply_count += usize::from(matches!(request, Request::ApplyCompact(_)));
+        let is_shed = matches!(request, Request::ApplyCompact(_)) && apply_count % 3 == 1;
         Some(if is_shed { Response::Rejected(Rejection::Overloaded) } else { response })
     }));
     cluster.apply_records(1..4, &cluster.build_records(1, 0..300, 1));

@@ -215,7 +215,7 @@ impl Cluster {
             }
             let node = &mut self.nodes[index];
             let Some(request) = node.requests.remove(&(relay, id)) else { continue };
-            if let Response::Records(records) = &body {
+            if let Response::CompactRecords(records) = &body {
                 *self.served_counts.entry((relay, index)).or_default() += records.len();
             }
             let behavior = if relay == index { &mut node.own_behavior } else { &mut node.behavior };

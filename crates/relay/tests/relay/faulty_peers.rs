@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    EncodedRecord, Record, RecordId,
+    Record, RecordId,
+    compact::{AccountIndex, CompactRecord},
     limits::MAX_ARCHIVE_LENGTH,
     message::{RecordIds, Request, Response},
     recovery::ArchiveCursor,
 };
 
-use crate::cluster::{Behavior, Cluster};
+use crate::cluster::{ACCOUNT_COUNT, Behavior, Cluster};
 
 const SECOND: Duration = Duration::from_secs(1);
 const RECORD_COUNT: u64 = 400;
@@ -45,7 +46,7 @@ fn compute_id(cluster: &Cluster, record: &Record) -> RecordId {
 /// Serves a well-formed archive of `record_count` entries, with any ids and bytes.
 fn serve_archive(
     record_count: u64,
-    get_entry: impl Fn(u64) -> (RecordId, EncodedRecord) + 'static,
+    get_entry: impl Fn(u64) -> (RecordId, CompactRecord) + 'static,
 ) -> Behavior {
     let mut cursor = ArchiveCursor::default();
     Box::new(move |request, response| {
@@ -61,9 +62,9 @@ fn serve_archive(
                 let ids = positions.map(|position| get_entry(position).0).collect();
                 Response::RecordIds(RecordIds { start: cursor, ids, record_count })
             }
-            Request::FetchRecords(positions) => {
-                Response::Records(positions.iter().map(|position| get_entry(*position).1).collect())
-            }
+            Request::FetchCompactRecords(positions) => Response::CompactRecords(
+                positions.iter().map(|position| get_entry(*position).1).collect(),
+            ),
             _ => response,
         })
     })
@@ -71,15 +72,15 @@ fn serve_archive(
 
 fn serve_records(cluster: &Cluster, records: impl Iterator<Item = Record>) -> Behavior {
     let entries: Vec<_> =
-        records.map(|record| (compute_id(cluster, &record), record.encode())).collect();
+        records.map(|record| (compute_id(cluster, &record), record.encode_compact(&[]))).collect();
     serve_archive(entries.len() as u64, move |position| entries[position as usize].clone())
 }
 
 fn rewrite_records(
-    rewrite: impl Fn(Vec<EncodedRecord>) -> Vec<EncodedRecord> + 'static,
+    rewrite: impl Fn(Vec<CompactRecord>) -> Vec<CompactRecord> + 'static,
 ) -> Behavior {
     Box::new(move |_, response| match response {
-        Response::Records(records) => Some(Response::Records(rewrite(records))),
+        Response::CompactRecords(records) => Some(Response::CompactRecords(rewrite(records))),
         response => Some(response),
     })
 }
@@ -103,7 +104,9 @@ fn peers_that_never_answer() {
 #[test]
 fn peers_that_list_and_then_stall() {
     assert_failures_are_counted(&check_catch_up(|_, _| {
-        Box::new(|_, response| (!matches!(response, Response::Records(_))).then_some(response))
+        Box::new(|_, response| {
+            (!matches!(response, Response::CompactRecords(_))).then_some(response)
+        })
     }));
 }
 
@@ -120,16 +123,29 @@ fn peers_that_serve_nothing() {
 #[test]
 fn peers_that_serve_garbage() {
     assert_failures_are_counted(&check_catch_up(|_, _| {
-        rewrite_records(|records| vec![EncodedRecord(vec![7; 100]); records.len()])
+        rewrite_records(|records| vec![CompactRecord(vec![7; 100]); records.len()])
     }));
 }
 
 #[test]
 fn peers_that_serve_another_valid_record() {
     assert_failures_are_counted(&check_catch_up(|_, records| {
-        let last = records.last().unwrap().encode();
+        let last = records.last().unwrap().encode_compact(&[]);
         rewrite_records(move |records| vec![last.clone(); records.len()])
     }));
+}
+
+#[test]
+fn peers_that_serve_wrong_account_indexes() {
+    for index in [2, ACCOUNT_COUNT as u32] {
+        assert_failures_are_counted(&check_catch_up(|_, _| {
+            let replace_recipient = move |compact: &CompactRecord| {
+                let (record, accounts) = Record::decode_compact(&compact.0, u32::MAX).unwrap();
+                record.encode_compact(&[accounts[0], Some(AccountIndex(index))])
+            };
+            rewrite_records(move |records| records.iter().map(replace_recipient).collect())
+        }));
+    }
 }
 
 #[test]
@@ -150,7 +166,7 @@ fn endless_unknown_ids_take_bounded_memory() {
         serve_archive(MAX_ARCHIVE_LENGTH, |position| {
             let mut id = RecordId::default();
             id.0[..8].copy_from_slice(&position.to_le_bytes());
-            (id, EncodedRecord(vec![0; 10]))
+            (id, CompactRecord(vec![0; 10]))
         })
     });
     let statistics = cluster.get_statistics(0);
@@ -161,7 +177,7 @@ fn endless_unknown_ids_take_bounded_memory() {
 #[test]
 fn endless_known_ids_earn_no_extra_requests() {
     let cluster = check_catch_up(|cluster, records| {
-        let entry = (compute_id(cluster, &records[0]), records[0].encode());
+        let entry = (compute_id(cluster, &records[0]), records[0].encode_compact(&[]));
         serve_archive(MAX_ARCHIVE_LENGTH, move |_| entry.clone())
     });
     assert!(count_lists(&cluster, 1) <= count_lists(&cluster, 4) + 3);

@@ -221,9 +221,9 @@ pub fn tamper_with_response(environment: &mut Environment, validator: usize, rep
             list.ids.push(RecordId(random.random()));
             list.record_count = random.draw_item(&[list.record_count + 1, MAX_ARCHIVE_LENGTH]);
         }
-        (0, Response::Records(records)) => records.shuffle(random),
-        (1, Response::Records(records)) => records.clear(),
-        (2, Response::Records(records)) => {
+        (0, Response::CompactRecords(records)) => records.shuffle(random),
+        (1, Response::CompactRecords(records)) => records.clear(),
+        (2, Response::CompactRecords(records)) => {
             for record in records {
                 let offset = random.random_range(0..record.0.len());
                 record.0[offset] ^= 1;

@@ -221,7 +221,10 @@ impl Checker {
     /// compares that with `ledger`.
     pub fn check_records(&mut self, validator: usize, ledger: &Ledger, start: usize) -> Checked {
         for entry in &ledger.get_changes().records[start..] {
-            let record = ledger.expand_record(&entry.payload).expect("a new record expands");
+            let record = ledger
+                .create_record_converter()
+                .expand_record(&entry.payload)
+                .expect("a new record expands");
             record.transfers.iter().try_for_each(|transfer| self.check_certified(transfer))?;
             self.validators[validator].history.apply_record(entry.chain, &record.transfers)?;
         }

@@ -119,8 +119,10 @@ fn tamper_with_request(
     let Envelope { id, body } = codec::decode(frame).ok()?;
     let mut input = match body {
         Request::Recover(input) => input,
-        Request::Apply(_) if scheduler.random.random() => {
-            return Some(codec::encode(&Envelope { id, body: Request::Apply(Vec::new()) }).into());
+        Request::ApplyCompact(_) if scheduler.random.random() => {
+            return Some(
+                codec::encode(&Envelope { id, body: Request::ApplyCompact(Vec::new()) }).into(),
+            );
         }
         _ => return None,
     };

@@ -141,10 +141,10 @@ impl Admission {
 }
 
 fn classify_request(role: Role, request: &Request) -> Result<Class, Rejection> {
-    use Request::{Apply, Certify, GetStatus, HintedVote, Read, Recover, Vote};
+    use Request::{Apply, ApplyCompact, Certify, GetStatus, HintedVote, Read, Recover, Vote};
     match (role, request) {
         (Role::Relay, _) => Ok(Class::Relay),
-        (_, Recover(_)) => Err(Rejection::Unauthorized),
+        (_, Recover(_) | ApplyCompact(_)) => Err(Rejection::Unauthorized),
         (Role::Gateway, Vote(_) | HintedVote(_) | Certify(_) | Apply(_) | Read(_)) => {
             Ok(Class::Gateway)
         }
@@ -171,7 +171,9 @@ fn estimate_reply_cost(request: &Request) -> usize {
     /// A record of average size, expanded.
     const RECORD_BYTES: usize = 64 << 10;
     match request {
-        Request::FetchRecords(positions) => (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES),
+        Request::FetchRecords(positions) | Request::FetchCompactRecords(positions) => {
+            (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES)
+        }
         Request::QuerySlots(slots) => slots.len() * 256,
         Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
         Request::GetCertificate(_) | Request::Audit { .. } | Request::ListLocks { .. } => {

@@ -2,45 +2,100 @@
 
 use std::vec;
 
-use quorumpay_ledger::RecordSource;
+use quorumpay_ledger::{RecordSource, Resolution};
 use quorumpay_protocol::{
-    BatchCertificate, EncodedRecord, HashedRecord, Record, get_certified_indexes,
+    BatchCertificate, EncodedRecord, HashedRecord, Network, Record, RecordId,
+    compact::CompactRecord,
+    get_certified_indexes,
     message::{ApplyResult, Rejection, Response},
     verify_votes,
 };
 
 use super::{Class, Job, Validator, admission::Ticket, effect::JobResult, scheduler::Task};
 
-/// An `Apply` request. It applies one record per step.
+/// A certified record. One that arrived in the compact form has its genesis accounts resolved.
+pub(super) struct VerifiedRecord {
+    hashed: HashedRecord,
+    resolution: Option<Resolution>,
+}
+
+/// An `Apply` or `ApplyCompact` request. It applies one record per step.
 pub(super) struct ApplyTask {
     pub ticket: Ticket,
     pub serial: u64,
     /// `None` until they are verified. An invalid record is `None`.
-    pub records: Option<vec::IntoIter<Option<HashedRecord>>>,
+    pub records: Option<vec::IntoIter<Option<VerifiedRecord>>>,
     results: Vec<ApplyResult>,
+}
+
+fn verify_records(
+    records: impl IntoIterator<Item = Option<Record>>,
+    network: &Network,
+) -> Vec<Option<VerifiedRecord>> {
+    let verified = Record::verify_all(records, network).into_iter();
+    verified.map(|hashed| Some(VerifiedRecord { hashed: hashed?, resolution: None })).collect()
 }
 
 impl Validator {
     pub(super) fn start_records(&mut self, ticket: Ticket, encoded: Vec<EncodedRecord>) {
-        let (class, serial) = (ticket.class, self.scheduler.take_serial());
         let decoded = encoded.into_iter().map(|record| record.decode().ok());
-        let records = if class == Class::Gateway {
-            // Votes queue behind this record, and it is too little work for two thread switches.
-            let decoded: Vec<_> = decoded.collect();
-            if let [Some(record)] = &decoded[..]
-                && self.ledger.is_far_behind(record.transfers.iter())
-            {
-                return self.respond(ticket, Response::Applied(vec![ApplyResult::Declined]));
-            }
-            Some(Record::verify_all(decoded, &self.network).into_iter())
-        } else {
-            let network = self.network.clone();
-            let work = move || JobResult::Records(serial, Record::verify_all(decoded, &network));
-            self.outbox.push_job(Job::new(class, work));
-            None
-        };
+        if ticket.class != Class::Gateway {
+            return self.start_verification(ticket, |network| verify_records(decoded, network));
+        }
+        // Votes queue behind this record, and it is too little work for two thread switches.
+        let decoded: Vec<_> = decoded.collect();
+        if let [Some(record)] = &decoded[..]
+            && self.ledger.is_far_behind(record.transfers.iter())
+        {
+            return self.respond(ticket, Response::Applied(vec![ApplyResult::Declined]));
+        }
+        self.queue_records(ticket, Some(verify_records(decoded, &self.network)));
+    }
+
+    pub(super) fn start_compact_records(
+        &mut self,
+        ticket: Ticket,
+        compact: Vec<(RecordId, CompactRecord)>,
+    ) {
+        let converter = self.ledger.create_record_converter();
+        self.start_verification(ticket, move |network| {
+            let mut resolutions = Vec::with_capacity(compact.len());
+            let records = compact.iter().map(|(_, record)| {
+                let (record, resolution) = converter.import_record(record).ok().unzip();
+                resolutions.push(resolution);
+                record
+            });
+            let verified = Record::verify_all(records, network).into_iter().zip(resolutions);
+            let checked = verified.zip(&compact).map(|((hashed, resolution), (id, _))| {
+                let hashed = hashed.filter(|hashed| hashed.compute_id() == *id)?;
+                Some(VerifiedRecord { hashed, resolution })
+            });
+            checked.collect()
+        });
+    }
+
+    /// Queues a task that waits for a job to run `verify`.
+    fn start_verification(
+        &mut self,
+        ticket: Ticket,
+        verify: impl FnOnce(&Network) -> Vec<Option<VerifiedRecord>> + Send + 'static,
+    ) {
+        let (class, network) = (ticket.class, self.network.clone());
+        let serial = self.queue_records(ticket, None);
+        self.outbox.push_job(Job::new(class, move || JobResult::Records(serial, verify(&network))));
+    }
+
+    /// Queues an [`ApplyTask`], and returns its serial number.
+    fn queue_records(
+        &mut self,
+        ticket: Ticket,
+        records: Option<Vec<Option<VerifiedRecord>>>,
+    ) -> u64 {
+        let (class, serial) = (ticket.class, self.scheduler.take_serial());
+        let records = records.map(Vec::into_iter);
         let task = ApplyTask { ticket, serial, records, results: Vec::new() };
         self.scheduler.push_back(class, Task::Apply(task));
+        serial
     }
 
     pub(super) fn apply_next_record(&mut self, mut task: ApplyTask) {
@@ -51,7 +106,10 @@ impl Validator {
         let source = if class == Class::Relay { RecordSource::CatchUp } else { RecordSource::Live };
         let records = task.records.as_mut().expect("only a verified task is ready");
         if let Some(record) = records.next() {
-            let result = record.map(|record| self.ledger.apply_record(&record, source));
+            let result = record.map(|VerifiedRecord { hashed, resolution }| match resolution {
+                Some(resolution) => self.ledger.apply_imported_record(&hashed, resolution),
+                None => self.ledger.apply_record(&hashed, source),
+            });
             if let Some(id) = result.and_then(|result| result.get_applied_id()) {
                 self.recovery.settle_record(id);
             }

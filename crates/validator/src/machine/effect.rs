@@ -2,7 +2,7 @@
 
 use quorumpay_ledger::Changes;
 use quorumpay_protocol::{
-    HashedRecord, RecordId,
+    RecordId,
     message::{Envelope, Request, Response},
 };
 use quorumpay_storage::Uncommitted;
@@ -10,6 +10,7 @@ use quorumpay_storage::Uncommitted;
 use super::{
     Class, Client, ConnectionId,
     admission::Ticket,
+    applying::VerifiedRecord,
     scheduler::Task,
     voting::{UnsignedVote, VerifiedBatch},
 };
@@ -82,7 +83,7 @@ pub(super) enum JobResult {
     /// The batches of the verification with this serial number.
     Votes(u64, Vec<VerifiedBatch>),
     /// The records of the task with this serial number. An invalid one is `None`.
-    Records(u64, Vec<Option<HashedRecord>>),
+    Records(u64, Vec<Option<VerifiedRecord>>),
     /// The ids in the validator's own archive.
     RecordIds(Vec<RecordId>),
     Resume(Task),

@@ -1,28 +1,23 @@
-//! Serves the record archive. A job reads the entries, and the state machine, which owns the account
-//! table, turns their local indexes back into addresses.
+//! Serves the record archive. Jobs read and convert the entries, so that serving a peer's catch-up
+//! takes no time from votes.
 
-use std::{fmt::Display, vec};
+use std::fmt::Display;
 
+use quorumpay_ledger::{LoadError, RecordConverter};
 use quorumpay_protocol::{
     ChainHash, EncodedRecord, RecordId, Slot,
+    compact::CompactRecord,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     message::{RecordIds, Rejection, Response},
     recovery::ArchiveCursor,
 };
 use quorumpay_storage::{ArchiveReader, StorageError};
 
-use super::{Archives, Job, Validator, admission::Ticket, effect::JobResult, scheduler::Task};
+use super::{Archives, Job, Validator, admission::Ticket, effect::JobResult};
 
-/// A stored transfer is about a quarter of its encoding, so this much fills a reply.
+/// The stored bytes of one reply: about 10,000 transfers, which with addresses take
+/// [`TARGET_LIST_BYTES`]. A longer compact reply would delay the votes on the same link.
 const MAX_READ_BYTES: usize = TARGET_LIST_BYTES / 4;
-
-/// A `FetchRecords` request. It expands one record per step.
-pub(super) struct ExpandTask {
-    pub ticket: Ticket,
-    payloads: vec::IntoIter<Vec<u8>>,
-    records: Vec<EncodedRecord>,
-    byte_count: usize,
-}
 
 /// Logs a failed archive read, and returns the response for it.
 fn report_unreadable(error: impl Display) -> Response {
@@ -61,64 +56,66 @@ impl Validator {
     }
 
     pub(super) fn fetch_records(&mut self, ticket: Ticket, positions: Vec<u64>) {
+        self.start_fetch(
+            ticket,
+            positions,
+            |converter, payload| Ok(converter.expand_record(payload)?.encode().0),
+            |records| Response::Records(records.into_iter().map(EncodedRecord).collect()),
+        );
+    }
+
+    pub(super) fn fetch_compact_records(&mut self, ticket: Ticket, positions: Vec<u64>) {
+        self.start_fetch(
+            ticket,
+            positions,
+            |converter, payload| Ok(converter.export_record(payload)?.0),
+            |records| Response::CompactRecords(records.into_iter().map(CompactRecord).collect()),
+        );
+    }
+
+    fn start_fetch(
+        &mut self,
+        ticket: Ticket,
+        positions: Vec<u64>,
+        convert: fn(&RecordConverter, &[u8]) -> Result<Vec<u8>, LoadError>,
+        create_response: fn(Vec<Vec<u8>>) -> Response,
+    ) {
+        let converter = self.ledger.create_record_converter();
+        // A later record may have accounts that the converter does not know.
+        let record_count = self.ledger.get_archive_cursor().record_count;
         let read = move |archives: &Archives| {
-            let (mut payloads, mut byte_count) = (Vec::new(), 0);
-            for position in positions {
+            let (mut records, mut read_bytes, mut reply_bytes) = (Vec::new(), 0, 0);
+            for position in positions.into_iter().take_while(|position| *position < record_count) {
                 let Some(entry) = archives.records.read_entry(position)? else { break };
-                byte_count += entry.payload.len();
-                payloads.push(entry.payload);
-                if byte_count >= MAX_READ_BYTES {
+                let record = convert(&converter, &entry.payload)?;
+                read_bytes += entry.payload.len();
+                reply_bytes += record.len();
+                records.push(record);
+                if read_bytes >= MAX_READ_BYTES || reply_bytes >= TARGET_LIST_BYTES {
                     break;
                 }
             }
-            Ok(payloads.into_iter())
+            Ok(create_response(records))
         };
-        let resume = |ticket, payloads| {
-            let task = ExpandTask { ticket, payloads, records: Vec::new(), byte_count: 0 };
-            JobResult::Resume(Task::ExpandRecords(task))
-        };
-        self.outbox.push_job(self.create_read_job(ticket, read, resume));
-    }
-
-    pub(super) fn expand_next_record(&mut self, mut task: ExpandTask) {
-        let payload = task.payloads.next().filter(|_| task.byte_count < TARGET_LIST_BYTES);
-        match payload.map(|payload| self.ledger.expand_record(&payload)) {
-            None => self.respond_now(task.ticket, Response::Records(task.records)),
-            Some(Err(error)) => self.respond_now(task.ticket, report_unreadable(error)),
-            Some(Ok(record)) => {
-                let record = record.encode();
-                task.byte_count += record.0.len();
-                task.records.push(record);
-                self.scheduler.push_front(task.ticket.class, Task::ExpandRecords(task));
-            }
-        }
+        self.outbox.push_job(self.create_read_job(ticket, read, JobResult::Durable));
     }
 
     pub(super) fn find_certificate(&mut self, ticket: Ticket, slot: Slot) {
         let Some(position) = self.ledger.find_last_record(&slot) else {
             return self.respond(ticket, Response::Certificate(None));
         };
-        let read = move |archives: &Archives| read_payload(&archives.records, position);
-        let resume = move |ticket, payload| {
-            JobResult::Resume(Task::ExtractCertificate(ticket, slot, payload))
-        };
-        self.outbox.push_job_after_commit(self.create_read_job(ticket, read, resume));
-    }
-
-    pub(super) fn extract_certificate(&mut self, ticket: Ticket, slot: &Slot, payload: &[u8]) {
-        let record = match self.ledger.expand_record(payload) {
-            Ok(record) => record,
-            Err(error) => return self.respond_now(ticket, report_unreadable(error)),
-        };
-        let (network_id, slot) = (*self.network.get_id(), *slot);
-        // The Merkle path needs the id of every transfer in the record.
-        self.outbox.push_job(Job::new(ticket.class, move || {
+        let (converter, network_id) =
+            (self.ledger.create_record_converter(), *self.network.get_id());
+        let read = move |archives: &Archives| {
+            let record = converter.expand_record(&read_payload(&archives.records, position)?)?;
             let position =
                 record.transfers.iter().position(|transfer| *transfer.get_slot() == slot);
+            // The Merkle path needs the id of every transfer in the record.
             let hashed = record.compute_hashes(&network_id).ok();
             let certificate = position.and_then(|position| hashed?.extract_certificate(position));
-            JobResult::Durable(ticket, Response::Certificate(certificate.map(Box::new)))
-        }));
+            Ok(Response::Certificate(certificate.map(Box::new)))
+        };
+        self.outbox.push_job_after_commit(self.create_read_job(ticket, read, JobResult::Durable));
     }
 }
 

@@ -135,6 +135,7 @@ impl Validator {
             }
             Ok(ticket) => match request.body {
                 Request::Apply(records) => self.start_records(ticket, records),
+                Request::ApplyCompact(records) => self.start_compact_records(ticket, records),
                 body => self.scheduler.push_back(ticket.class, Task::Request(ticket, body)),
             },
         }
@@ -157,10 +158,6 @@ impl Validator {
         match task {
             Task::Request(ticket, request) => self.serve_request(ticket, request),
             Task::Apply(task) => self.apply_next_record(task),
-            Task::ExpandRecords(task) => self.expand_next_record(task),
-            Task::ExtractCertificate(ticket, slot, payload) => {
-                self.extract_certificate(ticket, &slot, &payload);
-            }
             Task::FilterLocks(ticket, start, slots) => self.filter_locks(ticket, start, slots),
             Task::StoreProofs(ticket, proofs) => self.store_proofs(ticket, proofs),
             Task::AdoptPage(ticket, page) => self.adopt_page(ticket, page),
@@ -176,13 +173,18 @@ impl Validator {
             Request::Vote(batch) => self.stage_batch(ticket, batch, Vec::new()),
             Request::HintedVote(hinted) => self.stage_batch(ticket, hinted.batch, hinted.hints),
             Request::Certify(certificate) => self.apply_certificate(ticket, certificate),
-            Request::Apply(_) => unreachable!("admit_request queues records as Task::Apply"),
+            Request::Apply(_) | Request::ApplyCompact(_) => {
+                unreachable!("admit_request queues records as Task::Apply")
+            }
             Request::Read(request) => self.read_accounts(ticket, &request),
             Request::QuerySlots(slots) => self.query_slots(ticket, &slots),
             Request::GetCertificate(slot) => self.find_certificate(ticket, slot),
             Request::SubmitProofs(proofs) => self.verify_proofs(ticket, proofs),
             Request::ListRecords { start, limit } => self.list_records(ticket, start, limit),
             Request::FetchRecords(positions) => self.fetch_records(ticket, positions),
+            Request::FetchCompactRecords(positions) => {
+                self.fetch_compact_records(ticket, positions)
+            }
             Request::ListLocks { cursor } => self.list_locks(ticket, cursor),
             Request::Announce(announcements) => match self.record_announcements(announcements) {
                 Ok(()) => self.respond(ticket, Response::Done),

@@ -3,10 +3,13 @@
 
 use std::collections::VecDeque;
 
-use quorumpay_protocol::{HashedRecord, SignedTransfer, Slot, message::Request};
+use quorumpay_protocol::{SignedTransfer, Slot, message::Request};
 
 use super::{
-    Class, admission::Ticket, applying::ApplyTask, history::ExpandTask, reports::VerifiedPage,
+    Class,
+    admission::Ticket,
+    applying::{ApplyTask, VerifiedRecord},
+    reports::VerifiedPage,
 };
 
 /// The cost of one step of a task that handles one record per step, in the unit of a ticket's cost.
@@ -16,9 +19,6 @@ const RECORD_STEP_COST: usize = 64 << 10;
 pub(super) enum Task {
     Request(Ticket, Request),
     Apply(ApplyTask),
-    ExpandRecords(ExpandTask),
-    /// The archive payload of the sender's last record.
-    ExtractCertificate(Ticket, Slot, Vec<u8>),
     /// The slots of consecutive entries of the lock archive, and the number of the first.
     FilterLocks(Ticket, u64, Vec<Slot>),
     /// For each proof, its verified transfers other than the slot's lock.
@@ -29,10 +29,8 @@ pub(super) enum Task {
 impl Task {
     fn get_step_cost(&self) -> usize {
         match self {
-            Self::Apply(ApplyTask { ticket, .. })
-            | Self::ExpandRecords(ExpandTask { ticket, .. }) => ticket.cost.min(RECORD_STEP_COST),
+            Self::Apply(ApplyTask { ticket, .. }) => ticket.cost.min(RECORD_STEP_COST),
             Self::Request(ticket, _)
-            | Self::ExtractCertificate(ticket, ..)
             | Self::FilterLocks(ticket, ..)
             | Self::StoreProofs(ticket, _)
             | Self::AdoptPage(ticket, _) => ticket.cost,
@@ -95,7 +93,12 @@ impl Scheduler {
     }
 
     /// Makes the waiting [`Task::Apply`] with `serial` ready.
-    pub fn fill_records(&mut self, class: Class, serial: u64, records: Vec<Option<HashedRecord>>) {
+    pub fn fill_records(
+        &mut self,
+        class: Class,
+        serial: u64,
+        records: Vec<Option<VerifiedRecord>>,
+    ) {
         let task = self.queues[class as usize].iter_mut().find_map(|task| match task {
             Task::Apply(task) if task.serial == serial => Some(task),
             _ => None,

@@ -1,6 +1,7 @@
 //! Tests of the real state machine and store on in-memory disks.
 
 mod admission;
+mod catch_up;
 mod counterexamples;
 mod format;
 mod proofs;

@@ -1,0 +1,153 @@
+//! The compact form of transfers: account indexes instead of addresses, about 15 bytes each.
+//!
+//! ```text
+//! transfer = account varint(sequence) varint(output count) { account amount memo }
+//! account  = varint(index + 1) | 0x00 address
+//! ```
+//!
+//! A validator's log and archive use its own indexes. Catch-up uses only those of genesis accounts,
+//! which are the same at every validator.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Address, Amount, Hash, IndexSet, Memo, Output, Outputs, Record, Slot, Transfer, Vote,
+    batch::check_output_total,
+    codec::{
+        self, DecodeError, encode_into, read_list, read_validator_list, read_varint, reject,
+        write_varint,
+    },
+};
+
+/// An account's position in a validator's table. The genesis accounts come first, in the order of
+/// the genesis file. Validators number the later accounts differently.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct AccountIndex(
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")] pub u32,
+);
+
+/// For each transfer of a list, the sender's index and then each recipient's. `None` stands for an
+/// account that is written as its address.
+pub type AccountIndexes = Vec<Option<AccountIndex>>;
+
+/// What precedes the transfers of a compact record.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct RecordHeader {
+    pub leaf_count: u16,
+    pub indexes: IndexSet,
+    #[borsh(deserialize_with = "read_list")]
+    pub cover: Vec<Hash>,
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub votes: Arc<[Vote]>,
+}
+
+/// A [`RecordHeader`] and one compact transfer for each of its indexes, in which only genesis
+/// accounts have an account index. A relay forwards it without decoding it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CompactRecord(pub Vec<u8>);
+
+impl Record {
+    /// Encodes the record with `accounts` as in [`AccountIndexes`]. Beyond their end, it writes
+    /// addresses.
+    pub fn encode_compact(&self, accounts: &[Option<AccountIndex>]) -> CompactRecord {
+        let mut bytes = codec::encode(&(self.leaf_count, &self.indexes, &self.cover, &self.votes));
+        let mut accounts = accounts.iter().copied();
+        for transfer in &self.transfers {
+            push_transfer(transfer, &mut accounts, &mut bytes);
+        }
+        CompactRecord(bytes)
+    }
+
+    /// Decodes a compact record whose account indexes are below `account_count`. The address of each
+    /// account with an index is left zero.
+    pub fn decode_compact(
+        mut bytes: &[u8],
+        account_count: u32,
+    ) -> Result<(Self, AccountIndexes), DecodeError> {
+        let RecordHeader { leaf_count, indexes, cover, votes } =
+            RecordHeader::deserialize(&mut bytes)?;
+        let transfer_count = indexes.len();
+        let mut transfers = Vec::with_capacity(transfer_count.min(bytes.len()));
+        let mut accounts = Vec::with_capacity(2 * transfers.capacity());
+        for _ in 0..transfer_count {
+            transfers.push(read_transfer(&mut bytes, account_count, &mut accounts)?);
+            check_output_total(accounts.len() - transfers.len())?;
+        }
+        if !bytes.is_empty() {
+            return Err(reject(format!("{} bytes follow the last transfer", bytes.len())).into());
+        }
+        Ok((Self { leaf_count, indexes, cover, votes, transfers }, accounts))
+    }
+}
+
+#[inline]
+fn push_varint(value: u64, bytes: &mut Vec<u8>) {
+    write_varint(&value, bytes).expect("writing to a vector cannot fail");
+}
+
+/// Appends `transfer` to `bytes`, and takes the index of each of its addresses from `accounts`.
+#[inline]
+pub fn push_transfer(
+    transfer: &Transfer,
+    mut accounts: impl Iterator<Item = Option<AccountIndex>>,
+    bytes: &mut Vec<u8>,
+) {
+    let mut push_account = |address: &Address, bytes: &mut Vec<u8>| match accounts.next().flatten()
+    {
+        Some(AccountIndex(index)) => push_varint(u64::from(index) + 1, bytes),
+        None => encode_into(&(0u8, address), bytes),
+    };
+    let (slot, outputs) = (transfer.get_slot(), transfer.get_outputs());
+    push_account(&slot.sender, bytes);
+    push_varint(slot.sequence, bytes);
+    push_varint(outputs.len() as u64, bytes);
+    for output in outputs {
+        push_account(&output.recipient, bytes);
+        encode_into(&(output.amount, &output.memo), bytes);
+    }
+}
+
+/// Reads a transfer whose account indexes are below `account_count`, and appends them to `accounts`.
+/// The address of each account with an index is left zero.
+#[inline]
+pub fn read_transfer(
+    bytes: &mut &[u8],
+    account_count: u32,
+    accounts: &mut AccountIndexes,
+) -> io::Result<Transfer> {
+    let sender = read_account(bytes, account_count, accounts)?;
+    let sequence = read_varint(bytes)?;
+    let mut outputs = Outputs::new();
+    for _ in 0..read_varint::<u16>(bytes)? {
+        let recipient = read_account(bytes, account_count, accounts)?;
+        let (amount, memo) = (Amount::deserialize(bytes)?, Memo::deserialize(bytes)?);
+        outputs.push(Output { recipient: Address(*recipient), amount, memo });
+    }
+    Transfer::new(Slot { sender: Address(*sender), sequence }, outputs).map_err(reject)
+}
+
+/// Returns the address by reference, because moving it out of a `Result` stalls store forwarding.
+#[inline(always)]
+fn read_account<'a>(
+    bytes: &mut &'a [u8],
+    account_count: u32,
+    accounts: &mut AccountIndexes,
+) -> io::Result<&'a [u8; 32]> {
+    let account = read_varint::<u32>(bytes)?.checked_sub(1);
+    accounts.push(account.map(AccountIndex));
+    match account {
+        None => {
+            let address;
+            (address, *bytes) = bytes.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
+            Ok(address)
+        }
+        Some(index) if index < account_count => Ok(&[0; 32]),
+        Some(index) => Err(reject(format!(
+            "account index {index} is not below the account count {account_count}"
+        ))),
+    }
+}
