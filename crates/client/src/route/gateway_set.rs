@@ -5,6 +5,7 @@ use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer};
 
+use super::balancer::Balancer;
 use crate::{
     ClientConfig, Operation,
     stream::{CLIENT_OPTIONS, FrameBuilder},
@@ -31,14 +32,16 @@ pub struct GatewayOrder {
     /// Selects the second gateway. If it were equal for all operations, the whole load of a failed
     /// gateway would move to one other.
     rotation: u16,
+    /// Selects the gateways that the [`Balancer`] diverts the operation from.
+    key: u8,
     /// The position of the next gateway to try.
     position: u16,
 }
 
 impl GatewayOrder {
     /// `first` and `rotation` are reduced modulo the gateway count when they are used.
-    pub fn new(first: u16, rotation: u16) -> Self {
-        Self { first, rotation, position: 0 }
+    pub fn new(first: u16, rotation: u16, key: u8) -> Self {
+        Self { first, rotation, key, position: 0 }
     }
 
     /// Returns each position with its gateway index, starting at the next one to try.
@@ -87,6 +90,7 @@ pub struct GatewaySet {
     network: Arc<Network>,
     identity: Option<SigningKey>,
     gateways: Vec<Gateway>,
+    pub balancer: Balancer,
     home: Option<usize>,
 }
 
@@ -96,7 +100,8 @@ impl GatewaySet {
         let count = network.get_file().gateways.len();
         let gateways = (0..count).map(|_| Gateway::default()).collect();
         let home = config.home_gateway.and_then(|index| index.checked_rem(count));
-        let mut set = Self { network, identity: config.identity.clone(), gateways, home };
+        let (identity, balancer) = (config.identity.clone(), Balancer::new(count));
+        let mut set = Self { network, identity, gateways, balancer, home };
         home.into_iter().for_each(|index| set.open_link(index));
         set
     }
@@ -118,8 +123,9 @@ impl GatewaySet {
     pub fn select_gateway(&mut self, now: Duration, order: &mut GatewayOrder) -> Option<usize> {
         let candidates = order.iter_gateways(self.gateways.len());
         let available = candidates.filter(|(_, index)| self.gateways[*index].is_available());
-        let (position, index) =
-            available.min_by_key(|(_, index)| self.gateways[*index].get_rank(now))?;
+        let (position, index) = available.min_by_key(|(_, index)| {
+            (self.gateways[*index].get_rank(now), self.balancer.is_diverted(*index, order.key))
+        })?;
         order.position = position as u16 + 1;
         self.open_link(index);
         let gateway = &mut self.gateways[index];
@@ -236,9 +242,11 @@ mod tests {
     #[test]
     fn order_visits_each_gateway_once_and_rotations_share_the_second_position() {
         let list_indexes = |rotation| {
-            Vec::from_iter(GatewayOrder::new(6, rotation).iter_gateways(4).map(|(_, index)| index))
+            Vec::from_iter(
+                GatewayOrder::new(6, rotation, 0).iter_gateways(4).map(|(_, index)| index),
+            )
         };
         assert_eq!([0, 1, 2].map(list_indexes), [[2, 0, 1, 3], [2, 1, 3, 0], [2, 3, 0, 1]]);
-        assert_eq!(Vec::from_iter(GatewayOrder::new(6, 5).iter_gateways(1)), [(0, 0)]);
+        assert_eq!(Vec::from_iter(GatewayOrder::new(6, 5, 0).iter_gateways(1)), [(0, 0)]);
     }
 }

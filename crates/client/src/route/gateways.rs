@@ -13,6 +13,7 @@ use quorumpay_transport::LinkEvent;
 
 use super::{
     Backend,
+    balancer::PROBE_KEY,
     gateway_set::{GatewayOrder, GatewaySet},
 };
 use crate::{
@@ -37,6 +38,8 @@ const MAX_EVENTS_PER_POLL: usize = 64;
 /// From this many open operations, a client spreads a failed gateway's share over all others by
 /// address. A lighter client uses one fallback, and so needs only one more connection.
 const MIN_SPREAD_OPERATIONS: usize = 32;
+/// Such a client sends one operation in this many to the gateways in turn, to compare their latencies.
+const PROBE_INTERVAL: u64 = 128;
 
 struct OpenOperation {
     caller_tag: u64,
@@ -75,6 +78,12 @@ impl OpenOperation {
             self.retry_count += 1;
         }
         self.send(now, tag, gateways);
+    }
+
+    fn record_latency(&self, now: Duration, gateway: usize, gateways: &mut GatewaySet) {
+        if let Some((_, sent_at)) = self.assignment.filter(|_| self.is_assigned_to(gateway)) {
+            gateways.balancer.record_latency(now, gateway, now.saturating_sub(sent_at));
+        }
     }
 
     fn get_timer(&self, tag: u64) -> Reverse<(Duration, u64)> {
@@ -184,6 +193,7 @@ impl GatewayBackend {
         for ((position, index), tag) in record.record.indexes.iter().enumerate().zip(tags) {
             let Some(open) = self.operations.get_mut(&tag) else { continue };
             if !std::mem::replace(&mut open.is_final, true) {
+                open.record_latency(now, gateway, &mut self.gateways);
                 let certified = CertifiedTransfer { record: record.clone(), position, index };
                 let reply = Reply::Outcome(Outcome::Final(certified));
                 self.completions.push(Completion { tag: open.caller_tag, reply });
@@ -216,6 +226,10 @@ impl GatewayBackend {
             }
             Reply::Outcome(Outcome::Pending(reason)) => reason == PendingReason::AlreadyApplied,
             Reply::Failed(failure) => failure == Failure::InvalidCertificate,
+            Reply::Account(_) => {
+                open.record_latency(now, gateway, &mut self.gateways);
+                true
+            }
             _ => true,
         };
         if is_in_order && is_result {
@@ -286,9 +300,13 @@ impl GatewayBackend {
         let [first, rotation] =
             [0, 1].map(|index| u16::from_le_bytes(address.as_chunks().0[index]));
         let is_light = self.operations.len() < MIN_SPREAD_OPERATIONS;
+        if !is_light && self.next_tag.is_multiple_of(PROBE_INTERVAL) {
+            return GatewayOrder::new((self.next_tag / PROBE_INTERVAL) as u16, rotation, PROBE_KEY);
+        }
         GatewayOrder::new(
             self.gateways.get_home().map_or(first, |home| home as u16),
             if is_light { self.rotation } else { rotation },
+            address[4],
         )
     }
 }

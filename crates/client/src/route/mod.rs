@@ -1,5 +1,6 @@
 //! The two implementations of a [`crate::Pipeline`].
 
+mod balancer;
 mod direct;
 mod gateway_set;
 mod gateways;
