@@ -23,11 +23,17 @@ pub struct Verifier {
     network: Arc<Network>,
     /// Hashes of batch ids with their valid votes, so that a resubmission needs no signature check.
     verified_certificates: HashSet<Hash>,
+    memoized_count: u64,
 }
 
 impl Verifier {
     pub fn new(network: Arc<Network>) -> Self {
-        Self { network, verified_certificates: HashSet::default() }
+        Self { network, verified_certificates: HashSet::default(), memoized_count: 0 }
+    }
+
+    /// Returns how many certificates have needed no signature check.
+    pub fn get_memoized_count(&self) -> u64 {
+        self.memoized_count
     }
 
     /// Returns the transfer if `certificate` proves that it is final.
@@ -43,6 +49,7 @@ impl Verifier {
         let Record { leaf_count, indexes, votes, .. } = &hashed.record;
         let hash = sha256(&[&batch_id.0, &codec::encode(votes)]);
         let certified = if self.verified_certificates.contains(&hash) {
+            self.memoized_count += 1;
             get_certified_indexes(committee, *leaf_count, votes)
         } else {
             let certified = verify_votes(committee, &batch_id, *leaf_count, votes).ok()?;

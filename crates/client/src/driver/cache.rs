@@ -43,7 +43,16 @@ impl FinalCache {
     }
 
     pub fn insert_record(&mut self, record: &Arc<HashedRecord>) {
-        let weight = get_record_weight(record);
+        self.insert_weighted(record, get_record_weight(record));
+    }
+
+    /// Inserts a fetched certificate, which retains one path and not the tree of its batch.
+    pub fn insert_certificate(&mut self, certified: &CertifiedTransfer) {
+        let weight = certified.get_transfer().get_outputs().len() + VOTES_WEIGHT;
+        self.insert_weighted(&certified.record, weight);
+    }
+
+    fn insert_weighted(&mut self, record: &Arc<HashedRecord>, weight: usize) {
         while self.available_weight < weight {
             let Some((_, released_weight)) = self.records.pop_front() else { return };
             self.available_weight += released_weight;

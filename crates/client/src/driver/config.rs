@@ -15,9 +15,8 @@ pub struct DriverConfig {
     /// each.
     pub cached_outputs: usize,
     /// Whether vote requests carry the x-coordinates that verification found: 64 more bytes per
-    /// transfer, which save each voter a third of its signature check. Gateways turn it on. It is
-    /// off for direct clients and relays, which send few transfers
-    /// (journal/signature-verification.md).
+    /// transfer, which save each voter a third of its signature check. Turn it on where bytes
+    /// cost less than CPU time (journal/signature-verification.md).
     pub coordinate_hints: bool,
 }
 

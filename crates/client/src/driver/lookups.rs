@@ -26,7 +26,7 @@ use super::{
 use crate::{CertifiedTransfer, Verifier, operation::verify_transfers};
 
 /// The first certificate of a batch costs q signature checks, so this rate takes at most about a
-/// third of the thread.
+/// third of the thread. A response that needs no signature check returns its token.
 const REQUESTS_PER_S: u32 = 4000;
 /// The lookups of one batch at that rate and a long batching delay, so that they leave together.
 const REQUEST_BURST: u32 = 128;
@@ -125,11 +125,14 @@ impl Lookups {
             (LookupKind::Certificate, Response::Certificate(Some(certificate)))
                 if certificate.transfer.get_slot() == lookups[0].get_slot() =>
             {
-                vec![self.verifier.verify_certificate(&certificate).map(Finding::Certificate)]
+                let memoized_count = self.verifier.get_memoized_count();
+                let certified = self.verifier.verify_certificate(&certificate);
+                if self.verifier.get_memoized_count() > memoized_count {
+                    self.rate_limit.release_token();
+                }
+                vec![certified.map(Finding::Certificate)]
             }
             (LookupKind::Certificate, Response::Certificate(_)) => {
-                // An old slot takes f + 1 such answers. If each were charged, the slots of waiting
-                // lookups would become old too, and the queue would never drain.
                 self.rate_limit.release_token();
                 vec![None]
             }

@@ -7,7 +7,7 @@ use quorumpay_protocol::{CoordinateHint, HashedRecord, Network, SignedTransfer, 
 use smallvec::SmallVec;
 
 use super::{
-    DriverConfig,
+    DriverConfig, ValidatorSet,
     batcher::Batcher,
     cache::FinalCache,
     delivery::{Deliveries, Watchers},
@@ -18,6 +18,9 @@ use super::{
     voting::{Candidate, Decision, Voting},
 };
 use crate::{CertifiedTransfer, Outcome, PendingReason, Refusal, Reply};
+
+/// Remembered shed lookups: seconds of an overload, in 4 MB.
+const MAX_SHED_LOOKUPS: usize = 1 << 15;
 
 /// One submission of a transfer.
 pub struct Submitter<T> {
@@ -39,6 +42,9 @@ pub struct Transfers<T> {
     /// Never iterated, so its order cannot affect the output.
     attempts: HashMap<TransferId, Attempt<T>>,
     cache: FinalCache,
+    /// Transfers whose slot is applied and whose lookup was shed, each with the validators left to ask.
+    /// A resubmission skips the vote, so shedding it again costs no validator anything.
+    shed_lookups: HashMap<TransferId, ValidatorSet>,
     batcher: Batcher<Candidate>,
     pub voting: Voting,
     pub lookups: Lookups,
@@ -51,6 +57,7 @@ impl<T: Clone> Transfers<T> {
             timeout: config.timeout,
             attempts: HashMap::default(),
             cache: FinalCache::new(config.cached_outputs),
+            shed_lookups: HashMap::default(),
             batcher: Batcher::new(config.batch_delay),
             voting: Voting::new(network.clone(), health, config.coordinate_hints),
             lookups: Lookups::new(network.clone()),
@@ -79,7 +86,17 @@ impl<T: Clone> Transfers<T> {
                 let output_count = transfer.transfer.get_outputs().len();
                 let deadline = now + self.timeout;
                 let candidate = Candidate { id, transfer, coordinate_hint, deadline };
-                self.batcher.push_item(now, candidate, output_count, 0);
+                match self.shed_lookups.remove(&id) {
+                    None => self.batcher.push_item(now, candidate, output_count, 0),
+                    Some(sources) => self.lookups.start_lookup(Lookup {
+                        kind: LookupKind::Certificate,
+                        candidate,
+                        sources,
+                        other_voters: ValidatorSet::default(),
+                        is_confirmed: true,
+                        miss_count: 0,
+                    }),
+                }
             }
         }
     }
@@ -189,7 +206,7 @@ impl<T: Clone> Transfers<T> {
         let outcome = match finding {
             Finding::Certificate(certified) => {
                 let record = certified.record.clone();
-                self.cache.insert_record(&record);
+                self.cache.insert_certificate(&certified);
                 self.deliveries.forward_record(now, record, lookup.other_voters, outbox);
                 if certified.get_id() == id {
                     let submitters = self.take_submitters(&id);
@@ -202,7 +219,10 @@ impl<T: Clone> Transfers<T> {
                 self.attempts.entry(id).and_modify(|attempt| attempt.has_lookup = false);
                 return;
             }
-            Finding::Shed => Outcome::Overloaded,
+            Finding::Shed => {
+                self.remember_shed_lookup(&lookup);
+                Outcome::Overloaded
+            }
             Finding::Nothing if lookup.kind == LookupKind::Certificate => {
                 Outcome::Pending(PendingReason::AlreadyApplied)
             }
@@ -212,6 +232,18 @@ impl<T: Clone> Transfers<T> {
             }
         };
         self.send_outcome(&id, outcome, outbox);
+    }
+
+    fn remember_shed_lookup(&mut self, lookup: &Lookup) {
+        // Without an honest, connected source, only a new vote finds one.
+        let sources = lookup.sources & self.voting.health.get_connected();
+        let has_honest_source = sources.len() > self.network.get_committee().get_max_faulty();
+        if lookup.kind == LookupKind::Certificate && has_honest_source {
+            if self.shed_lookups.len() == MAX_SHED_LOOKUPS {
+                self.shed_lookups.clear();
+            }
+            self.shed_lookups.insert(lookup.candidate.id, sources);
+        }
     }
 
     /// Queues the transfer for a new batch, or answers `pending` if its deadline has passed.

@@ -51,7 +51,18 @@ fn replays_of_one_batch_ask_one_validator_and_their_excess_is_shed_at_once() {
         assert_eq!(simulation.get_reply(*tag), Reply::Outcome(Outcome::Overloaded));
     }
     simulation.run_until_idle();
-    simulation.get_final_latencies(0..1024);
+    // The certificates share their votes, so each response returns its token.
+    let slowest = simulation.get_final_latencies(0..1024).into_iter().max();
+    assert!(slowest < Some(to_duration(30)), "{slowest:?}");
+
+    // 24 of these are cached, and the others were shed.
+    let batch_count = simulation.batches.len();
+    let resent =
+        Vec::from_iter(transfers[1000..].iter().map(|each| simulation.submit_transfer(each)));
+    simulation.run_until_idle();
+    simulation.get_final_latencies(resent[0]..resent[99] + 1);
+    assert_eq!(simulation.batches.len(), batch_count, "a resubmission was voted on");
+    assert_eq!(simulation.count_requests(is_lookup), 1100);
 }
 
 #[test]
