@@ -35,8 +35,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The validators beyond a quorum that are asked to vote on each batch: 3, or `"all"`.
     pub spare_votes: Option<SpareVotes>,
-    /// Whether vote requests carry coordinate hints: true. They save each voter a third of its
-    /// signature check, for 64 more bytes per transfer (journal/signature-verification.md).
+    /// Whether vote requests carry coordinate hints: false. They save each voter a third of its
+    /// signature check, but add a third to the gateway's traffic, which is its first limit. Turn them
+    /// on where bytes cost less than CPU time, as on one machine (journal/separate-machines.md).
     pub coordinate_hints: Option<bool>,
     /// The number of threads for the binary interface and the quorum driver: one per core, up to 3.
     pub worker_threads: Option<NonZeroUsize>,
@@ -110,7 +111,7 @@ impl Config {
             spare_votes: self.spare_votes.unwrap_or_default(),
             batch_delay: Duration::from_millis(batch_delay_ms.into()),
             cached_outputs: self.cached_outputs.unwrap_or(DEFAULT_CACHED_OUTPUTS) as usize,
-            coordinate_hints: self.coordinate_hints.unwrap_or(true),
+            coordinate_hints: self.coordinate_hints.unwrap_or(false),
             ..DriverConfig::default()
         }
     }

@@ -168,6 +168,10 @@ impl ProcessSetup {
 
     pub fn write_gateway_config(&self, listen: SocketAddr, http: Option<HttpConfig>) -> Result<()> {
         let mut config = toml! { listen = (listen.to_string()) };
+        if listen.ip().is_loopback() {
+            // The whole network is on this machine, where bytes are nearly free and cores are scarce.
+            config.insert("coordinate_hints".into(), true.into());
+        }
         if let Some(http) = http {
             config.insert("http".into(), Value::try_from(http)?);
         }
