@@ -12,6 +12,10 @@ use quorumpay_protocol::{
 
 use super::{ValidatorSet, health::Health};
 
+/// Up to one transfer in this many is retried in a later batch, instead of widening its own. A
+/// resubmission that races its certificate splits the voters, and many batches contain one.
+const TRANSFERS_PER_RETRY: usize = 16;
+
 struct Entry {
     vote: Vote,
     reasons: Vec<RefusalReason>,
@@ -32,10 +36,11 @@ pub struct Hints {
 #[derive(Clone, Copy, Default)]
 pub struct Progress {
     pub vote_count: usize,
-    /// Whether some transfer has at most f refusals, and so can still be certified.
-    pub is_certifiable: bool,
-    /// The fewest acceptances among certifiable transfers that an honest validator accepts, or
-    /// `vote_count` if there is none. Transfers that nobody accepts must not widen the round.
+    /// The transfers with at most f refusals, which can still be certified.
+    pub certifiable_count: usize,
+    /// The fewest acceptances among certifiable transfers that an honest validator accepts, apart from
+    /// the [`Tally::get_retry_limit`] worst, or `vote_count` if there is none. Transfers that nobody
+    /// accepts must not widen the round.
     pub usable_count: usize,
 }
 
@@ -54,6 +59,11 @@ impl Tally {
 
     pub fn get_open_count(&self) -> usize {
         self.open_indexes.len()
+    }
+
+    /// Returns how many certifiable transfers do not justify asking every validator.
+    pub fn get_retry_limit(&self) -> usize {
+        self.leaf_count / TRANSFERS_PER_RETRY
     }
 
     /// Returns whether `reply` is consistent with its sender and with this batch.
@@ -110,18 +120,21 @@ impl Tally {
     pub fn measure_progress(&self, committee: &Committee, counted: ValidatorSet) -> Progress {
         let vote_count = self.iter_entries(counted).count();
         if self.iter_entries(counted).all(|entry| entry.reasons.is_empty()) {
-            return Progress { vote_count, is_certifiable: true, usable_count: vote_count };
+            let certifiable_count = self.open_indexes.len();
+            return Progress { vote_count, certifiable_count, usable_count: vote_count };
         }
         let (acceptances, max_faulty) =
             (self.count_acceptances(counted), committee.get_max_faulty());
         let certifiable = (self.open_indexes.iter())
             .map(|index| acceptances[*index])
             .filter(|count| vote_count - count <= max_faulty);
-        let supported = certifiable.clone().filter(|count| *count > max_faulty);
+        let mut supported: Vec<_> =
+            certifiable.clone().filter(|count| *count > max_faulty).collect();
+        supported.sort_unstable();
         Progress {
             vote_count,
-            is_certifiable: certifiable.count() > 0,
-            usable_count: supported.min().unwrap_or(vote_count),
+            certifiable_count: certifiable.count(),
+            usable_count: supported.get(self.get_retry_limit()).copied().unwrap_or(vote_count),
         }
     }
 

@@ -68,14 +68,15 @@ impl OpenBatch {
 
     /// With fewer than q votes a new batch would fare no better, so only the deadline ends the wait.
     fn is_finished(&self, now: Duration, quorum: usize) -> bool {
-        let Progress { vote_count, is_certifiable, .. } = self.progress;
+        let Progress { vote_count, certifiable_count, .. } = self.progress;
         // Widening would send the whole batch to validators that have applied its record, and
         // their refusals would count against them.
-        let is_hopeless =
-            !is_certifiable && (self.round.get_expected_count() == 0 || self.round.has_waited(now));
+        let retry_limit = if self.round.is_widened() { 0 } else { self.tally.get_retry_limit() };
+        let is_settled = certifiable_count <= retry_limit
+            && (self.round.get_expected_count() == 0 || self.round.has_waited(now));
         self.tally.get_open_count() == 0
             || self.round.is_expired(now)
-            || (vote_count >= quorum && (is_hopeless || self.round.is_exhausted()))
+            || (vote_count >= quorum && (is_settled || self.round.is_exhausted()))
     }
 }
 

@@ -37,6 +37,32 @@ fn replay_does_not_widen_its_batch_when_a_spare_voter_is_slow() {
 }
 
 #[test]
+fn transfer_that_splits_the_voters_is_retried_without_widening_its_batch() {
+    let mut simulation = Simulation::new(40);
+    let [first, second] = [0, 1].map(|n| simulation.test.sign_transfer(1000, n, &[(1, 1)]));
+    simulation.apply_transfer(10..40, &first);
+    let tag = simulation.submit_transfer(&second);
+    let neighbors = Vec::from_iter((0..15).map(|_| simulation.submit_payment()));
+    simulation.run_until_idle();
+    assert!(!simulation.batches[0].is_widened);
+    assert_eq!(simulation.batches[0].certified_count, 15);
+    simulation.get_final_latencies(tag..neighbors[14] + 1);
+}
+
+#[test]
+fn liars_that_refuse_few_transfers_of_a_batch_only_delay_them() {
+    let mut simulation = Simulation::new(40);
+    let [target, rival] = [1, 2].map(|n| simulation.test.sign_transfer(1000, 0, &[(1, n)]));
+    simulation.lock_transfer(0..13, &rival);
+    let tag = simulation.submit_transfer(&target);
+    for _ in 0..40 {
+        (0..100).for_each(|_| _ = simulation.submit_payment());
+        simulation.run_for(1);
+    }
+    assert!(matches!(simulation.get_reply(tag), Reply::Outcome(Outcome::Final(_))));
+}
+
+#[test]
 fn replays_of_one_batch_ask_one_validator_and_their_excess_is_shed_at_once() {
     let mut simulation = Simulation::new(4);
     let transfers = (0..1100).map(|sender| simulation.test.sign_transfer(sender, 0, &[(1, 1)]));
