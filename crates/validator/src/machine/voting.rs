@@ -15,6 +15,8 @@ use super::{Class, Job, Validator, admission::Ticket, effect::JobResult, signer:
 
 /// Beyond this many signatures, a larger job gains little per signature and adds latency.
 const TARGET_JOB_TRANSFERS: usize = 2048;
+/// This many go to an idle worker at once, so that the batches of one tick are verified in parallel.
+const MIN_PARALLEL_JOB_TRANSFERS: usize = 256;
 /// Unlisted clients send batches of one. Collecting them lets them share one multi-scalar
 /// multiplication, which makes a signature several times cheaper, and the wake-ups of their jobs. Each
 /// batch of a job delays the next job by this much, so the interval grows above 2,000 batches/s.
@@ -135,11 +137,15 @@ impl Validator {
     /// Returns when the staged batches of `class` go to a worker, if they wait for nothing else.
     pub(super) fn get_dispatch_time(&self, class: Class) -> Option<Duration> {
         let pipeline = &self.pipelines[class as usize];
-        if pipeline.staged_transfer_count >= TARGET_JOB_TRANSFERS {
+        let (running_count, worker_count) =
+            (pipeline.running_jobs.len(), self.settings.get_worker_count(class));
+        let has_idle_worker = class == Class::Gateway && running_count < worker_count;
+        let job_size =
+            if has_idle_worker { MIN_PARALLEL_JOB_TRANSFERS } else { TARGET_JOB_TRANSFERS };
+        if pipeline.staged_transfer_count >= job_size {
             return Some(Duration::ZERO);
         }
-        let can_grow = self.scheduler.has_ready_task(class)
-            || pipeline.running_jobs.len() >= self.settings.get_worker_count(class).max(1);
+        let can_grow = self.scheduler.has_ready_task(class) || running_count >= worker_count.max(1);
         (!pipeline.staged.is_empty() && !can_grow).then_some(pipeline.next_dispatch)
     }
 
