@@ -3,7 +3,8 @@
 use std::{io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Committee, Network, NetworkError, ValidatorIndex, codec, limits::MAX_FRAME_BYTES,
+    Committee, Network, NetworkError, RecordId, ValidatorIndex, codec,
+    limits::{MAX_FRAME_BYTES, MAX_LIST_LENGTH},
     message::VALIDATOR_PROTOCOL,
 };
 use quorumpay_service::{
@@ -27,11 +28,14 @@ const MAX_PEER_QUEUE_BYTES: usize = 8 << 20;
 /// A relay shares its validator's machine, where live traffic comes before catch-up.
 const NICENESS: i32 = 5;
 
+/// A peer's response must still fit in a frame when it is forwarded inside a request, which adds a
+/// header and an id for each record.
+const FORWARDING_BYTES: usize = 64 + MAX_LIST_LENGTH * size_of::<RecordId>();
+
 const LINK_OPTIONS: ConnectionOptions = ConnectionOptions {
     // During a recovery, the own validator can be sent a report page from every peer at once.
     max_queued_bytes: 256 << 20,
-    // A peer's response must still fit in a frame when it is forwarded inside a request.
-    ..ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES - 64)
+    ..ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES - FORWARDING_BYTES)
 };
 
 /// A relay that cannot start.

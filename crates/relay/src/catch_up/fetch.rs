@@ -25,6 +25,7 @@ use crate::context::{Context, Reply};
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// The bounds of a chunk's size. A truncated response leaves a gap that blocks all later chunks for
 /// a round trip, so the size stays an eighth below that of the peer's last truncated response.
+/// It grows back slowly, because each gap also makes every peer's queue be scanned again.
 const MIN_CHUNK_BYTES: usize = TARGET_LIST_BYTES / 8;
 const MAX_CHUNK_BYTES: usize = TARGET_LIST_BYTES * 7 / 8;
 /// The chunk length before the size of the peer's records is known: 256 KB of 400-transfer records.
@@ -177,7 +178,7 @@ impl Fetcher {
         if let Some(record_bytes) = byte_count.checked_div(records.len()) {
             self.hedge_delay = MIN_HEDGE_DELAY.max(2 * (context.now - reply.send_time));
             let is_truncated = records.len() < ids.len();
-            let size = if is_truncated { byte_count * 7 / 8 } else { self.chunk_bytes * 65 / 64 };
+            let size = if is_truncated { byte_count * 7 / 8 } else { self.chunk_bytes * 257 / 256 };
             self.chunk_bytes = size.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
             let length = self.chunk_bytes / record_bytes.max(1);
             self.chunk_length = length.clamp(1, MAX_LIST_LENGTH);
