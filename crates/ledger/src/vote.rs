@@ -102,6 +102,9 @@ impl Ledger {
                     conflicts.push(signed);
                     RefusalReason::Conflict
                 }
+                Err(RefusalReason::Applied) if !self.is_last_applied(resolved) => {
+                    RefusalReason::AppliedEarlier
+                }
                 Err(reason) => reason,
             };
             refused.push(index);
@@ -117,6 +120,12 @@ impl Ledger {
             self.store_conflict(vec![signed.clone()], false);
         }
         (refused, reasons)
+    }
+
+    fn is_last_applied(&self, resolved: &ResolvedTransfer) -> bool {
+        let sequence = resolved.transfer.get_slot().sequence;
+        let sender = resolved.find_sender(&self.accounts);
+        sender.is_some_and(|sender| self.accounts[sender].next_sequence - sequence == 1)
     }
 
     /// Returns the reported locks that [`Self::adopt_locks`] would not ignore: those whose slot is
@@ -147,7 +156,7 @@ impl Ledger {
         for (index, reason) in refused.iter().zip(reasons) {
             let signed = proposal.batch.transfers[index].clone();
             match reason {
-                RefusalReason::Applied => {}
+                RefusalReason::Applied | RefusalReason::AppliedEarlier => {}
                 RefusalReason::Conflict => self.store_conflict(vec![signed], true),
                 RefusalReason::SequenceGap | RefusalReason::InsufficientFunds => {
                     undecided.push(signed)

@@ -144,13 +144,15 @@ pub struct VoteReply {
 /// The vote rule that a transfer violates at one validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RefusalReason {
-    /// A certificate for the slot is applied.
+    /// The slot is the last of its sender that is applied.
     Applied,
     /// An earlier slot of the sender is not applied.
     SequenceGap,
     InsufficientFunds,
     /// The slot is locked on another transfer, or the validator abstains on it.
     Conflict,
+    /// A later slot of the sender is applied too, so `GetCertificate` no longer finds this one.
+    AppliedEarlier,
 }
 
 /// What became of one record or batch certificate.

@@ -95,7 +95,7 @@ impl Generator<'_> {
 
     fn generate_reason(&mut self) -> RefusalReason {
         use RefusalReason::*;
-        self.choose_item(&[Applied, SequenceGap, InsufficientFunds, Conflict])
+        self.choose_item(&[Applied, SequenceGap, InsufficientFunds, Conflict, AppliedEarlier])
     }
 
     fn generate_apply_result(&mut self) -> ApplyResult {

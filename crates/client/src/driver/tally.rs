@@ -28,6 +28,7 @@ pub struct Hints {
     pub voters: ValidatorSet,
     pub applied: ValidatorSet,
     pub conflict: ValidatorSet,
+    pub applied_earlier_count: usize,
     pub gap_count: usize,
     pub insufficient_count: usize,
 }
@@ -157,6 +158,7 @@ impl Tally {
                 let hints = &mut collected[position].1;
                 match reason {
                     RefusalReason::Applied => hints.applied.insert(vote.signer),
+                    RefusalReason::AppliedEarlier => hints.applied_earlier_count += 1,
                     RefusalReason::Conflict => hints.conflict.insert(vote.signer),
                     RefusalReason::SequenceGap => hints.gap_count += 1,
                     RefusalReason::InsufficientFunds => hints.insufficient_count += 1,

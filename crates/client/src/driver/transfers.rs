@@ -165,8 +165,12 @@ impl<T: Clone> Transfers<T> {
             let outcome = Outcome::Refused(Refusal::InsufficientFunds);
             return self.send_outcome(&candidate.id, outcome, outbox);
         }
-        // A confirmed `applied` hint comes first; otherwise the more frequent hint is the likelier.
         let applied_count = hints.applied.len();
+        if hints.applied_earlier_count > max_faulty && applied_count <= max_faulty {
+            let outcome = Outcome::Pending(PendingReason::AlreadyApplied);
+            return self.send_outcome(&candidate.id, outcome, outbox);
+        }
+        // A confirmed `applied` hint comes first; otherwise the more frequent hint is the likelier.
         let (kind, sources) = if applied_count > max_faulty || applied_count > hints.conflict.len()
         {
             (LookupKind::Certificate, hints.applied)

@@ -165,12 +165,38 @@ fn lookup_passes_over_forged_certificates() {
 }
 
 #[test]
-fn old_slot_is_pending_after_f_plus_one_lookups() {
+fn old_slot_is_pending_without_a_lookup() {
     let mut simulation = Simulation::new(40);
     let [old, new] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
     simulation.apply_transfer(0..40, &old);
     simulation.apply_transfer(0..40, &new);
     let tag = simulation.submit_transfer(&old);
+    simulation.run_until_idle();
+    let pending = Reply::Outcome(Outcome::Pending(PendingReason::AlreadyApplied));
+    assert_eq!(simulation.get_reply(tag), pending);
+    assert_eq!(simulation.count_requests(is_lookup), 0);
+}
+
+#[test]
+fn thirteen_false_hints_of_an_old_slot_do_not_hide_its_certificate() {
+    let mut simulation = Simulation::new(40);
+    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    simulation.apply_transfer(0..40, &transfer);
+    simulation.set_behavior(0..13, Behavior::RefuseEverything(RefusalReason::AppliedEarlier));
+    let tags = [simulation.submit_transfer(&transfer), simulation.submit_payment()];
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_certificate(tags[0]).transfer, transfer.transfer);
+    simulation.get_certificate(tags[1]);
+}
+
+#[test]
+fn slot_that_becomes_old_after_the_vote_is_pending_after_f_plus_one_lookups() {
+    let mut simulation = Simulation::new(40);
+    let [old, new] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+    simulation.apply_transfer(0..40, &old);
+    let tag = simulation.submit_transfer(&old);
+    simulation.run_for(1);
+    simulation.apply_transfer(0..40, &new);
     simulation.run_until_idle();
     let pending = Reply::Outcome(Outcome::Pending(PendingReason::AlreadyApplied));
     assert_eq!(simulation.get_reply(tag), pending);
@@ -186,10 +212,10 @@ fn old_slots_take_one_token_of_the_lookup_rate_each() {
         Vec::from_iter(senders.map(|each| simulation.test.sign_transfer(each, sequence, &[(1, 1)])))
     };
     let [old, new] = [0, 1].map(sign_transfers);
-    for transfers in [&old, &new] {
-        simulation.apply_batch(0..40, transfers);
-    }
+    simulation.apply_batch(0..40, &old);
     let tags = Vec::from_iter(old.iter().map(|each| simulation.submit_transfer(each)));
+    simulation.run_for(1);
+    simulation.apply_batch(0..40, &new);
     simulation.run_until_idle();
     assert_eq!(simulation.count_requests(is_lookup), 100 * 14);
     assert!(tags.iter().all(|tag| simulation.get_latency(*tag) == to_duration(2 + 14 * 2)));

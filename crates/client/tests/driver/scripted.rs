@@ -127,7 +127,7 @@ impl ScriptedValidator {
         let mut result = ApplyResult::Applied(hashed.compute_id());
         for (position, transfer) in hashed.record.transfers.iter().enumerate() {
             match self.check_transfer(transfer) {
-                Some(RefusalReason::Applied) => continue,
+                Some(RefusalReason::Applied | RefusalReason::AppliedEarlier) => continue,
                 Some(_) => {
                     result = ApplyResult::Deferred(hashed.compute_id());
                     continue;
@@ -151,7 +151,9 @@ impl ScriptedValidator {
 
     fn check_transfer(&self, transfer: &Transfer) -> Option<RefusalReason> {
         let (slot, state) = (transfer.get_slot(), self.get_account(&transfer.get_slot().sender));
-        if slot.sequence < state.next_sequence {
+        if slot.sequence + 1 < state.next_sequence {
+            Some(RefusalReason::AppliedEarlier)
+        } else if slot.sequence < state.next_sequence {
             Some(RefusalReason::Applied)
         } else if slot.sequence > state.next_sequence {
             Some(RefusalReason::SequenceGap)

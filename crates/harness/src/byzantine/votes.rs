@@ -12,11 +12,12 @@ use rand::seq::IndexedRandom;
 use super::liar::Liar;
 use crate::workload::Behavior;
 
-const REASONS: [RefusalReason; 4] = [
+const REASONS: [RefusalReason; 5] = [
     RefusalReason::Applied,
     RefusalReason::SequenceGap,
     RefusalReason::InsufficientFunds,
     RefusalReason::Conflict,
+    RefusalReason::AppliedEarlier,
 ];
 
 impl Liar {

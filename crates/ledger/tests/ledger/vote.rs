@@ -23,6 +23,20 @@ fn refusals_name_their_rule_and_never_lock() {
 }
 
 #[test]
+fn hint_says_whether_the_certificate_of_an_applied_slot_is_still_served() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut ledger = create_ledger(&network);
+    let transfers = [0, 1].map(|sequence| network.sign_transfer(0, sequence, &[(1, 1)]));
+    for transfer in &transfers {
+        apply_batch(&network, &mut ledger, std::slice::from_ref(transfer));
+    }
+    assert_eq!(vote_on(&mut ledger, &transfers), [Some(AppliedEarlier), Some(Applied)]);
+    let is_served =
+        transfers.map(|each| ledger.find_last_record(each.transfer.get_slot()).is_some());
+    assert_eq!(is_served, [false, true]);
+}
+
+#[test]
 fn lock_admits_only_its_transfer_in_memory_and_on_disk() {
     for is_archived in [false, true] {
         let network = TestNetwork::new(4, &[100]);

@@ -160,13 +160,11 @@ fn forge_vote(environment: &mut Environment, validator: usize, batch: &Batch) ->
     match lie {
         // Refuses some transfers, with a false hint.
         0 => {
-            use RefusalReason::{Applied, Conflict, InsufficientFunds, SequenceGap};
+            use RefusalReason::*;
             ballot.refused =
                 (0..batch.transfers.len()).filter(|_| random.random_ratio(3, 4)).collect();
-            reasons = vec![
-                random.draw_item(&[Applied, Conflict, InsufficientFunds, SequenceGap]);
-                ballot.refused.len()
-            ];
+            let hints = [Applied, Conflict, InsufficientFunds, SequenceGap, AppliedEarlier];
+            reasons = vec![random.draw_item(&hints); ballot.refused.len()];
         }
         // Supersedes the votes of an honest validator, without its announcement.
         1 => ballot.view.raise_incarnation(
