@@ -172,7 +172,7 @@ impl Ledger {
                 }
                 SnapshotItem::EndOfAccounts => {
                     self.load_account_rows(&mut rows)?;
-                    self.accounts.index_loaded_accounts().map_err(LoadError::RepeatedAddress)?;
+                    self.accounts.index_loaded_accounts()?;
                 }
                 SnapshotItem::RecentLock(sender, transfer) => {
                     senders.push((sender.0 < self.accounts.len()).then_some(sender));

@@ -6,12 +6,14 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use quorumpay_protocol::Address;
 
 use super::{
-    AccountIndex,
+    AccountIndex, AddressReader,
     memory::{Block, PREFETCH_GROUP_LENGTH, prefetch},
-    parallel::{get_loader_count, run_parts},
+    parallel::{broadcast_items, get_loader_count},
 };
+use crate::LoadError;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -53,18 +55,19 @@ impl Shard {
             .map(|entry| AccountIndex(entry.account - 1))
     }
 
-    /// Empties `entries` into the shard, or returns an account that is equal to an earlier one.
+    /// Empties `entries` into the shard, or returns an address that it already has.
     fn insert_distinct(
         &mut self,
         entries: &mut Vec<Entry>,
-        is_equal: impl Fn(AccountIndex, AccountIndex) -> bool,
-    ) -> Result<(), AccountIndex> {
+        addresses: &AddressReader,
+    ) -> Result<(), Address> {
         for group in entries.chunks(PREFETCH_GROUP_LENGTH) {
             prefetch(group.iter().map(|entry| &self.slots[entry.hash as usize % SLOT_COUNT]));
             for entry in group {
-                let account = AccountIndex(entry.account - 1);
-                if self.iter_candidates(entry.hash).any(|other| is_equal(account, other)) {
-                    return Err(account);
+                let address = addresses.get_address(AccountIndex(entry.account - 1));
+                let is_equal = |other| addresses.get_address(other) == address;
+                if self.iter_candidates(entry.hash).any(is_equal) {
+                    return Err(*address);
                 }
                 self.insert(*entry);
             }
@@ -87,6 +90,48 @@ impl Shard {
 #[inline]
 fn get_prefix(hash: u32, depth: u32) -> usize {
     (u64::from(hash) >> (32 - depth)) as usize
+}
+
+/// Consecutive accounts for [`HashIndex::insert_many`].
+pub struct AccountRun {
+    pub first: AccountIndex,
+    pub hashes: Vec<u32>,
+    /// Covers these accounts.
+    pub addresses: AddressReader,
+}
+
+/// Fills some shards, a group of entries at a time, which is several times faster than in random order.
+struct ShardBuilder<'a> {
+    first_shard: usize,
+    shards: &'a mut [Shard],
+    /// For each of `shards`, the entries that it has yet to receive.
+    groups: Vec<Vec<Entry>>,
+    /// Those of the last run, or an address that occurs twice.
+    addresses: Result<AddressReader, Address>,
+}
+
+impl ShardBuilder<'_> {
+    fn insert_run(&mut self, run: &AccountRun, find_shard: impl Fn(u32) -> usize) {
+        if self.addresses.is_err() {
+            return;
+        }
+        let result = (run.first.0..).zip(&run.hashes).try_for_each(|(account, &hash)| {
+            let offset = find_shard(hash).wrapping_sub(self.first_shard);
+            let Some(group) = self.groups.get_mut(offset) else { return Ok(()) };
+            group.push(Entry { hash, account: account + 1 });
+            match group.len() {
+                BULK_GROUP_LENGTH => self.shards[offset].insert_distinct(group, &run.addresses),
+                _ => Ok(()),
+            }
+        });
+        self.addresses = result.map(|()| run.addresses.clone());
+    }
+
+    fn finish(mut self) -> Result<(), Address> {
+        let addresses = self.addresses?;
+        let mut rest = self.shards.iter_mut().zip(&mut self.groups);
+        rest.try_for_each(|(shard, group)| shard.insert_distinct(group, &addresses))
+    }
 }
 
 pub struct HashIndex {
@@ -137,37 +182,36 @@ impl HashIndex {
         }
     }
 
-    /// Inserts `accounts`, which follow all inserted ones, or returns one that is equal to an earlier
-    /// one. Each thread fills its own shards, a group at a time, which is several times faster than
-    /// in random order.
+    /// Inserts the runs that `produce` emits, while it runs on this thread. They are within `accounts`,
+    /// which follow all inserted ones. An error of `produce` comes before a repeated address.
     pub fn insert_many(
         &mut self,
         accounts: Range<u32>,
-        compute_hash: impl Fn(AccountIndex) -> u32 + Sync,
-        is_equal: impl Fn(AccountIndex, AccountIndex) -> bool + Sync,
-    ) -> Result<(), AccountIndex> {
+        produce: impl FnOnce(&mut dyn FnMut(AccountRun)) -> Result<(), LoadError>,
+    ) -> Result<(), LoadError> {
         // A shard may end up slightly above its maximum length, and then splits at its next insertion.
         let is_too_small = |shard: &Shard| accounts.end as usize >> shard.depth > MAX_SHARD_LENGTH;
         while let Some(shard) = self.shards.iter().position(is_too_small) {
             self.split_shard(shard);
         }
-        let part_length = self.shards.len().div_ceil(get_loader_count(accounts.len()));
-        let (directory, depth) = (&self.directory, self.depth);
-        run_parts(self.shards.chunks_mut(part_length).enumerate(), |(part, shards)| {
-            let mut groups = vec![Vec::new(); shards.len()];
-            for account in accounts.clone() {
-                let hash = compute_hash(AccountIndex(account));
-                let shard = directory[get_prefix(hash, depth)] as usize;
-                let offset = shard.wrapping_sub(part * part_length);
-                let Some(group) = groups.get_mut(offset) else { continue };
-                group.push(Entry { hash, account: account + 1 });
-                if group.len() == BULK_GROUP_LENGTH {
-                    shards[offset].insert_distinct(group, &is_equal)?;
-                }
-            }
-            let mut rest = shards.iter_mut().zip(&mut groups);
-            rest.try_for_each(|(shard, group)| shard.insert_distinct(group, &is_equal))
-        })
+        let builder_count = (get_loader_count(accounts.len()) - 1).max(1);
+        let part_length = self.shards.len().div_ceil(builder_count);
+        let parts = self.shards.chunks_mut(part_length).zip((0..).step_by(part_length));
+        let mut builders: Vec<_> = parts
+            .map(|(shards, first_shard)| ShardBuilder {
+                first_shard,
+                groups: vec![Vec::new(); shards.len()],
+                shards,
+                addresses: Ok(AddressReader::default()),
+            })
+            .collect();
+        let find_shard = |hash| self.directory[get_prefix(hash, self.depth)] as usize;
+        broadcast_items(
+            &mut builders,
+            |builder, run| builder.insert_run(run, find_shard),
+            produce,
+        )?;
+        builders.into_iter().try_for_each(ShardBuilder::finish).map_err(LoadError::RepeatedAddress)
     }
 
     #[cold]

@@ -47,12 +47,15 @@ impl<T: Pod + Send> Block<T> {
     /// Yields `count` huge blocks, whose pages `thread_count` threads fault in ahead of the caller.
     /// In a virtual machine, those faults take up to 3 s per GB.
     pub fn prefault(count: usize, thread_count: usize) -> impl Iterator<Item = Self> {
+        // The kernel merges adjacent mappings, which waits for every fault in them. Mapping between
+        // the faults would therefore let only one thread fault at a time.
+        let mut parts: Vec<Vec<Self>> = (0..thread_count).map(|_| Vec::new()).collect();
+        (0..count).for_each(|number| parts[number % thread_count].push(Self::new(true)));
         let (sender, receiver) = mpsc::sync_channel(4 * thread_count);
-        for first in 0..thread_count {
+        for part in parts {
             let sender = sender.clone();
             thread::spawn(move || {
-                (first..count).step_by(thread_count).try_for_each(|_| {
-                    let mut block = Self::new(true);
+                part.into_iter().try_for_each(|mut block| {
                     block.memory.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
                     sender.send(block)
                 })

@@ -9,7 +9,7 @@ mod rows;
 use std::{
     hash::BuildHasher,
     io::Read,
-    ops::{Index, IndexMut},
+    ops::{Index, IndexMut, Range},
 };
 
 use foldhash::quality::RandomState;
@@ -25,7 +25,7 @@ pub use self::{
     rows::AddressReader,
 };
 use self::{
-    index::HashIndex,
+    index::{AccountRun, HashIndex},
     memory::Block,
     rows::{ROWS_PER_BLOCK, Rows},
 };
@@ -33,6 +33,8 @@ use crate::{AccountIndex, LoadError};
 
 /// Below this, huge pages would cost more memory and zeroing than they save in TLB misses.
 const MIN_HUGE_PAGE_ACCOUNTS: usize = 1 << 15;
+/// Accounts that are handed to the builders of the index at once: 16 KB of hashes.
+const RUN_LENGTH: u32 = 4096;
 
 pub struct AccountTable {
     /// The accounts whose addresses are not published are being loaded, and are not in `index` yet.
@@ -52,20 +54,24 @@ impl AccountTable {
         let thread_count = get_loader_count(count);
         let mut prefaulted = (thread_count > 1)
             .then(|| Block::prefault(count.div_ceil(ROWS_PER_BLOCK), thread_count));
-        read_genesis(genesis, summary, |chunk| {
-            let (start, end) = (table.length, table.length + chunk.len() as u32);
-            if table.rows.get_capacity() < end as usize
-                && let Some(block) = prefaulted.as_mut().and_then(Iterator::next)
-            {
-                table.rows.push_block(block);
-            }
-            table.grow(end);
-            for (account, (address, balance)) in (start..).map(AccountIndex).zip(chunk) {
-                table.rows.set_address(account, *address);
-                table[account].balance = balance.0;
-            }
+        let Self { rows, length, index, hasher, is_huge } = &mut table;
+        index.insert_many(0..count as u32, |insert_run| {
+            Ok(read_genesis(genesis, summary, |chunk| {
+                // The index has no room for more, and such a file fails its check at the end.
+                let chunk = &chunk[..chunk.len().min(count - *length as usize)];
+                let accounts = *length..*length + chunk.len() as u32;
+                *length = accounts.end;
+                while rows.get_capacity() < accounts.end as usize {
+                    let block = prefaulted.as_mut().and_then(Iterator::next);
+                    rows.push_block(block.unwrap_or_else(|| Block::new(*is_huge)));
+                }
+                for (account, (address, balance)) in accounts.clone().map(AccountIndex).zip(chunk) {
+                    rows.set_address(account, *address);
+                    rows[account].balance = balance.0;
+                }
+                insert_run(publish_run(rows, hasher, accounts));
+            })?)
         })?;
-        table.index_loaded_accounts().map_err(LoadError::RepeatedAddress)?;
         Ok(table)
     }
 
@@ -175,16 +181,25 @@ impl AccountTable {
         Ok(())
     }
 
-    /// Makes the loaded accounts findable, or returns an address that occurs twice.
-    pub fn index_loaded_accounts(&mut self) -> Result<(), Address> {
+    /// Makes the loaded accounts findable, unless an address occurs twice.
+    pub fn index_loaded_accounts(&mut self) -> Result<(), LoadError> {
         let accounts = self.get_address_reader().len()..self.length;
-        self.rows.publish_addresses(self.length);
-        let get_address = |account| self.rows.get_address_reader().get_address(account);
-        let compute_hash = |account| hash_address(&self.hasher, get_address(account));
-        let is_equal = |left, right| get_address(left) == get_address(right);
-        let result = self.index.insert_many(accounts, compute_hash, is_equal);
-        result.map_err(|account| *get_address(account))
+        self.index.insert_many(accounts.clone(), |insert_run| {
+            for start in accounts.step_by(RUN_LENGTH as usize) {
+                let end = start.saturating_add(RUN_LENGTH).min(self.length);
+                insert_run(publish_run(&mut self.rows, &self.hasher, start..end));
+            }
+            Ok(())
+        })
     }
+}
+
+fn publish_run(rows: &mut Rows, hasher: &RandomState, accounts: Range<u32>) -> AccountRun {
+    rows.publish_addresses(accounts.end);
+    let (first, addresses) = (AccountIndex(accounts.start), rows.get_address_reader().clone());
+    let hashes =
+        accounts.map(|index| hash_address(hasher, addresses.get_address(AccountIndex(index))));
+    AccountRun { first, hashes: hashes.collect(), addresses }
 }
 
 #[inline]
@@ -212,7 +227,10 @@ impl IndexMut<AccountIndex> for AccountTable {
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::{Amount, genesis::write_genesis};
+    use quorumpay_protocol::{
+        Amount,
+        genesis::{GenesisError, write_genesis},
+    };
 
     use super::*;
 
@@ -239,7 +257,33 @@ mod tests {
         }
         table.grow(2 * COUNT + 1);
         table.load_address(AccountIndex(2 * COUNT), make_address(5)).unwrap();
-        assert_eq!(table.index_loaded_accounts(), Err(make_address(5)));
+        let result = table.index_loaded_accounts();
+        assert!(
+            matches!(result, Err(LoadError::RepeatedAddress(address)) if address == make_address(5))
+        );
+    }
+
+    #[test]
+    fn genesis_that_is_too_long_zeroed_or_repetitive_is_rejected() {
+        for count in [100, 1 << 22] {
+            let create_genesis = |numbers: &mut dyn Iterator<Item = u32>| {
+                let mut genesis = Vec::new();
+                let accounts = numbers.map(|number| (make_address(number), Amount(1)));
+                (write_genesis(accounts, &mut genesis).unwrap(), genesis)
+            };
+            let (summary, _) = create_genesis(&mut (0..count));
+            let (_, too_long) = create_genesis(&mut (0..count + (1 << 20)));
+            let (_, zeroed) = create_genesis(&mut (0..count).map(|_| 0));
+            for genesis in [too_long, zeroed] {
+                let result = AccountTable::from_genesis(&genesis[..], &summary);
+                assert!(matches!(result, Err(LoadError::Genesis(GenesisError::Mismatch))));
+            }
+            let (summary, repetitive) = create_genesis(&mut (0..count).chain([7]));
+            let result = AccountTable::from_genesis(&repetitive[..], &summary);
+            assert!(
+                matches!(result, Err(LoadError::RepeatedAddress(address)) if address == make_address(7))
+            );
+        }
     }
 
     #[test]
