@@ -5,7 +5,7 @@
 //! at the start, without a pause and without a second copy of the table. Accounts that are as the
 //! genesis file has them are left out.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
@@ -31,15 +31,18 @@ const MAX_COUNTER: u64 = 1 << 63;
 /// A chunk is the version byte and then any number of these. The header comes first.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum SnapshotItem {
-    Header(Header),
+    Header(Box<Header>),
     Account(AccountRow),
     /// No account follows. Each later chunk repeats it.
     EndOfAccounts,
     RecentLock(AccountIndex, Box<SignedTransfer>),
     Deferred(Box<Record>),
+    /// For each account that the genesis lacks.
+    Address(AccountIndex, Address),
+    ArchivedSlot(AccountIndex, Box<ArchivedSlot>),
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Header {
     network_id: NetworkId,
     account_count: u32,
@@ -52,13 +55,12 @@ struct Header {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct AccountRow {
-    index: AccountIndex,
-    /// `None` for a genesis account.
-    address: Option<Address>,
+    /// The wrapping difference from the index of the chunk's previous row, or from 0.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    index_delta: u32,
     state: AccountState,
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     last_record: u64,
-    archived_slot: Option<ArchivedSlot>,
 }
 
 pub(crate) struct SnapshotScan {
@@ -67,6 +69,8 @@ pub(crate) struct SnapshotScan {
     recent_locks: Vec<RecentLock>,
     deferred: Vec<Arc<HashedRecord>>,
     chunk: Vec<u8>,
+    /// The index of the last row in `chunk`, or 0.
+    last_row_index: u32,
 }
 
 impl Ledger {
@@ -86,7 +90,8 @@ impl Ledger {
             remaining: 0..self.accounts.len(),
             recent_locks: self.locks.recent.iter().map(|(_, lock)| lock.clone()).collect(),
             deferred: self.deferred.iter_records().cloned().collect(),
-            chunk: codec::encode(&(FORMAT_VERSION, SnapshotItem::Header(header))),
+            chunk: codec::encode(&(FORMAT_VERSION, SnapshotItem::Header(header.into()))),
+            last_row_index: 0,
         });
     }
 
@@ -104,14 +109,19 @@ impl Ledger {
     fn write_account_row(&mut self, index: AccountIndex) {
         let (account, archived_slot) = (&self.accounts[index], self.get_archived_slot(index));
         let is_genesis = u64::from(index.0) < self.network.get_file().genesis.account_count;
-        let is_unused = account.next_sequence == 0 && account.get_state().credit_count == 0;
-        if let Some(scan) = &mut self.snapshot
-            && !(is_genesis && is_unused && archived_slot.is_none())
-        {
-            let address = (!is_genesis).then(|| *self.accounts.get_address(index));
-            let (state, last_record) = (account.get_state(), account.get_last_record());
-            let row = AccountRow { index, address, state, last_record, archived_slot };
+        let (state, last_record) = (account.get_state(), account.get_last_record());
+        let Some(scan) = &mut self.snapshot else { return };
+        if !is_genesis {
+            let address = *self.accounts.get_address(index);
+            codec::encode_into(&SnapshotItem::Address(index, address), &mut scan.chunk);
+        }
+        if state.next_sequence > 0 || state.credit_count > 0 {
+            let index_delta = index.0.wrapping_sub(mem::replace(&mut scan.last_row_index, index.0));
+            let row = AccountRow { index_delta, state, last_record };
             codec::encode_into(&SnapshotItem::Account(row), &mut scan.chunk);
+        }
+        if let Some(slot) = archived_slot {
+            codec::encode_into(&SnapshotItem::ArchivedSlot(index, slot.into()), &mut scan.chunk);
         }
     }
 
@@ -144,7 +154,8 @@ impl Ledger {
                 is_complete = true;
             }
         }
-        let chunk = std::mem::replace(&mut scan.chunk, vec![FORMAT_VERSION]);
+        let chunk = mem::replace(&mut scan.chunk, vec![FORMAT_VERSION]);
+        scan.last_row_index = 0;
         self.snapshot = (!is_complete).then_some(scan);
         Some(chunk)
     }
@@ -153,6 +164,7 @@ impl Ledger {
     pub fn load_snapshot_chunk(&mut self, chunk: &[u8]) -> Result<(), LoadError> {
         let mut bytes = strip_version(chunk)?;
         let (mut rows, mut locks, mut senders) = (Vec::new(), Vec::new(), Vec::new());
+        let mut row_index = 0u32;
         while !bytes.is_empty() {
             match SnapshotItem::deserialize(&mut bytes)? {
                 SnapshotItem::Header(header) => {
@@ -165,13 +177,20 @@ impl Ledger {
                     self.roster = header.roster;
                 }
                 SnapshotItem::Account(row) => {
-                    rows.push(row);
+                    row_index = row_index.wrapping_add(row.index_delta);
+                    rows.push((self.check_account(AccountIndex(row_index))?, row));
                     if rows.len() == PREFETCH_GROUP_LENGTH {
-                        self.load_account_rows(&mut rows)?;
+                        self.load_account_rows(&mut rows);
                     }
                 }
+                SnapshotItem::Address(account, address) => {
+                    self.accounts.load_address(self.check_account(account)?, address)?;
+                }
+                SnapshotItem::ArchivedSlot(account, slot) => {
+                    self.set_archived_slot(self.check_account(account)?, *slot);
+                }
                 SnapshotItem::EndOfAccounts => {
-                    self.load_account_rows(&mut rows)?;
+                    self.load_account_rows(&mut rows);
                     self.accounts.index_loaded_accounts()?;
                 }
                 SnapshotItem::RecentLock(sender, transfer) => {
@@ -181,7 +200,7 @@ impl Ledger {
                 SnapshotItem::Deferred(record) => self.restore_deferred(*record)?,
             }
         }
-        self.load_account_rows(&mut rows)?;
+        self.load_account_rows(&mut rows);
         self.restore_locks(locks, senders)
     }
 
@@ -208,25 +227,19 @@ impl Ledger {
         Err(LoadError::Inconsistent(reason))
     }
 
-    /// Empties `rows` into the table.
-    fn load_account_rows(&mut self, rows: &mut Vec<AccountRow>) -> Result<(), LoadError> {
-        if rows.iter().any(|row| row.index.0 >= self.accounts.len()) {
-            return Err(LoadError::Inconsistent("a snapshot row is beyond the account count"));
+    fn check_account(&self, account: AccountIndex) -> Result<AccountIndex, LoadError> {
+        match account.0 < self.accounts.len() {
+            true => Ok(account),
+            false => Err(LoadError::Inconsistent("a snapshot item is beyond the account count")),
         }
-        self.accounts.prefetch(rows.iter().map(|row| row.index));
-        rows.drain(..).try_for_each(|row| self.load_account_row(row))
     }
 
-    fn load_account_row(&mut self, row: AccountRow) -> Result<(), LoadError> {
-        if let Some(address) = row.address {
-            self.accounts.load_address(row.index, address)?;
+    /// Empties `rows` into the table.
+    fn load_account_rows(&mut self, rows: &mut Vec<(AccountIndex, AccountRow)>) {
+        self.accounts.prefetch(rows.iter().map(|(account, _)| *account));
+        for (account, row) in rows.drain(..) {
+            self.accounts[account].set_state(&row.state);
+            self.accounts[account].set_last_record(row.last_record);
         }
-        let account = &mut self.accounts[row.index];
-        account.set_state(&row.state);
-        account.set_last_record(row.last_record);
-        if let Some(slot) = row.archived_slot {
-            self.set_archived_slot(row.index, slot);
-        }
-        Ok(())
     }
 }

@@ -175,7 +175,7 @@ impl AccountTable {
         address: Address,
     ) -> Result<(), LoadError> {
         if account.0 < self.get_address_reader().len() {
-            return Err(LoadError::Inconsistent("a snapshot row replaces an account's address"));
+            return Err(LoadError::Inconsistent("a snapshot replaces an account's address"));
         }
         self.rows.set_address(account, address);
         Ok(())

@@ -140,9 +140,9 @@ fn snapshot_with_another_supply_is_an_error() {
     source.take_changes();
     source.start_snapshot();
     let mut chunk = source.continue_snapshot().unwrap();
-    // The balance of a new account follows its address.
+    // The balance of a new account follows its address, and the tag and index delta of its row.
     let recipient = TestNetwork::derive_address(1).0;
-    let offset = chunk.windows(32).position(|bytes| bytes == recipient).unwrap() + 32;
+    let offset = chunk.windows(32).position(|bytes| bytes == recipient).unwrap() + 34;
 
     let results = [5, 6].map(|balance| {
         chunk[offset] = balance;
@@ -151,4 +151,24 @@ fn snapshot_with_another_supply_is_an_error() {
         ledger.check_snapshot()
     });
     assert!(matches!(results, [Ok(()), Err(LoadError::Inconsistent(_))]), "{results:?}");
+}
+
+#[test]
+fn snapshot_address_for_a_genesis_or_absent_account_is_an_error() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut source = create_ledger(&network);
+    apply_batch(&network, &mut source, &[network.sign_transfer(0, 0, &[(1, 5)])]);
+    source.take_changes();
+    source.start_snapshot();
+    let mut chunk = source.continue_snapshot().unwrap();
+    // The index of a new account precedes its address.
+    let recipient = TestNetwork::derive_address(1).0;
+    let offset = chunk.windows(32).position(|bytes| bytes == recipient).unwrap() - 1;
+
+    let results = [0, 1, 2].map(|index| {
+        chunk[offset] = index;
+        create_ledger(&network).load_snapshot_chunk(&chunk)
+    });
+    use LoadError::Inconsistent;
+    assert!(matches!(results, [Err(Inconsistent(_)), Ok(()), Err(Inconsistent(_))]), "{results:?}");
 }
