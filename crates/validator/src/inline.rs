@@ -9,7 +9,10 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::StorageError;
 
-use crate::{Client, Disks, Effect, Event, OpenError, Opened, Output, Reply, Settings, Store};
+use crate::{
+    Client, Disks, Effect, Event, IncomingRequest, OpenError, Opened, Output, Reply, Settings,
+    Store,
+};
 
 /// The real validator and store without threads or sockets, for tests.
 pub struct InlineValidator(pub Opened);
@@ -29,7 +32,9 @@ impl InlineValidator {
     /// Queues a request for [`Self::run_until_idle`].
     pub fn submit_request(&mut self, now: Duration, client: Client, request: Envelope<Request>) {
         let frame_bytes = get_encoded_length(&request);
-        self.0.validator.handle_event(now, Event::Request { client, request, frame_bytes });
+        let network = self.0.validator.get_ledger().get_network();
+        let request = IncomingRequest::new(network, client, request, frame_bytes);
+        self.0.validator.handle_event(now, Event::Request(request));
     }
 
     /// Does all the work that is due at `now`, and returns the replies. More may be due at

@@ -16,8 +16,8 @@ pub use admin::{check_config, create_backup, initialize, restore_backup};
 pub use config::{Config, PublicKey, choose_worker_count};
 pub use inline::InlineValidator;
 pub use machine::{
-    Class, Client, Commit, Completion, ConnectionId, Effect, Event, Job, Output, Reply, Role,
-    Settings, Validator,
+    Class, Client, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, Output,
+    Reply, Role, Settings, Validator,
 };
 pub use maintenance::Maintenance;
 pub use server::run;

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use quorumpay_protocol::{
     codec,
     limits::TARGET_LIST_BYTES,
-    message::{Envelope, Rejection, Request},
+    message::{Rejection, Request},
     recovery::RecoveryInput,
 };
 
@@ -65,6 +65,24 @@ impl Class {
     }
 }
 
+/// What admission needs to know about a request.
+pub(super) struct Charge {
+    class: Result<Class, Rejection>,
+    cost: usize,
+    is_certificate: bool,
+}
+
+impl Charge {
+    pub fn new(role: Role, request: &Request, frame_bytes: usize) -> Self {
+        let charged_bytes = frame_bytes.saturating_sub(count_hint_bytes(request));
+        Self {
+            class: classify_request(role, request),
+            cost: REQUEST_COST + charged_bytes + estimate_reply_cost(request),
+            is_certificate: matches!(request, Request::Certify(_) | Request::Apply(_)),
+        }
+    }
+}
+
 /// An admitted request. It holds its share of the budget until it is answered.
 #[must_use]
 pub(super) struct Ticket {
@@ -90,13 +108,11 @@ impl Admission {
     pub fn admit(
         &mut self,
         now: Duration,
-        Client { connection, role }: Client,
-        request: &Envelope<Request>,
-        frame_bytes: usize,
+        connection: ConnectionId,
+        request_id: u64,
+        Charge { class, cost, is_certificate }: Charge,
     ) -> Result<Ticket, Rejection> {
-        let class = classify_request(role, &request.body)?;
-        let charged_bytes = frame_bytes.saturating_sub(count_hint_bytes(&request.body));
-        let cost = REQUEST_COST + charged_bytes + estimate_reply_cost(&request.body);
+        let class = class?;
         let (usage, budget) = (&mut self.usage[class as usize], class.get_budget());
         let own_cost = usage.by_connection.get(&connection).copied().unwrap_or(0);
         // Above half of the budget, the busy connections leave one share for a newcomer.
@@ -104,7 +120,6 @@ impl Admission {
         let is_fair = own_cost == 0 || usage.total < budget / 2 || own_cost + cost <= fair_share;
         let is_penalized = self.penalties.get(&connection).is_some_and(|end| now < *end);
         // A refused certificate puts the validator behind, so batches must not crowd those out.
-        let is_certificate = matches!(request.body, Request::Certify(_) | Request::Apply(_));
         let has_room = match class {
             Class::Gateway if is_certificate => usage.total < 2 * budget,
             _ => usage.total < budget && is_fair,
@@ -114,7 +129,7 @@ impl Admission {
         }
         usage.total += cost;
         usage.by_connection.insert(connection, own_cost + cost);
-        Ok(Ticket { connection, request_id: request.id, class, cost })
+        Ok(Ticket { connection, request_id, class, cost })
     }
 
     pub fn release(&mut self, ticket: &Ticket) {

@@ -1,10 +1,10 @@
 //! Verifies certificates and records, and hands them to the ledger.
 
-use std::vec;
+use std::{cell::OnceCell, vec};
 
 use quorumpay_ledger::{RecordSource, Resolution};
 use quorumpay_protocol::{
-    BatchCertificate, EncodedRecord, HashedRecord, Network, Record, RecordId,
+    BatchCertificate, BatchId, Committee, EncodedRecord, HashedRecord, Network, Record, RecordId,
     compact::CompactRecord,
     get_certified_indexes,
     message::{ApplyResult, Rejection, Response},
@@ -28,28 +28,56 @@ pub(super) struct ApplyTask {
     results: Vec<ApplyResult>,
 }
 
-fn verify_records(
-    records: impl IntoIterator<Item = Option<Record>>,
+/// A `Certify` request, whose votes are verified at most once, and before or after its batch is found.
+pub(super) struct PendingCertificate {
+    certificate: BatchCertificate,
+    min_leaf_count: OnceCell<Option<u16>>,
+}
+
+impl PendingCertificate {
+    pub fn new(certificate: BatchCertificate) -> Self {
+        Self { certificate, min_leaf_count: OnceCell::new() }
+    }
+
+    pub fn get_batch_id(&self) -> &BatchId {
+        &self.certificate.batch_id
+    }
+
+    /// Returns the least leaf count for which the votes are valid, if there is one.
+    pub fn verify_votes(&self, committee: &Committee) -> Option<u16> {
+        *self.min_leaf_count.get_or_init(|| {
+            let BatchCertificate { batch_id, votes } = &self.certificate;
+            let leaf_count = votes.iter().map(|vote| vote.body.refused.get_end() as u16).max()?;
+            verify_votes(committee, batch_id, leaf_count, votes).ok().map(|_| leaf_count)
+        })
+    }
+}
+
+pub(super) fn verify_records(
+    encoded: Vec<EncodedRecord>,
     network: &Network,
 ) -> Vec<Option<VerifiedRecord>> {
+    let records = encoded.into_iter().map(|record| record.decode().ok());
     let verified = Record::verify_all(records, network).into_iter();
     verified.map(|hashed| Some(VerifiedRecord { hashed: hashed?, resolution: None })).collect()
 }
 
 impl Validator {
     pub(super) fn start_records(&mut self, ticket: Ticket, encoded: Vec<EncodedRecord>) {
-        let decoded = encoded.into_iter().map(|record| record.decode().ok());
-        if ticket.class != Class::Gateway {
-            return self.start_verification(ticket, |network| verify_records(decoded, network));
-        }
-        // Votes queue behind this record, and it is too little work for two thread switches.
-        let decoded: Vec<_> = decoded.collect();
-        if let [Some(record)] = &decoded[..]
-            && self.ledger.is_far_behind(record.transfers.iter())
+        self.start_verification(ticket, |network| verify_records(encoded, network));
+    }
+
+    pub(super) fn start_verified_records(
+        &mut self,
+        ticket: Ticket,
+        records: Vec<Option<VerifiedRecord>>,
+    ) {
+        if let [Some(record)] = &records[..]
+            && self.ledger.is_far_behind(record.hashed.record.transfers.iter())
         {
             return self.respond(ticket, Response::Applied(vec![ApplyResult::Declined]));
         }
-        self.queue_records(ticket, Some(verify_records(decoded, &self.network)));
+        self.queue_records(ticket, Some(records));
     }
 
     pub(super) fn start_compact_records(
@@ -122,23 +150,23 @@ impl Validator {
         }
     }
 
-    pub(super) fn apply_kept_batch(&mut self, ticket: Ticket, certificate: &BatchCertificate) {
+    pub(super) fn apply_kept_batch(&mut self, ticket: Ticket, pending: &PendingCertificate) {
         if let Err(rejection) = self.check_writable() {
             return self.reject(ticket, rejection);
         }
-        let BatchCertificate { batch_id, votes } = certificate;
+        let BatchCertificate { batch_id, votes } = &pending.certificate;
         let pipeline = &mut self.pipelines[ticket.class as usize];
         let Some(kept) = pipeline.get_batch(batch_id) else {
             return self.reject(ticket, Rejection::UnknownBatch);
         };
         let (committee, leaf_count) = (self.network.get_committee(), kept.tree.get_leaf_count());
-        let (claimed, transfers) =
+        let (certified, transfers) =
             (get_certified_indexes(committee, leaf_count, votes), &kept.proposal.batch.transfers);
-        if self.ledger.is_far_behind(claimed.iter().map(|index| &transfers[index].transfer)) {
+        if self.ledger.is_far_behind(certified.iter().map(|index| &transfers[index].transfer)) {
             return self.respond(ticket, Response::Applied(vec![ApplyResult::Declined]));
         }
-        let result = match verify_votes(committee, batch_id, leaf_count, votes) {
-            Ok(certified) if !certified.is_empty() => {
+        let result = match pending.verify_votes(committee) {
+            Some(min_leaf_count) if min_leaf_count <= leaf_count && !certified.is_empty() => {
                 let (proposal, resolution) = (&kept.proposal, &kept.resolution);
                 let result =
                     self.ledger.apply_batch(proposal, resolution, &kept.tree, &certified, votes);

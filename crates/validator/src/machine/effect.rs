@@ -3,12 +3,12 @@
 use quorumpay_ledger::Changes;
 use quorumpay_protocol::{
     RecordId,
-    message::{Envelope, Request, Response},
+    message::{Envelope, Response},
 };
 use quorumpay_storage::Uncommitted;
 
 use super::{
-    Class, Client, ConnectionId,
+    Class, ConnectionId, IncomingRequest,
     admission::Ticket,
     applying::VerifiedRecord,
     scheduler::Task,
@@ -16,8 +16,7 @@ use super::{
 };
 
 pub enum Event {
-    /// A decoded request, and the length of its frame.
-    Request { client: Client, request: Envelope<Request>, frame_bytes: usize },
+    Request(IncomingRequest),
     /// The result of [`Job::run`].
     Completed(Completion),
     /// The last [`Commit`] is durable.

@@ -8,6 +8,7 @@ mod admission;
 mod applying;
 mod effect;
 mod history;
+mod incoming;
 mod lag;
 mod outbox;
 mod queries;
@@ -23,7 +24,7 @@ use std::{sync::Arc, time::Duration};
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
     Network, ValidatorIndex,
-    message::{Envelope, Rejection, Request, Response, Status},
+    message::{Rejection, Request, Response, Status},
     recovery::{Phase, RecoveryInput},
 };
 use quorumpay_storage::ArchiveReader;
@@ -32,6 +33,7 @@ use rand_chacha::ChaCha20Rng;
 use self::{
     admission::{Admission, Ticket},
     effect::JobResult,
+    incoming::IncomingBody,
     lag::LagDetector,
     outbox::{Outbox, draw_head_start},
     recovery::Recovery,
@@ -42,6 +44,7 @@ use self::{
 pub use self::{
     admission::{Class, Client, ConnectionId, Role},
     effect::{Commit, Completion, Effect, Event, Job, Output, Reply},
+    incoming::IncomingRequest,
     settings::Settings,
 };
 
@@ -110,9 +113,7 @@ impl Validator {
     pub fn handle_event(&mut self, now: Duration, event: Event) {
         self.now = now;
         match event {
-            Event::Request { client, request, frame_bytes } => {
-                self.admit_request(client, request, frame_bytes);
-            }
+            Event::Request(request) => self.admit_request(request),
             Event::Completed(Completion(class, result)) => match result {
                 JobResult::Votes(serial, batches) => self.finish_votes(class, serial, batches),
                 JobResult::Records(serial, records) => {
@@ -128,16 +129,29 @@ impl Validator {
         }
     }
 
-    fn admit_request(&mut self, client: Client, request: Envelope<Request>, frame_bytes: usize) {
-        match self.admission.admit(self.now, client, &request, frame_bytes) {
+    fn admit_request(&mut self, IncomingRequest { client, id, charge, body }: IncomingRequest) {
+        let ticket = match self.admission.admit(self.now, client.connection, id, charge) {
+            Ok(ticket) => ticket,
             Err(rejection) => {
-                self.outbox.push_reply(client.connection, request.id, Response::Rejected(rejection))
+                return self.outbox.push_reply(
+                    client.connection,
+                    id,
+                    Response::Rejected(rejection),
+                );
             }
-            Ok(ticket) => match request.body {
-                Request::Apply(records) => self.start_records(ticket, records),
-                Request::ApplyCompact(records) => self.start_compact_records(ticket, records),
-                body => self.scheduler.push_back(ticket.class, Task::Request(ticket, body)),
-            },
+        };
+        match body {
+            IncomingBody::Certificate(pending) => {
+                self.scheduler.push_back(ticket.class, Task::Certify(ticket, pending));
+            }
+            IncomingBody::Records(records) => self.start_verified_records(ticket, records),
+            IncomingBody::Other(Request::Apply(records)) => self.start_records(ticket, records),
+            IncomingBody::Other(Request::ApplyCompact(records)) => {
+                self.start_compact_records(ticket, records);
+            }
+            IncomingBody::Other(body) => {
+                self.scheduler.push_back(ticket.class, Task::Request(ticket, body));
+            }
         }
     }
 
@@ -157,6 +171,7 @@ impl Validator {
         let Some(task) = self.scheduler.pop_ready() else { return false };
         match task {
             Task::Request(ticket, request) => self.serve_request(ticket, request),
+            Task::Certify(ticket, pending) => self.apply_certificate(ticket, pending),
             Task::Apply(task) => self.apply_next_record(task),
             Task::FilterLocks(ticket, start, slots) => self.filter_locks(ticket, start, slots),
             Task::StoreProofs(ticket, proofs) => self.store_proofs(ticket, proofs),
@@ -172,9 +187,8 @@ impl Validator {
         match request {
             Request::Vote(batch) => self.stage_batch(ticket, batch, Vec::new()),
             Request::HintedVote(hinted) => self.stage_batch(ticket, hinted.batch, hinted.hints),
-            Request::Certify(certificate) => self.apply_certificate(ticket, certificate),
-            Request::Apply(_) | Request::ApplyCompact(_) => {
-                unreachable!("admit_request queues records as Task::Apply")
+            Request::Certify(_) | Request::Apply(_) | Request::ApplyCompact(_) => {
+                unreachable!("admit_request queues certificates and records as tasks of their own")
             }
             Request::Read(request) => self.read_accounts(ticket, &request),
             Request::QuerySlots(slots) => self.query_slots(ticket, &slots),

@@ -8,7 +8,7 @@ use quorumpay_protocol::{SignedTransfer, Slot, message::Request};
 use super::{
     Class,
     admission::Ticket,
-    applying::{ApplyTask, VerifiedRecord},
+    applying::{ApplyTask, PendingCertificate, VerifiedRecord},
     reports::VerifiedPage,
 };
 
@@ -18,6 +18,7 @@ const RECORD_STEP_COST: usize = 64 << 10;
 /// A new request, or the continuation of one after a job.
 pub(super) enum Task {
     Request(Ticket, Request),
+    Certify(Ticket, PendingCertificate),
     Apply(ApplyTask),
     /// The slots of consecutive entries of the lock archive, and the number of the first.
     FilterLocks(Ticket, u64, Vec<Slot>),
@@ -31,6 +32,7 @@ impl Task {
         match self {
             Self::Apply(ApplyTask { ticket, .. }) => ticket.cost.min(RECORD_STEP_COST),
             Self::Request(ticket, _)
+            | Self::Certify(ticket, _)
             | Self::FilterLocks(ticket, ..)
             | Self::StoreProofs(ticket, _)
             | Self::AdoptPage(ticket, _) => ticket.cost,

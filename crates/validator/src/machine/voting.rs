@@ -6,12 +6,14 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 use foldhash::HashMap;
 use quorumpay_ledger::{Proposal, Resolution, Screening};
 use quorumpay_protocol::{
-    Announcement, Ballot, Batch, BatchCertificate, BatchId, BatchTree, CoordinateHint,
-    MISSING_HINT, NetworkId,
+    Announcement, Ballot, Batch, BatchId, BatchTree, CoordinateHint, MISSING_HINT, NetworkId,
     message::{RefusalReason, Rejection, Response, VoteReply},
 };
 
-use super::{Class, Job, Validator, admission::Ticket, effect::JobResult, signer::Signer};
+use super::{
+    Class, Job, Validator, admission::Ticket, applying::PendingCertificate, effect::JobResult,
+    signer::Signer,
+};
 
 /// Beyond this many signatures, a larger job gains little per signature and adds latency.
 const TARGET_JOB_TRANSFERS: usize = 2048;
@@ -83,7 +85,7 @@ pub(super) struct VotePipeline {
     kept_cost: usize,
     /// Certificates that may have overtaken their batch, each with the serial number below which
     /// all jobs must finish before the batch is known to be absent.
-    early_certificates: Vec<(u64, Ticket, BatchCertificate)>,
+    early_certificates: Vec<(u64, Ticket, PendingCertificate)>,
 }
 
 impl VotePipeline {
@@ -239,15 +241,15 @@ impl Validator {
         }
     }
 
-    pub(super) fn apply_certificate(&mut self, ticket: Ticket, certificate: BatchCertificate) {
+    pub(super) fn apply_certificate(&mut self, ticket: Ticket, certificate: PendingCertificate) {
         let pipeline = &self.pipelines[ticket.class as usize];
         let barrier = pipeline.next_serial + u64::from(!pipeline.staged.is_empty());
         self.route_certificate(barrier, ticket, certificate);
     }
 
-    fn route_certificate(&mut self, barrier: u64, ticket: Ticket, certificate: BatchCertificate) {
+    fn route_certificate(&mut self, barrier: u64, ticket: Ticket, certificate: PendingCertificate) {
         let pipeline = &mut self.pipelines[ticket.class as usize];
-        if pipeline.get_batch(&certificate.batch_id).is_none()
+        if pipeline.get_batch(certificate.get_batch_id()).is_none()
             && pipeline.get_finished_serial() < barrier
         {
             pipeline.early_certificates.push((barrier, ticket, certificate));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use quorumpay_protocol::{
-    SigningKey, codec,
+    Network, SigningKey, codec,
     limits::MAX_FRAME_BYTES,
     message::{Envelope, Request, VALIDATOR_PROTOCOL},
 };
@@ -14,17 +14,21 @@ use quorumpay_transport::{
 use tokio::runtime::Handle;
 
 use super::{monitoring, senders::Senders, state::Input, threads::Inbox};
-use crate::{Client, Config, Event, PublicKey, Reply, Role};
+use crate::{Client, Config, Event, IncomingRequest, PublicKey, Reply, Role};
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
 const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
 
-#[derive(Default)]
 pub struct Connections {
+    network: Arc<Network>,
     senders: Senders,
 }
 
 impl Connections {
+    pub fn new(network: Arc<Network>) -> Self {
+        Self { network, senders: Senders::default() }
+    }
+
     /// Accepts connections until it is dropped. It returns only if the address cannot be bound.
     /// Those of listed gateways move to `gateway_runtime`.
     pub async fn serve(
@@ -76,7 +80,8 @@ impl Connections {
             let frame = receiver.receive().await?;
             received_bytes.increment(frame.len() as u64);
             let request: Envelope<Request> = codec::decode(&frame)?;
-            let event = Event::Request { client, request, frame_bytes: frame.len() };
+            let event =
+                Event::Request(IncomingRequest::new(&self.network, client, request, frame.len()));
             inbox.send(Input::Event(event)).await.ok().context("the validator has stopped")?;
         }
     }

@@ -32,6 +32,9 @@ use crate::{Config, Store, admin::LockedDisks};
 /// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
 /// busy, and yield it to the traffic of listed gateways.
 const BACKGROUND_NICENESS: i32 = 5;
+/// Receiving batches and verifying certificates takes about half as much CPU time as the workers use,
+/// and the workers are rarely more than half busy.
+const WORKERS_PER_GATEWAY_THREAD: usize = 4;
 
 /// Runs the validator until SIGINT or SIGTERM.
 pub fn run(config: &Config) -> Result<()> {
@@ -67,11 +70,14 @@ pub fn run(config: &Config) -> Result<()> {
     let status = opened.validator.get_status();
     tracing::info!(?status, duration = ?started_at.elapsed(), "loaded the state");
 
-    let connections = Arc::new(Connections::default());
+    let connections =
+        Arc::new(Connections::new(opened.validator.get_ledger().get_network().clone()));
     let (threads, state) = Threads::start(opened, &settings, connections.clone(), readiness)?;
     let mut own_runtimes = None;
     if settings.worker_count > 0 {
-        own_runtimes = Some([start_runtime("gateways", 1)?, start_runtime("state", 1)?]);
+        let gateway_thread_count = settings.worker_count.div_ceil(WORKERS_PER_GATEWAY_THREAD);
+        own_runtimes =
+            Some([start_runtime("gateways", gateway_thread_count)?, start_runtime("state", 1)?]);
         lower_thread_priority(BACKGROUND_NICENESS);
     }
     let [gateway_runtime, state_runtime] =

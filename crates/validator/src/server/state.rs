@@ -54,7 +54,7 @@ impl StateTask {
             let queued = std::iter::from_fn(|| self.inputs.try_recv().ok());
             for input in first.into_iter().chain(queued).take(MAX_INPUTS_PER_STEP) {
                 match input {
-                    Input::Event(Event::Request { .. }) if stop_deadline.is_some() => {}
+                    Input::Event(Event::Request(_)) if stop_deadline.is_some() => {}
                     Input::Event(event) => self.validator.handle_event(now, event),
                     Input::ContinueSnapshot => {
                         self.chunks.send(self.validator.continue_snapshot()).ok();

@@ -2,6 +2,7 @@
 
 mod admission;
 mod catch_up;
+mod certificates;
 mod counterexamples;
 mod format;
 mod proofs;

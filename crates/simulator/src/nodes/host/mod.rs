@@ -233,7 +233,9 @@ impl Host {
             process.requests.insert((client.connection, request.id), request.body.clone());
         }
         let frame_bytes = codec::get_encoded_length(&request);
-        self.deliver_event(environment, validator::Event::Request { client, request, frame_bytes })
+        let network = process.parts.validator.get_ledger().get_network();
+        let request = validator::IncomingRequest::new(network, client, request, frame_bytes);
+        self.deliver_event(environment, validator::Event::Request(request))
     }
 
     pub fn handle_event(

@@ -1,0 +1,58 @@
+//! A request on its way to the state machine.
+//!
+//! A listed gateway's certificates are verified here, by the thread that received them. They must
+//! apply before that gateway's next batch, so a job would put two thread switches ahead of its votes,
+//! and on the state machine's thread they would be a fifth of the work. Those of other clients are
+//! verified after their admission.
+
+use quorumpay_protocol::{
+    Network,
+    message::{Envelope, Request},
+};
+
+use super::{
+    Client, Role,
+    admission::Charge,
+    applying::{PendingCertificate, VerifiedRecord, verify_records},
+};
+
+pub struct IncomingRequest {
+    pub(super) client: Client,
+    pub(super) id: u64,
+    pub(super) charge: Charge,
+    pub(super) body: IncomingBody,
+}
+
+pub(super) enum IncomingBody {
+    Certificate(PendingCertificate),
+    /// An invalid record is `None`.
+    Records(Vec<Option<VerifiedRecord>>),
+    Other(Request),
+}
+
+impl IncomingRequest {
+    /// Does the work that needs no state. `frame_bytes` is the length of the request's encoding.
+    pub fn new(
+        network: &Network,
+        client: Client,
+        Envelope { id, body }: Envelope<Request>,
+        frame_bytes: usize,
+    ) -> Self {
+        let charge = Charge::new(client.role, &body, frame_bytes);
+        let is_listed = client.role == Role::Gateway;
+        let body = match body {
+            Request::Certify(certificate) => {
+                let pending = PendingCertificate::new(certificate);
+                if is_listed {
+                    pending.verify_votes(network.get_committee());
+                }
+                IncomingBody::Certificate(pending)
+            }
+            Request::Apply(records) if is_listed => {
+                IncomingBody::Records(verify_records(records, network))
+            }
+            body => IncomingBody::Other(body),
+        };
+        Self { client, id, charge, body }
+    }
+}
