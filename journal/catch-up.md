@@ -87,8 +87,8 @@ The time includes the relay's start and the first grace period.
 
 ```sh
 cargo build --release -p quorumpay -p quorumpay-harness --bins --example catch_up
-target/release/examples/catch_up target/release/quorumpay 4 1 10000000 500
-target/release/examples/catch_up target/release/quorumpay 40 1 2000000 125
+target/release/examples/catch_up target/release/quorumpay 4 1 10000000 500 2000000 2000000
+target/release/examples/catch_up target/release/quorumpay 40 1 2000000 125 2000000 2000000
 ```
 
 | validators, transfers per record | transfers/s | µs per transfer: validator | relay | all peers |
@@ -175,6 +175,75 @@ throughout a catch-up with live traffic; that was not measured alone.
 
 A limit on the catch-up rate would protect live p99 on one machine. It was rejected: ten minutes in 120 s needs 6.6 times the live
 rate, which is half of what `outage-short` reaches, and a limit by the live rate would slow a replacement on a quiet network.
+
+## Third round: genesis indexes on the wire
+
+On separate 4-core machines, catch-up ran at 1.1 million transfers/s, and live p99 rose 2.4 times. There a megabyte costs 5 to 10 ms
+of CPU at each end, the returning validator's state thread was 78% busy, mostly with address lookups, and each peer expanded its
+records on the thread that also votes.
+
+Genesis accounts have the same index at every validator. So a relay now fetches records with those indexes, and with addresses only for
+other accounts. A worker of the receiver restores the addresses, hashes and verifies as before, and passes the indexes on.
+
+| option | verdict |
+| --- | --- |
+| Store that form in the archive, and serve it unchanged | Rejected on paper: a network with a small genesis would store 70 bytes per transfer instead of 15. |
+| Use the state thread for accounts outside the genesis only | Rejected on paper: with 10,000 sign-ups a second, nearly every record has one. |
+| A second array of addresses for the workers | Rejected on paper: 32 more bytes per account, or one more miss in each live lookup. |
+| **Workers read the address half of each row** | Chosen. It needs `unsafe` in `table/rows.rs`, and takes all archive reads off the state thread, the indexer's too. |
+
+The relay used to hash a declined record to tell a wrong record from a wrong order. It has no addresses for that now, so it states the
+id of each record, and the validator answers `Invalid` for another one.
+
+### Figures
+
+A shared 32-core AMD EPYC with AVX-512 IFMA, no live traffic, 170 transfers per record, and the lagging validator and its relay on 4
+cores. Old and new alternate, three runs each. The time includes the relay's start. CPU is in µs per transfer, and bytes are those
+that all peers send and receive, with the lists of ids.
+
+```sh
+target/release/examples/catch_up target/release/quorumpay 40 1 12000000 170 4100000 4000000
+target/release/examples/catch_up target/release/quorumpay 4 1 20000000 170 40400000 40000000
+target/release/examples/catch_up target/release/quorumpay 4 1 12000000 170 8000000 400000
+```
+
+| validators, accounts, in genesis | build | million transfers/s | validator | relay | all peers | bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40, 4.1 million, 98% | old | 1.98, 1.77, 1.73 | 1.25 to 1.35 | 0.34 to 0.39 | 0.63 to 0.76 | 89 |
+| | new | 2.34, 2.59, 2.42 | 1.00 to 1.08 | 0.24 to 0.26 | 0.44 to 0.53 | 32 |
+| 4, 40.4 million, 99% | old | 2.21, 2.02, 1.99 | 0.97 to 1.08 | 0.18 to 0.21 | 0.34 to 0.40 | 72 |
+| | new | 3.94, 3.52, 3.57 | 0.81 to 0.89 | 0.07 to 0.08 | 0.16 | 16 |
+| 4, 8 million, 5% | old | 2.55, 2.38, 2.22 | 0.91 to 1.02 | 0.20 to 0.21 | 0.35 to 0.47 | 72 |
+| | new | 2.27, 2.29, 2.41 | 0.97 to 0.98 | 0.20 | 0.41 to 0.48 | 70 |
+
+Forty validators with 40 million accounts do not fit in this machine's memory. With 40 million accounts, `state_thread` takes 172, 242 and
+174 ns per transfer of catch-up, against 435, 356 and 464 before. Two of the four TLB misses have moved to the workers, and none has gone.
+One run of 60 million transfers kept 3.62 million/s through a snapshot, whose rows took about a tenth of the state thread.
+
+### Smaller changes
+
+None of these is measured alone.
+
+| change | reason |
+| --- | --- |
+| Requests to the own validator hold 256 KiB instead of 1 MiB, and 32 are in flight | A job keeps its size in transfers. |
+| The free burst of duplicates is 1 MiB instead of 2 | The same bytes hold more records. A test found 6,417 duplicates before the history search began, against a limit of 4,000. |
+| A truncated chunk grows back by 1/256 instead of 1/64 | Each truncation makes the relay scan every peer's queue again. |
+| A validator that is far behind stops its sample of a live record at the ninth blocked transfer | It looked up every address of a record that it then declined. |
+| A relay accepts 128 KiB less in a peer's frame | Found by reading: with the ids added, a liar's largest response would have closed the relay's own link. |
+
+The test of an even load now has 1,000 outputs per record instead of 400, with the same limits. Its backlog had shrunk to about seven chunks
+for six peers.
+
+### Not kept
+
+One run each, with 4 validators and 8.2 million accounts.
+
+- **Jobs of 64 KiB**, so that expanded records stay in the cache: 0.84 µs per transfer against 0.72.
+- **Writing the transfers' memory before decoding.** Decoding stalls on store forwarding behind a cache miss, and fell from 8.7 to 4.4% of
+  the samples. The total did not fall (0.75 µs against 0.72).
+- **Applying the compact bytes directly, without keeping expanded records,** was not built. It would be a second apply path, for an estimated
+  10 to 20% of the CPU time.
 
 ## Open
 

@@ -30,3 +30,36 @@ The changes were not measured one by one.
 The second row shows only that the load decided: the threads had no idle cores, and the CPU time did not fall
 (10.3 to 12.5 s before, 11.6 to 17.5 s after). That profile led to the inline hash. Neither row includes a snapshot.
 Four validators that start at once on fresh memory take 9.6 to 10.0 s on the quiet machine.
+
+## Second round: the faults were not parallel
+
+After a power loss at the peak, separate 4-core machines restarted in 6.3 to 21.5 s. The 32-core machine shows the same once it has
+returned its free memory to its host, which takes a few seconds: the genesis then loads in 8.5 to 11.8 s instead of 2.6.
+
+In a small C program, one thread faulted in 3 GB of huge pages in 8.5 s, and so did 4 and 16 threads. The guess was a lock in the host.
+But the system time equaled the elapsed time, so the other threads were asleep. Each thread mapped a block between its faults, and the
+kernel merges adjacent mappings, which waits for the faults in them. With all blocks mapped first, 4 threads took 2.7 and 3.5 s.
+
+| change | gain |
+| --- | --- |
+| Map every block before the first fault | 5 to 6 s on fresh memory in the C program. |
+| Build the index while the genesis is read, from hashes that the reading thread hands over | Not measured alone. Before, each of 4 threads scanned the whole table afterward, for 1.1 s in all. Together with the first, the genesis loaded in 4.6 to 4.8 s. |
+| Snapshot rows hold an index delta and no optional field | A snapshot of `large-state` fell from 230 to 248 MB to 165 to 184 MB. They come from separate runs. |
+
+Old and new alternate on 4 cores, with 40 million accounts, the data directory evicted from the page cache, and the genesis in it. Each
+build restarts from its own run of `large-state`: a snapshot of 248 or 184 MB, and 741 or 746 MB of log. The times are in seconds.
+
+| memory | build | until it listens | genesis | snapshot | log |
+| --- | --- | --- | --- | --- | --- |
+| returned to the host | old | 15.2, 13.6, 12.6 | 8.5 to 11.6 | 1.7 to 2.2 | 1.8 to 2.5 |
+| | new | 7.0, 6.3, 7.3 | 3.8 to 4.2 | 0.9 to 1.1 | 1.7 to 2.0 |
+| just used | old | 8.2, 8.7, 8.9 | 3.9 to 4.4 | 2.2 to 2.3 | 1.9 to 2.5 |
+| | new | 5.9, 6.5, 5.5 | 2.6 to 3.0 | 1.1 to 1.2 | 1.8 to 2.4 |
+
+The worst run of the new build, outside this series and on a loaded machine, took 9.2 s.
+
+## Open
+
+- The snapshot and the log load on one thread, while three cores idle.
+- This machine's disk is fast. At 200 MB/s, reading those 930 MB takes 4.7 s beside the genesis. Once every account is used, a snapshot
+  of 520 MB and up to 1 GB of log would take 7.6 s. A shorter snapshot interval would write the snapshot almost continuously.

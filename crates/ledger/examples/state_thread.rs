@@ -73,7 +73,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     });
 
     let [mut screen, mut lock, mut apply, mut catch_up] = [Duration::ZERO; 4];
-    for first in (batch_length..2 * TRANSFERS_PER_PATH).step_by(2 * batch_length) {
+    let mut firsts = (batch_length..).step_by(batch_length);
+    for first in firsts.by_ref().take(TRANSFERS_PER_PATH / batch_length) {
         let proposal =
             Proposal::new(Arc::new(Batch { transfers: draw_batch(first) }), network.get_id());
         let tree = BatchTree::build(&proposal.ids);
@@ -83,8 +84,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let live = measure(&mut apply, || {
             ledger.apply_batch(&proposal, resolution, &tree, indexes, votes)
         });
-
-        let batch = draw_batch(first + batch_length);
+        assert!(matches!(live, ApplyResult::Applied(_)));
+        ledger.take_changes();
+    }
+    for first in firsts.take(TRANSFERS_PER_PATH / batch_length) {
+        let batch = draw_batch(first);
         record.transfers = batch.into_iter().map(|signed| signed.transfer).collect();
         let addresses = record.transfers.iter().flat_map(Transfer::iter_addresses);
         let compact = record.encode_compact(&addresses.map(parse_address).collect::<Vec<_>>());
@@ -92,7 +96,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let (imported, resolution) = imports.recv()??;
         let hashed = imported.compute_hashes(network.get_id())?;
         let late = measure(&mut catch_up, || ledger.apply_imported_record(&hashed, resolution));
-        assert!(matches!((live, late), (ApplyResult::Applied(_), ApplyResult::Applied(_))));
+        assert!(matches!(late, ApplyResult::Applied(_)));
         ledger.take_changes();
     }
     for (name, total) in
