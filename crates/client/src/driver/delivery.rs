@@ -1,7 +1,8 @@
 //! Delivers certificates to every validator, and counts their acknowledgments.
 //!
 //! A validator that holds the batch gets only the votes. The others get the record, which needs no
-//! sender signatures. Resending is bounded in time and memory; relays deliver whatever remains.
+//! sender signatures. Resending is bounded in time and memory; relays deliver whatever remains. A validator
+//! that keeps declining is catching up, and gets only an occasional record until it accepts one.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -25,6 +26,11 @@ const MAX_RESEND_DELAY: Duration = Duration::from_millis(500);
 const ACKNOWLEDGED_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a record without a quorum of acknowledgments is offered: longer than a restart.
 const MAX_LIFETIME: Duration = Duration::from_secs(15);
+/// A validator that has declined this many records in a row gets one in each probe interval.
+const MAX_DECLINES: u8 = 8;
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a delivery relies on outstanding acknowledgments before it asks those that declined.
+const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Retained outputs: over two seconds at 200,000 transfers/s, and about 150 MB.
 const MAX_RETAINED_WEIGHT: usize = 1 << 19;
 /// A client's certificate costs each validator q signature checks: at this rate, 10% of a core.
@@ -89,15 +95,18 @@ impl<T> Delivery<T> {
         &mut self,
         now: Duration,
         connected: ValidatorSet,
-        is_acknowledged: bool,
+        max_faulty: usize,
         outbox: &mut Outbox<T>,
     ) {
-        // A validator that declines is far behind. It is asked again only while a quorum needs it.
-        let validators = match (self.watchers.spendable.is_empty(), is_acknowledged) {
-            (false, _) => self.remaining | self.deferred,
-            (true, false) => self.remaining,
-            (true, true) => self.remaining - self.declined,
+        let missing = match self.watchers.spendable.is_empty() {
+            true => self.remaining,
+            false => self.remaining | self.deferred,
         };
+        // A validator that declines is far behind. It is asked again only while a quorum needs it.
+        let is_recent = now < self.start_time + ACKNOWLEDGMENT_TIMEOUT;
+        let unexpected = if is_recent { missing - self.outstanding } else { missing };
+        let validators =
+            if unexpected.len() > max_faulty { missing } else { missing - self.declined };
         let validators = (validators & connected) - self.outstanding;
         if now >= self.resend_time && !validators.is_empty() {
             self.resend_delay = MAX_RESEND_DELAY.min(2 * self.resend_delay);
@@ -112,6 +121,9 @@ pub struct Deliveries<T> {
     /// How long watchers wait.
     timeout: Duration,
     connected: ValidatorSet,
+    /// For each validator, the records that it has declined since it last accepted one.
+    decline_counts: Vec<u8>,
+    probe_time: Duration,
     deliveries: BTreeMap<u64, Delivery<T>>,
     retained_weight: usize,
     sweep_time: Duration,
@@ -121,6 +133,8 @@ pub struct Deliveries<T> {
 impl<T> Deliveries<T> {
     pub fn new(network: Arc<Network>, timeout: Duration) -> Self {
         Self {
+            decline_counts: vec![0; network.get_committee().get_size()],
+            probe_time: Duration::ZERO,
             network,
             timeout,
             connected: ValidatorSet::default(),
@@ -185,6 +199,10 @@ impl<T> Deliveries<T> {
         response: Response,
         outbox: &mut Outbox<T>,
     ) {
+        if let Response::Applied(results) = &response {
+            let count = &mut self.decline_counts[usize::from(validator)];
+            *count = if *results == [ApplyResult::Declined] { count.saturating_add(1) } else { 0 };
+        }
         let Some(delivery) = self.deliveries.get_mut(&request_id) else { return };
         if !delivery.outstanding.remove(validator) {
             return;
@@ -255,13 +273,23 @@ impl<T> Deliveries<T> {
                 self.retained_weight -= delivery.weight;
                 return false;
             }
-            delivery.resend_record(now, self.connected, is_acknowledged, outbox);
+            delivery.resend_record(now, self.connected, max_faulty, outbox);
             true
         });
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         (!self.deliveries.is_empty()).then_some(self.sweep_time)
+    }
+
+    /// Returns the validators that would decline a new record, or none if a probe is due.
+    fn select_skipped(&mut self, now: Duration) -> ValidatorSet {
+        if now >= self.probe_time {
+            self.probe_time = now + PROBE_INTERVAL;
+            return ValidatorSet::default();
+        }
+        let counts = &self.decline_counts;
+        self.connected.iter().filter(|index| counts[usize::from(*index)] >= MAX_DECLINES).collect()
     }
 
     fn start_delivery(
@@ -288,11 +316,11 @@ impl<T> Deliveries<T> {
             outstanding: holders,
             holders,
             deferred: ValidatorSet::default(),
-            declined: ValidatorSet::default(),
+            declined: self.select_skipped(now) - holders,
             resend_time: now,
             resend_delay: SWEEP_INTERVAL,
         };
-        delivery.send_record((recipients & self.connected) - holders, outbox);
+        delivery.send_record((recipients & self.connected) - holders - delivery.declined, outbox);
         self.retained_weight += delivery.weight;
         self.deliveries.insert(id, delivery);
         while self.retained_weight > MAX_RETAINED_WEIGHT

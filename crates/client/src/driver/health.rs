@@ -31,6 +31,8 @@ const REQUEST_EXPIRY: Duration = Duration::from_secs(2);
 const MAX_TRACKED_REQUESTS: usize = 256;
 /// More than the probe interval, so that the penalty grows while the rejections last.
 pub const REJECTION_PENALTY: Duration = Duration::from_millis(300);
+/// That of a few refusals. Such a validator completes a selection that would otherwise be everyone.
+const MINOR_PENALTY: Duration = Duration::from_millis(100);
 /// Penalties add up to this, which is also how soon a repaired validator is selected again.
 pub const MAX_PENALTY: Duration = Duration::from_secs(5);
 
@@ -62,8 +64,11 @@ impl ValidatorHealth {
     }
 
     fn is_healthy(&self, now: Duration) -> bool {
-        now >= self.suspect_until
-            && self.get_waiting_time(now) < 4 * self.get_average_latency() + SILENCE_MARGIN
+        now >= self.suspect_until && !self.is_silent(now)
+    }
+
+    fn is_silent(&self, now: Duration) -> bool {
+        self.get_waiting_time(now) >= 4 * self.get_average_latency() + SILENCE_MARGIN
     }
 
     fn is_probe_due(&self, now: Duration) -> bool {
@@ -158,10 +163,23 @@ impl Health {
         delays
     }
 
+    fn get_candidates(&self, now: Duration) -> ValidatorSet {
+        let is_candidate = |index: &ValidatorIndex| {
+            let entry = self.get_entry(*index);
+            entry.suspect_until <= now + MINOR_PENALTY && !entry.is_silent(now)
+        };
+        match self.get_healthy(now) {
+            healthy if healthy.len() >= self.quorum => healthy,
+            _ => self.connected.iter().filter(is_candidate).collect(),
+        }
+    }
+
     pub fn select_validators(&mut self, now: Duration) -> Selection {
-        let healthy = self.get_healthy(now).iter();
-        let mut ranked: Vec<_> =
-            healthy.map(|index| (self.estimate_latency(now, index), index)).collect();
+        let mut ranked: Vec<_> = self
+            .get_candidates(now)
+            .iter()
+            .map(|index| (self.estimate_latency(now, index), index))
+            .collect();
         ranked.sort_unstable();
         let quorum_latency =
             ranked.get(self.quorum - 1).or(ranked.last()).map_or(INITIAL_LATENCY, |entry| entry.0);
@@ -272,6 +290,20 @@ mod tests {
     use quorumpay_protocol::testing::TestNetwork;
 
     use super::*;
+
+    #[test]
+    fn minor_penalty_does_not_send_a_request_to_f_faulty_validators() {
+        let network = TestNetwork::new(40, &[1]).network;
+        let (committee, now) = (network.get_committee(), Duration::ZERO);
+        let mut health = Health::new(committee, SpareVotes::default(), 0);
+        committee.iter_indexes().for_each(|validator| health.handle_connected(validator));
+        (0..13).for_each(|index| health.add_penalty(now, ValidatorIndex(index), MAX_PENALTY));
+        let others: ValidatorSet = (13..40).map(ValidatorIndex).collect();
+        health.add_penalty(now, ValidatorIndex(13), MINOR_PENALTY);
+        assert_eq!(health.select_validators(now).selected, others);
+        health.add_penalty(now, ValidatorIndex(13), REJECTION_PENALTY);
+        assert_eq!(health.select_validators(now).selected.len(), 26);
+    }
 
     #[test]
     fn overloaded_validators_are_asked_for_one_spare_vote() {

@@ -169,8 +169,13 @@ impl Round {
             self.wait_end = Some(now + self.wait_duration);
         }
         if self.resend_time.take_if(|time| *time <= now).is_some() {
-            self.rejected = ValidatorSet::default();
             self.resend_delay = MAX_RESEND_DELAY.min(2 * self.resend_delay);
+            if is_endangered || self.is_overdue() {
+                self.rejected = ValidatorSet::default();
+            } else {
+                // The expected replies suffice, and a validator that is catching up rejects again.
+                self.resend_time = Some(now + self.resend_delay);
+            }
         }
         if self.is_widened {
             let validators = health.get_connected() - self.get_recipients() - self.rejected;

@@ -1,7 +1,10 @@
 //! Certificates on their way to the validators.
 
 use quorumpay_client::{Failure, Operation, Outcome, Reply};
-use quorumpay_protocol::message::{Rejection, Request};
+use quorumpay_protocol::{
+    ValidatorIndex,
+    message::{Rejection, Request},
+};
 
 use crate::{scripted::Behavior, simulation::Simulation};
 
@@ -30,6 +33,46 @@ fn certificate_is_resent_after_a_short_outage_but_not_after_a_long_one() {
         assert_eq!(simulation.validators[1].certificates.len(), expected_count);
         assert!(simulation.count_requests(|request| matches!(request, Request::Apply(_))) < 8);
     }
+}
+
+#[test]
+fn validators_that_are_catching_up_get_only_probes_until_they_accept_a_record() {
+    let mut simulation = Simulation::new(40);
+    simulation.set_behavior(0..13, Behavior::CatchUp);
+    // The acknowledgments of the others take longer than the first resend delay.
+    simulation.set_round_trip(13..40, 50);
+    let run_second = |simulation: &mut Simulation| {
+        let start = simulation.requests.len();
+        for _ in 0..100 {
+            simulation.submit_payment();
+            simulation.run_for(10);
+        }
+        let requests = simulation.requests[start..].iter();
+        requests.filter(|(validators, _)| validators.contains(ValidatorIndex(0))).count()
+    };
+    run_second(&mut simulation);
+    let request_count = run_second(&mut simulation);
+    assert!((10..=20).contains(&request_count), "{request_count} requests for 100 batches");
+
+    simulation.set_behavior(0..13, Behavior::Honest);
+    run_second(&mut simulation);
+    let applied_count = simulation.validators[0].certificates.len();
+    run_second(&mut simulation);
+    assert_eq!(simulation.validators[0].certificates.len(), applied_count + 100);
+}
+
+#[test]
+fn record_is_resent_to_a_validator_that_declined_it_if_a_quorum_needs_that() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_behavior(0..1, Behavior::Silent);
+    simulation.set_behavior(1..2, Behavior::CatchUp);
+    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    let certificate = Box::new(simulation.test.certify_transfer(&transfer));
+    let tag = simulation.submit_operation(Operation::SubmitCertificate(certificate));
+    simulation.run_for(10);
+    simulation.set_behavior(1..2, Behavior::Honest);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_reply(tag), Reply::Acknowledged);
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub enum Behavior {
     Honest,
     Silent,
     Reject(Rejection),
+    /// Declines records and rejects everything else.
+    CatchUp,
     AcceptEverything,
     RefuseEverything(RefusalReason),
     /// Refuses a pseudorandom half of each batch.
@@ -76,6 +78,10 @@ impl ScriptedValidator {
         Some(match (self.behavior, request) {
             (Behavior::Silent, _) => return None,
             (Behavior::Reject(rejection), _) => Response::Rejected(rejection),
+            (Behavior::CatchUp, Request::Apply(_)) => {
+                Response::Applied(vec![ApplyResult::Declined])
+            }
+            (Behavior::CatchUp, _) => Response::Rejected(Rejection::Overloaded),
             (_, Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. })) => {
                 Response::Vote(self.vote_on_batch(test, batch))
             }
