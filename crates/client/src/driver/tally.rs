@@ -88,6 +88,18 @@ impl Tally {
         self.entries.iter().map(|entry| &entry.vote)
     }
 
+    /// Returns whether the batch has a certificate, and a second from the `counted` votes would still
+    /// leave out a certifiable transfer.
+    pub fn would_split_again(&self, committee: &Committee, counted: ValidatorSet) -> bool {
+        self.open_indexes.len() < self.leaf_count && {
+            let vote_count = self.iter_entries(counted).count();
+            let undecided =
+                vote_count.saturating_sub(committee.get_max_faulty())..committee.get_quorum();
+            let acceptances = self.count_acceptances(counted);
+            self.open_indexes.iter().any(|index| undecided.contains(&acceptances[*index]))
+        }
+    }
+
     /// Returns the indexes that the `counted` votes newly certify, with a minimal set of verified
     /// votes for them, ascending by signer.
     pub fn certify_transfers(

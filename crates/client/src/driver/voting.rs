@@ -43,8 +43,8 @@ struct OpenBatch {
     round: Round,
     tally: Tally,
     progress: Progress,
-    /// Whether the votes changed since `progress` was measured.
-    is_changed: bool,
+    /// Whether the next poll evaluates the votes.
+    needs_tally: bool,
     batch: Arc<Batch>,
     ids: Vec<TransferId>,
     coordinate_hints: Vec<CoordinateHint>,
@@ -134,7 +134,7 @@ impl Voting {
             round: Round::start(now, request, scope, deadline, &mut self.health, outbox),
             tally: Tally::new(tree.get_batch_id(), ids.len()),
             progress: Progress::default(),
-            is_changed: false,
+            needs_tally: false,
             start_time: now,
             batch,
             ids,
@@ -189,7 +189,7 @@ impl Voting {
                 batch.round.advance(now, batch.progress.usable_count, &mut self.health, outbox);
                 if batch.round.is_widened() != was_widened {
                     // The votes of probed validators count from now on.
-                    batch.is_changed = true;
+                    batch.needs_tally = true;
                     continue;
                 }
             }
@@ -219,7 +219,7 @@ impl Voting {
             && self.announcements.adopt_view(self.network.get_committee(), &reply)
         {
             batch.tally.add_vote(reply);
-            batch.is_changed = true;
+            batch.needs_tally = true;
         } else {
             self.health.record_forgery(now, validator);
         }
@@ -233,7 +233,7 @@ impl Voting {
         decisions: &mut Vec<Decision>,
     ) {
         let batch = &mut self.batches[position];
-        if !std::mem::take(&mut batch.is_changed) {
+        if !std::mem::take(&mut batch.needs_tally) {
             return;
         }
         batch.tally.retain_votes(|vote| {
@@ -247,8 +247,16 @@ impl Voting {
             false
         });
         let (committee, counted) = (self.network.get_committee(), batch.round.get_counted());
-        let certified = batch.tally.certify_transfers(now, committee, counted, &mut self.health);
-        if let Some((indexes, votes)) = certified {
+        // Each certificate costs every validator and client a verification, and each liar could cause
+        // one. A timer may end the wait for the selected voters, so every poll looks again.
+        batch.needs_tally = !batch.round.has_waited(now)
+            && !batch.round.is_expired(now)
+            && batch.round.get_expected_count() > 0
+            && batch.tally.would_split_again(committee, counted);
+        if !batch.needs_tally
+            && let Some((indexes, votes)) =
+                batch.tally.certify_transfers(now, committee, counted, &mut self.health)
+        {
             let record = Arc::new(batch.build_record(indexes, votes));
             decisions.push(Decision::Certified(record, batch.round.get_recipients()));
         }

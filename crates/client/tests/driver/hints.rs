@@ -63,6 +63,18 @@ fn liars_that_refuse_few_transfers_of_a_batch_only_delay_them() {
 }
 
 #[test]
+fn liars_that_refuse_at_random_split_a_batch_only_once() {
+    let mut simulation = Simulation::new(40);
+    simulation.set_behavior(0..13, Behavior::RefuseRandomly);
+    simulation.set_round_trip(13..14, 12);
+    let tags = Vec::from_iter((0..100).map(|_| simulation.submit_payment()));
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_final_latencies(tags[0]..tags[99] + 1).len(), 100);
+    let requests = simulation.requests.iter();
+    assert_eq!(requests.filter(|(_, request)| matches!(request, Request::Certify(_))).count(), 2);
+}
+
+#[test]
 fn replays_of_one_batch_ask_one_validator_and_their_excess_is_shed_at_once() {
     let mut simulation = Simulation::new(4);
     let transfers = (0..1100).map(|sender| simulation.test.sign_transfer(sender, 0, &[(1, 1)]));
