@@ -17,8 +17,11 @@ const SLOW_MARGIN: Duration = Duration::from_millis(2);
 const DIVERSION_STEP: u8 = 32;
 const RETURN_STEP: u8 = 4;
 
+/// Part of an address. Each gateway looks at a byte of its own: if all diverted the same accounts,
+/// those would meet at the one with the lowest share.
+pub type DiversionKey = [u8; 16];
 /// The key of an operation that is never diverted.
-pub const PROBE_KEY: u8 = u8::MAX;
+pub const PROBE_KEY: DiversionKey = [u8::MAX; _];
 
 #[derive(Clone, Default)]
 struct Estimate {
@@ -26,7 +29,7 @@ struct Estimate {
     sample_count: u32,
     /// A moving average over about a second, and the time of its last update.
     latency: Option<(Duration, Duration)>,
-    /// Operations with a lower key prefer another gateway.
+    /// Operations with a lower key byte prefer another gateway.
     diverted_share: u8,
 }
 
@@ -63,9 +66,9 @@ impl Balancer {
         }
     }
 
-    /// Returns whether an operation with `key`, a byte of its address, should avoid `gateway`.
-    pub fn is_diverted(&self, gateway: usize, key: u8) -> bool {
-        key < self.estimates[gateway].diverted_share
+    /// Returns whether an operation with `key` should avoid `gateway`.
+    pub fn is_diverted(&self, gateway: usize, key: &DiversionKey) -> bool {
+        key[gateway % key.len()] < self.estimates[gateway].diverted_share
     }
 
     fn update_shares(&mut self, now: Duration) {
@@ -101,7 +104,7 @@ mod tests {
             }
         }
         std::array::from_fn(|index| {
-            (0..=255).filter(|key| balancer.is_diverted(index, *key)).count()
+            (0..=255).filter(|key| balancer.is_diverted(index, &[*key; _])).count()
         })
     }
 
@@ -110,7 +113,7 @@ mod tests {
         let balancer = &mut Balancer::new(4);
         assert_eq!(run_interval(balancer, 0..5, [30, 34, 28, 33].map(Some)), [0; 4]);
         assert_eq!(run_interval(balancer, 5..8, [30, 60, 28, 33].map(Some)), [0, 255, 0, 0]);
-        assert!(!balancer.is_diverted(1, PROBE_KEY));
+        assert!(!balancer.is_diverted(1, &PROBE_KEY));
         assert_eq!(run_interval(balancer, 8..28, [30, 30, 28, 33].map(Some)), [0; 4]);
     }
 

@@ -5,7 +5,7 @@ use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer};
 
-use super::balancer::Balancer;
+use super::balancer::{Balancer, DiversionKey};
 use crate::{
     ClientConfig, Operation,
     stream::{CLIENT_OPTIONS, FrameBuilder},
@@ -33,14 +33,14 @@ pub struct GatewayOrder {
     /// gateway would move to one other.
     rotation: u16,
     /// Selects the gateways that the [`Balancer`] diverts the operation from.
-    key: u8,
+    key: DiversionKey,
     /// The position of the next gateway to try.
     position: u16,
 }
 
 impl GatewayOrder {
     /// `first` and `rotation` are reduced modulo the gateway count when they are used.
-    pub fn new(first: u16, rotation: u16, key: u8) -> Self {
+    pub fn new(first: u16, rotation: u16, key: DiversionKey) -> Self {
         Self { first, rotation, key, position: 0 }
     }
 
@@ -124,7 +124,7 @@ impl GatewaySet {
         let candidates = order.iter_gateways(self.gateways.len());
         let available = candidates.filter(|(_, index)| self.gateways[*index].is_available());
         let (position, index) = available.min_by_key(|(_, index)| {
-            (self.gateways[*index].get_rank(now), self.balancer.is_diverted(*index, order.key))
+            (self.gateways[*index].get_rank(now), self.balancer.is_diverted(*index, &order.key))
         })?;
         order.position = position as u16 + 1;
         self.open_link(index);
@@ -243,10 +243,10 @@ mod tests {
     fn order_visits_each_gateway_once_and_rotations_share_the_second_position() {
         let list_indexes = |rotation| {
             Vec::from_iter(
-                GatewayOrder::new(6, rotation, 0).iter_gateways(4).map(|(_, index)| index),
+                GatewayOrder::new(6, rotation, [0; _]).iter_gateways(4).map(|(_, index)| index),
             )
         };
         assert_eq!([0, 1, 2].map(list_indexes), [[2, 0, 1, 3], [2, 1, 3, 0], [2, 3, 0, 1]]);
-        assert_eq!(Vec::from_iter(GatewayOrder::new(6, 5, 0).iter_gateways(1)), [(0, 0)]);
+        assert_eq!(Vec::from_iter(GatewayOrder::new(6, 5, [0; _]).iter_gateways(1)), [(0, 0)]);
     }
 }

@@ -306,7 +306,7 @@ impl GatewayBackend {
         GatewayOrder::new(
             self.gateways.get_home().map_or(first, |home| home as u16),
             if is_light { self.rotation } else { rotation },
-            address[4],
+            address.as_chunks().0[1],
         )
     }
 }
