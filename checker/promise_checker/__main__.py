@@ -24,7 +24,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the keys")
     parser.add_argument("--duration", type=int, default=30, help="the minimum seconds of faults")
     # The search for compatible quorums is exponential in the size of the committee.
-    parser.add_argument("--validators", type=int, default=4, choices=range(4, 11))
+    parser.add_argument("--validators", type=int, default=4, choices=range(4, 14))
     arguments = parser.parse_args()
     if arguments.duration not in DURATIONS_S:
         limits = f"{DURATIONS_S[0]} to {DURATIONS_S[-1]}"

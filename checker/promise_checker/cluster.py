@@ -36,12 +36,18 @@ async def wait_until(condition: Callable[[], Awaitable[object]]) -> bool:
     return True
 
 
-def is_port_free(port: int) -> bool:
-    with socket.socket() as probe:
+def reserve_port(port: int) -> bool:
+    """Returns whether `port` is free, and then keeps other runs from it until this one exits.
+
+    A port is unbound before its process starts and during faults, so binding it is not enough.
+    """
+    with socket.socket() as probe, socket.socket(socket.AF_UNIX) as reservation:
         try:
+            reservation.bind(f"\0quorumpay-checker-{port}")
             probe.bind(("127.0.0.1", port))
         except OSError:
             return False
+        reservation.detach()
     return True
 
 
@@ -74,7 +80,7 @@ class Cluster:
         texts = {path: path.read_text() for path in map(self.get_config_path, self.names)}
         texts[self.network_file] = self.network_file.read_text()
         # Not drawn from the seed: two runs with one seed may share a machine.
-        free_ports = filter(is_port_free, random.sample(PORTS, len(PORTS)))
+        free_ports = filter(reserve_port, random.sample(PORTS, len(PORTS)))
         addresses = set(LOOPBACK_ADDRESS.findall("\n".join(texts.values())))
         replacements = {address: f"127.0.0.1:{next(free_ports)}" for address in addresses}
         for path, text in texts.items():

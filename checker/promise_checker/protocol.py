@@ -5,9 +5,8 @@ signature on which the two differ.
 """
 
 import functools
-import itertools
 import tomllib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -236,6 +235,24 @@ def find_proof_error(network: Network, transfer_id: bytes, proof: Proof) -> str 
     return None
 
 
+def list_compatible_sets(
+    candidates: Sequence[Vote], size: int, chosen: tuple[Vote, ...] = ()
+) -> Iterator[tuple[Vote, ...]]:
+    """Yields each compatible set of `size` votes that adds other signers' votes to `chosen`."""
+    if len(chosen) == size:
+        yield chosen
+        return
+    for index, vote in enumerate(candidates):
+        if len(chosen) + len({entry.signer for entry in candidates[index:]}) < size:
+            return
+        remaining = [
+            entry
+            for entry in candidates[index + 1 :]
+            if entry.signer != vote.signer and are_compatible((vote, entry))
+        ]
+        yield from list_compatible_sets(remaining, size, (*chosen, vote))
+
+
 def assemble_certificate(
     network: Network, transfer: Transfer, votes: Iterable[Vote]
 ) -> Certificate | None:
@@ -243,7 +260,7 @@ def assemble_certificate(
     transfer_id = compute_transfer_id(network, transfer)
     candidates = {(vote.signer, vote.view): vote for vote in votes if not vote.refused}
     ordered = [candidates[key] for key in sorted(candidates)]
-    for subset in itertools.combinations(ordered, network.quorum):
+    for subset in list_compatible_sets(ordered, network.quorum):
         proof = Proof(1, 0, (), subset)
         if find_proof_error(network, transfer_id, proof) is None:
             return Certificate(transfer, proof)

@@ -70,6 +70,7 @@ class Scenario:
             senders.forward_balance(*create_keys(1), *create_keys(1, is_funded=False)),
             senders.abandon_transfers(abandoning_keys, ABANDONMENT_INTERVAL_S),
             senders.send_conflicts(conflict_keys, CONFLICT_INTERVAL_S),
+            senders.reuse_old_slots(*create_keys(1)),
             senders.send_overdrafts(*create_keys(1)),
             senders.send_forgeries(*create_keys(1)),
             senders.send_replays(),

@@ -155,6 +155,22 @@ class Senders:
         await self.client.submit_transfers(self.choose_gateway(), [signed])
         await self.client.request_votes(self.record.network.validators, signed)
 
+    async def reuse_old_slots(self, key: SigningKey) -> None:
+        """Pays, and offers an applied slot's transfer and a conflicting one to each gateway."""
+        settled: list[SignedTransfer] = []
+        while not self.stop.is_set():
+            settled.append(self.sign_next(key, [self.draw_output()], Intent.FUNDED))
+            if not await self.settle_transfers(settled[-1:]):
+                return
+            await asyncio.sleep(0.2)
+            # The latest slot still has its certificate at the validators, and earlier ones do not.
+            genuine = self.random.choice(settled[-self.random.choice([1, 2, len(settled)]) :])
+            transfer = genuine.transfer._replace(outputs=(self.draw_output(),))
+            conflicting = self.client.sign_transfer(key, transfer, Intent.CONFLICT)
+            for url in self.client.cluster.gateway_urls:
+                for signed in (conflicting, genuine):
+                    await self.client.submit_transfers(url, [signed])
+
     async def send_overdrafts(self, key: SigningKey) -> None:
         """Exceeds, with one or two outputs, the balance of an account that nobody pays."""
         while not self.stop.is_set():
