@@ -131,3 +131,48 @@ trial evicted slow readers with `worker_threads = 0`, 27 of them; on `5dfb13d` t
 
 Not covered, besides the first list: committees above 13, rates above 8,200 transfers/s, separate machines, overload and
 the client's avoidance of an overloaded gateway, the gateway's descriptor limit, and a dishonest relay as a real process.
+
+## Third check: `5482609`
+
+Catch-up and recovery now use compact records, the snapshot format and the start-up changed, gateways withhold records from
+validators that decline them, and votes have a hint for old slots. A model that wrote none of that repeated the check and
+reviewed `3feb26e..5482609`. **No safety violation was found, and every honest transfer completed. One fuzz target failed.**
+
+The guarantees list the same promises. The checker gained 13 validators, through a pruned search for quorums, and a client
+that offers applied slots again, with the same and with a conflicting transfer. Only its treasury is in the genesis.
+
+Up to 5 runs and a build shared one 32-core machine, so no latency here means anything. No run was repeated to pass. Seed 64
+was started twice: the first start ended before any fault, on a port in use, presumably by a concurrent run. Runs now reserve ports.
+
+| run | validators | result |
+| --- | --- | --- |
+| `checker/run --duration 50`, seeds 61 to 72; 65 and 70 in the development profile | 4, 7, 10 and 13, three each | 27 of 27 checks each; 125 rounds, 80,229 final HTTP transfers, 1,724 true `already_applied` results |
+| `workloads/byzantine.toml --rate-scale 0.4` | 40 | 427,834 transfers; 46,123 attacked slots, none certified twice |
+| `workloads/disk-loss.toml --rate-scale 0.4` | 40 | 480,034 transfers; 105,026 attacked slots, none certified; 16 of 16 recoveries |
+| `checker/faults-under-load.toml` | 13 | 186,973 transfers; 46,340 attacked slots, none certified twice; 12 of 12 recoveries |
+| `checker/compact-catch-up.toml`: new accounts, `false_history`, wipes, a rollback | 13 | 463,155 transfers; 6 of 6 recoveries |
+| `checker/declined-records.toml`: 1,500 senders at 12,000 transfers/s | 10 | 563,545 transfers; 9 of 9 current under load, within 0.9 s |
+| A one-off script: 5 million genesis accounts, 7 million new ones, a snapshot every 6 MB of log | 4 | 696,727 transfers; 11 SIGKILLs during a snapshot, 5 just after one, and 5 during start-up |
+| `fuzz/run 45` | | 16 of 17 targets passed; see finding 10 |
+
+The six workloads passed the audit and `bench check`, which share code with the product. The audit omits validators that lied.
+No run measured how many records the gateways withheld, or compared the validators' orders of new accounts.
+
+10. **A lookup can outlast its operation's deadline**, and could before these changes. The `driver` fuzz target failed with
+    `the operations {20} have no reply`. A lookup waits twice its validator's latency estimate, which was 3 s, and the response
+    was lost: the reply was due after 6.2 s instead of 2 s. With the wait capped at the deadline, that input passed.
+11. **No driver test covered the f + 1 threshold of the new hint.** With `applied_earlier_count > 0`, one liar could end an
+    open slot with `already_applied`, and all 59 tests passed. The code is right. A transfer with a sequence gap and 13 such
+    hints detects that mutation.
+12. **The snapshot layout changed within format version 1**, and its fixture was replaced. The earlier fixture fails to open
+    with `archive position 72057595715650305 exceeds 1099511627776`. No file is discarded, but an upgrade needs a recovery.
+13. A widened round also ignores its worst sixteenth, and so asks validators that rejected it again only once it is overdue.
+    With 13 refusals and 13 brief rejections, a transfer took 9 ms in a batch of 15, and 23 ms in one of 16.
+
+Reading found no panic that a message can trigger, and no unsoundness in `table/rows.rs`. Miri was not run.
+
+| changed test | as strict? |
+| --- | --- |
+| `backlog_is_fetched_once_evenly_and_in_causal_order`, 400 to 1,000 outputs | **No.** The assertions and the fetch count (22, now 21) are equal, but the result depends on the value. Of 300, 400, 500, 700, 900, 1,000, 1,100 and 1,400 outputs, `3feb26e` meets the bounds of 120 to 280 records with all, and `5482609` only with 900, 1,000 and 1,400. Its extremes are 82 and 296. Records are still fetched once, and none is deferred. |
+| `faulty_peers.rs` | Yes. Only the message types changed, and wrong account indexes are a new case. |
+| The two old-slot tests in `hints.rs` | Yes. Both keep their assertions, and the slot now becomes old after the vote. They fail without the returned token, or with f lookups instead of f + 1. |
