@@ -235,6 +235,7 @@ impl Lookups {
         let request = outbox.encode_request(Component::Lookups, request);
         outbox.send_request(ValidatorSet::from_iter([validator]), &request);
         let timeout = now + 2 * health.estimate_latency(now, validator) + TIMEOUT_MARGIN;
+        let timeout = timeout.min(lookups[0].candidate.deadline);
         self.requests.insert(request.id, OpenRequest { validator, lookups, timeout });
     }
 

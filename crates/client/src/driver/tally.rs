@@ -12,10 +12,6 @@ use quorumpay_protocol::{
 
 use super::{ValidatorSet, health::Health};
 
-/// Up to one transfer in this many is retried in a later batch, instead of widening its own. A
-/// resubmission that races its certificate splits the voters, and many batches contain one.
-const TRANSFERS_PER_RETRY: usize = 16;
-
 struct Entry {
     vote: Vote,
     reasons: Vec<RefusalReason>,
@@ -40,7 +36,7 @@ pub struct Progress {
     /// The transfers with at most f refusals, which can still be certified.
     pub certifiable_count: usize,
     /// The fewest acceptances among certifiable transfers that an honest validator accepts, apart from
-    /// the [`Tally::get_retry_limit`] worst, or `vote_count` if there is none. Transfers that nobody
+    /// the worst few, or `vote_count` if there is none. Transfers that nobody
     /// accepts must not widen the round.
     pub usable_count: usize,
 }
@@ -60,11 +56,6 @@ impl Tally {
 
     pub fn get_open_count(&self) -> usize {
         self.open_indexes.len()
-    }
-
-    /// Returns how many certifiable transfers do not justify asking every validator.
-    pub fn get_retry_limit(&self) -> usize {
-        self.leaf_count / TRANSFERS_PER_RETRY
     }
 
     /// Returns whether `reply` is consistent with its sender and with this batch.
@@ -130,7 +121,13 @@ impl Tally {
         None
     }
 
-    pub fn measure_progress(&self, committee: &Committee, counted: ValidatorSet) -> Progress {
+    /// `retry_limit` is the number of transfers that may fail without making the round look endangered.
+    pub fn measure_progress(
+        &self,
+        committee: &Committee,
+        counted: ValidatorSet,
+        retry_limit: usize,
+    ) -> Progress {
         let vote_count = self.iter_entries(counted).count();
         if self.iter_entries(counted).all(|entry| entry.reasons.is_empty()) {
             let certifiable_count = self.open_indexes.len();
@@ -147,7 +144,7 @@ impl Tally {
         Progress {
             vote_count,
             certifiable_count: certifiable.count(),
-            usable_count: supported.get(self.get_retry_limit()).copied().unwrap_or(vote_count),
+            usable_count: supported.get(retry_limit).copied().unwrap_or(vote_count),
         }
     }
 

@@ -22,6 +22,9 @@ use super::{
 const MAX_FINISHED_BATCHES: usize = 128;
 /// The penalty for refusing every supported transfer of a batch. A fraction costs in proportion.
 const REFUSAL_PENALTY: Duration = Duration::from_secs(2);
+/// Up to one transfer in this many is retried in a later batch, instead of widening its own. A
+/// resubmission that races its certificate splits the voters, and many batches contain one.
+const TRANSFERS_PER_RETRY: usize = 16;
 
 /// A transfer with a verified signature.
 pub struct Candidate {
@@ -66,13 +69,17 @@ impl OpenBatch {
         HashedRecord { record, ids, tree: self.tree.clone() }
     }
 
+    /// Returns how many certifiable transfers the round gives up instead of asking more validators.
+    fn get_retry_limit(&self) -> usize {
+        if self.round.is_widened() { 0 } else { self.ids.len() / TRANSFERS_PER_RETRY }
+    }
+
     /// With fewer than q votes a new batch would fare no better, so only the deadline ends the wait.
     fn is_finished(&self, now: Duration, quorum: usize) -> bool {
         let Progress { vote_count, certifiable_count, .. } = self.progress;
         // Widening would send the whole batch to validators that have applied its record, and
         // their refusals would count against them.
-        let retry_limit = if self.round.is_widened() { 0 } else { self.tally.get_retry_limit() };
-        let is_settled = certifiable_count <= retry_limit
+        let is_settled = certifiable_count <= self.get_retry_limit()
             && (self.round.get_expected_count() == 0 || self.round.has_waited(now));
         self.tally.get_open_count() == 0
             || self.round.is_expired(now)
@@ -260,7 +267,7 @@ impl Voting {
             let record = Arc::new(batch.build_record(indexes, votes));
             decisions.push(Decision::Certified(record, batch.round.get_recipients()));
         }
-        batch.progress = batch.tally.measure_progress(committee, counted);
+        batch.progress = batch.tally.measure_progress(committee, counted, batch.get_retry_limit());
     }
 
     fn finish_batch<T>(

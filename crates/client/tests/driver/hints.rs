@@ -202,6 +202,30 @@ fn thirteen_false_hints_of_an_old_slot_do_not_hide_its_certificate() {
 }
 
 #[test]
+fn thirteen_false_hints_of_an_old_slot_do_not_close_an_open_one() {
+    let mut simulation = Simulation::new(40);
+    simulation.set_behavior(0..13, Behavior::RefuseEverything(RefusalReason::AppliedEarlier));
+    let tag = simulation.submit_transfer(&simulation.test.sign_transfer(0, 1, &[(1, 1)]));
+    simulation.run_until_idle();
+    let pending = Reply::Outcome(Outcome::Pending(PendingReason::SequenceGap));
+    assert_eq!(simulation.get_reply(tag), pending);
+}
+
+#[test]
+fn lookup_at_a_distant_silent_validator_ends_at_the_deadline() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_round_trip(0..4, 1000);
+    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    simulation.apply_transfer(0..4, &transfer);
+    let tag = simulation.submit_transfer(&transfer);
+    simulation.run_for(1);
+    simulation.set_behavior(0..4, Behavior::Silent);
+    simulation.run_until_idle();
+    assert_eq!(simulation.count_requests(is_lookup), 1);
+    assert_eq!(simulation.get_latency(tag), to_duration(2000));
+}
+
+#[test]
 fn slot_that_becomes_old_after_the_vote_is_pending_after_f_plus_one_lookups() {
     let mut simulation = Simulation::new(40);
     let [old, new] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
