@@ -2,7 +2,8 @@
 //!
 //! A validator that holds the batch gets only the votes. The others get the record, which needs no
 //! sender signatures. Resending is bounded in time and memory; relays deliver whatever remains. A validator
-//! that keeps declining is catching up, and gets only an occasional record until it accepts one.
+//! that keeps declining is catching up, and gets only an occasional record until it accepts one. So
+//! does a forger.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -121,6 +122,8 @@ pub struct Deliveries<T> {
     /// How long watchers wait.
     timeout: Duration,
     connected: ValidatorSet,
+    /// Known liars, whose records would take a fifth of the traffic if there are f of them.
+    pub distrusted: ValidatorSet,
     /// For each validator, the records that it has declined since it last accepted one.
     decline_counts: Vec<u8>,
     probe_time: Duration,
@@ -138,6 +141,7 @@ impl<T> Deliveries<T> {
             network,
             timeout,
             connected: ValidatorSet::default(),
+            distrusted: ValidatorSet::default(),
             deliveries: BTreeMap::new(),
             retained_weight: 0,
             sweep_time: Duration::ZERO,
@@ -282,14 +286,15 @@ impl<T> Deliveries<T> {
         (!self.deliveries.is_empty()).then_some(self.sweep_time)
     }
 
-    /// Returns the validators that would decline a new record, or none if a probe is due.
+    /// Returns the validators that get a new record only if a quorum needs them, or none if a probe is due.
     fn select_skipped(&mut self, now: Duration) -> ValidatorSet {
         if now >= self.probe_time {
             self.probe_time = now + PROBE_INTERVAL;
             return ValidatorSet::default();
         }
-        let counts = &self.decline_counts;
-        self.connected.iter().filter(|index| counts[usize::from(*index)] >= MAX_DECLINES).collect()
+        let is_behind =
+            |index: &ValidatorIndex| self.decline_counts[usize::from(*index)] >= MAX_DECLINES;
+        self.distrusted | self.connected.iter().filter(is_behind).collect()
     }
 
     fn start_delivery(

@@ -270,6 +270,12 @@ impl Health {
         self.get_entry(validator).has_forged
     }
 
+    /// Returns the validators that have forged a message, and are still penalized.
+    pub fn get_distrusted(&self, now: Duration) -> ValidatorSet {
+        let is_distrusted = |entry: &ValidatorHealth| entry.has_forged && now < entry.suspect_until;
+        self.connected.iter().filter(|index| is_distrusted(self.get_entry(*index))).collect()
+    }
+
     /// Returns whether `validator` is a forger whose penalty should be renewed or allowed to end.
     pub fn is_signature_check_due(&self, now: Duration, validator: ValidatorIndex) -> bool {
         let entry = self.get_entry(validator);

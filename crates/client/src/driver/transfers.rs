@@ -109,6 +109,7 @@ impl<T: Clone> Transfers<T> {
             match decision {
                 Decision::Certified(record, holders) => {
                     let watchers = Watchers::new(self.complete_record(&record, outbox));
+                    self.deliveries.distrusted = self.voting.health.get_distrusted(now);
                     self.deliveries.deliver_record(now, record, holders, watchers, outbox);
                 }
                 Decision::Uncertified(uncertified) => {

@@ -62,6 +62,19 @@ fn validators_that_are_catching_up_get_only_probes_until_they_accept_a_record() 
 }
 
 #[test]
+fn forgers_get_few_records() {
+    let mut simulation = Simulation::new(40);
+    simulation.set_behavior(0..13, Behavior::ForgeSignatures);
+    for _ in 0..100 {
+        simulation.submit_payment();
+        simulation.run_for(10);
+    }
+    let mut counts = simulation.validators.iter().map(|validator| validator.certificates.len());
+    assert!(counts.by_ref().take(13).all(|count| (10..30).contains(&count)));
+    assert!(counts.all(|count| count == 100));
+}
+
+#[test]
 fn record_is_resent_to_a_validator_that_declined_it_if_a_quorum_needs_that() {
     let mut simulation = Simulation::new(4);
     simulation.set_behavior(0..1, Behavior::Silent);
