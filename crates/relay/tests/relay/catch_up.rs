@@ -9,7 +9,7 @@ use quorumpay_protocol::{
 use quorumpay_relay::Checkpoint;
 use quorumpay_storage::MemoryMachine;
 
-use crate::cluster::Cluster;
+use crate::cluster::{ACCOUNT_COUNT, Cluster};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -47,7 +47,8 @@ fn relay_does_not_race_a_gateway() {
 fn backlog_is_fetched_once_evenly_and_in_causal_order() {
     let mut cluster = Cluster::start(7);
     cluster.stop_validator(0);
-    cluster.apply_records(1..7, &cluster.build_records(1, 0..1200, 1000));
+    // A recipient outside the genesis keeps its address in a compact record: 16 MB, in about 20 chunks.
+    cluster.apply_records(1..7, &cluster.build_records_to(ACCOUNT_COUNT, 1, 0..1200, 400));
     cluster.start_validator(0);
     cluster.wait_until(5 * SECOND, |cluster| {
         let status = cluster.get_status(0);

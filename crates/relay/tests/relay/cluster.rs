@@ -274,7 +274,18 @@ impl Cluster {
         sequences: Range<u64>,
         output_count: usize,
     ) -> Vec<Record> {
-        let first = self.network.sign_transfer(sender, 0, &[(0, 1)]).transfer;
+        self.build_records_to(0, sender, sequences, output_count)
+    }
+
+    /// [`Self::build_records`] with another recipient than account 0.
+    pub fn build_records_to(
+        &self,
+        recipient: usize,
+        sender: usize,
+        sequences: Range<u64>,
+        output_count: usize,
+    ) -> Vec<Record> {
+        let first = self.network.sign_transfer(sender, 0, &[(recipient, 1)]).transfer;
         let outputs = vec![first.get_outputs()[0].clone(); output_count];
         let build_record = |sequence| {
             let slot = Slot { sequence, ..*first.get_slot() };
