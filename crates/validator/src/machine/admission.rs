@@ -55,8 +55,9 @@ impl Class {
     /// Returns the bound on the cost of unanswered requests, which is about their frame bytes.
     fn get_budget(self) -> usize {
         match self {
-            // 115,000 transfers: over 100 ms of the highest rate. Gateways limit their own window.
-            Self::Gateway => 16 << 20,
+            // 460,000 transfers: at the highest rate, twice the queueing delay at which gateways shed.
+            // Rejections must not come first, because a gateway answers them by asking more validators.
+            Self::Gateway => 64 << 20,
             // 4,000 single transfers: about 100 ms of one worker.
             Self::Public => 8 << 20,
             // A pipeline of full record lists for each worker, or for each lagging peer.

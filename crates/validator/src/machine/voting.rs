@@ -27,8 +27,8 @@ const MIN_PUBLIC_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_PUBLIC_INTERVAL: Duration = Duration::from_millis(20);
 /// A certificate that takes longer than this must bring its transfers along.
 const KEPT_DURATION: Duration = Duration::from_secs(1);
-/// The bound on each class's kept batches, in admission cost: 450,000 transfers.
-const MAX_KEPT_COST: usize = 64 << 20;
+/// The bound on each class's kept batches, in admission cost: 900,000 transfers.
+const MAX_KEPT_COST: usize = 128 << 20;
 
 struct StagedBatch {
     ticket: Ticket,
