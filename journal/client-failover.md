@@ -46,9 +46,9 @@ new operation to the same home gateway. New operations now avoid a gateway after
 on the same machines, the whole outage run had a p99 of 519 ms and no unfinished payment.
 
 The slow gateway's clients still waited several times longer than the others. A gateway sheds only when it is 200 ms behind, and the client does not compare latencies.
-Choosing gateways by latency is the next step; it was not built.
+[Choosing gateways by latency](#choosing-gateways-by-latency) came later.
 
-## What still collapses
+## What still collapsed
 
 `cluster-peak` with 40 million accounts, through 13 validators cut off, slow and lying, and then a gateway killed:
 
@@ -68,8 +68,41 @@ rate, and the backlog grows. Three things appear to sustain that; they were not 
   gateway received 41 to 45 MB/s instead of 17.
 - A shed replay goes to 30 validators again before its lookup.
 
-Next: remember the ids that validators have reported as applied, so that a resend skips the vote, and fetch a batch's votes once
-for all of its transfers.
+## The causes of that collapse
+
+A run with 8 million accounts, 13 validators down and one starved gateway collapsed within 5 s, without any fault: p99 3.2 s, 16,660
+arrivals unfinished, a quarter of the replays refused. Gateways sent 266 MB/s, against 171 in the same run without replays. Reading the path of a replay
+gave four amplifiers, of which the list above had guessed one.
+
+| amplifier | change |
+| --- | --- |
+| A fetched certificate was charged to the cache as its whole batch. By calculation, 2,700 lookups a second emptied a cache of 30 s in 1 s, so every replay missed. | It is charged for its own outputs. |
+| A replay whose sender had paid again took 14 lookups in a row. That outlasted the deadline, so it came back, older still. | A refusal hint says so, and f + 1 of them end it without a lookup. |
+| A lookup took a token although its batch's votes were already verified. | It returns the token. |
+| A shed lookup was voted on again. | The gateway remembers 32,768 of them. |
+
+With all four and without hints, on other machines of which one validator's was starved, the same run had a p99 of 249 ms and nothing unfinished. They were
+not measured one by one. Fetching a batch's votes once was not needed.
+
+## Choosing gateways by latency
+
+A trace showed batches of 24 ms at good gateways and 42 to 64 ms at one whose host took 3 cores. A sixth of the payments went there, and
+set p99. A busy client now compares latencies, and moves accounts away by address. One run switched that on and off every 8 s, while hosts
+starved three of the six gateways:
+
+| balancing | p50, median second | p99, median second |
+| --- | --: | --: |
+| off | 38 ms | 819 ms |
+| on | 68 ms | 248 ms |
+
+The median rose because the three good gateways reached 450 to 580 MB/s. Two more causes of that showed in the trace:
+
+- **Two thirds of their batches widened.** A replay that races a slow gateway's certificate splits the voters, and one such transfer sent its
+  whole batch to all 40. Up to a sixteenth of a batch is now retried instead. Later runs of `cluster-peak` widened 3 to 5%, faults included.
+- **Every gateway diverted the same accounts**, which met at the one that had never been slow. Each now looks at another byte of the address.
+  No gain showed: the busiest gateway sent 270 to 450 MB/s in the phases of one run, and 210 to 475 in the next.
+
+A gateway that sheds earlier was rejected on paper: it cannot tell its own delay from one that all gateways share.
 
 ## Other changes
 

@@ -57,6 +57,43 @@ extrapolation.
 | Doubling the delay only after 200 ms of queueing, or never | p99 215 and 131 ms, against 159. Within the noise, so the simpler rule stays |
 | 6 worker threads; 6 spare votes; a delay of 3 ms | p99 137, 68 and 87 ms, against 67 |
 
+### A trace of each batch
+
+A temporary build logged the stages of one batch in eight at gateways and validators, with 13 validators down. The table has the means, in ms,
+for the validator whose vote completed the quorum. Settings changed every second within a run.
+
+| run | network and tunnels | wait for the state thread | wait for a worker | verification | lock | commit | sum |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| a good gateway, data on the volume that can lose power | 7.3 | 1.3 | 1.8 | 5.3 | 0.9 | 7.2 | 24 |
+| the same with hints | 9.8 | 1.0 | 2.0 | 3.2 | 0.8 | 7.5 | 25 |
+| a starved gateway | 26.7 | 1.2 | 1.6 | 5.5 | 0.8 | 6.2 | 42 |
+| the same with hints | 37.4 | 1.0 | 1.9 | 3.6 | 1.0 | 5.1 | 50 |
+| one validator's host takes a core; plain disk | 15.5 | 4.1 | 3.0 | 10.0 | 1.4 | 8.1 | 42 |
+| the same, with a job for each batch | 15.1 | 3.7 | 2.4 | 4.8 | 1.3 | 10.1 | 38 |
+| 40 million accounts, little steal | 9.9 | 4.2 | 1.2 | 3.1 | 0.8 | 6.1 | 26 |
+
+A typical validator needs 3 to 5 ms for all of its stages, with a commit of under 1 ms. The slowest of 27 needs 15, and it is a different
+one from minute to minute. One whose host left it 1.4 cores could not keep up at all, and goodput fell to 165,000/s: that is a 14th fault.
+
+| change | gain |
+| --- | --- |
+| Hints are off by default | A quarter less traffic. No change at a good gateway, 8 ms at a starved one. |
+| A batch goes to an idle worker at once | Rows 5 and 6. The slowest twentieth fell from 133 to 90 ms. |
+| A gateway's certificates are verified by the receiving thread | The state thread fell from 0.37 to 0.25 cores, in separate runs of `cluster-equivocation`. |
+| Liars split a batch once at most | 11 certificates became 2 in a driver test. No gain on the machines: 145 and 137 ms while 13 lied. |
+| Known forgers get one record in 100 ms | 92 ms instead of 137 while 13 lied, in separate runs. A trace had shown that their cost was bytes. |
+
+| no gain beyond the noise | p99, median second, ms |
+| --- | --- |
+| Never doubling the batch delay | 73 against 79 |
+| Then sending certificates with the next batch, before or after it | 68 and 75 |
+| Reads half a tick after votes; staggered gateways; a delay of 7 ms | 76, 79 and 82 |
+| Workers at niceness 4 and 9 | 112 and 117 against 101 |
+
+What remains is the slowest machine and the tunnels: the echo's p99 alone is 14 to 36 ms above its p50, and the target allows 25 for
+everything. Next: overlap the watermark's sync with the next commit, send read replies as varints (7% of a gateway's bytes), and look up addresses on
+workers, which is at least an eighth of the state thread at a million transfers per second.
+
 ## Wide area
 
 Gateways, clients and ten validators share a region; the others are 30, 90 and 150 ms away. The first attempts missed
@@ -68,6 +105,9 @@ Gateways, clients and ten validators share a region; the others are 30, 90 and 1
 | 0.1% loss | 117, 194 | 120, 169 |
 
 The first figure for `bbr` had a load machine that lost two cores. At most 2% of the batches widened, and the buffers needed no change.
+
+A later trace put 100 ms of a batch's 105 in the network, against an echo of 93, and 4 in the validator. The tail is in the gateways' and clients'
+tunnels: p99 is 30 to 40 ms above the echo's p99. Six spare votes made it worse (203 against 170 ms).
 
 ## Congestion collapse
 
@@ -88,12 +128,22 @@ The next full run had no payment over 0.5 s.
 validators were cut off, although it kept 197,000/s. With 10 ms batches and less contention it held. Which of the two
 mattered was not separated. With less contention, 5 ms held with 13 down (p99 82 ms): the delay doubled by itself.
 
+At 1,100,000 transfers/s with 8 cores, goodput fell from 1,000,000 to 425,000 within 8 s. A validator's budget held 115 ms of work, and gateways
+shed only at 200 ms. So rejections came first, and gateways answered them by widening: their traffic rose from 270 to 440 MB/s. With four
+times the budget, on other machines, 1,232,000/s gave 745,000 to 1,090,000, and two sampled gateways widened 1% of the run's batches. That is still below 90%
+of capacity in some seconds. Slow validators fall behind and decline records; shrinking the window on those declines is the next step.
+
 ## Catch-up
 
 570,000 transfers/s at first, limited by the relay's windows ([catch-up.md](catch-up.md)), and then 1.1 million. The state
 thread is now 78% busy, with records of 170 transfers. Live records are declined and fetched again, so the net gain is
 200,000/s less. A later run took 154 s instead of 175, at the same gross rate; 11 of the 13 were current by second 138. Its live p99
 rose from 242 to 586 ms during catch-up, with one gateway whose host took 1.5 cores on average.
+
+[Compact records](catch-up.md#third-round-genesis-indexes-on-the-wire) gave 1.4 to 1.6 million/s with the traffic of `cluster-peak`, but p99 still rose from 94 to 147 ms,
+and a gateway's traffic from 198 to 282 MB/s. All of that went to validators that could not use it: each declined record was sent twice, one minor penalty
+widened a batch to them, and their rejections were answered with resends. After those three changes, the full outage took 77 s at 2.1 million/s, and p99 was 91 ms
+before the restart and 86 after it. A gateway's traffic still rises by a third, probably as the first validators become current.
 
 ## A gateway fails
 

@@ -148,6 +148,7 @@ millions of accounts. It was not built.
 Hints were rejected at first, because they pay only where 64 bytes cost less than 0.5 µs, which holds on loopback (0.3 ns
 per byte) but hardly between the test machines (4 to 10 ns per byte at each end). Then the validators' signature checks
 turned out to be 40% of all CPU time at the peak, so hints are in the product, behind the gateway's `coordinate_hints`.
+They were on by default until [they proved to cost more than they save](separate-machines.md#a-trace-of-each-batch) between machines.
 
 - **One routine uses and produces them.** It checks `v x^2 = u` for each group of eight points. A group with a missing or
   wrong hint takes its square roots as before, and overwrites its hints. The gateway starts with none and passes on the
