@@ -132,17 +132,24 @@ fn foreign_genesis_and_unknown_version_are_errors() {
     ));
 }
 
+/// Returns a snapshot after a payment of 5 to a new account, and the offset of that account's address.
+fn build_chunk_with_new_account(network: &TestNetwork) -> (Vec<u8>, usize) {
+    let mut source = create_ledger(network);
+    apply_batch(network, &mut source, &[network.sign_transfer(0, 0, &[(1, 5)])]);
+    source.take_changes();
+    source.start_snapshot();
+    let chunk = source.continue_snapshot().unwrap();
+    let recipient = TestNetwork::derive_address(1).0;
+    let offset = chunk.windows(32).position(|bytes| bytes == recipient).unwrap();
+    (chunk, offset)
+}
+
 #[test]
 fn snapshot_with_another_supply_is_an_error() {
     let network = TestNetwork::new(4, &[100]);
-    let mut source = create_ledger(&network);
-    apply_batch(&network, &mut source, &[network.sign_transfer(0, 0, &[(1, 5)])]);
-    source.take_changes();
-    source.start_snapshot();
-    let mut chunk = source.continue_snapshot().unwrap();
+    let (mut chunk, address_offset) = build_chunk_with_new_account(&network);
     // The balance of a new account follows its address, and the tag and index delta of its row.
-    let recipient = TestNetwork::derive_address(1).0;
-    let offset = chunk.windows(32).position(|bytes| bytes == recipient).unwrap() + 34;
+    let offset = address_offset + 34;
 
     let results = [5, 6].map(|balance| {
         chunk[offset] = balance;
@@ -156,14 +163,9 @@ fn snapshot_with_another_supply_is_an_error() {
 #[test]
 fn snapshot_address_for_a_genesis_or_absent_account_is_an_error() {
     let network = TestNetwork::new(4, &[100]);
-    let mut source = create_ledger(&network);
-    apply_batch(&network, &mut source, &[network.sign_transfer(0, 0, &[(1, 5)])]);
-    source.take_changes();
-    source.start_snapshot();
-    let mut chunk = source.continue_snapshot().unwrap();
+    let (mut chunk, address_offset) = build_chunk_with_new_account(&network);
     // The index of a new account precedes its address.
-    let recipient = TestNetwork::derive_address(1).0;
-    let offset = chunk.windows(32).position(|bytes| bytes == recipient).unwrap() - 1;
+    let offset = address_offset - 1;
 
     let results = [0, 1, 2].map(|index| {
         chunk[offset] = index;
