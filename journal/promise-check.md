@@ -176,3 +176,34 @@ Reading found no panic that a message can trigger, and no unsoundness in `table/
 | `backlog_is_fetched_once_evenly_and_in_causal_order`, 400 to 1,000 outputs | **No.** The assertions and the fetch count (22, now 21) are equal, but the result depends on the value. Of 300, 400, 500, 700, 900, 1,000, 1,100 and 1,400 outputs, `3feb26e` meets the bounds of 120 to 280 records with all, and `5482609` only with 900, 1,000 and 1,400. Its extremes are 82 and 296. Records are still fetched once, and none is deferred. |
 | `faulty_peers.rs` | Yes. Only the message types changed, and wrong account indexes are a new case. |
 | The two old-slot tests in `hints.rs` | Yes. Both keep their assertions, and the slot now becomes old after the vote. They fail without the returned token, or with f lookups instead of f + 1. |
+
+## Fourth check: `8ed5439`
+
+Gateways now withhold most records from forgers, and findings 10, 11 and 13 led to changes. A model that wrote none of that
+repeated the check. **No safety violation was found, and every honest transfer completed.** Release profile, up to 6 runs and
+several builds at once on one 32-core machine. No run was repeated, and the workloads keep their own seeds.
+
+| run | validators | result |
+| --- | --- | --- |
+| `checker/run --duration 50`, seeds 81 to 88 | 4, 7, 10 and 13, two each | 27 of 27 checks each; 82 rounds, 49,470 final HTTP transfers |
+| `workloads/byzantine.toml --rate-scale 0.4` | 40 | 427,804 transfers; 46,123 attacked slots, none certified twice |
+| `checker/repaired-forgers.toml`, new: each quorum needs three former forgers, 0.2 s after their repair | 10 | 345,107 transfers; the slowest payment took 0.5 s |
+| The four earlier workloads in `checker/` | 10 and 13 | 1,243,848 transfers; 37 of 37 recoveries; 0 of 27,105 slots of `split-votes.toml` certified |
+| `fuzz/run 120 driver`, and the input of finding 10 | | Passed, with only 3,493 executions |
+
+The six workloads passed the audit and `bench check`, which omit former liars. The checker includes them in its final comparison,
+and each of its runs had a round with `invalid_signatures` or `mixed`. No run counted the withheld records. The median latency of
+`byzantine.toml` was 134 ms, against 30 ms in the third check. It reached 205 ms before any fault, on a loaded machine, so the
+two are not comparable.
+
+- **Finding 11 is fixed.** The new test fails with a threshold of 1 or f hints.
+- **Finding 10 is fixed for a request with one lookup.** Its test fails without the cap. See finding 14.
+- **`backlog_is_fetched_once_evenly_and_in_causal_order` is as strict as at `3feb26e`.** Its sizes, timeout and assertions are the
+  original ones. All eight output counts from 300 to 1,400 pass, with 158 to 236 records per peer. It fails if only four peers serve,
+  or if requested records are requested again. With a recipient in the genesis the chunks remain coarser, and the test omits that case.
+
+14. **A shared conflict lookup can still outlast its deadline.** A request's timeout is capped by its first lookup's deadline, but
+    requeueing can put a later one first. With two transfers 0.8 s apart and a disconnection, the first was answered after 2.8 s
+    instead of 2 s. A cap at the earliest deadline gave 2 s, but shed the second transfer after 1.2 s.
+15. Two mutations pass all 62 driver tests: a forger stays distrusted after its penalty, and the hint for old slots needs f + 2
+    validators. The code is right in both cases.
