@@ -216,12 +216,17 @@ impl Lookups {
         let Some(validator) = sources.iter().nth(self.rotation % sources.len().max(1)) else {
             return self.findings.push((first, Finding::Shed));
         };
+        let timeout = now + 2 * health.estimate_latency(now, validator) + TIMEOUT_MARGIN;
+        let timeout = timeout.min(first.candidate.deadline);
+        let can_share = |lookup: &mut Lookup| {
+            lookup.sources.contains(validator) && lookup.candidate.deadline >= timeout
+        };
         let mut lookups = vec![first];
         let request = match lookups[0].kind {
             LookupKind::Certificate => Request::GetCertificate(*lookups[0].get_slot()),
             LookupKind::Conflict => {
                 for _ in 0..queue.len().min(MAX_SLOTS_PER_REQUEST - 1) {
-                    match queue.pop_front_if(|lookup| lookup.sources.contains(validator)) {
+                    match queue.pop_front_if(can_share) {
                         Some(lookup) => lookups.push(lookup),
                         None => queue.rotate_left(1),
                     }
@@ -234,8 +239,6 @@ impl Lookups {
         }
         let request = outbox.encode_request(Component::Lookups, request);
         outbox.send_request(ValidatorSet::from_iter([validator]), &request);
-        let timeout = now + 2 * health.estimate_latency(now, validator) + TIMEOUT_MARGIN;
-        let timeout = timeout.min(lookups[0].candidate.deadline);
         self.requests.insert(request.id, OpenRequest { validator, lookups, timeout });
     }
 

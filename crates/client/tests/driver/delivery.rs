@@ -62,7 +62,7 @@ fn validators_that_are_catching_up_get_only_probes_until_they_accept_a_record() 
 }
 
 #[test]
-fn forgers_get_few_records() {
+fn forgers_get_few_records_until_their_penalty_ends() {
     let mut simulation = Simulation::new(40);
     simulation.set_behavior(0..13, Behavior::ForgeSignatures);
     for _ in 0..100 {
@@ -72,6 +72,15 @@ fn forgers_get_few_records() {
     let mut counts = simulation.validators.iter().map(|validator| validator.certificates.len());
     assert!(counts.by_ref().take(13).all(|count| (10..30).contains(&count)));
     assert!(counts.all(|count| count == 100));
+
+    simulation.set_behavior(0..13, Behavior::Honest);
+    simulation.run_for(5000);
+    let earlier_count = simulation.validators[0].certificates.len();
+    for _ in 0..20 {
+        simulation.submit_payment();
+        simulation.run_for(10);
+    }
+    assert_eq!(simulation.validators[0].certificates.len(), earlier_count + 20);
 }
 
 #[test]

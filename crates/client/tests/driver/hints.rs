@@ -190,6 +190,20 @@ fn old_slot_is_pending_without_a_lookup() {
 }
 
 #[test]
+fn fourteen_hints_of_an_old_slot_suffice() {
+    let mut simulation = Simulation::new(40);
+    simulation.set_behavior(0..13, Behavior::RefuseEverything(RefusalReason::SequenceGap));
+    simulation.disconnect_validators(27..40);
+    let [old, new] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+    simulation.apply_transfer(13..27, &old);
+    simulation.apply_transfer(13..27, &new);
+    let tag = simulation.submit_transfer(&old);
+    simulation.run_until_idle();
+    let pending = Reply::Outcome(Outcome::Pending(PendingReason::AlreadyApplied));
+    assert_eq!(simulation.get_reply(tag), pending);
+}
+
+#[test]
 fn thirteen_false_hints_of_an_old_slot_do_not_hide_its_certificate() {
     let mut simulation = Simulation::new(40);
     let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
@@ -223,6 +237,26 @@ fn lookup_at_a_distant_silent_validator_ends_at_the_deadline() {
     simulation.run_until_idle();
     assert_eq!(simulation.count_requests(is_lookup), 1);
     assert_eq!(simulation.get_latency(tag), to_duration(2000));
+}
+
+#[test]
+fn conflict_lookup_does_not_wait_for_a_later_deadline_of_another() {
+    let mut simulation = Simulation::new(7);
+    simulation.set_round_trip(0..7, 1000);
+    let mut tags = Vec::new();
+    for sender in 0..2 {
+        let [target, rival] = [1, 2].map(|n| simulation.test.sign_transfer(sender, 0, &[(5, n)]));
+        simulation.lock_transfer(0..7, &rival);
+        tags.push(simulation.submit_transfer(&target));
+        simulation.run_for(if sender == 0 { 800 } else { 10 });
+    }
+    simulation.set_behavior(0..7, Behavior::Silent);
+    simulation.run_for(1090);
+    simulation.disconnect_validators(0..4);
+    simulation.run_until_idle();
+    for tag in tags {
+        assert_eq!(simulation.get_latency(tag), to_duration(2000));
+    }
 }
 
 #[test]
