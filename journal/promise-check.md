@@ -207,3 +207,11 @@ two are not comparable.
     instead of 2 s. A cap at the earliest deadline gave 2 s, but shed the second transfer after 1.2 s.
 15. Two mutations pass all 62 driver tests: a forger stays distrusted after its penalty, and the hint for old slots needs f + 2
     validators. The code is right in both cases.
+
+## Fifth check: `46e0179`
+
+A model that wrote none of the code repeated the check after the fix of finding 14, and **found no safety violation**:
+`checker/run --duration 50` passed 27 of 27 checks with each of 4, 7, 10 and 13 validators (seeds 91 to 94, concurrently;
+43 rounds, 29,612 final HTTP transfers). Afterwards, `workloads/byzantine.toml --rate-scale 0.4`, with its own seed, passed the
+audit and `bench check`: 427,890 transfers, every honest one complete, and 46,123 attacked slots, none certified twice. No run was
+repeated, and all 64 driver tests pass, including those for findings 14 and 15, whose mutations were not applied again.
