@@ -148,3 +148,20 @@ before the restart and 86 after it. A gateway's traffic still rises by a third, 
 ## A gateway fails
 
 [client-failover.md](client-failover.md) has the collapses after a gateway's failure, and the fan-in run.
+
+## What these changes cost on one machine
+
+`3feb26e` and `8ed5439` alternated on a quiet 32-core machine without IFMA, three runs each. Every audit passed.
+
+| workload, rate scale | figure | before | after |
+| --- | --- | --- | --- |
+| `retail`, 1 | p99, ms | 203, 129, 207 | 203, 125, 115 |
+| | validator µs | 11.6, 11.2, 11.6 | 11.6, 11.1, 11.3 |
+| | generator µs | 27.8, 26.9, 28.8 | 30.9, 28.3, 28.4 |
+| `outage-short`, 0.6 | slowest catch-up, s | 7.9, 5.5, 5.6 | 5.5, 4.6, 5.7 |
+| | p99, ms | 875, 308, 285 | 359, 504, 693 |
+| `byzantine`, 0.3 | p99, ms | 765, 838, 345 | 746, 733, 1,336 |
+| | unfinished arrivals, the attackers' included | 3,899, 3,804, 1,581 | 5,434, 8,457, 8,065 |
+
+The latencies overlap. The last row is worse in every pair, and those runs did not record it by source. One pair on 12 cores with IFMA, against
+`b1b60bf`, had only equivocations unfinished: 4,780 before and 1,402 after.
