@@ -102,7 +102,9 @@ impl Ledger {
                     conflicts.push(signed);
                     RefusalReason::Conflict
                 }
-                Err(RefusalReason::Applied) if !self.is_last_applied(resolved) => {
+                Err(RefusalReason::Applied)
+                    if self.find_last_record(signed.transfer.get_slot()).is_none() =>
+                {
                     RefusalReason::AppliedEarlier
                 }
                 Err(reason) => reason,
@@ -120,12 +122,6 @@ impl Ledger {
             self.store_conflict(vec![signed.clone()], false);
         }
         (refused, reasons)
-    }
-
-    fn is_last_applied(&self, resolved: &ResolvedTransfer) -> bool {
-        let sequence = resolved.transfer.get_slot().sequence;
-        let sender = resolved.find_sender(&self.accounts);
-        sender.is_some_and(|sender| self.accounts[sender].next_sequence - sequence == 1)
     }
 
     /// Returns the reported locks that [`Self::adopt_locks`] would not ignore: those whose slot is
