@@ -130,7 +130,7 @@ impl Ledger {
     }
 
     /// Returns whether the ledger is so far behind that it would decline a live record with
-    /// `transfers`. The caller then need not verify that record.
+    /// `transfers`. The caller then need neither verify that record nor look up its accounts.
     pub fn is_far_behind<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> bool {
         self.is_far_behind && {
             let sample: Vec<_> = transfers.take(SAMPLE_LENGTH).collect();

@@ -72,6 +72,7 @@ impl Validator {
         ticket: Ticket,
         records: Vec<Option<VerifiedRecord>>,
     ) {
+        // A sample decides, which saves looking up every address of a record that is then declined.
         if let [Some(record)] = &records[..]
             && self.ledger.is_far_behind(record.hashed.record.transfers.iter())
         {

@@ -32,7 +32,7 @@ use crate::{Config, Store, admin::LockedDisks};
 /// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
 /// busy, and yield it to the traffic of listed gateways.
 const BACKGROUND_NICENESS: i32 = 5;
-/// Receiving batches and verifying certificates takes about half as much CPU time as the workers use,
+/// Receiving batches and verifying certificates takes a quarter to a half of the workers' CPU time,
 /// and the workers are rarely more than half busy.
 const WORKERS_PER_GATEWAY_THREAD: usize = 4;
 
