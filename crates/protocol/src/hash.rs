@@ -28,6 +28,8 @@ pub enum Domain {
     Attestation = 14,
     Report = 15,
     Descriptor = 16,
+    AccountQuery = 17,
+    Delegation = 18,
 }
 
 impl Domain {

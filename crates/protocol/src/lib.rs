@@ -5,6 +5,7 @@
 //! accepting votes makes a transfer final: a [`Certificate`] proves that for one transfer, and a
 //! [`Record`] for many. `docs/protocol.md` specifies the bytes.
 
+pub mod access;
 mod account;
 mod amount;
 mod batch;

@@ -1,4 +1,5 @@
 //! Certificate verification, and the encodings that it rests on.
 
+mod access;
 mod certificates;
 mod encodings;

@@ -1,0 +1,65 @@
+use std::time::Duration;
+
+use quorumpay_protocol::{
+    NetworkId, Slot, ValidatorIndex,
+    access::{AccessError, AccountQuery, Delegation, DelegationBody, QueryScope, SlotQuery},
+    testing::TestNetwork,
+};
+
+const NOW: Duration = Duration::from_secs(1_800_000_000);
+const INVALID: Result<(), AccessError> = Err(AccessError::InvalidSignature);
+
+#[test]
+fn account_query_opens_one_scope_of_one_account_on_one_network() {
+    let (network_id, scope) = (NetworkId([1; 32]), QueryScope::Slot(3));
+    let query = AccountQuery::sign(&network_id, &TestNetwork::derive_account_key(0), scope, NOW);
+    let [owner, other] = [0, 1].map(TestNetwork::derive_address);
+    assert_eq!(query.verify(&network_id, &owner, scope, NOW), Ok(()));
+    assert_eq!(query.verify(&network_id, &other, scope, NOW), INVALID);
+    assert_eq!(query.verify(&NetworkId([2; 32]), &owner, scope, NOW), INVALID);
+    assert_eq!(query.verify(&network_id, &owner, QueryScope::Slot(4), NOW), INVALID);
+    assert_eq!(query.verify(&network_id, &owner, QueryScope::History, NOW), INVALID);
+    let prolonged = AccountQuery { expires_at: query.expires_at + 1, ..query };
+    assert_eq!(prolonged.verify(&network_id, &owner, scope, NOW), INVALID);
+    assert_eq!(query.to_string().parse(), Ok(query));
+}
+
+#[test]
+fn account_query_is_valid_for_at_most_an_hour() {
+    let (network_id, scope) = (NetworkId([1; 32]), QueryScope::History);
+    let query = AccountQuery::sign(&network_id, &TestNetwork::derive_account_key(0), scope, NOW);
+    let verify_at = |time| query.verify(&network_id, &TestNetwork::derive_address(0), scope, time);
+    let (half_hour, second) = (Duration::from_mins(30), Duration::from_secs(1));
+    assert_eq!(verify_at(NOW - half_hour), Ok(()));
+    assert_eq!(verify_at(NOW + half_hour - second), Ok(()));
+    assert!(matches!(verify_at(NOW + half_hour), Err(AccessError::Expired { .. })));
+    let early = verify_at(NOW - half_hour - second);
+    assert!(matches!(early, Err(AccessError::LifetimeTooLong { .. })));
+}
+
+#[test]
+fn signed_transfer_opens_its_own_slot_only() {
+    let keys = TestNetwork::new(4, &[10]);
+    for outputs in [&[(1, 1)][..], &[(1, 1), (2, 2), (3, 3)]] {
+        let SlotQuery { slot, proof } = SlotQuery::from(&keys.sign_transfer(0, 5, outputs));
+        let verify_for = |slot| proof.unwrap().verify(keys.network.get_id(), &slot, NOW);
+        assert_eq!(verify_for(slot), Ok(()));
+        assert_eq!(verify_for(Slot { sequence: 4, ..slot }), INVALID);
+        assert_eq!(verify_for(Slot { sender: TestNetwork::derive_address(1), ..slot }), INVALID);
+    }
+}
+
+#[test]
+fn delegation_needs_a_validator_key_and_expires() {
+    let keys = TestNetwork::new(4, &[10]);
+    let committee = keys.network.get_committee();
+    let body = DelegationBody { public_key: [7; 32], expires_at: NOW.as_secs() + 1 };
+    let sign_with = |key| Delegation::sign(committee, ValidatorIndex(2), key, &(), body);
+    let delegation = sign_with(&keys.validator_keys[2]);
+    assert_eq!(delegation.check_access(committee, &[7; 32], NOW), Ok(()));
+    assert_eq!(delegation.check_access(committee, &[8; 32], NOW), INVALID);
+    let late = delegation.check_access(committee, &[7; 32], NOW + Duration::from_secs(1));
+    assert!(matches!(late, Err(AccessError::Expired { .. })));
+    let outsider = TestNetwork::derive_account_key(0);
+    assert_eq!(sign_with(&outsider).check_access(committee, &[7; 32], NOW), INVALID);
+}
