@@ -13,6 +13,7 @@ mod usage;
 
 use std::{
     path::{Path, PathBuf},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -230,6 +231,30 @@ impl LocalCluster {
     pub async fn wait_for_failure(&self) -> anyhow::Error {
         let failures = self.processes.iter().map(|process| Box::pin(process.wait_for_failure()));
         select_all(failures).await.0
+    }
+
+    /// Awaits `task`. Fails as soon as a process exits, or the resident set of one has exceeded
+    /// `max_rss_bytes`, in which case that process is killed.
+    pub async fn run_with_memory_cap<T>(
+        &self,
+        max_rss_bytes: u64,
+        task: impl Future<Output = T>,
+    ) -> Result<T> {
+        let mut task = pin!(task);
+        loop {
+            let output = timeout(POLL_INTERVAL, &mut task).await;
+            for process in &self.processes {
+                process.check_exit()?;
+                let (id, rss_bytes) = (process.get_id(), process.measure_peak_rss_bytes());
+                if rss_bytes > max_rss_bytes {
+                    process.kill().await?;
+                    bail!("{id} had {rss_bytes} resident bytes, the cap is {max_rss_bytes}");
+                }
+            }
+            if let Ok(output) = output {
+                return Ok(output);
+            }
+        }
     }
 
     /// Returns what each process has used since the cluster started.

@@ -89,10 +89,21 @@ impl Process {
 
     /// Starts the process, which must be down. It does not wait for readiness.
     pub fn start(&self) -> Result<()> {
+        self.start_command(Command::new(&self.executable))
+    }
+
+    /// Like [`Process::start`], with a soft and hard limit of `open_file_limit` descriptors.
+    pub fn start_with_open_file_limit(&self, open_file_limit: usize) -> Result<()> {
+        let mut command = Command::new("sh");
+        command.arg("-c").arg(format!(r#"ulimit -n {open_file_limit} && exec "$0" "$@""#));
+        command.arg(&self.executable);
+        self.start_command(command)
+    }
+
+    fn start_command(&self, mut command: Command) -> Result<()> {
         let mut state = self.state.lock();
         ensure!(state.child.is_none(), "{} is already running", self.id);
         let log = File::options().create(true).append(true).open(self.get_log_path())?;
-        let mut command = Command::new(&self.executable);
         match (&self.behavior_path, self.id.role) {
             (Some(path), _) => command.args(["byzantine", "--behavior-file"]).arg(path),
             (None, Role::Validator) => command.args(["validator", "run"]),
@@ -157,6 +168,13 @@ impl Process {
             }
             sleep(FAILURE_POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns the largest resident set that the process has had since the first start.
+    pub fn measure_peak_rss_bytes(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.update_usage();
+        state.earlier_usage.combine(state.current_usage).peak_rss_bytes
     }
 
     /// Fails with the process's own reason unless it is ready for traffic.
