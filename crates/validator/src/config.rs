@@ -53,7 +53,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The TLS identity of this validator's relay, which alone may drive its recovery.
     pub relay_key: PublicKey,
-    /// The TLS identities of the gateways that share the reserved capacity.
+    /// The TLS identities of the gateways that are listed in addition to those of the network file.
+    /// Listed gateways share the reserved capacity.
     #[serde(default)]
     pub gateway_keys: Vec<PublicKey>,
     /// Threads that verify the batches of listed gateways. With 0, the thread of the connections
@@ -92,6 +93,13 @@ impl Config {
             self.network.display()
         );
         Ok((network, key))
+    }
+
+    /// Returns this configuration with the gateways of `network` added to `gateway_keys`.
+    #[must_use]
+    pub fn add_network_gateways(&self, network: &Network) -> Self {
+        let published = network.get_file().gateways.iter().map(|entry| PublicKey(entry.public_key));
+        Self { gateway_keys: published.chain(self.gateway_keys.clone()).collect(), ..self.clone() }
     }
 
     pub(crate) fn build_settings(&self, network: &Network, key: SigningKey) -> Settings {

@@ -42,6 +42,7 @@ pub fn run(config: &Config) -> Result<()> {
     raise_open_file_limit()?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let (network, key) = config.load_identity()?;
+    let config = &config.add_network_gateways(&network);
     let settings = config.build_settings(&network, key);
     let locked = LockedDisks::open(config)?;
     let readiness = Readiness::new();
