@@ -16,9 +16,9 @@ use quorumpay_harness::{
     cluster::{ClusterOptions, LocalCluster},
     deployment::KeySource,
     process_id::ProcessId,
-    status::request_status,
     workload::Workload,
 };
+use quorumpay_monitor::status::request_status;
 use quorumpay_protocol::{
     Address, Amount, Ballot, BatchTree, EncodedRecord, Memo, Network, Output, Record, SigningKey,
     Slot, Transfer, ValidatorIndex, Vote, compute_transfer_ids,

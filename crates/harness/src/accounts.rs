@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use memmap2::Mmap;
 use quorumpay_crypto::{SigningKey, sha256};
+use quorumpay_monitor::expectation::LedgerSummary;
 use quorumpay_protocol::{
     Address, Amount,
     genesis::{ACCOUNT_BYTES, GenesisAccount, GenesisSummary, HEADER, write_genesis},
@@ -77,6 +78,21 @@ impl Accounts {
 
     pub fn get_summary(&self) -> GenesisSummary {
         self.summary
+    }
+
+    /// Returns the ledger at genesis, with checksums under `audit_seed`.
+    pub fn summarize_genesis_ledger(&self, audit_seed: u64) -> LedgerSummary {
+        let add_account = |mut part: LedgerSummary, index| {
+            let (address, balance) = self.get_entry(index);
+            part.add_genesis_account(&address, Amount(balance));
+            part
+        };
+        let empty = LedgerSummary::new(audit_seed);
+        let indexes = (0..self.summary.account_count as u32).into_par_iter();
+        let parts: Vec<_> = indexes.fold(|| empty.clone(), add_account).collect();
+        let mut ledger = LedgerSummary { balance_sum: self.summary.supply, ..empty };
+        parts.iter().for_each(|part| ledger.add_change(part));
+        ledger
     }
 
     pub fn get_address(&self, index: u32) -> Address {

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use quorumpay_harness::audit::{AuditReport, Verdict, audit_network};
+use quorumpay_monitor::audit::{AuditReport, Verdict, audit_network};
 use quorumpay_protocol::Network;
 use serde::Serialize;
 use tokio::runtime::Runtime;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use quorumpay_harness::status::{NetworkStatus, ValidatorStatus, fetch_network_status};
+use quorumpay_monitor::status::{NetworkStatus, ValidatorStatus, fetch_network_status};
 use quorumpay_protocol::{Network, recovery::Phase};
 use tokio::runtime::Runtime;
 

@@ -6,9 +6,9 @@ use quorumpay_client::Route;
 use quorumpay_harness::{
     cluster::spawn_child,
     faults::disk::wipe_data,
-    status::is_voting,
     workload::{Behavior, FaultKind},
 };
+use quorumpay_monitor::status::is_voting;
 use quorumpay_protocol::{
     Amount, BatchTree, SignedTransfer,
     message::{RefusalReason, VoteReply},

@@ -5,12 +5,14 @@ use std::{fs, sync::Arc, time::Duration};
 use quorumpay_client::{Client, ClientConfig, Outcome, Route, ValidatorConnection};
 use quorumpay_harness::{
     accounts::derive_key,
-    audit::{Verdict, audit_network},
     cluster::{ClusterOptions, LocalCluster, Process},
     deployment::KeySource,
     process_id::ProcessId,
-    status::{fetch_status, wait_until_current},
     workload::{Fault, FaultKind, Role, Targets},
+};
+use quorumpay_monitor::{
+    audit::{Verdict, audit_network},
+    status::{fetch_status, wait_until_current},
 };
 use quorumpay_protocol::{
     AccountState, Batch, Certificate, Network, Record, SignedTransfer, ValidatorIndex,

@@ -6,9 +6,9 @@ use quorumpay_harness::{
     cluster::{Impairment, Process},
     faults::disk::{DataCopy, wipe_data},
     process_id::ProcessId,
-    status::{fetch_status, is_voting},
     workload::FaultKind,
 };
+use quorumpay_monitor::status::{fetch_status, is_voting};
 use quorumpay_protocol::{
     ValidatorIndex,
     message::{ApplyResult, RefusalReason},

@@ -10,8 +10,8 @@ use quorumpay_harness::{
     deployment::{KeySource, ProcessSetup, ValidatorSetup, build_network_file},
     faults::disk::wipe_data,
     process_id::ProcessId,
-    status::{is_voting, request_status},
 };
+use quorumpay_monitor::status::{is_voting, request_status};
 use quorumpay_protocol::{
     Ballot, Network, NetworkFile, Record, ValidatorIndex, codec,
     message::{ApplyResult, Envelope, ReadRequest, RefusalReason, Request, Response},

@@ -6,6 +6,11 @@ use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use quorumpay_client::{Client, ClientConfig, Route, ValidatorConnection};
+use quorumpay_monitor::{
+    audit::fetch_summary,
+    expectation::LedgerSummary,
+    status::{fetch_network_status, is_voting, query_validator},
+};
 use quorumpay_protocol::{
     AccountState, Address, Network, Slot, ValidatorIndex,
     limits::MAX_LIST_LENGTH,
@@ -15,10 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     accounts::Accounts,
-    audit::fetch_summary,
-    expectation::LedgerSummary,
     generator::Partition,
-    status::{fetch_network_status, is_voting, query_validator},
     workload::{TrafficKind, Workload},
 };
 
@@ -49,7 +51,7 @@ impl Baseline {
     ) -> Result<Self> {
         let (applied_count, current) = wait_until_at_rest(network).await?;
         let ledger = match (shard.index, applied_count) {
-            (0, 0) => Some(LedgerSummary::from_genesis(audit_seed, accounts)),
+            (0, 0) => Some(accounts.summarize_genesis_ledger(audit_seed)),
             (0, _) => Some(fetch_ledger(network, &current, audit_seed).await?),
             _ => None,
         };

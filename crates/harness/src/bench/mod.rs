@@ -17,13 +17,13 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
 pub use local::run_local;
 pub use prepare::{Endpoint, HostOptions, prepare_host};
+use quorumpay_monitor::audit::{audit_validators, fetch_summary};
 use quorumpay_protocol::{Network, ValidatorIndex};
 pub use shard::ShardResult;
 
 use self::baseline::Baseline;
 use crate::{
     accounts::Accounts,
-    audit::{audit_validators, fetch_summary},
     generator::{AccountBook, Partition, Plan, generate_load},
     history::{Event, HistoryWriter},
     report::{Machines, Measurements, Report, RunDescription},

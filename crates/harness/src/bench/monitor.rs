@@ -4,15 +4,12 @@ use std::{convert::Infallible, time::Duration};
 
 use futures::future::join_all;
 use quorumpay_client::ValidatorConnection;
+use quorumpay_monitor::status::{find_honest_maximum, is_voting, request_status};
 use quorumpay_protocol::{Network, ValidatorIndex, message::Status};
 use tokio::time::{Interval, interval_at, timeout};
 
 use super::Notify;
-use crate::{
-    generator::Plan,
-    report::LagSample,
-    status::{find_honest_maximum, is_voting, request_status},
-};
+use crate::{generator::Plan, report::LagSample};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// Leaves the rest of the interval to reconnect.

@@ -11,10 +11,10 @@ use flate2::{
     Compression,
     read::{ZlibDecoder, ZlibEncoder},
 };
+use quorumpay_monitor::expectation::LedgerSummary;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    expectation::LedgerSummary,
     generator::Partition,
     report::{LagSample, Machines, Measurements, RunDescription},
 };

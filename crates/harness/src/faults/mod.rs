@@ -10,6 +10,7 @@ use std::{collections::HashMap, time::Duration};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use quorumpay_monitor::status::is_voting;
 use quorumpay_protocol::ValidatorIndex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -26,7 +27,6 @@ use self::{
 use crate::{
     cluster::LocalCluster,
     process_id::ProcessId,
-    status::is_voting,
     workload::{Fault, FaultKind, Role, Targets},
 };
 

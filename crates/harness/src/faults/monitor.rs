@@ -5,10 +5,9 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use quorumpay_client::ValidatorConnection;
+use quorumpay_monitor::status::request_status;
 use quorumpay_protocol::{Network, ValidatorIndex, message::Status};
 use tokio::time::timeout;
-
-use crate::status::request_status;
 
 /// A validator that takes longer is paused or overloaded, and would hold up the measurement.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);

@@ -24,14 +24,13 @@ pub use checker::check_history;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use quorumpay_client::{CertifiedTransfer, Outcome, Reply};
+use quorumpay_monitor::expectation::LedgerSummary;
 use quorumpay_protocol::{
     AccountState, Address, HashedRecord, Record, SignedTransfer, TransferId, ValidatorIndex, Vote,
     codec,
 };
 use quorumpay_service::Clock;
 pub use verdict::{Check, Verdict, Violation};
-
-use crate::expectation::LedgerSummary;
 
 /// The magic bytes and format version 1.
 const HEADER: [u8; 8] = *b"QPHI\x01\0\0\0";

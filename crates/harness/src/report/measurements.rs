@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use quorumpay_monitor::expectation::LedgerSummary;
 use serde::{Deserialize, Serialize};
 
 use super::{Latency, Quantiles};
-use crate::{expectation::LedgerSummary, workload::Workload};
+use crate::workload::Workload;
 
 /// Violations that are kept as text. One defect in the product can cause millions.
 const MAX_VIOLATIONS: usize = 20;

@@ -11,9 +11,11 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use quorumpay_client::{Client, ClientConfig, Outcome, Refusal, Route, ValidatorConnection};
 use quorumpay_harness::{
-    audit::{Verdict, audit_network},
     cluster::{LocalCluster, Process},
     process_id::ProcessId,
+};
+use quorumpay_monitor::{
+    audit::{Verdict, audit_network},
     status::{fetch_network_status, wait_until_current},
 };
 use quorumpay_protocol::{

@@ -7,10 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
     AccountState, Address, Amount, Transfer, message::compute_audit_checksum,
 };
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-
-use crate::accounts::Accounts;
 
 const BUCKET_COUNT: usize = 256;
 
@@ -31,18 +28,10 @@ impl LedgerSummary {
         Self { seed, applied_count: 0, balance_sum: Amount::ZERO, checksums: vec![0; BUCKET_COUNT] }
     }
 
-    pub fn from_genesis(seed: u64, accounts: &Accounts) -> Self {
-        let genesis = accounts.get_summary();
-        let add_account = |mut summary: Self, index| {
-            let (address, balance) = accounts.get_entry(index);
-            summary.add_state(&address, balance, 0, 0);
-            summary
-        };
-        let parts = (0..genesis.account_count as u32).into_par_iter();
-        let parts: Vec<Self> = parts.fold(|| Self::new(seed), add_account).collect();
-        let mut summary = Self { balance_sum: genesis.supply, ..Self::new(seed) };
-        parts.iter().for_each(|part| summary.add_change(part));
-        summary
+    /// Adds an account that has `balance` at genesis.
+    pub fn add_genesis_account(&mut self, address: &Address, balance: Amount) {
+        self.balance_sum.0 += balance.0;
+        self.add_state(address, balance.0, 0, 0);
     }
 
     /// Applies a certified transfer. The caller applies each slot once.

@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(20);
 
 /// Returns the response to `request`, which is resent while the validator sheds load.
-pub(crate) async fn query_validator(
+pub async fn query_validator(
     connection: &ValidatorConnection,
     request: Request,
 ) -> Result<Response> {
@@ -56,7 +56,7 @@ pub fn is_voting(status: &Status) -> bool {
 
 /// Returns the highest count that at least one honest validator has reached: the `max_faulty`
 /// highest may be lies. With too few counts for that, it returns the lowest.
-pub(crate) fn find_honest_maximum(mut counts: Vec<u64>, max_faulty: usize) -> u64 {
+pub fn find_honest_maximum(mut counts: Vec<u64>, max_faulty: usize) -> u64 {
     counts.sort_unstable();
     counts.get(counts.len().saturating_sub(max_faulty + 1)).copied().unwrap_or(0)
 }

@@ -1,0 +1,5 @@
+//! Operators' checks of a running network: the validators' status, and audits of their ledgers.
+
+pub mod audit;
+pub mod expectation;
+pub mod status;
