@@ -20,7 +20,7 @@ separate experiment.
 
 ## Measurements
 
-In virtual time (`crates/client/tests/driver/faults.rs`: 40 validators, 2 ms round trip, 5 ms
+In virtual time (`crates/driver/tests/driver/faults.rs`: 40 validators, 2 ms round trip, 5 ms
 batches), the worst latency is 7 ms without faults. When 13 validators become silent, slow or
 disconnected, or start to reject, refuse, forge signatures or invent views, it stays at or below
 15 ms during the first 150 ms, and is 7 ms again after that. With four regions at 30, 60, 90 and

@@ -25,21 +25,16 @@
 
 mod client;
 mod connected_driver;
-pub mod driver;
-mod operation;
 mod pipeline;
-mod reply;
 mod route;
 pub mod stream;
 mod validator_connection;
-mod verifier;
 
 pub use client::Client;
 pub use connected_driver::ConnectedDriver;
-pub use operation::{Operation, VerifiedOperation, verify_operations};
 pub use pipeline::{ClientConfig, Pipeline, Route};
-pub use reply::{
-    CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
+pub use quorumpay_driver::{
+    self as driver, CertifiedTransfer, Completion, Failure, Operation, Outcome, PendingReason,
+    Refusal, Reply, SlotReport, VerifiedOperation, Verifier, verify_operations,
 };
 pub use validator_connection::{ConnectionError, VALIDATOR_OPTIONS, ValidatorConnection};
-pub use verifier::Verifier;

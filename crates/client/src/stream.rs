@@ -15,7 +15,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_transport::ConnectionOptions;
 
-use crate::{CertifiedTransfer, Operation, Outcome, Reply};
+use crate::{Operation, Outcome, Reply};
 
 /// The protocol name and version that the TLS handshake negotiates.
 pub const GATEWAY_PROTOCOL: &str = "quorumpay-gateway/1";
@@ -82,19 +82,19 @@ impl FrameBuilder {
     pub fn push_replies(&mut self, replies: impl IntoIterator<Item = (u64, Reply)>) {
         let mut replies = replies.into_iter().peekable();
         while let Some((tag, reply)) = replies.next() {
-            let Reply::Outcome(Outcome::Final(CertifiedTransfer { record, index, .. })) = reply
-            else {
+            let Reply::Outcome(Outcome::Final(first)) = reply else {
                 let reply = reply.map_certificate(|certified| certified.to_certificate().into());
                 self.push_message(&GatewayMessage::Reply { tag, reply });
                 continue;
             };
+            let (record, index) = (first.get_record(), first.get_index());
             let (mut tags, mut indexes) = (vec![tag], IndexSet::from_iter([index]));
             while let Some((tag, Reply::Outcome(Outcome::Final(next)))) = replies.peek()
-                && Arc::ptr_eq(&next.record, &record)
-                && next.index >= indexes.get_end()
+                && Arc::ptr_eq(next.get_record(), record)
+                && next.get_index() >= indexes.get_end()
             {
                 tags.push(*tag);
-                indexes.push(next.index);
+                indexes.push(next.get_index());
                 replies.next();
             }
             self.push_message(&GatewayMessage::Final(FinalTransfers {

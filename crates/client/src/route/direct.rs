@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use quorumpay_driver::{DriverConfig, build_read_request, remove_forged_reads};
 use quorumpay_protocol::{Hash, Network};
 
 use super::Backend;
 use crate::{
-    ClientConfig, Completion, ConnectedDriver, Operation, Outcome, Reply, driver::DriverConfig,
-    operation::build_read_request, stream::TaggedOperation, verifier::remove_forged_reads,
+    ClientConfig, Completion, ConnectedDriver, Operation, Outcome, Reply, stream::TaggedOperation,
     verify_operations,
 };
 

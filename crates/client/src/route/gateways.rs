@@ -190,11 +190,10 @@ impl GatewayBackend {
             self.gateways.record_false_reply(now, gateway);
             return self.resend_operations(now, gateway, &tags);
         };
-        for ((position, index), tag) in record.record.indexes.iter().enumerate().zip(tags) {
+        for (certified, tag) in CertifiedTransfer::iter_record(&record).zip(tags) {
             let Some(open) = self.operations.get_mut(&tag) else { continue };
             if !std::mem::replace(&mut open.is_final, true) {
                 open.record_latency(now, gateway, &mut self.gateways);
-                let certified = CertifiedTransfer { record: record.clone(), position, index };
                 let reply = Reply::Outcome(Outcome::Final(certified));
                 self.completions.push(Completion { tag: open.caller_tag, reply });
             }

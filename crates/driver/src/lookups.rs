@@ -16,14 +16,14 @@ use quorumpay_protocol::{
     message::{Request, Response, SlotStatus},
 };
 
-use super::{
-    ValidatorSet,
+use crate::{
+    CertifiedTransfer, ValidatorSet, Verifier,
     health::Health,
+    operation::verify_transfers,
     outbox::{Component, Outbox},
     rate_limit::RateLimit,
     voting::Candidate,
 };
-use crate::{CertifiedTransfer, Verifier, operation::verify_transfers};
 
 /// The first certificate of a batch costs q signature checks, so this rate takes at most about a
 /// third of the thread. A response that needs no signature check returns its token.

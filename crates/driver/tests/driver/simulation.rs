@@ -2,9 +2,8 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use quorumpay_client::{
-    Operation, Outcome, Reply,
-    driver::{BatchStatistics, Driver, DriverConfig, ValidatorSet},
+use quorumpay_driver::{
+    BatchStatistics, Driver, DriverConfig, Operation, Outcome, Reply, ValidatorSet,
     verify_operations,
 };
 use quorumpay_protocol::{

@@ -1,6 +1,6 @@
 //! Batching and voting with honest validators.
 
-use quorumpay_client::driver::{DriverConfig, SpareVotes};
+use quorumpay_driver::{DriverConfig, SpareVotes};
 use quorumpay_protocol::{
     Batch, HintedBatch, MISSING_HINT, ValidatorIndex,
     limits::{MAX_BATCH_OUTPUTS, MAX_OUTPUTS},

@@ -12,7 +12,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use quorumpay_protocol::limits::{MAX_BATCH_OUTPUTS, MAX_BATCH_TRANSFERS};
 
-use super::{health::Health, round::Scope};
+use crate::{health::Health, round::Scope};
 
 /// Queue 0, and retry queues with delays of 16 to 256 ms.
 const QUEUE_COUNT: usize = 6;

@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     message::{Request, Response, VoteReply},
 };
 
-use super::{
+use crate::{
     BatchStatistics, ValidatorSet,
     batcher::ClosedBatch,
     health::{Health, MAX_PENALTY},

@@ -1,55 +1,22 @@
-//! The quorum driver: a deterministic state machine that turns operations into requests to
-//! validators, and their responses into replies.
-//!
-//! The gateway, the direct client, the relay and the simulator all run it. The caller passes in
-//! operations, responses and connection changes, calls [`Driver::poll`] after any of them and at
-//! [`Driver::get_next_timeout`], and sends the frames in order. Time is a monotonic duration since
-//! the Unix epoch. The caller bounds the operations in flight; everything else is bounded here.
-//!
-//! A transfer moves through these modules:
-//!
-//! ```text
-//! transfers -> batcher -> voting (round, tally, views) -> delivery, cache
-//!     ^                      |
-//!     +---- retry, lookups <-+  uncertified, with hints
-//! ```
-
-mod batcher;
-mod cache;
-mod config;
-mod delivery;
-mod health;
-mod lookups;
-mod outbox;
-mod queries;
-mod rate_limit;
-mod reads;
-mod round;
-mod tally;
-mod transfers;
-mod validator_set;
-mod views;
-mod voting;
+//! The driver's inputs and outputs, which it routes to its components.
 
 use std::{sync::Arc, time::Duration};
 
-pub use config::{DriverConfig, SpareVotes};
-pub use outbox::{BatchStatistics, Frame, Output};
 use quorumpay_protocol::{
     Network, ValidatorIndex,
     message::{ApplyResult, Envelope, Response},
 };
-pub use validator_set::ValidatorSet;
 
-use self::{
+use crate::{
+    DriverConfig, Output, ValidatorSet, VerifiedOperation,
     delivery::Watchers,
     health::{Health, REJECTION_PENALTY},
+    operation::Verified,
     outbox::{Component, Outbox},
     queries::Queries,
     reads::Reads,
     transfers::{Submitter, Transfers},
 };
-use crate::{VerifiedOperation, operation::Verified};
 
 /// `T` is the caller's tag for an operation. Methods panic if a validator index is outside the
 /// committee. Request ids stay below 2^63, so a caller can use the others on the same connections.

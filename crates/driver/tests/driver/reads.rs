@@ -1,6 +1,6 @@
 //! Quorum reads and wallet queries.
 
-use quorumpay_client::{Failure, Operation, Reply, SlotReport};
+use quorumpay_driver::{Failure, Operation, Reply, SlotReport};
 use quorumpay_protocol::{AccountState, Amount, message::Request, testing::TestNetwork};
 
 use crate::{scripted::Behavior, simulation::Simulation};

@@ -1,6 +1,6 @@
 //! Transfers that validators refuse, truthfully or not.
 
-use quorumpay_client::{Outcome, PendingReason, Refusal, Reply};
+use quorumpay_driver::{Outcome, PendingReason, Refusal, Reply};
 use quorumpay_protocol::message::{RefusalReason, Rejection, Request};
 
 use crate::{

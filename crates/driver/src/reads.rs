@@ -10,14 +10,13 @@ use quorumpay_protocol::{
     message::{ReadRequest, Request, Response},
 };
 
-use super::{
-    DriverConfig,
+use crate::{
+    DriverConfig, Failure, Reply,
     batcher::{Batcher, ClosedBatch},
     health::Health,
     outbox::{Component, Outbox},
     round::Round,
 };
-use crate::{Failure, Reply};
 
 struct Read<T> {
     tag: T,

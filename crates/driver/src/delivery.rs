@@ -12,13 +12,12 @@ use quorumpay_protocol::{
     message::{ApplyResult, Rejection, Request, Response},
 };
 
-use super::{
-    ValidatorSet,
+use crate::{
+    CertifiedTransfer, Failure, Reply, ValidatorSet,
     cache::get_record_weight,
     outbox::{Component, EncodedRequest, Outbox},
     rate_limit::RateLimit,
 };
-use crate::{CertifiedTransfer, Failure, Reply};
 
 /// One timer serves all deliveries. It is also the first resend delay, which then doubles.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);

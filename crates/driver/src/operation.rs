@@ -55,7 +55,7 @@ impl Operation {
 }
 
 /// Returns the request whose hash the replies to [`Operation::ReadSigned`] sign.
-pub(crate) fn build_read_request(address: Address, nonce: [u8; 16]) -> ReadRequest {
+pub fn build_read_request(address: Address, nonce: [u8; 16]) -> ReadRequest {
     ReadRequest { nonce, addresses: vec![address] }
 }
 

@@ -10,7 +10,7 @@ use quorumpay_protocol::{
     message::{RefusalReason, VoteReply},
 };
 
-use super::{ValidatorSet, health::Health};
+use crate::{ValidatorSet, health::Health};
 
 struct Entry {
     vote: Vote,

@@ -7,14 +7,14 @@ use quorumpay_protocol::{
     message::{ReadReply, ReadRequest, Request, Response, SlotStatus},
 };
 
-use super::{
+use crate::{
+    Failure, Reply, SlotReport,
     health::Health,
     lookups::extract_transfers,
     outbox::{Component, Outbox},
     rate_limit::RateLimit,
     round::{Round, Scope},
 };
-use crate::{Failure, Reply, SlotReport};
 
 /// A query costs each validator a signature and two messages: at this rate, 5% of a core.
 const QUERIES_PER_S: u32 = 2000;

@@ -26,7 +26,7 @@ pub enum Reply<C = CertifiedTransfer> {
     /// The median of each field over at least 2f + 1 validators. It is for display, not for signing.
     Account(AccountState),
     /// Replies of distinct validators, each with one account. The driver does not verify their
-    /// signatures; [`crate::Pipeline`] does.
+    /// signatures; the client's `Pipeline` does.
     SignedAccounts(#[borsh(deserialize_with = "read_validator_list")] Vec<Signed<ReadReply>>),
     Slot(SlotReport),
     /// A quorum of validators has stored the certificate durably.
@@ -154,6 +154,12 @@ impl CertifiedTransfer {
         Self { record, position, index }
     }
 
+    /// Iterates over the transfers of `record`, which the caller has verified.
+    pub fn iter_record(record: &Arc<HashedRecord>) -> impl Iterator<Item = Self> {
+        let indexes = record.record.indexes.iter().enumerate();
+        indexes.map(|(position, index)| Self { record: record.clone(), position, index })
+    }
+
     /// Succeeds if `certificate` proves that its transfer is final on `network`.
     pub fn verify(network: &Network, certificate: &Certificate) -> Result<Self, CertificateError> {
         Ok(Self::new(Arc::new(certificate.to_record()?.verify(network)?), 0))
@@ -165,6 +171,11 @@ impl CertifiedTransfer {
 
     pub fn get_transfer(&self) -> &Transfer {
         &self.record.record.transfers[self.position]
+    }
+
+    /// Returns the transfer's index in its batch.
+    pub fn get_index(&self) -> usize {
+        self.index
     }
 
     /// Returns the verified record, which holds the votes.

@@ -11,7 +11,7 @@ use quorumpay_protocol::{
 };
 
 use crate::{
-    CertifiedTransfer, Failure, Operation, Outcome, Refusal, Reply, driver::ValidatorSet,
+    CertifiedTransfer, Failure, Operation, Outcome, Refusal, Reply, ValidatorSet,
     operation::build_read_request,
 };
 

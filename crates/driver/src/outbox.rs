@@ -8,8 +8,7 @@ use quorumpay_protocol::{
     message::{Envelope, Request},
 };
 
-use super::ValidatorSet;
-use crate::{Completion, Reply};
+use crate::{Completion, Reply, ValidatorSet};
 
 /// One encoded request for a set of validators. Frames must be sent in order on each connection.
 #[derive(Clone, Debug)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quorumpay_protocol::ValidatorIndex;
 
-use super::{
+use crate::{
     ValidatorSet,
     health::Health,
     outbox::{EncodedRequest, Outbox},

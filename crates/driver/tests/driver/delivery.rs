@@ -1,6 +1,6 @@
 //! Certificates on their way to the validators.
 
-use quorumpay_client::{Failure, Operation, Outcome, Reply};
+use quorumpay_driver::{Failure, Operation, Outcome, Reply};
 use quorumpay_protocol::{
     ValidatorIndex,
     message::{Rejection, Request},

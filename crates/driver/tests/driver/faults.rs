@@ -1,6 +1,6 @@
 //! Validators that crash, stall, shed load or lie.
 
-use quorumpay_client::{Outcome, PendingReason, Reply};
+use quorumpay_driver::{Outcome, PendingReason, Reply};
 use quorumpay_protocol::{
     Announcement, Incarnation, ValidatorIndex,
     message::{RefusalReason, Rejection, Request},

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use quorumpay_protocol::{Committee, ValidatorIndex};
 
-use super::{SpareVotes, ValidatorSet};
+use crate::{SpareVotes, ValidatorSet};
 
 /// Assumed until the first reply.
 const INITIAL_LATENCY: Duration = Duration::from_millis(10);

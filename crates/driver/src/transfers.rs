@@ -6,8 +6,8 @@ use foldhash::HashMap;
 use quorumpay_protocol::{CoordinateHint, HashedRecord, Network, SignedTransfer, TransferId};
 use smallvec::SmallVec;
 
-use super::{
-    DriverConfig, ValidatorSet,
+use crate::{
+    CertifiedTransfer, DriverConfig, Outcome, PendingReason, Refusal, Reply, ValidatorSet,
     batcher::Batcher,
     cache::FinalCache,
     delivery::{Deliveries, Watchers},
@@ -17,7 +17,6 @@ use super::{
     tally::Hints,
     voting::{Candidate, Decision, Voting},
 };
-use crate::{CertifiedTransfer, Outcome, PendingReason, Refusal, Reply};
 
 /// Remembered shed lookups: seconds of an overload, in 4 MB.
 const MAX_SHED_LOOKUPS: usize = 1 << 15;
