@@ -36,12 +36,20 @@ pub use checker::{Invariant, Violation};
 pub use coverage::{Counter, Coverage};
 use simulation::Simulation;
 
-/// The result of a seed that passed.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The result of one or more seeds that passed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
-    /// A hash of the time of every event and the bytes of every delivered frame.
+    /// A hash of the time of every event and the bytes of every delivered frame. For several seeds
+    /// it is the wrapping sum of their hashes, so it does not depend on the order of completion.
     pub trace_hash: u64,
     pub coverage: Coverage,
+}
+
+impl Report {
+    fn merge(&mut self, other: &Self) {
+        self.trace_hash = self.trace_hash.wrapping_add(other.trace_hash);
+        self.coverage.merge(&other.coverage);
+    }
 }
 
 /// A seed that violated an invariant.
@@ -67,26 +75,26 @@ fn describe_panic(payload: &(dyn Any + Send)) -> Violation {
     Violation { invariant: Invariant::NoPanic, detail: message.unwrap_or_default().into() }
 }
 
-/// Runs `seeds` on the current rayon pool. Returns their total coverage, or the failure of the lowest
+/// Runs `seeds` on the current rayon pool. Returns their merged report, or the failure of the lowest
 /// seed that fails.
-pub fn run_seeds(seeds: Range<u64>) -> Result<Coverage, Failure> {
+pub fn run_seeds(seeds: Range<u64>) -> Result<Report, Failure> {
     // Seeds start in ascending order, so every seed below a failing one still runs to its end.
     let next_seed = AtomicU64::new(seeds.start);
     let take_seed = |seed| (seed < seeds.end).then(|| seed + 1);
     let results = rayon::broadcast(|_| {
-        let mut coverage = Coverage::default();
+        let mut thread_total = Report::default();
         while let Ok(seed) = next_seed.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take_seed)
         {
             let report =
                 run_seed(seed).inspect_err(|_| next_seed.store(seeds.end, Ordering::Relaxed))?;
-            coverage.merge(&report.coverage);
+            thread_total.merge(&report);
         }
-        Ok::<_, Failure>(coverage)
+        Ok::<_, Failure>(thread_total)
     });
     if let Some(failure) = results.iter().filter_map(|r| r.as_ref().err()).min_by_key(|f| f.seed) {
         return Err(failure.clone());
     }
-    let mut total = Coverage::default();
-    results.iter().flatten().for_each(|coverage| total.merge(coverage));
+    let mut total = Report::default();
+    results.iter().flatten().for_each(|report| total.merge(report));
     Ok(total)
 }

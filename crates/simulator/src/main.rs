@@ -3,7 +3,7 @@
 use std::{process::ExitCode, time::Instant};
 
 use clap::Parser;
-use quorumpay_simulator::run_seeds;
+use quorumpay_simulator::{Report, run_seeds};
 
 /// Simulates one network with faults for each seed, on all cores. RAYON_NUM_THREADS sets a limit.
 #[derive(Parser)]
@@ -32,10 +32,11 @@ fn main() -> ExitCode {
     }
     let started_at = Instant::now();
     match run_seeds(first_seed..end) {
-        Ok(coverage) => {
+        Ok(Report { trace_hash, coverage }) => {
             let (duration, thread_count) = (started_at.elapsed(), rayon::current_num_threads());
             println!("{coverage}");
             println!("{seed_count} seeds passed in {duration:.1?} on {thread_count} threads");
+            println!("trace hash: {trace_hash:016x}");
             ExitCode::SUCCESS
         }
         Err(failure) => {
