@@ -22,7 +22,7 @@ def count_coverage(record: Record) -> dict[str, int]:
         "votes on overdrafts": voted[Intent.OVERDRAFT],
         "votes on abandoned transfers": voted[Intent.ABANDONED],
         "superseded results": results["superseded"],
-        "already applied results": results["pending/already_applied"],
+        "unknown outcomes": results["pending/outcome_unknown"],
         "invalid results": results["invalid"],
         "refused certificates": statuses[422],
         "validator sockets": len(record.validator_sockets),

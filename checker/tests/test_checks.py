@@ -138,7 +138,7 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         change_submission(result="invalid", status=422),
         change_submission(result="refused/insufficient_funds", status=409),
         change_submission(result="refused/equivocation", status=409),
-        change_submission(result="pending/already_applied", status=409),
+        change_submission(result="pending/outcome_unknown", status=409),
         change_submission(result="storage_failure", status=500),
     ],
     "wallets_pay_exactly_once": [

@@ -15,7 +15,7 @@ STATUSES = {
     "refused/equivocation": 409,
     "pending/no_quorum": 504,
     "pending/sequence_gap": 409,
-    "pending/already_applied": 409,
+    "pending/outcome_unknown": 409,
     "overloaded": 429,
     "no_response": None,
 }
@@ -36,7 +36,7 @@ def is_result_true(evidence: Evidence, submission: Submission) -> bool:
             return intent in (Intent.OVERDRAFT, Intent.FORWARDED)
         case "refused/equivocation":
             return intent in (Intent.CONFLICT, Intent.OVERDRAFT)
-        case "pending/already_applied":
+        case "pending/outcome_unknown":
             later_slot = Slot(transfer.slot.sender, transfer.slot.sequence + 1)
             later = evidence.final_transfers.get(later_slot)
             signing = evidence.record.signings.get(later) if later else None

@@ -177,6 +177,24 @@ def test_superseded_transfer_is_indeterminate(devnet, key, open_wallet, payment,
             future.result(TIMEOUT_S)
 
 
+def test_transfer_with_an_unknown_outcome_is_indeterminate(
+    devnet, key, open_wallet, payment, proxy
+):
+    proxy.intercept = lambda path, forward: (
+        None if proxy.submissions or path == "/v1/transfers" else forward()
+    )
+    with open_wallet(urls=[proxy.url]) as wallet:
+        [future] = wallet.enqueue([payment])
+        wait_until(lambda: proxy.submissions)
+        with open_wallet("copy", urls=devnet.network.gateway_urls[1:]) as copy:
+            for name in ("first", "second"):
+                copy.pay(replace(payment, key=name, amount=7), TIMEOUT_S)
+            copy.deliver_certificates(TIMEOUT_S)
+        proxy.intercept = lambda _, forward: forward()
+        with expect_error("indeterminate"):
+            future.result(TIMEOUT_S)
+
+
 def test_restore_completes_a_lock_that_one_gateway_shows(devnet, key, open_wallet, payment, proxy):
     locked = sign_payment(devnet, key, payment).to_json(devnet.network)
     proxy.change_replies("/slots/0", lambda body: body | {"transfers": [locked]})

@@ -209,6 +209,19 @@ test("superseded transfer is indeterminate", async (context) => {
   await assert.rejects(Promise.all(receipts), { code: "indeterminate" });
 });
 
+test("transfer with an unknown outcome is indeterminate", async (context) => {
+  const { payment, proxy, openWallet } = await createFixture(context);
+  proxy.droppedPath = "/transfers";
+  const receipts = await (await openWallet()).enqueue([payment]);
+  await waitUntil(() => proxy.submissions.length > 0);
+  proxy.droppedPath = "/";
+  const copy = await openWallet({ name: "copy", urls: [secondUrl] });
+  for (const key of ["first", "second"]) await copy.pay({ ...payment, key, amount: 7n }, WAIT);
+  await copy.deliverCertificates(WAIT);
+  proxy.droppedPath = undefined;
+  await assert.rejects(Promise.all(receipts), { code: "indeterminate" });
+});
+
 test("restore completes a lock that one gateway shows", async (context) => {
   const { key, payment, proxy, openWallet } = await createFixture(context);
   const locked = JSON.stringify(formatSignedTransferJson(network, signPayment(key, payment)));

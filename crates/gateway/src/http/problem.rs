@@ -7,7 +7,7 @@ use axum::{
     extract::rejection::{PathRejection, QueryRejection},
     http::{
         HeaderValue, StatusCode,
-        header::{CONTENT_TYPE, RETRY_AFTER},
+        header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE},
     },
     response::{IntoResponse, Response},
 };
@@ -29,6 +29,7 @@ const MAX_DETAIL_BYTES: usize = 512;
 #[serde(rename_all = "snake_case")]
 pub enum ProblemCode {
     InvalidRequest,
+    Unauthorized,
     NotFound,
     MethodNotAllowed,
     RequestTimeout,
@@ -44,7 +45,7 @@ pub enum ProblemCode {
     Equivocation,
     Superseded,
     SequenceGap,
-    AlreadyApplied,
+    OutcomeUnknown,
     UnknownCursor,
     StorageFailure,
 }
@@ -53,6 +54,7 @@ impl ProblemCode {
     fn get_status(self) -> StatusCode {
         match self {
             Self::InvalidRequest => StatusCode::BAD_REQUEST,
+            Self::Unauthorized => StatusCode::UNAUTHORIZED,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
@@ -66,7 +68,7 @@ impl ProblemCode {
             | Self::Equivocation
             | Self::Superseded
             | Self::SequenceGap
-            | Self::AlreadyApplied
+            | Self::OutcomeUnknown
             | Self::UnknownCursor => StatusCode::CONFLICT,
             Self::StorageFailure => StatusCode::INTERNAL_SERVER_ERROR,
         }
@@ -112,7 +114,10 @@ impl IntoResponse for Problem {
         let is_transient =
             [StatusCode::TOO_MANY_REQUESTS, StatusCode::GATEWAY_TIMEOUT].contains(&status);
         let retry_after = is_transient.then_some([(RETRY_AFTER, RETRY_AFTER_S)]);
-        (status, [(CONTENT_TYPE, PROBLEM_CONTENT_TYPE)], retry_after, Json(self)).into_response()
+        let challenge =
+            (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "QuorumPay")]);
+        let content_type = [(CONTENT_TYPE, PROBLEM_CONTENT_TYPE)];
+        (status, content_type, retry_after, challenge, Json(self)).into_response()
     }
 }
 

@@ -8,7 +8,7 @@ use axum::{
     body::Bytes,
     http::{
         Method, Uri,
-        header::{CONTENT_TYPE, RETRY_AFTER},
+        header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER},
     },
     routing::get,
 };
@@ -109,7 +109,7 @@ fn build_cors_layer(config: &HttpConfig) -> anyhow::Result<CorsLayer> {
     Ok(CorsLayer::new()
         .allow_origin(origins)
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([CONTENT_TYPE])
+        .allow_headers([AUTHORIZATION, CONTENT_TYPE])
         .expose_headers([RETRY_AFTER])
         .max_age(PREFLIGHT_MAX_AGE))
 }

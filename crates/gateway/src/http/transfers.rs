@@ -229,7 +229,7 @@ fn describe_problem(result: &TransferResult) -> Option<Problem> {
             let code = match reason {
                 PendingCode::NoQuorum => ProblemCode::NoQuorum,
                 PendingCode::SequenceGap => ProblemCode::SequenceGap,
-                PendingCode::AlreadyApplied => ProblemCode::AlreadyApplied,
+                PendingCode::OutcomeUnknown => ProblemCode::OutcomeUnknown,
             };
             Problem::new(code, PendingReason::from(*reason))
         }

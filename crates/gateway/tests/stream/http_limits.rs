@@ -136,6 +136,10 @@ async fn only_listed_origins_pass_the_preflight() {
         assert_eq!(response.status(), 200);
         let header = response.headers().get("access-control-allow-origin");
         assert_eq!(header.is_some_and(|value| value == origin), is_allowed);
+        assert_eq!(
+            response.headers()["access-control-allow-headers"],
+            "authorization,content-type"
+        );
     }
 }
 

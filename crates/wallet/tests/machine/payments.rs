@@ -1,6 +1,6 @@
 //! Queueing, idempotency, the proof of funds and the delivery of certificates.
 
-use quorumpay_client::Outcome;
+use quorumpay_client::{Outcome, PendingReason};
 use quorumpay_protocol::{Amount, ValidatorIndex, limits::MAX_OUTPUTS, testing::TestNetwork};
 use quorumpay_wallet::*;
 
@@ -53,6 +53,21 @@ fn used_key_returns_the_same_receipt_and_refuses_other_contents() {
     assert!(matches!(result, Err(WalletError::ZeroAmount)));
     model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["a"]);
+}
+
+#[test]
+fn unknown_outcome_is_not_a_receipt() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    model.run_machine(&mut machine);
+    machine.enqueue(&[build_payment("unpaid", 10)]).unwrap();
+    assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Submit(_))));
+    for sequence in 0..2 {
+        model.submit_transfer(model.test.sign_transfer(0, sequence, &[(2, 1)]));
+    }
+    let outcome = Outcome::Pending(PendingReason::AlreadyApplied);
+    machine.handle_result(model.now, ActionResult::Submit(outcome));
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]), "{results:?}");
 }
 
 #[test]

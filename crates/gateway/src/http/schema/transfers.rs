@@ -168,7 +168,7 @@ pub enum RefusalCode {
 pub enum PendingCode {
     NoQuorum,
     SequenceGap,
-    AlreadyApplied,
+    OutcomeUnknown,
 }
 
 impl From<PendingReason> for PendingCode {
@@ -176,7 +176,7 @@ impl From<PendingReason> for PendingCode {
         match reason {
             PendingReason::NoQuorum | PendingReason::Unreachable => Self::NoQuorum,
             PendingReason::SequenceGap => Self::SequenceGap,
-            PendingReason::AlreadyApplied => Self::AlreadyApplied,
+            PendingReason::AlreadyApplied => Self::OutcomeUnknown,
         }
     }
 }
@@ -186,7 +186,7 @@ impl From<PendingCode> for PendingReason {
         match code {
             PendingCode::NoQuorum => Self::NoQuorum,
             PendingCode::SequenceGap => Self::SequenceGap,
-            PendingCode::AlreadyApplied => Self::AlreadyApplied,
+            PendingCode::OutcomeUnknown => Self::AlreadyApplied,
         }
     }
 }
