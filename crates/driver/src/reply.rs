@@ -103,8 +103,12 @@ pub enum PendingReason {
     NoQuorum,
     #[error("an earlier transfer of the sender is not applied")]
     SequenceGap,
-    #[error("the sequence is used, and validators no longer serve its certificate; ask an indexer")]
-    AlreadyApplied,
+    /// The transfer that took an old slot and one that did not both get this.
+    #[error(
+        "the sequence is used, but validators no longer know by which transfer, so this one may or \
+         may not be paid; ask an indexer for /v1/accounts/{{address}}/transfers/{{sequence}}"
+    )]
+    OutcomeUnknown,
     #[error("no gateway answered before the deadline")]
     Unreachable,
 }

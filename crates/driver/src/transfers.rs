@@ -167,7 +167,7 @@ impl<T: Clone> Transfers<T> {
         }
         let applied_count = hints.applied.len();
         if hints.applied_earlier_count > max_faulty && applied_count <= max_faulty {
-            let outcome = Outcome::Pending(PendingReason::AlreadyApplied);
+            let outcome = Outcome::Pending(PendingReason::OutcomeUnknown);
             return self.send_outcome(&candidate.id, outcome, outbox);
         }
         // A confirmed `applied` hint comes first; otherwise the more frequent hint is the likelier.
@@ -228,7 +228,7 @@ impl<T: Clone> Transfers<T> {
                 Outcome::Overloaded
             }
             Finding::Nothing if lookup.kind == LookupKind::Certificate => {
-                Outcome::Pending(PendingReason::AlreadyApplied)
+                Outcome::Pending(PendingReason::OutcomeUnknown)
             }
             // The conflicting transfer may have been applied since the vote.
             Finding::Nothing => {

@@ -48,7 +48,7 @@ impl Sender {
     pub fn handle_reply(&mut self, environment: &mut Environment, reply: &Reply<Certificate>) {
         match reply {
             // A later transfer of the account has displaced the certificate of an applied slot.
-            Reply::Outcome(Outcome::Final(_) | Outcome::Pending(PendingReason::AlreadyApplied)) => {
+            Reply::Outcome(Outcome::Final(_) | Outcome::Pending(PendingReason::OutcomeUnknown)) => {
                 self.is_final = true;
             }
             _ => {

@@ -223,7 +223,7 @@ impl GatewayBackend {
                 self.gateways.record_overload(now, gateway);
                 !self.config.resend_overloaded && open.is_assigned_to(gateway)
             }
-            Reply::Outcome(Outcome::Pending(reason)) => reason == PendingReason::AlreadyApplied,
+            Reply::Outcome(Outcome::Pending(reason)) => reason == PendingReason::OutcomeUnknown,
             Reply::Failed(failure) => failure == Failure::InvalidCertificate,
             Reply::Account(_) => {
                 open.record_latency(now, gateway, &mut self.gateways);

@@ -184,7 +184,7 @@ fn old_slot_is_pending_without_a_lookup() {
     simulation.apply_transfer(0..40, &new);
     let tag = simulation.submit_transfer(&old);
     simulation.run_until_idle();
-    let pending = Reply::Outcome(Outcome::Pending(PendingReason::AlreadyApplied));
+    let pending = Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown));
     assert_eq!(simulation.get_reply(tag), pending);
     assert_eq!(simulation.count_requests(is_lookup), 0);
 }
@@ -199,7 +199,7 @@ fn fourteen_hints_of_an_old_slot_suffice() {
     simulation.apply_transfer(13..27, &new);
     let tag = simulation.submit_transfer(&old);
     simulation.run_until_idle();
-    let pending = Reply::Outcome(Outcome::Pending(PendingReason::AlreadyApplied));
+    let pending = Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown));
     assert_eq!(simulation.get_reply(tag), pending);
 }
 
@@ -268,7 +268,7 @@ fn slot_that_becomes_old_after_the_vote_is_pending_after_f_plus_one_lookups() {
     simulation.run_for(1);
     simulation.apply_transfer(0..40, &new);
     simulation.run_until_idle();
-    let pending = Reply::Outcome(Outcome::Pending(PendingReason::AlreadyApplied));
+    let pending = Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown));
     assert_eq!(simulation.get_reply(tag), pending);
     assert_eq!(simulation.count_requests(is_lookup), 14);
     assert_eq!(simulation.get_latency(tag), to_duration(2 + 14 * 2));

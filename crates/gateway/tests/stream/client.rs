@@ -44,7 +44,7 @@ async fn check_every_operation(cluster: &Cluster, client: &Client) {
 
     let payroll = test.sign_transfer(0, 1, &(1..500).map(|n| (n, 1)).collect::<Vec<_>>());
     assert!(matches!(client.submit(payroll).await, Outcome::Final(_)));
-    assert_eq!(client.submit(rival).await, Outcome::Pending(PendingReason::AlreadyApplied));
+    assert_eq!(client.submit(rival).await, Outcome::Pending(PendingReason::OutcomeUnknown));
 }
 
 #[tokio::test]

@@ -152,7 +152,7 @@ fn list_replies(
         Outcome::Refused(Refusal::Equivocation(signed.clone().into())),
         Outcome::Overloaded,
     ];
-    let pending = [NoQuorum, SequenceGap, AlreadyApplied, Unreachable].map(Outcome::Pending);
+    let pending = [NoQuorum, SequenceGap, OutcomeUnknown, Unreachable].map(Outcome::Pending);
     let failures =
         [F::Overloaded, F::NoQuorum, F::SequenceNotReached, F::InvalidCertificate, F::Unreachable];
     let transfers = vec![signed.clone()];

@@ -181,7 +181,7 @@ fn check_reply(environment: &mut Environment, tag: &Tag, reply: &Reply<Certifica
         }
         (
             Tag::Sender { slot, .. },
-            Reply::Outcome(Outcome::Pending(PendingReason::AlreadyApplied)),
+            Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown)),
         ) => {
             require!(checker.is_certified(slot), Liveness, "the open {slot:?} is called applied");
             Ok(())

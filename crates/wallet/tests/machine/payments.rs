@@ -64,7 +64,7 @@ fn unknown_outcome_is_not_a_receipt() {
     for sequence in 0..2 {
         model.submit_transfer(model.test.sign_transfer(0, sequence, &[(2, 1)]));
     }
-    let outcome = Outcome::Pending(PendingReason::AlreadyApplied);
+    let outcome = Outcome::Pending(PendingReason::OutcomeUnknown);
     machine.handle_result(model.now, ActionResult::Submit(outcome));
     let results = model.run_machine(&mut machine);
     assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]), "{results:?}");

@@ -176,7 +176,7 @@ impl From<PendingReason> for PendingCode {
         match reason {
             PendingReason::NoQuorum | PendingReason::Unreachable => Self::NoQuorum,
             PendingReason::SequenceGap => Self::SequenceGap,
-            PendingReason::AlreadyApplied => Self::OutcomeUnknown,
+            PendingReason::OutcomeUnknown => Self::OutcomeUnknown,
         }
     }
 }
@@ -186,7 +186,7 @@ impl From<PendingCode> for PendingReason {
         match code {
             PendingCode::NoQuorum => Self::NoQuorum,
             PendingCode::SequenceGap => Self::SequenceGap,
-            PendingCode::OutcomeUnknown => Self::AlreadyApplied,
+            PendingCode::OutcomeUnknown => Self::OutcomeUnknown,
         }
     }
 }

@@ -87,7 +87,7 @@ impl Worker<'_> {
                 (ArrivalResult::Completed, Some(violation))
             }
             (Task::Invalid(_), Reply::Outcome(Superseded(_) | Invalid | Refused(_)))
-            | (Task::Replay(_), Reply::Outcome(Pending(PendingReason::AlreadyApplied))) => {
+            | (Task::Replay(_), Reply::Outcome(Pending(PendingReason::OutcomeUnknown))) => {
                 (ArrivalResult::Refused, None)
             }
             (Task::Replay(_), Reply::Outcome(Final(_))) => (ArrivalResult::Completed, None),
