@@ -42,8 +42,8 @@ pub use quorumpay_crypto::{CoordinateHint, MISSING_HINT, SigningKey};
 pub use record::{EncodedRecord, HashedRecord, Record};
 pub use statement::{Signature, Signed, Statement};
 pub use transfer::{
-    EquivocationProof, Memo, Output, Outputs, SignedTransfer, Slot, Transfer, TransferError,
-    TransferHeader, compute_transfer_ids,
+    EquivocationProof, Memo, Output, Outputs, SenderSignatures, SignedTransfer, Slot, Transfer,
+    TransferError, TransferHeader, compute_transfer_ids,
 };
 pub use view::{Announcement, Incarnation, View};
 pub use vote::{Ballot, BatchCertificate, Vote, get_certified_indexes, verify_votes};

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_crypto::{HashBatch, SignedDigest, SigningKey};
+use quorumpay_crypto::{CoordinateHint, HashBatch, SignedDigest, SigningKey};
 use smallvec::SmallVec;
 
 use crate::{
@@ -280,7 +280,49 @@ impl SignedTransfer {
     /// Returns the transfer id if the signature is valid.
     pub fn verify(&self, network_id: &NetworkId) -> Option<TransferId> {
         let id = self.transfer.compute_id(network_id);
-        quorumpay_crypto::verify_signature(&self.to_signed_digest(&id)).then_some(id)
+        SenderSignatures::from_iter([(self, &id)]).verify_all().then_some(id)
+    }
+}
+
+/// The senders' signatures of several transfers, for one batch verification. Every check that a
+/// sender has authorized a transfer goes through this type.
+#[derive(Default)]
+pub struct SenderSignatures(Vec<SignedDigest>);
+
+impl SenderSignatures {
+    pub fn with_capacity(transfer_count: usize) -> Self {
+        Self(Vec::with_capacity(transfer_count))
+    }
+
+    /// Appends the signature of `signed`, whose id is `id`.
+    #[inline]
+    pub fn push_transfer(&mut self, signed: &SignedTransfer, id: &TransferId) {
+        let public_key = signed.transfer.slot.sender.0;
+        self.0.push(SignedDigest { public_key, digest: id.0, signature: signed.signature });
+    }
+
+    pub fn get_transfer_count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns whether every signature is valid.
+    pub fn verify_all(&self) -> bool {
+        quorumpay_crypto::verify_batch(&self.0)
+    }
+
+    /// Returns the indexes of the transfers with an invalid signature, in ascending order. `hints` is
+    /// empty or has one entry per transfer; see [`quorumpay_crypto::find_invalid_with_hints`].
+    pub fn find_invalid(&self, hints: &mut [CoordinateHint]) -> Vec<usize> {
+        quorumpay_crypto::find_invalid_with_hints(&self.0, hints)
+    }
+}
+
+impl<'a> FromIterator<(&'a SignedTransfer, &'a TransferId)> for SenderSignatures {
+    fn from_iter<I: IntoIterator<Item = (&'a SignedTransfer, &'a TransferId)>>(pairs: I) -> Self {
+        let pairs = pairs.into_iter();
+        let mut signatures = Self::with_capacity(pairs.size_hint().0);
+        pairs.for_each(|(signed, id)| signatures.push_transfer(signed, id));
+        signatures
     }
 }
 

@@ -2,7 +2,7 @@
 
 use quorumpay_driver::{DriverConfig, SpareVotes};
 use quorumpay_protocol::{
-    Batch, HintedBatch, MISSING_HINT, ValidatorIndex,
+    Batch, HintedBatch, MISSING_HINT, SenderSignatures, ValidatorIndex,
     limits::{MAX_BATCH_OUTPUTS, MAX_OUTPUTS},
     message::Request,
     testing::TestNetwork,
@@ -45,8 +45,9 @@ fn vote_requests_carry_the_hints_that_verification_produced_when_configured() {
 
     let batch = Batch { transfers: vec![signed] };
     let id = batch.compute_ids(simulation.test.network.get_id())[0];
-    let (digests, mut hints) = ([batch.transfers[0].to_signed_digest(&id)], vec![MISSING_HINT]);
-    assert!(quorumpay_crypto::find_invalid_with_hints(&digests, &mut hints).is_empty());
+    let signatures = SenderSignatures::from_iter([(&batch.transfers[0], &id)]);
+    let mut hints = vec![MISSING_HINT];
+    assert!(signatures.find_invalid(&mut hints).is_empty());
     // Only the IFMA kernel produces a hint for a single signature.
     let expected = if hints == [MISSING_HINT] {
         Request::Vote(batch.into())

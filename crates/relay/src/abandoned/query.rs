@@ -9,8 +9,8 @@
 use std::{mem, time::Duration};
 
 use quorumpay_protocol::{
-    Committee, EquivocationProof, NetworkId, SignedTransfer, Slot, codec, compute_transfer_ids,
-    limits::TARGET_LIST_BYTES, message::SlotStatus,
+    Committee, EquivocationProof, NetworkId, SenderSignatures, SignedTransfer, Slot, codec,
+    compute_transfer_ids, limits::TARGET_LIST_BYTES, message::SlotStatus,
 };
 
 use super::schedule::DueSlot;
@@ -121,9 +121,7 @@ impl Query {
         }
         let others = conflicts.iter().map(|(_, other)| other);
         let ids = compute_transfer_ids(network_id, others.clone().map(|other| &other.transfer));
-        let digests: Vec<_> =
-            others.zip(&ids).map(|(other, id)| other.to_signed_digest(id)).collect();
-        if !quorumpay_crypto::verify_batch(&digests) {
+        if !SenderSignatures::from_iter(others.zip(&ids)).verify_all() {
             return Err(InvalidTransfer);
         }
         for (evidence, other) in conflicts {

@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use quorumpay_ledger::{Proposal, Resolution, Screening};
 use quorumpay_protocol::{
     Announcement, Ballot, Batch, BatchId, BatchTree, CoordinateHint, MISSING_HINT, NetworkId,
+    SenderSignatures,
     message::{RefusalReason, Rejection, Response, VoteReply},
 };
 
@@ -262,21 +263,21 @@ impl Validator {
 /// Hashes the batches, and verifies the signatures of all their candidates together.
 fn verify_batches(network_id: &NetworkId, staged: Vec<StagedBatch>) -> Vec<VerifiedBatch> {
     let transfer_count = staged.iter().map(|staged| staged.batch.transfers.len()).sum();
-    let mut signatures = Vec::with_capacity(transfer_count);
+    let mut signatures = SenderSignatures::with_capacity(transfer_count);
     let mut signature_hints = Vec::with_capacity(transfer_count);
     let mut ends = Vec::with_capacity(staged.len());
     let hash_batch = |StagedBatch { ticket, batch, hints, screening }| {
         let proposal = Proposal::new(batch, network_id);
         let Proposal { batch, ids } = &*proposal;
         for index in screening.iter_candidates() {
-            signatures.push(batch.transfers[index].to_signed_digest(&ids[index]));
+            signatures.push_transfer(&batch.transfers[index], &ids[index]);
             signature_hints.push(*hints.get(index).unwrap_or(&MISSING_HINT));
         }
-        ends.push(signatures.len());
+        ends.push(signatures.get_transfer_count());
         VerifiedBatch { ticket, tree: BatchTree::build(ids), proposal, screening, is_valid: true }
     };
     let mut batches: Vec<VerifiedBatch> = staged.into_iter().map(hash_batch).collect();
-    for invalid in quorumpay_crypto::find_invalid_with_hints(&signatures, &mut signature_hints) {
+    for invalid in signatures.find_invalid(&mut signature_hints) {
         batches[ends.partition_point(|end| *end <= invalid)].is_valid = false;
     }
     batches
