@@ -11,12 +11,13 @@
 use std::{collections::VecDeque, time::Duration};
 
 use quorumpay_protocol::limits::{MAX_BATCH_OUTPUTS, MAX_BATCH_TRANSFERS};
+use quorumpay_sansio::Backoff;
 
 use crate::{health::Health, round::Scope};
 
-/// Queue 0, and retry queues with delays of 16 to 256 ms.
+/// Queue 0, and one queue for each delay of `RETRY_BACKOFF`.
 const QUEUE_COUNT: usize = 6;
-const FIRST_RETRY_QUEUE_DELAY: Duration = Duration::from_millis(16);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(16), Duration::from_millis(256));
 
 /// Items that leave together.
 pub struct ClosedBatch<I> {
@@ -106,7 +107,7 @@ impl<I> Batcher<I> {
 }
 
 fn get_retry_delay(queue_index: usize) -> Duration {
-    FIRST_RETRY_QUEUE_DELAY * (1 << (queue_index - 1))
+    RETRY_BACKOFF.get_delay(queue_index as u32 - 1)
 }
 
 /// Returns the first multiple of `interval` after `time`.

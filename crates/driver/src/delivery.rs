@@ -11,6 +11,7 @@ use quorumpay_protocol::{
     BatchCertificate, HashedRecord, Network, ValidatorIndex,
     message::{ApplyResult, Rejection, Request, Response},
 };
+use quorumpay_sansio::Backoff;
 
 use crate::{
     CertifiedTransfer, Failure, Reply, ValidatorSet,
@@ -19,9 +20,9 @@ use crate::{
     rate_limit::RateLimit,
 };
 
-/// One timer serves all deliveries. It is also the first resend delay, which then doubles.
+/// One timer serves all deliveries.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_RESEND_DELAY: Duration = Duration::from_millis(500);
+const RESEND_BACKOFF: Backoff = Backoff::new(SWEEP_INTERVAL, Duration::from_millis(500));
 /// How long a record that a quorum has acknowledged is offered to the remaining validators.
 const ACKNOWLEDGED_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a record without a quorum of acknowledgments is offered: longer than a restart.
@@ -76,7 +77,7 @@ struct Delivery<T> {
     deferred: ValidatorSet,
     declined: ValidatorSet,
     resend_time: Duration,
-    resend_delay: Duration,
+    resend_count: u32,
 }
 
 impl<T> Delivery<T> {
@@ -109,8 +110,8 @@ impl<T> Delivery<T> {
             if unexpected.len() > max_faulty { missing } else { missing - self.declined };
         let validators = (validators & connected) - self.outstanding;
         if now >= self.resend_time && !validators.is_empty() {
-            self.resend_delay = MAX_RESEND_DELAY.min(2 * self.resend_delay);
-            self.resend_time = now + self.resend_delay;
+            self.resend_count += 1;
+            self.resend_time = now + RESEND_BACKOFF.get_delay(self.resend_count);
             self.send_record(validators, outbox);
         }
     }
@@ -322,7 +323,7 @@ impl<T> Deliveries<T> {
             deferred: ValidatorSet::default(),
             declined: self.select_skipped(now) - holders,
             resend_time: now,
-            resend_delay: SWEEP_INTERVAL,
+            resend_count: 0,
         };
         delivery.send_record((recipients & self.connected) - holders - delivery.declined, outbox);
         self.retained_weight += delivery.weight;

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::ValidatorIndex;
+use quorumpay_sansio::Backoff;
 
 use crate::{
     ValidatorSet,
@@ -14,9 +15,8 @@ use crate::{
     outbox::{EncodedRequest, Outbox},
 };
 
-/// The first delay before a rejected request is resent. It doubles each time.
-const INITIAL_RESEND_DELAY: Duration = Duration::from_millis(5);
-const MAX_RESEND_DELAY: Duration = Duration::from_millis(200);
+/// The delay before a rejected request is resent.
+const RESEND_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(200));
 
 /// A round lasts at least this long, so that a retry near its deadline does not end the round for
 /// the other items of its batch.
@@ -40,7 +40,7 @@ pub struct Round {
     /// Not asked again before `resend_time`.
     rejected: ValidatorSet,
     resend_time: Option<Duration>,
-    resend_delay: Duration,
+    resend_count: u32,
     is_widened: bool,
     wait_duration: Duration,
     /// The hedge time, then the end of the wait after widening, then `None`.
@@ -70,7 +70,7 @@ impl Round {
             answered: ValidatorSet::default(),
             rejected: ValidatorSet::default(),
             resend_time: None,
-            resend_delay: INITIAL_RESEND_DELAY,
+            resend_count: 0,
             is_widened,
             wait_duration,
             wait_end: Some(now + wait_duration),
@@ -146,7 +146,7 @@ impl Round {
     pub fn discard_response(&mut self, now: Duration, validator: ValidatorIndex) {
         self.answered.remove(validator);
         self.rejected.insert(validator);
-        self.resend_time.get_or_insert(now + self.resend_delay);
+        self.resend_time.get_or_insert(now + RESEND_BACKOFF.get_delay(self.resend_count));
     }
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
@@ -169,12 +169,12 @@ impl Round {
             self.wait_end = Some(now + self.wait_duration);
         }
         if self.resend_time.take_if(|time| *time <= now).is_some() {
-            self.resend_delay = MAX_RESEND_DELAY.min(2 * self.resend_delay);
+            self.resend_count += 1;
             if is_endangered || self.is_overdue() {
                 self.rejected = ValidatorSet::default();
             } else {
                 // The expected replies suffice, and a validator that is catching up rejects again.
-                self.resend_time = Some(now + self.resend_delay);
+                self.resend_time = Some(now + RESEND_BACKOFF.get_delay(self.resend_count));
             }
         }
         if self.is_widened {

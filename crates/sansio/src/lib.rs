@@ -1,0 +1,9 @@
+//! Building blocks of state machines without I/O. Time is an input: a monotonic `Duration`.
+
+mod backoff;
+mod request_table;
+mod timer;
+
+pub use backoff::{Backoff, BackoffTimer};
+pub use request_table::{PendingRequest, RequestTable};
+pub use timer::Timer;
