@@ -5,11 +5,17 @@ use std::{fmt::Display, process::ExitCode};
 use quorumpay_protocol::{
     AddressError, AmountError, CertificateError, NetworkError, TransferError,
 };
+use quorumpay_service::{NetworkFileError, truncate_middle};
 use quorumpay_wallet::WalletError;
 use serde::Serialize;
 use serde_json::json;
 
 use crate::console::Console;
+
+/// A message can quote an argument, a file or a server. Its own text fits in a line of this length.
+const MAX_LINE_BYTES: usize = 1024;
+/// Fits the 100 rows that an invalid table lists.
+const MAX_MESSAGE_BYTES: usize = 64 << 10;
 
 /// What a script needs to know about a failure. The discriminant is the exit code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -66,13 +72,18 @@ impl CommandError {
     pub fn report(&self, console: Console) -> ExitCode {
         let code = self.kind as u8;
         let Some(error) = &self.error else { return ExitCode::from(code) };
-        let message = format!("{error:#}");
+        let message = truncate_message(&format!("{error:#}"));
         let document = json!({"error": {"kind": self.kind, "exit_code": code, "message": message}});
         if !console.is_json || console.print_line(document).is_err() {
             console.print_notice(format_args!("error: {message}"));
         }
         ExitCode::from(code)
     }
+}
+
+fn truncate_message(message: &str) -> String {
+    let lines: Vec<_> = message.lines().map(|line| truncate_middle(line, MAX_LINE_BYTES)).collect();
+    truncate_middle(&lines.join("\n"), MAX_MESSAGE_BYTES).into()
 }
 
 impl<E: Into<anyhow::Error>> From<E> for CommandError {
@@ -90,6 +101,7 @@ fn infer_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
         || error.is::<AddressError>()
         || error.is::<AmountError>()
         || error.is::<NetworkError>()
+        || error.is::<NetworkFileError>()
     {
         Some(ErrorKind::InvalidInput)
     } else {

@@ -11,7 +11,7 @@ mod text;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{Parser, error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand};
 use quorumpay::{console, error, table};
 
 use crate::{
@@ -39,10 +39,14 @@ fn main() -> ExitCode {
             let binding = quorumpay_harness::cluster::bind_to_parent().map_err(CommandError::from);
             (console, binding.and_then(|()| command.run(console)))
         }
-        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+        Err(error) if error.use_stderr() => {
+            let is_json = std::env::args_os().any(|word| word == "--json");
+            if !is_json && error.kind() == DisplayHelpOnMissingArgumentOrSubcommand {
+                error.exit();
+            }
             let message = error.to_string();
             let message = message.trim_start_matches("error: ").trim_end();
-            (Console { is_json: true }, Err(CommandError::new(ErrorKind::Usage, message)))
+            (Console { is_json }, Err(CommandError::new(ErrorKind::Usage, message)))
         }
         Err(error) => error.exit(),
     };

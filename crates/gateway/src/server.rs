@@ -9,8 +9,8 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{Network, SigningKey, limits::MAX_VALIDATORS};
 use quorumpay_service::{
-    AdminServer, Readiness, init_logging, load_key_file, raise_open_file_limit, start_runtime,
-    wait_for_shutdown,
+    AdminServer, Readiness, init_logging, load_key_file, load_network, raise_open_file_limit,
+    start_runtime, wait_for_shutdown,
 };
 use quorumpay_transport::{AcceptedConnection, Listener, ListenerOptions};
 use tokio::{
@@ -40,7 +40,7 @@ const RESERVED_DESCRIPTORS: usize = MAX_VALIDATORS + 64;
 /// Runs a gateway until SIGINT or SIGTERM. The paths in `config` must be resolved.
 pub fn run(config: Config) -> anyhow::Result<()> {
     init_logging(&config.log)?;
-    let network = Arc::new(Network::load(&config.network).context("configuration key `network`")?);
+    let network = Arc::new(load_network(&config.network).context("configuration key `network`")?);
     let key = load_key_file(&config.key).context("configuration key `key`")?;
     let http_runtime =
         config.http.as_ref().map(|_| start_runtime("http", config.get_http_threads()));

@@ -3,13 +3,13 @@
 use std::{io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Committee, Network, NetworkError, RecordId, ValidatorIndex, codec,
+    Committee, Network, RecordId, ValidatorIndex, codec,
     limits::{MAX_FRAME_BYTES, MAX_LIST_LENGTH},
     message::VALIDATOR_PROTOCOL,
 };
 use quorumpay_service::{
-    AdminError, AdminServer, Clock, KeyFileError, LogError, Readiness, init_logging, load_key_file,
-    lower_thread_priority, wait_for_shutdown,
+    AdminError, AdminServer, Clock, KeyFileError, LogError, NetworkFileError, Readiness,
+    init_logging, load_key_file, load_network, lower_thread_priority, wait_for_shutdown,
 };
 use quorumpay_storage::OsDisk;
 use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer, TransportError};
@@ -44,7 +44,7 @@ pub enum ServerError {
     #[error(transparent)]
     Log(#[from] LogError),
     #[error("configuration key `network`")]
-    Network(#[from] NetworkError),
+    Network(#[from] NetworkFileError),
     #[error("configuration key `key`")]
     Key(#[from] KeyFileError),
     #[error(transparent)]
@@ -69,7 +69,7 @@ pub fn run(config: Config) -> Result<(), ServerError> {
 
 /// Runs a relay in the current runtime until `shutdown` completes.
 pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
-    let network = Arc::new(Network::load(&config.network)?);
+    let network = Arc::new(load_network(&config.network)?);
     let key = load_key_file(&config.key)?;
     let peers = list_peers(&network, &config)?;
     let directory = &config.state_directory;

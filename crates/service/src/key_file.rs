@@ -14,6 +14,10 @@ use quorumpay_crypto::SigningKey;
 use rand::{TryRngCore, rngs::OsRng};
 use serde::{Deserialize, Serialize};
 
+use crate::{parse_toml, read_to_limit};
+
+/// A key file has 166 bytes. The rest is for comments.
+const MAX_FILE_BYTES: usize = 4096;
 const FORMAT_VERSION: u32 = 1;
 const GROUP_AND_OTHER_PERMISSIONS: u32 = 0o077;
 
@@ -87,13 +91,14 @@ pub fn load_key_file(path: &Path) -> Result<SigningKey, KeyFileError> {
     if mode & GROUP_AND_OTHER_PERMISSIONS != 0 {
         return Err(KeyFileError::InsecureMode { path: path.into(), mode });
     }
-    let text = io::read_to_string(file).map_err(read_error)?;
+    let mut bytes = Vec::new();
+    read_to_limit(file, MAX_FILE_BYTES, &mut bytes).map_err(read_error)?;
     let parse_error = |_| KeyFileError::Malformed { path: path.into() };
-    let Header { version } = toml::from_str(&text).map_err(parse_error)?;
+    let Header { version } = parse_toml(&bytes).map_err(parse_error)?;
     if version != FORMAT_VERSION {
         return Err(KeyFileError::UnsupportedVersion { path: path.into(), version });
     }
-    let contents: Contents = toml::from_str(&text).map_err(parse_error)?;
+    let contents: Contents = parse_toml(&bytes).map_err(parse_error)?;
     let key = SigningKey::from_seed(&contents.seed);
     if key.public_key() != contents.public_key {
         return Err(KeyFileError::KeyMismatch { path: path.into() });

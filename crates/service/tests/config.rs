@@ -46,6 +46,27 @@ fn errors_name_the_file_and_the_key() {
 }
 
 #[test]
+fn oversized_file_is_refused_with_a_short_message() {
+    let message = load_text(&"x".repeat(100 << 20)).unwrap_err();
+    assert!(message.len() < 200, "{} bytes", message.len());
+    assert!(message.ends_with("node.toml: the file exceeds the limit of 1048576 bytes"));
+}
+
+#[test]
+fn error_in_a_long_line_is_short_and_names_the_position() {
+    let long = "x".repeat(1_000_000);
+    for (text, expected) in [
+        (long.clone(), "line 1, column 1000001"),
+        (format!("name = 'é'\n{long} = 1"), "line 2, column 1, key `xxx"),
+        (format!("name = 'é'\nlog.format = '{long}'"), "line 2, column 14, key `log.format`"),
+    ] {
+        let message = load_text(&text).unwrap_err();
+        assert!(message.len() < 1024, "{} bytes", message.len());
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
 fn missing_file_is_named() {
     let directory = tempfile::tempdir().unwrap();
     let error = load_config::<Config>(&directory.path().join("absent.toml")).unwrap_err();

@@ -9,12 +9,13 @@
 //! An exclusive `flock` on the directory admits one writer.
 
 use std::{
-    fs, io,
+    io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use quorumpay_protocol::{Address, Network, SigningKey};
+use quorumpay_service::{ConfigError, load_toml};
 use quorumpay_storage::{FileLock, OsDisk, StorageError, replace_file};
 use serde::{Deserialize, Serialize};
 
@@ -65,8 +66,8 @@ impl WalletDirectory {
     /// Reads the address of the wallet at `path`. It takes no lock.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, WalletError> {
         let path = path.as_ref().to_owned();
-        let text = match fs::read_to_string(path.join(MANIFEST_NAME)) {
-            Err(error)
+        let manifest: Manifest = match load_toml("manifest", &path.join(MANIFEST_NAME)) {
+            Err(ConfigError::Read { error, .. })
                 if matches!(
                     error.kind(),
                     io::ErrorKind::NotFound | io::ErrorKind::NotADirectory
@@ -74,11 +75,9 @@ impl WalletDirectory {
             {
                 return Err(WalletError::NotFound(path));
             }
-            text => text?,
+            Err(error @ ConfigError::Read { .. }) => return Err(io::Error::other(error).into()),
+            manifest => manifest.map_err(|error| WalletError::Corrupt(error.to_string()))?,
         };
-        let manifest: Manifest = toml::from_str(&text).map_err(|error| {
-            WalletError::Corrupt(format!("{MANIFEST_NAME}: {}", error.message()))
-        })?;
         WalletError::check_version(FORMAT_VERSION, manifest.version)?;
         Ok(Self { path, address: Address(manifest.public_key) })
     }

@@ -3,8 +3,7 @@
 //! With a passphrase, the key is encrypted by PBES2: scrypt and AES-256-CBC.
 
 use std::{
-    fs,
-    io::{self, Read},
+    fs, io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
@@ -16,7 +15,7 @@ use pkcs8::{
     pkcs5::{pbes2, scrypt},
 };
 use quorumpay_protocol::SigningKey;
-use quorumpay_service::create_private_file;
+use quorumpay_service::{create_private_file, read_to_limit};
 use rand::{TryRngCore, rngs::OsRng};
 use zeroize::Zeroizing;
 
@@ -62,21 +61,20 @@ impl KeyFile {
 
     /// Reads the file `path`. It refuses a file that its group or other users can access.
     pub fn read(path: &Path) -> Result<Self, WalletError> {
-        let file = fs::File::open(path).map_err(|error| {
-            io::Error::new(
-                error.kind(),
-                format!("cannot read key file {}: {error}", path.display()),
-            )
-        })?;
+        let add_path = |error: io::Error| {
+            let message = format!("cannot read key file {}: {error}", path.display());
+            io::Error::new(error.kind(), message)
+        };
+        let file = fs::File::open(path).map_err(add_path)?;
         let mode = file.metadata()?.permissions().mode() & 0o777;
         if mode & GROUP_AND_OTHER_PERMISSIONS != 0 {
             return Err(WalletError::InsecureMode { path: path.into(), mode });
         }
         // The capacity prevents a reallocation, which would leave a copy of the key in memory.
-        let mut pem = Zeroizing::new(String::with_capacity(MAX_FILE_BYTES));
-        let result = file.take(MAX_FILE_BYTES as u64).read_to_string(&mut pem);
-        result.map_err(|_| WalletError::MalformedKey(path.into()))?;
-        Ok(Self { path: path.into(), pem })
+        let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_FILE_BYTES + 1));
+        read_to_limit(file, MAX_FILE_BYTES, &mut bytes).map_err(add_path)?;
+        let pem = str::from_utf8(&bytes).map_err(|_| WalletError::MalformedKey(path.into()))?;
+        Ok(Self { path: path.into(), pem: pem.to_owned().into() })
     }
 
     pub fn is_encrypted(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use quorumpay_monitor::audit::{AuditReport, Verdict, audit_network};
-use quorumpay_protocol::Network;
+use quorumpay_service::load_network;
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
@@ -31,7 +31,7 @@ struct Document<'a> {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = Network::load(&arguments.network)?;
+    let network = load_network(&arguments.network)?;
     let validators: Vec<_> = network.get_committee().iter_indexes().collect();
     let timeout = Duration::from_secs(arguments.timeout.into());
     let report = Runtime::new()?.block_on(audit_network(&network, &validators, timeout));

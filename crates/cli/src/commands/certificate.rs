@@ -1,13 +1,10 @@
 //! `quorumpay certificate`, and certificate files.
 
-use std::{
-    fs::File,
-    io::Read,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use quorumpay_protocol::{Amount, CertificateFile, Network, Output, limits::MAX_FRAME_BYTES};
+use quorumpay_protocol::{Amount, CertificateFile, Output, limits::MAX_FRAME_BYTES};
+use quorumpay_service::{load_network, read_file};
 use serde::Serialize;
 use serde_json::json;
 
@@ -49,7 +46,7 @@ struct CertifiedPayment {
 }
 
 pub fn run(Arguments::Verify(arguments): Arguments, console: Console) -> CommandResult {
-    let network = Network::load(&arguments.network)?;
+    let network = load_network(&arguments.network)?;
     let recipient = arguments.to.map(|text| network.parse_address(&text)).transpose()?;
     let file = read_certificate_file(&arguments.file)?;
     let transfer_id = file.verify(&network)?;
@@ -102,10 +99,8 @@ pub fn run(Arguments::Verify(arguments): Arguments, console: Console) -> Command
 
 /// Reads and decodes a certificate file. It does not verify it.
 pub fn read_certificate_file(path: &Path) -> CommandResult<CertificateFile> {
-    let mut bytes = Vec::new();
-    // Any certificate fits in a frame, so a longer file fails to decode.
-    File::open(path)
-        .and_then(|file| file.take(MAX_FRAME_BYTES as u64).read_to_end(&mut bytes))
+    // Any certificate fits in a frame.
+    let bytes = read_file(path, MAX_FRAME_BYTES)
         .with_context(|| format!("cannot read {}", path.display()))
         .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;
     CertificateFile::decode(&bytes).map_err(|error| {

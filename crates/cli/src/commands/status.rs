@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use quorumpay_monitor::status::{NetworkStatus, ValidatorStatus, fetch_network_status};
-use quorumpay_protocol::{Network, recovery::Phase};
+use quorumpay_protocol::recovery::Phase;
+use quorumpay_service::load_network;
 use tokio::runtime::Runtime;
 
 use crate::{
@@ -19,7 +20,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = Network::load(&arguments.network)?;
+    let network = load_network(&arguments.network)?;
     let status = Runtime::new()?.block_on(fetch_network_status(&network));
     console.print_result(
         &status,

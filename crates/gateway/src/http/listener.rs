@@ -7,6 +7,7 @@ use axum::Router;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use metrics::{counter, gauge};
+use quorumpay_service::read_file;
 use quorumpay_transport::{ACCEPT_ERROR_BACKOFF, bind_socket};
 use rustls::{
     ServerConfig,
@@ -31,6 +32,8 @@ use super::{
 
 /// A connection's read buffer, and so the limit on a request's headers.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
+/// A chain of RSA certificates has about 2 KiB for each, and a bundle of all public roots 250 KiB.
+const MAX_PEM_BYTES: usize = 1 << 20;
 
 /// A bound socket. Each request carries its `Arc<Client<H>>` as an extension.
 pub struct HttpListener<H> {
@@ -148,11 +151,14 @@ impl Server {
 }
 
 fn load_tls_acceptor(TlsConfig { certificate, key }: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
-    let chain =
-        CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect).with_context(
-            || format!("cannot read {} (`http.tls.certificate`)", certificate.display()),
-        )?;
-    let key = PrivateKeyDer::from_pem_file(key)
+    let read_pem = |path| anyhow::Ok(read_file(path, MAX_PEM_BYTES)?);
+    let chain = read_pem(certificate)
+        .and_then(|pem| Ok(CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>()?))
+        .with_context(|| {
+            format!("cannot read {} (`http.tls.certificate`)", certificate.display())
+        })?;
+    let key = read_pem(key)
+        .and_then(|pem| Ok(PrivateKeyDer::from_pem_slice(&pem)?))
         .with_context(|| format!("cannot read {} (`http.tls.key`)", key.display()))?;
     let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()?

@@ -9,15 +9,11 @@ mod rate;
 mod tests;
 mod traffic;
 
-use std::{
-    io,
-    ops::Range,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{ops::Range, path::Path, time::Duration};
 
 pub use fault::{Behavior, Fault, FaultKind, Role, Targets};
 use quorumpay_protocol::limits::{MAX_VALIDATORS, MIN_VALIDATORS};
+use quorumpay_service::{ConfigError, TomlError, load_toml, parse_toml};
 pub use rate::Rate;
 use serde::Deserialize;
 pub use traffic::{Interface, Recipients, Selector, Traffic, TrafficKind};
@@ -29,10 +25,10 @@ const MAX_SECONDS: f64 = 604_800.0;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WorkloadError {
-    #[error("cannot read the workload file {path}: {error}")]
-    Unreadable { path: PathBuf, error: io::Error },
+    #[error(transparent)]
+    File(#[from] ConfigError),
     #[error("invalid workload: {0}")]
-    Malformed(#[from] toml::de::Error),
+    Malformed(#[from] TomlError),
     #[error("invalid workload: `{key}` {reason}")]
     Invalid { key: String, reason: String },
 }
@@ -84,13 +80,14 @@ struct WorkloadTable {
 
 impl Workload {
     pub fn load(path: &Path) -> Result<Self, WorkloadError> {
-        let text = std::fs::read_to_string(path)
-            .map_err(|error| WorkloadError::Unreadable { path: path.into(), error })?;
-        Self::from_toml(&text)
+        Self::from_table(load_toml("workload file", path)?)
     }
 
     pub fn from_toml(text: &str) -> Result<Self, WorkloadError> {
-        let table: WorkloadTable = toml::from_str(text)?;
+        Self::from_table(parse_toml(text.as_bytes())?)
+    }
+
+    fn from_table(table: WorkloadTable) -> Result<Self, WorkloadError> {
         let scope = Scope::default();
         let validators = table.validators.unwrap_or(40);
         let mut workload = Self {

@@ -11,7 +11,8 @@ use quorumpay_harness::{
     bench::{Bench, GENESIS_FILE_NAME, run_local},
     generator::Partition,
 };
-use quorumpay_protocol::{Network, ValidatorIndex};
+use quorumpay_protocol::ValidatorIndex;
+use quorumpay_service::load_network;
 use serde_json::json;
 
 use super::{load_workload, merge::list_audited, output::OutputArguments, reject_input};
@@ -96,7 +97,7 @@ async fn run_bench(arguments: Arguments, console: Console) -> CommandResult {
             run_local(create_bench(directory), &std::env::current_exe()?, directory).await?;
         return arguments.output.publish_report(report, console);
     };
-    let network = Arc::new(Network::load(&network_path)?);
+    let network = Arc::new(load_network(&network_path)?);
     let audited = list_audited(&network, &[&arguments.byzantine[..], &arguments.down].concat())?;
     let byzantine = arguments.byzantine.into_iter().map(ValidatorIndex).collect();
     let directory = network_path.parent().unwrap_or(Path::new(""));

@@ -5,6 +5,7 @@ use std::{fs, io, path::PathBuf, time::Duration};
 use anyhow::Context;
 use quorumpay_harness::bench::{AUDIT_TIMEOUT, ShardResult};
 use quorumpay_protocol::{Network, ValidatorIndex};
+use quorumpay_service::load_network;
 
 use super::{output::OutputArguments, reject_input};
 use crate::{
@@ -34,7 +35,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = Network::load(&arguments.network)?;
+    let network = load_network(&arguments.network)?;
     let honest = list_audited(&network, &[arguments.byzantine, arguments.down].concat())?;
     let mut results = Vec::new();
     if arguments.results.is_empty() {

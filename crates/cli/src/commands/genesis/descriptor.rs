@@ -10,6 +10,7 @@ use quorumpay_crypto::{SignedDigest, verify_signature};
 use quorumpay_protocol::{
     Domain, GatewayEntry, Hash, Signature, SigningKey, ValidatorEntry, codec,
 };
+use quorumpay_service::load_toml;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{CommandError, CommandResult, ErrorKind};
@@ -58,20 +59,19 @@ impl Descriptor {
         let fail = |kind, error| {
             CommandError::new(kind, format_args!("descriptor {}: {error:#}", path.display()))
         };
-        let descriptor =
-            Self::parse_file(path).map_err(|error| fail(ErrorKind::InvalidInput, error))?;
+        let descriptor: Self = load_toml("descriptor", path)
+            .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;
+        descriptor.check_format().map_err(|error| fail(ErrorKind::InvalidInput, error))?;
         descriptor
             .verify(network_name)
             .map_err(|error| fail(ErrorKind::VerificationFailed, error))?;
         Ok(descriptor)
     }
 
-    fn parse_file(path: &Path) -> anyhow::Result<Self> {
-        let descriptor: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
-        let version = descriptor.version;
+    fn check_format(&self) -> anyhow::Result<()> {
+        let version = self.version;
         ensure!(version == FORMAT_VERSION, "it has version {version}, expected {FORMAT_VERSION}");
-        descriptor.check_text()?;
-        Ok(descriptor)
+        self.check_text()
     }
 
     fn verify(&self, network_name: &str) -> anyhow::Result<()> {

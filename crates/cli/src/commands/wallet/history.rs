@@ -13,6 +13,7 @@ use quorumpay_indexer::{
     http::schema::{Direction, HistoryEntry, MAX_PAGE_LENGTH},
 };
 use quorumpay_protocol::{Address, Amount, Memo, Network, TransferId};
+use quorumpay_service::load_network;
 use quorumpay_wallet::WalletDirectory;
 use serde::Serialize;
 use serde_json::json;
@@ -135,7 +136,7 @@ impl Pager<'_> {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = Network::load(&arguments.network)?;
+    let network = load_network(&arguments.network)?;
     let account = WalletDirectory::open(&arguments.wallet)?.get_address();
     let default_limit = if arguments.csv.is_some() { usize::MAX } else { DEFAULT_LIMIT };
     let limit = arguments.limit.map_or(default_limit, NonZeroUsize::get);

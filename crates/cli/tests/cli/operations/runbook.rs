@@ -9,9 +9,10 @@ use std::{
 
 use quorumpay_client::ValidatorConnection;
 use quorumpay_protocol::{
-    Network, ValidatorIndex,
+    ValidatorIndex,
     message::{Rejection, Request, Response},
 };
+use quorumpay_service::load_network;
 
 use super::{
     deployment::{Deployment, HOST_COUNT, NETWORK, PAYERS, format_validator_command},
@@ -234,7 +235,7 @@ async fn archives_move_to_a_second_directory_without_a_recovery() {
 }
 
 async fn send_request(deployment: &Deployment, request: Request) -> Response {
-    let network = Network::load(&deployment.shell.get_path("public/network.toml")).unwrap();
+    let network = load_network(&deployment.shell.get_path("public/network.toml")).unwrap();
     let index = ValidatorIndex(deployment.get_validator_index(0) as u8);
     let connection = ValidatorConnection::connect(&network, index, None).await.unwrap();
     connection.send_request(request).await.unwrap()
