@@ -12,6 +12,7 @@ mod operations;
 mod outages;
 mod payroll;
 mod shell;
+mod untrusted_input;
 mod validator;
 mod wallet;
 mod wallet_backend;

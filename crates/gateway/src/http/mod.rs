@@ -9,6 +9,7 @@
 mod body;
 mod clients;
 mod config;
+mod escape;
 mod listener;
 mod problem;
 mod reads;

@@ -10,6 +10,7 @@ use axum::{
         Method, Uri,
         header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER},
     },
+    middleware::map_response,
     routing::get,
 };
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::{
     HttpConfig,
     body::BodyReader,
+    escape::escape_json_body,
     problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode},
     reads, transfers,
     votes::VoteCache,
@@ -92,7 +94,7 @@ pub fn complete_router(routes: OpenApiRouter, config: &HttpConfig) -> anyhow::Re
             let detail = format!("{} does not accept the method {method}", uri.path());
             Problem::new(ProblemCode::MethodNotAllowed, detail)
         });
-    Ok(router.layer(build_cors_layer(config)?))
+    Ok(router.layer(map_response(escape_json_body)).layer(build_cors_layer(config)?))
 }
 
 /// The API has no cookies or other ambient credentials, so any origin is safe by default.

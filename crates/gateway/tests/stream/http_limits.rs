@@ -158,3 +158,15 @@ async fn api_is_served_over_tls() {
     assert_eq!(response.text().await.unwrap(), build_openapi_document());
     assert!(api.client.get(url).send().await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn response_escapes_controls_and_keeps_its_value() {
+    let api = Api::start(|_| {});
+    let mut transfer = api.build_transfer(0, 0, 1);
+    transfer["\u{9b}\u{202e}"] = json!(1);
+    let response = api.client.post(api.build_url("transfers")).json(&transfer).send().await;
+    let body = response.unwrap().text().await.unwrap();
+    assert!(body.contains(r"\u009b\u202e"), "{body:?}");
+    let problem: serde_json::Value = body.parse().unwrap();
+    assert!(problem["detail"].as_str().unwrap().contains("\u{9b}\u{202e}"));
+}
