@@ -1,5 +1,6 @@
 //! Small versions of the fault workloads. `bench` exits with an error on any violation.
 
+use quorumpay_harness::workload::DRAIN;
 use serde_json::Value;
 
 use crate::shell::Shell;
@@ -129,6 +130,41 @@ fn overload_is_refused_and_loses_nothing() {
     let source = &report["sources"]["retail"];
     // The generator resends a refused transfer, so a refusal is not the arrival's outcome.
     assert!(source["overload_refusal_ms"]["count"].as_u64() > Some(0), "{source}");
-    assert!(source["completed"].as_u64() > Some(0), "{source}");
+    assert_all_completed(&report, "retail");
+    assert_eq!((&source["unfinished"], &source["shed"]), (&0.into(), &0.into()), "{source}");
     assert_eq!(report["audit"]["passed"], true);
+}
+
+#[test]
+fn shed_payments_count_as_unfinished_and_in_every_latency() {
+    // There is no quorum until the drain ends, so no arrival completes.
+    let workload = "
+        name = 'shed'\nseed = 1\nvalidators = 4\ngateways = 1\naccounts = 300_000\nwarmup_s = 0
+        duration_s = 4
+        traffic = [
+            { name = 'retail', kind = 'payment', rate = 25_000 },
+            { name = 'web', kind = 'payment', rate = 10, interface = 'http' },
+        ]
+        faults = [{ kind = 'pause', at_s = 0, indexes = [0, 1] }]";
+    let shell = Shell::new();
+    shell.write_file("workload.toml", workload);
+    let report = shell.run_command("bench --workload workload.toml");
+    for source in report["sources"].as_object().unwrap().values() {
+        let get_count = |key: &str| source[key].as_u64().unwrap();
+        assert_eq!(source["latency_ms"]["count"], source["offered"], "{source}");
+        assert_eq!(get_count("completed") + get_count("unfinished"), get_count("offered"));
+        assert!(get_count("shed") <= get_count("unfinished"), "{source}");
+        let medians = [
+            &source["latency_ms"]["p50"],
+            &source["spendable_ms"]["p50"],
+            &source["worst_10_s"]["p50_ms"],
+            &source["timeline"][3]["p50_ms"],
+        ];
+        let drain_ms = Some(DRAIN.as_millis() as f64);
+        assert!(medians.iter().all(|median| median.as_f64() >= drain_ms), "{source}");
+    }
+    let (retail, web) = (&report["sources"]["retail"], &report["sources"]["web"]);
+    assert!(retail["shed"].as_u64() > Some(0), "{retail}");
+    // At this rate every arrival is a sample.
+    assert_eq!(web["spendable_ms"]["count"], web["offered"], "{web}");
 }

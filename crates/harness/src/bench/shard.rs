@@ -20,7 +20,7 @@ use crate::{
 };
 
 const PREFIX: &str = "quorumpay-shard-";
-const VERSION: &str = "3";
+const VERSION: &str = "4";
 /// A decompressed result: a day of twenty sources at 500 bytes per second each, rounded up.
 const MAX_RESULT_BYTES: u64 = 1 << 30;
 
@@ -123,6 +123,22 @@ mod tests {
         expected.merge(build_result(1).measurements);
         assert_eq!(build_report(merged.measurements), build_report(expected));
         assert_eq!((merged.machines.count, merged.machines.cores), (2, 4));
+    }
+
+    #[test]
+    fn shed_arrivals_of_all_shards_are_in_every_form_of_the_report() {
+        let lines = [0, 1].map(|index| {
+            let mut result = build_result(index);
+            let second = &mut result.measurements.sources[0].seconds[index as usize];
+            (second.unfinished, second.shed) = (5_000, 4_321);
+            result.encode_line().unwrap()
+        });
+        let results = ShardResult::decode_lines(&lines.join("\n")).unwrap();
+        let report = build_report(ShardResult::merge(results).unwrap().measurements);
+        let source = &report.sources[0];
+        assert_eq!((source.offered, source.unfinished, source.shed), (10_060, 10_000, 8_642));
+        assert!(report.to_string().contains(" 8642 "), "{report}");
+        assert!(report.to_html().unwrap().contains("<td>10000</td><td>8642</td>"));
     }
 
     #[test]

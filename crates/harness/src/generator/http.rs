@@ -173,6 +173,7 @@ fn parse_reply(
     body: &[u8],
 ) -> Result<Reply> {
     Ok(match (operation, status) {
+        (_, StatusCode::TOO_MANY_REQUESTS) => Reply::Failed(Failure::Overloaded),
         (Operation::Submit { .. }, _) => {
             let outcome = serde_json::from_slice::<schema::TransferResult>(body)?.parse(network)?;
             let verify = |certificate| {
@@ -184,7 +185,6 @@ fn parse_reply(
             Reply::Account(serde_json::from_slice::<schema::Account>(body)?.into())
         }
         (_, StatusCode::NO_CONTENT) => Reply::Spendable,
-        (_, StatusCode::TOO_MANY_REQUESTS) => Reply::Failed(Failure::Overloaded),
         _ => Reply::Failed(Failure::NoQuorum),
     })
 }

@@ -2,11 +2,11 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
-use quorumpay_client::Operation;
+use quorumpay_client::{Failure, Operation, Outcome, Reply};
 use quorumpay_protocol::{Address, SignedTransfer, SigningKey};
 use smallvec::SmallVec;
 
-use super::schedule::Arrival;
+use super::{recorder::ArrivalResult, schedule::Arrival};
 
 /// The delay before the first resend. It doubles with each attempt.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -21,8 +21,8 @@ pub struct Job {
     /// The time of the first attempt.
     pub start_time: Duration,
     pub attempt_count: u32,
-    /// Whether the last reply before the end of the drain was a refusal.
-    pub is_refused: bool,
+    /// The arrival's result if the job is still open at the end of the drain.
+    pub expiry_result: ArrivalResult,
 }
 
 pub enum Task {
@@ -60,6 +60,21 @@ impl Task {
             | Self::Invalid(signed)
             | Self::Replay(signed) => Some(signed),
             Self::Read { .. } | Self::Spendable => None,
+        }
+    }
+
+    /// Returns the arrival's result if the non-terminal `reply` is its last before the drain ends.
+    /// An honest request is resent after any such reply, so it is never refused.
+    pub fn get_expiry_result(&self, reply: &Reply) -> ArrivalResult {
+        let is_overloaded = matches!(
+            reply,
+            Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded)
+        );
+        let is_refused = is_overloaded || matches!(reply, Reply::Outcome(Outcome::Refused(_)));
+        match self {
+            Self::Invalid(_) | Self::Replay(_) if is_refused => ArrivalResult::Refused,
+            _ if is_overloaded => ArrivalResult::Shed,
+            _ => ArrivalResult::Unfinished,
         }
     }
 

@@ -29,8 +29,12 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ArrivalResult {
     Completed,
+    /// A dishonest request that the network did not serve, or a payment that its sender cannot
+    /// fund. It is the only result without a latency.
     Refused,
     Unfinished,
+    /// Unfinished, and the last reply was `overloaded`.
+    Shed,
 }
 
 pub struct Recorder<'a> {
@@ -80,7 +84,7 @@ impl<'a> Recorder<'a> {
         if result == ArrivalResult::Completed && now > drain_end {
             result = ArrivalResult::Unfinished;
         }
-        let end = if result == ArrivalResult::Unfinished { drain_end } else { now };
+        let end = if result == ArrivalResult::Completed { now } else { drain_end };
         let latency = end.saturating_sub(arrival.time);
         self.progress.result_count += 1;
         if result == ArrivalResult::Completed {
@@ -93,6 +97,10 @@ impl<'a> Recorder<'a> {
             ArrivalResult::Completed => second.completed += 1,
             ArrivalResult::Refused => second.refused += 1,
             ArrivalResult::Unfinished => second.unfinished += 1,
+            ArrivalResult::Shed => {
+                second.unfinished += 1;
+                second.shed += 1;
+            }
         }
         if result != ArrivalResult::Refused {
             second.record_latency(latency);

@@ -40,7 +40,7 @@ pub struct SourceMeasurements {
     pub name: String,
     pub latency: Latency,
     pub spendable: Latency,
-    /// From a scheduled arrival until its first attempt was shed.
+    /// From sending a first attempt until the reply that shed it.
     pub overload_refusal: Latency,
     /// By scheduled arrival time.
     pub seconds: Vec<SecondMeasurements>,
@@ -51,6 +51,8 @@ pub struct SecondMeasurements {
     pub completed: u64,
     pub refused: u64,
     pub unfinished: u64,
+    /// Those of `unfinished` whose last reply was `overloaded`.
+    pub shed: u64,
     latency: Latency<2>,
 }
 
@@ -169,6 +171,7 @@ impl SecondMeasurements {
         self.completed += other.completed;
         self.refused += other.refused;
         self.unfinished += other.unfinished;
+        self.shed += other.shed;
         self.latency.merge(&other.latency);
     }
 

@@ -84,6 +84,9 @@ pub struct SourceReport {
     pub completed: u64,
     pub refused: u64,
     pub unfinished: u64,
+    /// Those of `unfinished` whose last reply was `overloaded`.
+    #[serde(default)]
+    pub shed: u64,
     pub latency_ms: Option<Quantiles>,
     pub spendable_ms: Option<Quantiles>,
     pub overload_refusal_ms: Option<Quantiles>,
@@ -198,6 +201,7 @@ impl From<&SourceMeasurements> for SourceReport {
             completed: total.completed,
             refused: total.refused,
             unfinished: total.unfinished,
+            shed: total.shed,
             latency_ms: source.latency.get_quantiles(),
             spendable_ms: source.spendable.get_quantiles(),
             overload_refusal_ms: source.overload_refusal.get_quantiles(),

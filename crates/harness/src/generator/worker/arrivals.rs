@@ -40,7 +40,7 @@ impl Worker<'_> {
         };
         self.recorder.record_arrival(&arrival, now);
         if self.jobs.len() + self.waiting_count >= MAX_BACKLOG || now > self.plan.get_drain_end() {
-            return self.recorder.record_result(&arrival, ArrivalResult::Unfinished, now);
+            return self.record_unsent(&arrival, now);
         }
         if let Some(history) = self.recorder.get_history() {
             let address = self.plan.accounts.get_address(arrival.sender);
@@ -61,6 +61,22 @@ impl Worker<'_> {
             self.recorder.record_event(|| Event::Sent { signed: signed.clone(), is_honest: false });
         }
         self.start_job(arrival, task, now);
+    }
+
+    /// Records an arrival that is never sent as unfinished, in the sample of spendable times too.
+    pub(super) fn record_unsent(&mut self, arrival: &Arrival, now: Duration) {
+        self.recorder.record_result(arrival, ArrivalResult::Unfinished, now);
+        if self.draw_spendable_sample(arrival) {
+            self.recorder.record_spendable(arrival, self.plan.get_drain_end());
+        }
+    }
+
+    /// Draws whether the time until `arrival` is spendable is measured.
+    fn draw_spendable_sample(&mut self, arrival: &Arrival) -> bool {
+        let traffic = &self.plan.workload.traffic[arrival.source];
+        traffic.kind == TrafficKind::Payment
+            && self.random.random::<f64>() * traffic.rate.get_peak()
+                < get_sample_rate(traffic.interface)
     }
 
     fn sign_invalid(&mut self, arrival: &Arrival, kind: &TrafficKind) -> SignedTransfer {
@@ -126,7 +142,7 @@ impl Worker<'_> {
     /// hops left. Returns false if it ends the arrival instead.
     pub(super) fn start_payment(&mut self, arrival: Arrival, count: u32, now: Duration) -> bool {
         if now > self.plan.get_drain_end() {
-            self.recorder.record_result(&arrival, ArrivalResult::Unfinished, now);
+            self.record_unsent(&arrival, now);
             return false;
         }
         let traffic = &self.plan.workload.traffic[arrival.source];
@@ -157,9 +173,7 @@ impl Worker<'_> {
             recipients,
             remaining_count: count - output_count,
             recipient_key,
-            notify_spendable: traffic.kind == TrafficKind::Payment
-                && self.random.random::<f64>() * traffic.rate.get_peak()
-                    < get_sample_rate(traffic.interface),
+            notify_spendable: self.draw_spendable_sample(&arrival),
         };
         self.submit_payment(arrival, payment, now);
         true

@@ -17,7 +17,7 @@ use super::{
     abandoned::Abandoner,
     connections::Connections,
     is_equivocation,
-    job::{Job, RetryQueue, Task},
+    job::{Job, Payment, RetryQueue, Task},
     outputs::OutputSampler,
     recorder::{ArrivalResult, PUBLISH_INTERVAL, Recorder},
     schedule::{Arrival, Random, Schedule, create_random},
@@ -168,8 +168,8 @@ impl<'a> Worker<'a> {
         for job in std::mem::take(&mut self.jobs).into_values() {
             self.record_expired(&job, now);
         }
-        for arrival in self.busy_senders.values().flatten() {
-            self.recorder.record_result(arrival, ArrivalResult::Unfinished, now);
+        for arrival in std::mem::take(&mut self.busy_senders).values().flatten() {
+            self.record_unsent(arrival, now);
         }
         if self.open_payment_count > 0 {
             self.recorder.measurements.add_violation(format!(
@@ -183,18 +183,24 @@ impl<'a> Worker<'a> {
 
     /// Records the result of a job that did not end within the drain.
     fn record_expired(&mut self, job: &Job, now: Duration) {
-        let Job { arrival, task, is_refused, .. } = job;
-        match task {
-            Task::Spendable => self.recorder.record_spendable(arrival, now),
-            _ if *is_refused => self.recorder.record_result(arrival, ArrivalResult::Refused, now),
-            _ => self.recorder.record_result(arrival, ArrivalResult::Unfinished, now),
+        if !matches!(job.task, Task::Spendable) {
+            self.recorder.record_result(&job.arrival, job.expiry_result, now);
+        }
+        if let Task::Spendable | Task::Payment(Payment { notify_spendable: true, .. }) = job.task {
+            self.recorder.record_spendable(&job.arrival, self.plan.get_drain_end());
         }
     }
 
     fn start_job(&mut self, arrival: Arrival, task: Task, now: Duration) {
         let tag = self.next_tag;
         self.next_tag += 1;
-        let job = Job { arrival, task, start_time: now, attempt_count: 0, is_refused: false };
+        let job = Job {
+            arrival,
+            task,
+            start_time: now,
+            attempt_count: 0,
+            expiry_result: ArrivalResult::Unfinished,
+        };
         self.jobs.insert(tag, job);
         self.send_job(tag, now);
     }

@@ -67,7 +67,7 @@ impl Worker<'_> {
                 let slot = payment.signed.transfer.get_slot();
                 let violation =
                     format!("the only transfer signed for {slot:?} is invalid or superseded");
-                (ArrivalResult::Refused, Some(violation))
+                (ArrivalResult::Unfinished, Some(violation))
             }
             (Task::Spendable, reply) => {
                 // A payment that no quorum acknowledges counts with its age at the end.
@@ -95,24 +95,22 @@ impl Worker<'_> {
                 let violation = format!("{:?} is certified twice", signed.transfer.get_slot());
                 (ArrivalResult::Refused, Some(violation))
             }
-            (_, Reply::Outcome(Overloaded) | Reply::Failed(Failure::Overloaded)) => {
-                if job.attempt_count == 1 {
-                    self.recorder.record_overload_refusal(&arrival, now - job.start_time);
-                }
-                return self.schedule_retry(tag, job, true, now);
+            (_, Reply::Outcome(Overloaded) | Reply::Failed(Failure::Overloaded))
+                if job.attempt_count == 1 =>
+            {
+                self.recorder.record_overload_refusal(&arrival, now - job.start_time);
+                return self.schedule_retry(tag, job, &reply, now);
             }
-            (_, reply) => {
-                let is_refused = matches!(reply, Reply::Outcome(Refused(_)));
-                return self.schedule_retry(tag, job, is_refused, now);
-            }
+            _ => return self.schedule_retry(tag, job, &reply, now),
         };
+        let result = if now > self.plan.get_drain_end() { job.expiry_result } else { result };
         self.recorder.record_result(&arrival, result, now);
         violation.into_iter().for_each(|text| self.recorder.measurements.add_violation(text));
     }
 
-    fn schedule_retry(&mut self, tag: u64, mut job: Job, is_refused: bool, now: Duration) {
+    fn schedule_retry(&mut self, tag: u64, mut job: Job, reply: &Reply, now: Duration) {
         if now <= self.plan.get_drain_end() {
-            job.is_refused = is_refused;
+            job.expiry_result = job.task.get_expiry_result(reply);
         } else if !matches!(job.task, Task::Payment(_)) {
             return self.record_expired(&job, now);
         }
@@ -134,7 +132,8 @@ impl Worker<'_> {
             self.plan.book.record_certificate(sender);
         }
         let mut is_sender_busy = false;
-        if now > self.plan.get_drain_end() {
+        let is_expired = now > self.plan.get_drain_end();
+        if is_expired {
             self.record_expired(&job, now);
         } else if payment.remaining_count == 0 {
             self.recorder.record_result(&arrival, ArrivalResult::Completed, now);
@@ -153,7 +152,7 @@ impl Worker<'_> {
             }
             settled.push_back(payment.signed.clone());
         }
-        if payment.notify_spendable {
+        if payment.notify_spendable && !is_expired {
             self.jobs.insert(tag, Job { task: Task::Spendable, ..job });
         }
     }
