@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorumpay_protocol::{
-    Certificate, Hash, IndexSet, Vote,
+    BatchTree, Certificate, Hash, IndexSet, Record, Transfer, TransferId, Vote,
     codec::{self, DecodeError, read_list, read_validator_list},
     limits::MAX_FRAME_BYTES,
 };
@@ -57,12 +57,39 @@ pub struct FinalTransfers {
     /// The tag of the transfer at each of `indexes`.
     #[borsh(deserialize_with = "read_list")]
     pub tags: Vec<u64>,
+    /// The id of each of those transfers. It replaces a transfer that the client no longer has,
+    /// because its operation timed out or another gateway completed it.
+    #[borsh(deserialize_with = "read_list")]
+    pub ids: Vec<TransferId>,
     pub leaf_count: u16,
     pub indexes: IndexSet,
     #[borsh(deserialize_with = "read_list")]
     pub cover: Vec<Hash>,
     #[borsh(deserialize_with = "read_validator_list")]
     pub votes: Arc<[Vote]>,
+}
+
+impl FinalTransfers {
+    /// Builds the unverified record of the transfers that `get_transfer` returns for their tags.
+    /// Returns `None` if there is no such transfer, or if the message is malformed.
+    pub fn into_record(self, get_transfer: impl Fn(u64) -> Option<Transfer>) -> Option<Record> {
+        let Self { tags, ids, leaf_count, indexes: all_indexes, mut cover, votes } = self;
+        if tags.len() != all_indexes.len() {
+            return None;
+        }
+        let (mut indexes, mut transfers) = (IndexSet::default(), Vec::with_capacity(tags.len()));
+        for (tag, index) in tags.iter().zip(all_indexes.iter()) {
+            if let Some(transfer) = get_transfer(*tag) {
+                indexes.push(index);
+                transfers.push(transfer);
+            }
+        }
+        if transfers.len() < tags.len() {
+            let tree = BatchTree::build_partial(leaf_count, &all_indexes, &ids, &cover).ok()?;
+            cover = tree.get_cover(indexes.iter());
+        }
+        (!transfers.is_empty()).then_some(Record { leaf_count, indexes, cover, votes, transfers })
+    }
 }
 
 /// Packs messages into frames.
@@ -89,16 +116,19 @@ impl FrameBuilder {
             };
             let (record, index) = (first.get_record(), first.get_index());
             let (mut tags, mut indexes) = (vec![tag], IndexSet::from_iter([index]));
+            let mut ids = vec![first.get_id()];
             while let Some((tag, Reply::Outcome(Outcome::Final(next)))) = replies.peek()
                 && Arc::ptr_eq(next.get_record(), record)
                 && next.get_index() >= indexes.get_end()
             {
                 tags.push(*tag);
+                ids.push(next.get_id());
                 indexes.push(next.get_index());
                 replies.next();
             }
             self.push_message(&GatewayMessage::Final(FinalTransfers {
                 tags,
+                ids,
                 leaf_count: record.record.leaf_count,
                 cover: record.tree.get_cover(indexes.iter()),
                 indexes,

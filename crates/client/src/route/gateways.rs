@@ -7,7 +7,7 @@
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use quorumpay_protocol::{Address, Certificate, Network, Record};
+use quorumpay_protocol::{Address, Certificate, Network, Transfer};
 use quorumpay_service::Clock;
 use quorumpay_transport::LinkEvent;
 
@@ -52,8 +52,6 @@ struct OpenOperation {
     deadline: Duration,
     /// Whether the caller has the certificate, and waits only until the transfer is spendable.
     is_final: bool,
-    /// Whether the assigned gateway was asked a second time.
-    is_repeated: bool,
     last_reply: Option<Box<Reply>>,
 }
 
@@ -63,7 +61,7 @@ impl OpenOperation {
             return self.schedule_resend(now);
         };
         gateways.queue_operation(index, tag, &self.operation);
-        (self.assignment, self.is_repeated) = (Some((index, now)), false);
+        self.assignment = Some((index, now));
         self.resend_time = now + REPLY_TIMEOUT * (1 << self.retry_count.min(MAX_TIMEOUT_DOUBLINGS));
     }
 
@@ -172,21 +170,23 @@ impl GatewayBackend {
         }
     }
 
-    fn handle_finals(&mut self, now: Duration, gateway: usize, finals: FinalTransfers) {
-        let FinalTransfers { tags, leaf_count, indexes, cover, votes } = finals;
-        let mut transfers = Vec::with_capacity(tags.len());
-        transfers.extend(tags.iter().filter_map(
-            |tag| match &self.operations.get(tag)?.operation {
-                Operation::Submit { transfer, .. } => Some(transfer.transfer.clone()),
-                _ => None,
-            },
-        ));
-        // The cover cannot be verified without a transfer that another gateway has completed.
-        if transfers.len() < tags.len() {
-            return self.repeat_operations(now, gateway, &tags);
+    /// Returns the transfer of the open submission with `tag`.
+    fn get_open_transfer(&self, tag: u64) -> Option<&Transfer> {
+        match &self.operations.get(&tag)?.operation {
+            Operation::Submit { transfer, .. } => Some(&transfer.transfer),
+            _ => None,
         }
-        let record = Record { leaf_count, indexes, cover, votes, transfers };
-        let Some(record) = self.verifier.verify_record(record).map(Arc::new) else {
+    }
+
+    fn handle_finals(&mut self, now: Duration, gateway: usize, finals: FinalTransfers) {
+        let mut tags = finals.tags.clone();
+        tags.retain(|tag| self.get_open_transfer(*tag).is_some());
+        if tags.is_empty() {
+            return;
+        }
+        let record = finals.into_record(|tag| self.get_open_transfer(tag).cloned());
+        let record = record.and_then(|record| self.verifier.verify_record(record));
+        let Some(record) = record.map(Arc::new) else {
             self.gateways.record_false_reply(now, gateway);
             return self.resend_operations(now, gateway, &tags);
         };
@@ -254,19 +254,6 @@ impl GatewayBackend {
         }
     }
 
-    /// Asks `gateway` once more for certificates that it has just sent. It has them in its cache,
-    /// whereas another gateway would have to fetch each one from a validator.
-    fn repeat_operations(&mut self, now: Duration, gateway: usize, tags: &[u64]) {
-        for tag in tags {
-            let Some(open) = self.operations.get_mut(tag) else { continue };
-            if open.is_assigned_to(gateway) && !std::mem::replace(&mut open.is_repeated, true) {
-                self.gateways.queue_operation(gateway, *tag, &open.operation);
-            } else {
-                self.resend_operations(now, gateway, &[*tag]);
-            }
-        }
-    }
-
     fn sweep_operations(&mut self, now: Duration) {
         self.sweep_time = now + SWEEP_INTERVAL;
         for gateway in self.gateways.take_failures() {
@@ -323,7 +310,6 @@ impl Backend for GatewayBackend {
                 retry_count: 0,
                 deadline: now + self.config.timeout,
                 is_final: false,
-                is_repeated: false,
                 last_reply: None,
             };
             open.send(now, self.next_tag, &mut self.gateways);

@@ -1,14 +1,15 @@
 //! A client whose first gateway is dead, silent, overloaded or dishonest.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quorumpay_client::{
-    Client, Failure, Operation, Outcome, PendingReason, Refusal, Reply, Route,
-    stream::{FinalTransfers, GatewayMessage, TaggedOperation, decode_frame},
+    CertifiedTransfer, Client, Failure, Operation, Outcome, PendingReason, Refusal, Reply, Route,
+    stream::{FinalTransfers, FrameBuilder, GatewayMessage, TaggedOperation, decode_frame},
 };
 use quorumpay_protocol::{
-    AccountState, Amount, Certificate, Record, Signed, ValidatorIndex, codec,
+    AccountState, Amount, Certificate, Record, Signed, SignedTransfer, TransferId, ValidatorIndex,
+    codec,
     message::{ReadReply, ReadRequest},
     testing::TestNetwork,
 };
@@ -40,7 +41,9 @@ fn start_mock_gateway(
 
 fn to_final_message(tag: u64, record: &Record) -> GatewayMessage {
     let Record { leaf_count, indexes, cover, votes, .. } = record.clone();
-    GatewayMessage::Final(FinalTransfers { tags: vec![tag], leaf_count, indexes, cover, votes })
+    // A client computes the id of a transfer that it has.
+    let (tags, ids) = (vec![tag], vec![TransferId([0; 32])]);
+    GatewayMessage::Final(FinalTransfers { tags, ids, leaf_count, indexes, cover, votes })
 }
 
 #[tokio::test]
@@ -168,22 +171,62 @@ async fn caller_that_resends_by_itself_leaves_an_overloaded_gateway() {
 }
 
 #[tokio::test]
-async fn certificates_beside_an_unknown_tag_are_requested_again_from_the_same_gateway() {
+async fn certificate_beside_an_unknown_tag_is_accepted_only_for_its_own_transfer() {
     let cluster = Cluster::start();
-    let transfers = [0, 1].map(|sender| cluster.test.sign_transfer(sender, 0, &[(2, 1)]));
-    let record = cluster.test.certify_batch(&transfers[..1]);
-    let Record { leaf_count, indexes, cover, votes, .. } = cluster.test.certify_batch(&transfers);
-    let with_unknown_tag = FinalTransfers { tags: vec![0, 77], leaf_count, indexes, cover, votes };
-    let first_reply = Mutex::new(Some(GatewayMessage::Final(with_unknown_tag)));
-    let (address, _mock) = start_mock_gateway(move |tag, _| {
-        first_reply.lock().take().or_else(|| Some(to_final_message(tag, &record)))
-    });
-    let (fallback_address, _fallback) = start_mock_gateway(|tag, _| {
-        let reply = Reply::Outcome(Outcome::Refused(Refusal::InsufficientFunds));
-        Some(GatewayMessage::Reply { tag, reply })
-    });
-    let client = cluster.connect_client(&[address, fallback_address]);
-    assert!(matches!(client.submit(transfers[0].clone()).await, Outcome::Final(_)));
+    let test = &cluster.test;
+    let transfers = [0, 1].map(|sender| test.sign_transfer(sender, 0, &[(2, 1)]));
+    let hashed = test.certify_batch(&transfers).verify(&test.network).unwrap();
+    let Record { leaf_count, indexes, cover, votes, .. } = hashed.record;
+    let valid =
+        FinalTransfers { tags: vec![0, 77], ids: hashed.ids, leaf_count, indexes, cover, votes };
+    let refusal = Refusal::InsufficientFunds;
+    let submit_transfer = async |finals: FinalTransfers| {
+        let (address, _mock) =
+            start_mock_gateway(move |_, _| Some(GatewayMessage::Final(finals.clone())));
+        let reply = Reply::Outcome(Outcome::Refused(refusal.clone()));
+        let (fallback_address, _fallback) = start_mock_gateway(move |tag, _| {
+            Some(GatewayMessage::Reply { tag, reply: reply.clone() })
+        });
+        cluster.connect_client(&[address, fallback_address]).submit(transfers[0].clone()).await
+    };
+    assert!(matches!(submit_transfer(valid.clone()).await, Outcome::Final(_)));
+    for invalid in [
+        FinalTransfers { tags: vec![77, 0], ..valid.clone() },
+        FinalTransfers { tags: vec![77, 78, 0], ..valid.clone() },
+        FinalTransfers { ids: vec![valid.ids[0]; 2], ..valid.clone() },
+        FinalTransfers { ids: Vec::new(), ..valid.clone() },
+    ] {
+        assert_eq!(submit_transfer(invalid).await, Outcome::Refused(refusal.clone()));
+    }
+}
+
+#[tokio::test]
+async fn transfer_that_timed_out_does_not_discard_the_certificates_beside_it() {
+    let cluster = Cluster::start();
+    let test = &cluster.test;
+    let transfers = [0, 1, 2].map(|sender| test.sign_transfer(sender, 0, &[(3, 1)]));
+    let record = Arc::new(test.certify_batch(&transfers).verify(&test.network).unwrap());
+    // The transfer in the middle of the batch is submitted first, and so has tag 0.
+    let mut builder = FrameBuilder::default();
+    let replies = CertifiedTransfer::iter_record(&record).map(Outcome::Final).map(Reply::Outcome);
+    builder.push_replies([1, 0, 2].into_iter().zip(replies));
+    let messages = Mutex::new(decode_frame(&builder.take_frames()[0]).unwrap());
+    assert_eq!(messages.lock().len(), 1);
+    // The gateway sends that message once, so a client that discards it gets no certificate.
+    let (address, _mock) =
+        start_mock_gateway(move |tag, _| if tag == 2 { messages.lock().pop() } else { None });
+    let mut config = create_client_config(Route::Gateways);
+    config.timeout = Duration::from_secs(3);
+    let client = Client::connect(cluster.build_network(&[address]), config);
+
+    let [first, expired, last] = transfers;
+    assert_eq!(client.submit(expired).await, Outcome::Pending(PendingReason::Unreachable));
+    let assert_final = async |signed: SignedTransfer| {
+        let outcome = client.submit(signed.clone()).await;
+        let Outcome::Final(certificate) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(certificate.verify(&test.network).ok(), signed.verify(test.network.get_id()));
+    };
+    tokio::join!(biased; assert_final(first), assert_final(last));
 }
 
 #[tokio::test]

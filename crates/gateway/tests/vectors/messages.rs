@@ -9,7 +9,8 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{
     AccountState, Amount, Batch, BatchCertificate, BatchId, Certificate, EquivocationProof,
-    HintedBatch, Incarnation, IndexSet, RecordId, Signed, SignedTransfer, ValidatorIndex,
+    HintedBatch, Incarnation, IndexSet, RecordId, Signed, SignedTransfer, TransferId,
+    ValidatorIndex,
     compact::{AccountIndex, CompactRecord},
     message::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
@@ -181,6 +182,7 @@ fn message_vectors_are_unchanged() {
     ];
     let finals = GatewayMessage::Final(FinalTransfers {
         tags: vec![ID],
+        ids: vec![TransferId([5; 32])],
         leaf_count: 2,
         indexes: IndexSet::from_iter([1]),
         cover: vec![[6; 32]],
