@@ -1,11 +1,13 @@
 //! Requests to one validator, for tools that need no quorum.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
 };
 
-use foldhash::HashMap;
 use parking_lot::Mutex;
 use quorumpay_protocol::{
     Network, SigningKey, ValidatorIndex,
@@ -13,6 +15,7 @@ use quorumpay_protocol::{
     limits::MAX_FRAME_BYTES,
     message::{Envelope, Request, Response, VALIDATOR_PROTOCOL},
 };
+use quorumpay_sansio::RequestTable;
 use quorumpay_transport::{ConnectionOptions, FrameReceiver, FrameSender, TransportError};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
@@ -32,8 +35,8 @@ pub enum ConnectionError {
 }
 
 type ResponseSender = oneshot::Sender<Result<Response, ConnectionError>>;
-/// The unanswered requests by id, or why the connection ended.
-type OpenRequests = Mutex<Result<HashMap<u64, ResponseSender>, ConnectionError>>;
+/// The unanswered requests, or why the connection ended.
+type OpenRequests = Mutex<Result<RequestTable<(), ResponseSender>, ConnectionError>>;
 
 /// One connection, which does not reconnect. Dropping it closes the connection.
 pub struct ValidatorConnection {
@@ -56,7 +59,7 @@ impl ValidatorConnection {
         let (endpoint, key) = (&entry.endpoint, entry.public_key);
         let (receiver, sender) =
             quorumpay_transport::connect(endpoint, key, identity, VALIDATOR_OPTIONS).await?;
-        let requests = Arc::new(Mutex::new(Ok(HashMap::default())));
+        let requests = Arc::new(Mutex::new(Ok(RequestTable::default())));
         let task = AbortOnDropHandle::new(tokio::spawn(run_receiver(receiver, requests.clone())));
         Ok(Self { sender, requests, next_id: AtomicU64::new(0), _receive_task: task })
     }
@@ -65,7 +68,12 @@ impl ValidatorConnection {
     pub async fn send_request(&self, request: Request) -> Result<Response, ConnectionError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let (response_sender, response) = oneshot::channel();
-        self.requests.lock().as_mut().map_err(|error| error.clone())?.insert(id, response_sender);
+        self.requests.lock().as_mut().map_err(|error| error.clone())?.insert_request(
+            id,
+            (),
+            Duration::MAX,
+            response_sender,
+        );
         // If the connection is closed, the receive task reports why.
         self.sender.send(codec::encode(&Envelope { id, body: request }).into()).await.ok();
         response.await.unwrap_or(Err(TransportError::ClosedLocally.into()))
@@ -76,7 +84,8 @@ async fn run_receiver(mut receiver: FrameReceiver, requests: Arc<OpenRequests>) 
     let error = loop {
         match receive_response(&mut receiver).await {
             Ok(Envelope { id, body }) => {
-                let sender = requests.lock().as_mut().ok().and_then(|open| open.remove(&id));
+                let sender =
+                    requests.lock().as_mut().ok().and_then(|open| open.match_response(id, ()));
                 if let Some(sender) = sender {
                     sender.send(Ok(body)).ok();
                 }
@@ -85,8 +94,8 @@ async fn run_receiver(mut receiver: FrameReceiver, requests: Arc<OpenRequests>) 
         }
     };
     let unanswered = std::mem::replace(&mut *requests.lock(), Err(error.clone()));
-    for sender in unanswered.unwrap_or_default().into_values() {
-        sender.send(Err(error.clone())).ok();
+    for request in unanswered.unwrap_or_default().take_expired(Duration::MAX) {
+        request.state.send(Err(error.clone())).ok();
     }
 }
 

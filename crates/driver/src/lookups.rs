@@ -5,16 +5,13 @@
 //! honest one if there are that many. Conflict lookups for one validator share a request, and
 //! the certificate lookups of one poll go to one validator, so that they share packets.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Network, SignedTransfer, Slot, ValidatorIndex,
     message::{Request, Response, SlotStatus},
 };
+use quorumpay_sansio::RequestTable;
 
 use crate::{
     CertifiedTransfer, ValidatorSet, Verifier,
@@ -73,17 +70,11 @@ pub enum Finding {
     Shed,
 }
 
-struct OpenRequest {
-    validator: ValidatorIndex,
-    lookups: Vec<Lookup>,
-    timeout: Duration,
-}
-
 pub struct Lookups {
     network: Arc<Network>,
     /// Indexed by [`LookupKind`].
     queues: [VecDeque<Lookup>; 2],
-    requests: BTreeMap<u64, OpenRequest>,
+    requests: RequestTable<ValidatorIndex, Vec<Lookup>>,
     findings: Vec<(Lookup, Finding)>,
     rate_limit: RateLimit,
     verifier: Verifier,
@@ -99,7 +90,7 @@ impl Lookups {
             verifier: Verifier::new(network.clone()),
             network,
             queues: Default::default(),
-            requests: BTreeMap::new(),
+            requests: RequestTable::default(),
             findings: Vec::new(),
             rate_limit: RateLimit::new(REQUESTS_PER_S, REQUEST_BURST),
             turn: 0,
@@ -117,10 +108,7 @@ impl Lookups {
     }
 
     pub fn handle_response(&mut self, validator: ValidatorIndex, id: u64, response: Response) {
-        if self.requests.get(&id).is_none_or(|request| request.validator != validator) {
-            return;
-        }
-        let Some(OpenRequest { lookups, .. }) = self.requests.remove(&id) else { return };
+        let Some(lookups) = self.requests.match_response(id, validator) else { return };
         let findings = match (lookups[0].kind, response) {
             (LookupKind::Certificate, Response::Certificate(Some(certificate)))
                 if certificate.transfer.get_slot() == lookups[0].get_slot() =>
@@ -154,8 +142,7 @@ impl Lookups {
     }
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
-        let requests = self.requests.values_mut();
-        requests.filter(|r| r.validator == validator).for_each(|r| r.timeout = Duration::ZERO);
+        self.requests.expire_peer(validator);
     }
 
     /// Sends the requests that are due, and returns the lookups that have ended.
@@ -165,8 +152,8 @@ impl Lookups {
         health: &Health,
         outbox: &mut Outbox<T>,
     ) -> Vec<(Lookup, Finding)> {
-        let expired: Vec<_> = self.requests.extract_if(.., |_, r| r.timeout <= now).collect();
-        for lookup in expired.into_iter().flat_map(|(_, request)| request.lookups) {
+        for lookup in self.requests.take_expired(now).into_iter().flat_map(|request| request.state)
+        {
             self.continue_lookup(lookup);
         }
         self.rotation += usize::from(self.has_queued_lookups());
@@ -182,7 +169,7 @@ impl Lookups {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let send_time = self.has_queued_lookups().then(|| self.rate_limit.get_available_time());
-        self.requests.values().map(|request| request.timeout).chain(send_time).min()
+        self.requests.get_next_deadline().into_iter().chain(send_time).min()
     }
 
     fn has_queued_lookups(&self) -> bool {
@@ -239,7 +226,7 @@ impl Lookups {
         }
         let request = outbox.encode_request(Component::Lookups, request);
         outbox.send_request(ValidatorSet::from_iter([validator]), &request);
-        self.requests.insert(request.id, OpenRequest { validator, lookups, timeout });
+        self.requests.insert_request(request.id, validator, timeout, lookups);
     }
 
     /// Returns an answer for each status: another validly signed transfer for the slot, or `None`.

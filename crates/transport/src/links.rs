@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumpay_crypto::SigningKey;
+use quorumpay_sansio::Backoff;
 use rustls::ClientConfig;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
@@ -20,8 +21,11 @@ use crate::{
     client::connect_with_config, tls,
 };
 
-const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+/// Jitter multiplies each delay by 1 to 2, which spreads the handshakes of a restarted server's clients.
+const RECONNECT_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(20), Duration::from_millis(250));
+/// A connection that lasts as long as the longest delay resets the backoff.
+const MIN_STABLE_DURATION: Duration = Duration::from_millis(500);
 
 /// The payload bytes of one peer's undelivered events. A longer frame takes the whole budget.
 const EVENT_BUDGET_BYTES: usize = 1 << 20;
@@ -155,23 +159,22 @@ struct Link {
 
 impl Link {
     async fn run(self) {
-        let mut reconnect_delay = MIN_RECONNECT_DELAY;
+        let mut retry_count = 0;
         while !self.events.is_closed() {
             match connect_with_config(&self.endpoint, self.config.clone(), self.options).await {
                 Ok((receiver, sender)) => {
                     let connect_time = Instant::now();
                     self.forward_frames(receiver, sender).await;
                     // A peer that closes each connection at once keeps its backoff.
-                    if connect_time.elapsed() >= MAX_RECONNECT_DELAY {
-                        reconnect_delay = MIN_RECONNECT_DELAY;
+                    if connect_time.elapsed() >= MIN_STABLE_DURATION {
+                        retry_count = 0;
                     }
                 }
                 Err(error) => self.record_error(error),
             }
-            let next_delay = MAX_RECONNECT_DELAY.min(reconnect_delay * 2);
-            // Jitter spreads the handshakes of a restarted server's clients.
-            sleep(rand::random_range(reconnect_delay..=next_delay)).await;
-            reconnect_delay = next_delay.min(MAX_RECONNECT_DELAY / 2);
+            let delay = RECONNECT_BACKOFF.get_delay(retry_count);
+            sleep(rand::random_range(delay..=2 * delay)).await;
+            retry_count = retry_count.saturating_add(1);
         }
     }
 

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_client::{Failure, Outcome};
 use quorumpay_protocol::{Amount, Certificate, SignedTransfer, TransferId};
+use quorumpay_sansio::Backoff;
 
 use super::{
     ActionResult, InFlight, Obstacle, RestorePolicy, RestoreState, WalletMachine,
@@ -12,10 +13,8 @@ use super::{
 };
 use crate::{Receipt, Store, WalletError};
 
-/// The delay after one failure: about the time that validators need to apply a certificate. It
-/// doubles after each further failure.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The first delay is about the time that validators need to apply a certificate.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
 /// The gateway distributes each certificate with its batch, and the certificate of the next transfer
 /// implies the acknowledgment. So a busy wallet, which pays again within this time, delivers none.
 const DELIVERY_DELAY: Duration = Duration::from_secs(1);
@@ -41,8 +40,7 @@ impl<S: Store> WalletMachine<S> {
             _ => panic!("the result does not match the action in flight"),
         };
         if let Err(obstacle) = result {
-            let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(self.failure_count));
-            self.retry_time = now + delay.min(MAX_RETRY_DELAY);
+            self.retry_time = now + RETRY_BACKOFF.get_delay(self.failure_count);
             self.failure_count = self.failure_count.saturating_add(1);
             self.obstacle = Some(obstacle);
             // The validators may lack the last certificate.
