@@ -3,7 +3,9 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use quorumpay_ledger::{Ledger, Proposal, RecordSource, decode_lock_entry};
+use quorumpay_ledger::{
+    HashedBatch, Ledger, LedgerLoader, RecordConverter, RecordSource, decode_lock_entry,
+};
 use quorumpay_protocol::{
     Batch, SignedTransfer, Slot, ValidatorIndex, codec,
     genesis::{read_genesis, write_genesis},
@@ -37,8 +39,8 @@ fn create_ledger() -> Ledger {
 
 /// Votes for `transfers` and applies `RECORD`.
 fn use_ledger(ledger: &mut Ledger, transfers: Vec<SignedTransfer>) {
-    let proposal = Proposal::new(Arc::new(Batch { transfers }), TEST.network.get_id());
-    ledger.lock_batch(&proposal, &ledger.screen_batch(&proposal.batch), Duration::ZERO);
+    let hashed_batch = HashedBatch::new(Arc::new(Batch { transfers }), TEST.network.get_id());
+    ledger.lock_batch(&hashed_batch, &ledger.precheck_batch(&hashed_batch.batch), Duration::ZERO);
     let record = RECORD.clone().compute_hashes(TEST.network.get_id()).expect("the record is valid");
     ledger.apply_record(&record, RecordSource::Live);
 }
@@ -46,8 +48,8 @@ fn use_ledger(ledger: &mut Ledger, transfers: Vec<SignedTransfer>) {
 /// The input is an archive entry, or the length of a snapshot chunk, the chunk and a log payload.
 /// A ledger that loads must conserve the supply and keep working.
 pub fn check_ledger(input: &[u8]) {
-    let mut ledger = create_ledger();
-    let converter = ledger.create_record_converter();
+    let genesis = create_ledger();
+    let converter = RecordConverter::new(genesis.get_accounts());
     limit_memory(input, || (decode_lock_entry(input).ok(), converter.expand_record(input).ok()));
     if let Ok(exported) = converter.export_record(input) {
         let imported = converter.import_record(&exported).map(|(record, _)| record);
@@ -66,16 +68,17 @@ pub fn check_ledger(input: &[u8]) {
     if chunk.get(ACCOUNT_COUNT_HIGH_BYTES).is_some_and(|bytes| bytes != [0, 0]) {
         return;
     }
-    if (chunk.is_empty() || ledger.load_snapshot_chunk(chunk).is_ok())
-        && ledger.check_snapshot().is_ok()
-        && (payload.is_empty() || ledger.replay(payload).is_ok())
-        && ledger.finish_replay().is_ok()
+    let mut loader = LedgerLoader::new(genesis);
+    if (chunk.is_empty() || loader.load_snapshot_chunk(chunk).is_ok())
+        && loader.check_snapshot().is_ok()
+        && (payload.is_empty() || loader.replay_payload(payload).is_ok())
+        && let Ok(mut ledger) = loader.finish_replay()
     {
         let slots = [0, 1, 2, 3].map(|account| Slot { sender: get_address(account), sequence: 0 });
-        ledger.locate_slots(&slots);
-        ledger.list_locks(quorumpay_ledger::AccountIndex(0), 16, u64::MAX);
+        ledger.get_locks().locate_slots(&slots);
+        ledger.get_locks().list_locks(quorumpay_ledger::AccountIndex(0), 16, u64::MAX);
         use_ledger(&mut ledger, vec![TEST.sign_transfer(2, 0, &[(0, 3)])]);
-        let page = ledger.audit_accounts(0, 0, None);
+        let page = ledger.get_accounts().compute_audit_page(0, 0, None);
         assert_eq!(page.balance_sum, TEST.network.get_file().genesis.supply);
     }
 }

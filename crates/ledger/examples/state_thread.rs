@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use quorumpay_ledger::{AccountIndex, Ledger, Proposal, RecordConverter, RecordSource};
+use quorumpay_ledger::{AccountIndex, HashedBatch, Ledger, RecordConverter, RecordSource};
 use quorumpay_protocol::{
     Address, Amount, Batch, BatchTree, Memo, Network, Output, SignedTransfer, Slot, Transfer,
     genesis::write_genesis, message::ApplyResult, testing::TestNetwork,
@@ -72,17 +72,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         })
     });
 
-    let [mut screen, mut lock, mut apply, mut catch_up] = [Duration::ZERO; 4];
+    let [mut precheck_time, mut lock, mut apply, mut catch_up] = [Duration::ZERO; 4];
     let mut firsts = (batch_length..).step_by(batch_length);
     for first in firsts.by_ref().take(TRANSFERS_PER_PATH / batch_length) {
-        let proposal =
-            Proposal::new(Arc::new(Batch { transfers: draw_batch(first) }), network.get_id());
-        let tree = BatchTree::build(&proposal.ids);
-        let screening = measure(&mut screen, || ledger.screen_batch(&proposal.batch));
-        measure(&mut lock, || ledger.lock_batch(&proposal, &screening, Duration::ZERO));
-        let (resolution, indexes, votes) = (&screening.resolution, &record.indexes, &record.votes);
+        let hashed_batch =
+            HashedBatch::new(Arc::new(Batch { transfers: draw_batch(first) }), network.get_id());
+        let tree = BatchTree::build(&hashed_batch.ids);
+        let precheck = measure(&mut precheck_time, || ledger.precheck_batch(&hashed_batch.batch));
+        measure(&mut lock, || ledger.lock_batch(&hashed_batch, &precheck, Duration::ZERO));
+        let (resolved_accounts, indexes, votes) =
+            (&precheck.resolved_accounts, &record.indexes, &record.votes);
         let live = measure(&mut apply, || {
-            ledger.apply_batch(&proposal, resolution, &tree, indexes, votes)
+            ledger.apply_batch(&hashed_batch, resolved_accounts, &tree, indexes, votes)
         });
         assert!(matches!(live, ApplyResult::Applied(_)));
         ledger.take_changes();
@@ -92,15 +93,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         record.transfers = batch.into_iter().map(|signed| signed.transfer).collect();
         let addresses = record.transfers.iter().flat_map(Transfer::iter_addresses);
         let compact = record.encode_compact(&addresses.map(parse_address).collect::<Vec<_>>());
-        jobs.send((ledger.create_record_converter(), compact))?;
-        let (imported, resolution) = imports.recv()??;
+        jobs.send((RecordConverter::new(ledger.get_accounts()), compact))?;
+        let (imported, resolved_accounts) = imports.recv()??;
         let hashed = imported.compute_hashes(network.get_id())?;
-        let late = measure(&mut catch_up, || ledger.apply_imported_record(&hashed, resolution));
+        let late =
+            measure(&mut catch_up, || ledger.apply_imported_record(&hashed, resolved_accounts));
         assert!(matches!(late, ApplyResult::Applied(_)));
         ledger.take_changes();
     }
     for (name, total) in
-        [("screen", screen), ("lock", lock), ("apply", apply), ("catch-up", catch_up)]
+        [("precheck", precheck_time), ("lock", lock), ("apply", apply), ("catch-up", catch_up)]
     {
         println!("{name}: {:.0} ns", total.as_secs_f64() * 1e9 / TRANSFERS_PER_PATH as f64);
     }

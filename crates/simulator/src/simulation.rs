@@ -309,13 +309,14 @@ impl Simulation {
         let slot = self.senders.iter().find_map(Sender::get_unfinished_slot);
         require!(slot.is_none(), Liveness, "a sender has no certificate for {slot:?}");
 
-        let (first, expected) = (ledgers[0].0, ledgers[0].1.read_accounts(&scenario.addresses));
+        let (first, expected) =
+            (ledgers[0].0, ledgers[0].1.get_accounts().read_states(&scenario.addresses));
         for (index, ledger) in ledgers {
             let slot = checker.find_unsettled_slot(ledger);
             require!(slot.is_none(), Liveness, "validator {index} has not applied {slot:?}");
-            let is_equal = ledger.read_accounts(&scenario.addresses) == expected;
+            let is_equal = ledger.get_accounts().read_states(&scenario.addresses) == expected;
             require!(is_equal, Liveness, "validators {first} and {index} have different accounts");
-            let supply = ledger.audit_accounts(0, 0, None).balance_sum;
+            let supply = ledger.get_accounts().compute_audit_page(0, 0, None).balance_sum;
             let is_conserved = supply == scenario.network.get_file().genesis.supply;
             require!(is_conserved, LedgerRules, "validator {index} has a supply of {supply}");
         }

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc, thread};
 
-use quorumpay_ledger::{Changes, Ledger, LoadError, get_loader_count};
+use quorumpay_ledger::{Changes, Ledger, LedgerLoader, LoadError, get_loader_count};
 use quorumpay_protocol::{Network, recovery::ArchiveCursor};
 use quorumpay_storage::{
     Archive, ArchiveReader, Disk, Integrity, Log, LogConfig, LogDisks, LogPosition, StorageError,
@@ -145,29 +145,32 @@ impl Store {
     }
 
     fn load(
-        mut ledger: Ledger,
+        genesis: Ledger,
         disks: &Disks,
         config: LogConfig,
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
         tracing::info!("loaded the genesis");
+        let mut loader = LedgerLoader::new(genesis);
         let (snapshot, mut replay) = Log::open(&disks.get_log_disks(), config, nonce)?;
         let has_snapshot = snapshot.is_some();
         if let Some(mut snapshot) = snapshot {
             while let Some(chunk) = snapshot.read_chunk()? {
-                ledger.load_snapshot_chunk(chunk)?;
+                loader.load_snapshot_chunk(chunk)?;
             }
-            ledger.check_snapshot()?;
+            loader.check_snapshot()?;
             tracing::info!("loaded the snapshot");
         }
-        let mut records = open_archive(disks, RECORD_ARCHIVE, ledger.get_archive_cursor())?;
-        let mut locks = open_archive(disks, LOCK_ARCHIVE, ledger.get_lock_archive_cursor())?;
+        let mut records =
+            open_archive(disks, RECORD_ARCHIVE, loader.get_log().get_archive_cursor())?;
+        let mut locks =
+            open_archive(disks, LOCK_ARCHIVE, loader.get_log().get_lock_archive_cursor())?;
         let mut log_bytes = 0;
         while let Some(payload) = replay.read_payload()? {
             log_bytes += payload.len() as u64;
-            append_entries(&mut records, &mut locks, &ledger.replay(payload)?)?;
+            append_entries(&mut records, &mut locks, &loader.replay_payload(payload)?)?;
         }
-        ledger.finish_replay()?;
+        let mut ledger = loader.finish_replay()?;
         tracing::info!(log_bytes, "replayed the log");
         let (log, integrity) = replay.finish()?;
         if !has_snapshot && log_bytes == 0 {

@@ -3,19 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use quorumpay_protocol::{AccountState, Amount};
 
-/// Properties of an account that would otherwise cost a lookup in another structure.
-#[derive(Clone, Copy)]
-pub enum Flag {
-    HasArchivedSlot = 1,
-    /// The snapshot in progress already holds the account, ahead of its scan.
-    IsSaved = 2,
-    /// The next slot may have been applied here before a disk loss.
-    MayBeStale = 4,
-    /// The archived slot has an equivocation proof.
-    HasProof = 8,
-    /// A transfer of this sender may be deferred. No other sender has one.
-    MayHaveDeferred = 16,
-}
+use super::annotations::Annotations;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -26,9 +14,7 @@ pub struct Account {
     credit_count: [u8; 6],
     /// 40 bits number more records than a petabyte holds.
     last_record: [u8; 5],
-    flags: u8,
-    /// The key of the account's recent lock plus one, or zero.
-    recent_lock: u32,
+    pub annotations: Annotations,
 }
 
 fn widen<const N: usize>(bytes: [u8; N]) -> u64 {
@@ -48,12 +34,13 @@ impl Account {
     }
 
     pub fn set_state(&mut self, state: &AccountState) {
-        (self.balance, self.next_sequence) = (state.balance.0, state.next_sequence);
+        self.balance = state.balance.0;
+        self.next_sequence = state.next_sequence;
         self.credit_count = narrow(state.credit_count);
     }
 
     pub fn add_credit(&mut self, amount: Amount) {
-        self.balance += amount.0;
+        self.balance = self.balance.checked_add(amount.0).expect("no balance exceeds the supply");
         self.credit_count = narrow(widen(self.credit_count) + 1);
     }
 
@@ -64,33 +51,5 @@ impl Account {
 
     pub fn set_last_record(&mut self, position: u64) {
         self.last_record = narrow(position);
-    }
-
-    pub fn get_recent_lock(&self) -> Option<usize> {
-        (self.recent_lock as usize).checked_sub(1)
-    }
-
-    /// Replaces the key of the recent lock, and returns the previous one.
-    pub fn replace_recent_lock(&mut self, key: Option<usize>) -> Option<usize> {
-        let previous = self.get_recent_lock();
-        self.recent_lock = key.map_or(0, |key| key as u32 + 1);
-        previous
-    }
-
-    pub fn has_flag(&self, flag: Flag) -> bool {
-        self.flags & flag as u8 != 0
-    }
-
-    pub fn set_flag(&mut self, flag: Flag) {
-        self.flags |= flag as u8;
-    }
-
-    /// Clears `flag`, and returns whether it was set. It does not dirty the cache line otherwise.
-    pub fn take_flag(&mut self, flag: Flag) -> bool {
-        let was_set = self.has_flag(flag);
-        if was_set {
-            self.flags &= !(flag as u8);
-        }
-        was_set
     }
 }

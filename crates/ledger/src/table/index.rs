@@ -6,14 +6,14 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use quorumpay_protocol::Address;
+use quorumpay_protocol::{Address, compact::AccountIndex};
 
 use super::{
-    AccountIndex, AddressReader,
     memory::{Block, PREFETCH_GROUP_LENGTH, prefetch},
     parallel::{broadcast_items, get_loader_count},
+    rows::AddressReader,
 };
-use crate::LoadError;
+use crate::error::LoadError;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]

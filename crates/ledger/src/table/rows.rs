@@ -16,10 +16,10 @@ use std::{
 };
 
 use memmap2::MmapRaw;
-use quorumpay_protocol::Address;
+use quorumpay_protocol::{Address, compact::AccountIndex};
 
 use super::{
-    Account, AccountIndex,
+    account::Account,
     memory::{BLOCK_BYTES, Block},
 };
 

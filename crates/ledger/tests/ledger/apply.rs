@@ -1,4 +1,4 @@
-use quorumpay_ledger::RecordSource;
+use quorumpay_ledger::{RecordConverter, RecordSource};
 use quorumpay_protocol::{message::ApplyResult, testing::TestNetwork};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -27,7 +27,7 @@ fn any_delivery_order_with_duplicates_gives_the_same_state_and_supply() {
         for record in &records {
             let result = ledger.apply_record(record, RecordSource::Live);
             assert!(!matches!(result, ApplyResult::Declined | ApplyResult::Invalid), "seed {seed}");
-            let supply = ledger.audit_accounts(0, 0, None).balance_sum;
+            let supply = ledger.get_accounts().compute_audit_page(0, 0, None).balance_sum;
             assert_eq!(supply.0, balances.iter().sum::<u64>(), "seed {seed}");
         }
         assert_eq!(read_states(&ledger, 10), model.states, "seed {seed}");
@@ -37,20 +37,24 @@ fn any_delivery_order_with_duplicates_gives_the_same_state_and_supply() {
         // The archive is in causal order, and each of its records verifies alone.
         let mut follower = create_ledger(&network);
         for entry in ledger.take_changes().records {
-            let converter = ledger.create_record_converter();
+            let converter = RecordConverter::new(ledger.get_accounts());
             let exported = converter.export_record(&entry.payload).unwrap();
-            let (record, resolution) =
-                follower.create_record_converter().import_record(&exported).unwrap();
+            let (record, resolved_accounts) =
+                RecordConverter::new(follower.get_accounts()).import_record(&exported).unwrap();
             assert_eq!(record, converter.expand_record(&entry.payload).unwrap(), "seed {seed}");
             let record = record.verify(&network.network).unwrap();
-            let result = follower.apply_imported_record(&record, resolution);
+            let result = follower.apply_imported_record(&record, resolved_accounts);
             assert_eq!(
                 result,
                 ApplyResult::Applied(quorumpay_protocol::RecordId(entry.id)),
                 "seed {seed}"
             );
         }
-        assert_eq!(follower.get_archive_cursor(), ledger.get_archive_cursor(), "seed {seed}");
+        assert_eq!(
+            follower.get_log().get_archive_cursor(),
+            ledger.get_log().get_archive_cursor(),
+            "seed {seed}"
+        );
     }
 }
 
@@ -77,7 +81,7 @@ fn validator_that_is_far_behind_declines_live_records_but_not_catch_up() {
         (0..30).map(|i| network.sign_transfer(i, u64::from(i > 0), &[(0, 1)])).collect();
     let record = certify_batch(&network, &transfers);
     assert_eq!(ledger.apply_record(&record, RecordSource::Live), ApplyResult::Declined);
-    assert!(ledger.get_changes().is_empty());
+    assert!(ledger.get_log().get_changes().is_empty());
     assert!(matches!(
         ledger.apply_record(&record, RecordSource::CatchUp),
         ApplyResult::Deferred(_)

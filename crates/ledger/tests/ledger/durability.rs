@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use quorumpay_ledger::{Ledger, LoadError, RecordSource};
+use quorumpay_ledger::{Inconsistency, Ledger, LedgerLoader, LoadError, RecordSource};
 use quorumpay_protocol::{
     Address, Amount, Network, NetworkFile, SignedTransfer, genesis::write_genesis,
     testing::TestNetwork,
@@ -26,14 +26,17 @@ fn create_sparse_network(balances: &[u64]) -> TestNetwork {
     network
 }
 
+fn create_loader(network: &TestNetwork) -> LedgerLoader {
+    LedgerLoader::new(create_ledger(network))
+}
+
 fn rebuild_ledger(network: &TestNetwork, chunks: &[Vec<u8>], log: &[Vec<u8>]) -> Ledger {
-    let mut ledger = create_ledger(network);
-    chunks.iter().for_each(|chunk| ledger.load_snapshot_chunk(chunk).unwrap());
+    let mut loader = create_loader(network);
+    chunks.iter().for_each(|chunk| loader.load_snapshot_chunk(chunk).unwrap());
     for payload in log.iter().filter(|payload| !payload.is_empty()) {
-        ledger.replay(payload).unwrap();
+        loader.replay_payload(payload).unwrap();
     }
-    ledger.finish_replay().unwrap();
-    ledger
+    loader.finish_replay().unwrap()
 }
 
 /// Returns everything that a restart must preserve. It changes the ledger.
@@ -42,9 +45,11 @@ fn describe_state(
     probes: &[SignedTransfer],
 ) -> impl PartialEq + std::fmt::Debug + use<> {
     let counts = ledger.get_counts();
-    let positions = (ledger.get_archive_cursor(), ledger.get_log_position());
-    let records: Vec<_> =
-        probes.iter().map(|p| ledger.find_last_record(p.transfer.get_slot())).collect();
+    let positions = (ledger.get_log().get_archive_cursor(), ledger.get_log().get_position());
+    let records: Vec<_> = probes
+        .iter()
+        .map(|p| ledger.get_accounts().find_last_record(p.transfer.get_slot()))
+        .collect();
     (read_states(&ledger, ACCOUNT_COUNT), counts, positions, records, vote_on(&mut ledger, probes))
 }
 
@@ -127,8 +132,8 @@ fn foreign_genesis_and_unknown_version_are_errors() {
     let result = Ledger::from_genesis(network.network.clone(), &other.genesis[..]);
     assert!(matches!(result, Err(LoadError::Genesis(_))));
     assert!(matches!(
-        create_ledger(&network).replay(&[2, 0]),
-        Err(LoadError::UnsupportedVersion(2))
+        create_loader(&network).replay_payload(&[2, 0]),
+        Err(LoadError::UnsupportedVersion { expected: 1, actual: 2 })
     ));
 }
 
@@ -153,11 +158,68 @@ fn snapshot_with_another_supply_is_an_error() {
 
     let results = [5, 6].map(|balance| {
         chunk[offset] = balance;
-        let mut ledger = create_ledger(&network);
-        ledger.load_snapshot_chunk(&chunk).unwrap();
-        ledger.check_snapshot()
+        let mut loader = create_loader(&network);
+        loader.load_snapshot_chunk(&chunk).unwrap();
+        loader.check_snapshot()
     });
     assert!(matches!(results, [Ok(()), Err(LoadError::Inconsistent(_))]), "{results:?}");
+    let message = results[1].as_ref().unwrap_err().to_string();
+    assert!(message.ends_with("add up to 101 base units, but the supply is 100"), "{message}");
+}
+
+#[test]
+fn log_that_locks_or_applies_a_slot_twice_is_an_error() {
+    let network = TestNetwork::new(4, &[100]);
+    let transfers = [network.sign_transfer(0, 0, &[(0, 5)])];
+    let expected = *transfers[0].transfer.get_slot();
+    let replay_twice = |payload: Vec<u8>| {
+        let mut loader = create_loader(&network);
+        loader.replay_payload(&payload).unwrap();
+        match loader.replay_payload(&payload).and_then(|_| loader.finish_replay()) {
+            Err(LoadError::Inconsistent(inconsistency)) => inconsistency,
+            other => panic!("expected an inconsistency, got {:?}", other.err()),
+        }
+    };
+    let mut ledger = create_ledger(&network);
+    vote_on(&mut ledger, &transfers);
+    let error = replay_twice(ledger.take_changes().log);
+    assert!(matches!(error, Inconsistency::RepeatedLock(slot) if slot == expected), "{error}");
+    apply_batch(&network, &mut ledger, &transfers);
+    let error = replay_twice(ledger.take_changes().log);
+    assert!(
+        matches!(error, Inconsistency::TransferNotApplicable { slot, .. } if slot == expected),
+        "{error}"
+    );
+}
+
+#[test]
+fn snapshot_is_exact_when_more_rows_change_than_one_step_writes() {
+    // One step writes 16,384 copied rows.
+    const SENDER_COUNT: usize = 20_000;
+    let network = TestNetwork::new(4, &vec![100; SENDER_COUNT]);
+    let transfers: Vec<_> =
+        (0..SENDER_COUNT).map(|sender| network.sign_transfer(sender, 0, &[(0, 1)])).collect();
+    let mut ledger = create_ledger(&network);
+    for batch in transfers.chunks(2000) {
+        vote_on(&mut ledger, batch);
+    }
+    while ledger.archive_old_locks(Duration::MAX) {}
+    ledger.take_changes();
+    let summarize_ledger = |ledger: &Ledger| {
+        let pages =
+            [0, 16_384].map(|start| ledger.get_accounts().compute_audit_page(start, 0, None));
+        (ledger.get_counts(), pages.map(|page| page.checksums))
+    };
+    let expected = summarize_ledger(&ledger);
+    assert_eq!(expected.0.locks, SENDER_COUNT as u64);
+
+    ledger.start_snapshot();
+    for batch in transfers.chunks(2000) {
+        apply_batch(&network, &mut ledger, batch);
+    }
+    let chunks: Vec<_> = std::iter::from_fn(|| ledger.continue_snapshot()).collect();
+    assert_eq!((ledger.get_counts().locks, chunks.len()), (0, 3));
+    assert_eq!(summarize_ledger(&rebuild_ledger(&network, &chunks, &[])), expected);
 }
 
 #[test]
@@ -169,7 +231,7 @@ fn snapshot_address_for_a_genesis_or_absent_account_is_an_error() {
 
     let results = [0, 1, 2].map(|index| {
         chunk[offset] = index;
-        create_ledger(&network).load_snapshot_chunk(&chunk)
+        create_loader(&network).load_snapshot_chunk(&chunk)
     });
     use LoadError::Inconsistent;
     assert!(matches!(results, [Err(Inconsistent(_)), Ok(()), Err(Inconsistent(_))]), "{results:?}");

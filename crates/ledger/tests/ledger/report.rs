@@ -45,12 +45,12 @@ fn pages_list_exactly_the_pending_locks_of_the_cutoff_while_slots_change() {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (mut ledger, mut locked) = (create_ledger(&network), BTreeSet::new());
         change_slots(&network, &mut ledger, &mut locked, &mut rng, 80);
-        let (cutoff, locked_at_cutoff) = (ledger.get_log_position(), locked.clone());
+        let (cutoff, locked_at_cutoff) = (ledger.get_log().get_position(), locked.clone());
         let mut next = Some(AccountIndex(0));
         while let Some(start) = next {
             change_slots(&network, &mut ledger, &mut locked, &mut rng, 6);
             let locks;
-            (locks, next) = ledger.list_locks(start, rng.random_range(1..6), cutoff);
+            (locks, next) = ledger.get_locks().list_locks(start, rng.random_range(1..6), cutoff);
             let range = start.0..next.map_or(u32::MAX, |end| end.0);
             let pending = locked.intersection(&locked_at_cutoff).map(|(account, _)| *account);
             let expected = Vec::from_iter(pending.filter(|account| range.contains(account)));
@@ -73,13 +73,13 @@ fn long_run_of_later_locks_does_not_hide_the_locks_behind_it() {
         assert!(vote_on(ledger, &Vec::from_iter(transfers)).iter().all(Option::is_none));
     };
     lock_accounts(&mut ledger, &[LATER_COUNT, LATER_COUNT + 1]);
-    let cutoff = ledger.get_log_position();
+    let cutoff = ledger.get_log().get_position();
     Vec::from_iter(0..LATER_COUNT).chunks(2000).for_each(|batch| lock_accounts(&mut ledger, batch));
     while ledger.archive_old_locks(Duration::MAX) {}
 
-    let (locks, next) = ledger.list_locks(AccountIndex(0), 10, cutoff);
+    let (locks, next) = ledger.get_locks().list_locks(AccountIndex(0), 10, cutoff);
     assert!(locks.is_empty());
-    let (locks, next) = ledger.list_locks(next.unwrap(), 10, cutoff);
+    let (locks, next) = ledger.get_locks().list_locks(next.unwrap(), 10, cutoff);
     let listed = Vec::from_iter(locks.iter().map(|(account, _)| account.0 as usize));
     assert_eq!((listed, next), (vec![LATER_COUNT, LATER_COUNT + 1], None));
 }

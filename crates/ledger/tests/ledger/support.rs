@@ -1,6 +1,6 @@
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_ledger::{Ledger, Proposal, RecordSource};
+use quorumpay_ledger::{HashedBatch, Ledger, RecordSource};
 use quorumpay_protocol::{
     AccountState, Amount, Batch, HashedRecord, SignedTransfer,
     message::{ApplyResult, RefusalReason},
@@ -12,15 +12,18 @@ pub fn create_ledger(network: &TestNetwork) -> Ledger {
     Ledger::from_genesis(network.network.clone(), &network.genesis[..]).unwrap()
 }
 
-pub fn create_proposal(ledger: &Ledger, transfers: &[SignedTransfer]) -> Arc<Proposal> {
-    Proposal::new(Arc::new(Batch { transfers: transfers.to_vec() }), ledger.get_network().get_id())
+pub fn hash_batch(ledger: &Ledger, transfers: &[SignedTransfer]) -> Arc<HashedBatch> {
+    HashedBatch::new(
+        Arc::new(Batch { transfers: transfers.to_vec() }),
+        ledger.get_network().get_id(),
+    )
 }
 
 /// Votes at time zero, and returns the refusal of each transfer.
 pub fn vote_on(ledger: &mut Ledger, transfers: &[SignedTransfer]) -> Vec<Option<RefusalReason>> {
-    let proposal = create_proposal(ledger, transfers);
-    let screening = ledger.screen_batch(&proposal.batch);
-    let (refused, reasons) = ledger.lock_batch(&proposal, &screening, Duration::ZERO);
+    let hashed_batch = hash_batch(ledger, transfers);
+    let precheck = ledger.precheck_batch(&hashed_batch.batch);
+    let (refused, reasons) = ledger.lock_batch(&hashed_batch, &precheck, Duration::ZERO);
     let mut reasons = reasons.into_iter();
     (0..transfers.len())
         .map(|index| refused.contains(index).then(|| reasons.next().unwrap()))
@@ -40,7 +43,9 @@ pub fn apply_batch(
 }
 
 pub fn read_states(ledger: &Ledger, account_count: usize) -> Vec<AccountState> {
-    ledger.read_accounts(&(0..account_count).map(TestNetwork::derive_address).collect::<Vec<_>>())
+    ledger
+        .get_accounts()
+        .read_states(&(0..account_count).map(TestNetwork::derive_address).collect::<Vec<_>>())
 }
 
 /// An independent model of the accounts, which generates transfers that are valid in order.

@@ -18,7 +18,7 @@ fn refusals_name_their_rule_and_never_lock() {
         vote_on(&mut ledger, &[settled, gap, overdraft, unknown_sender]),
         [Applied, SequenceGap, InsufficientFunds, InsufficientFunds].map(Some)
     );
-    assert_eq!((ledger.get_counts().locks, ledger.get_log_position()), (0, 0));
+    assert_eq!((ledger.get_counts().locks, ledger.get_log().get_position()), (0, 0));
     assert_eq!(vote_on(&mut ledger, &[network.sign_transfer(0, 0, &[(1, 100)])]), [None]);
 }
 
@@ -31,8 +31,8 @@ fn hint_says_whether_the_certificate_of_an_applied_slot_is_still_served() {
         apply_batch(&network, &mut ledger, std::slice::from_ref(transfer));
     }
     assert_eq!(vote_on(&mut ledger, &transfers), [Some(AppliedEarlier), Some(Applied)]);
-    let is_served =
-        transfers.map(|each| ledger.find_last_record(each.transfer.get_slot()).is_some());
+    let is_served = transfers
+        .map(|each| ledger.get_accounts().find_last_record(each.transfer.get_slot()).is_some());
     assert_eq!(is_served, [false, true]);
 }
 
@@ -46,11 +46,11 @@ fn lock_admits_only_its_transfer_in_memory_and_on_disk() {
         assert_eq!(vote_on(&mut ledger, std::slice::from_ref(&first)), [None]);
         if is_archived {
             ledger.archive_old_locks(Duration::from_secs(2));
-            assert_eq!(ledger.get_changes().locks.len(), 1);
+            assert_eq!(ledger.get_log().get_changes().locks.len(), 1);
         }
         let slot = *first.transfer.get_slot();
         assert_eq!(vote_on(&mut ledger, &[second, first]), [Some(Conflict), None]);
-        let location = &ledger.locate_slots(&[slot])[0];
+        let location = &ledger.get_locks().locate_slots(&[slot])[0];
         assert!(matches!(location, SlotLocation::Open { lock: Some(_), proof: Some(_) }));
     }
 }
@@ -63,14 +63,14 @@ fn conflict_inside_one_batch_locks_the_first() {
 }
 
 #[test]
-fn transfer_that_screening_skipped_is_refused_even_if_it_became_valid() {
+fn transfer_that_failed_the_precheck_is_refused_even_if_it_became_valid() {
     let network = TestNetwork::new(4, &[100]);
     let mut ledger = create_ledger(&network);
-    let proposal = create_proposal(&ledger, &[network.sign_transfer(1, 0, &[(2, 5)])]);
-    let screening = ledger.screen_batch(&proposal.batch);
-    assert_eq!(screening.iter_candidates().count(), 0);
+    let hashed_batch = hash_batch(&ledger, &[network.sign_transfer(1, 0, &[(2, 5)])]);
+    let precheck = ledger.precheck_batch(&hashed_batch.batch);
+    assert_eq!(precheck.iter_candidates().count(), 0);
     apply_batch(&network, &mut ledger, &[network.sign_transfer(0, 0, &[(1, 5)])]);
-    assert_eq!(ledger.lock_batch(&proposal, &screening, Duration::ZERO).1, [InsufficientFunds]);
+    assert_eq!(ledger.lock_batch(&hashed_batch, &precheck, Duration::ZERO).1, [InsufficientFunds]);
 }
 
 #[test]
@@ -93,7 +93,9 @@ fn withheld_account_is_readable_once_its_slot_is_applied_or_proven_equivocated()
     vote_on(&mut ledger, &transfers);
     ledger.withhold_locked_accounts();
     let read_sequences = |ledger: &quorumpay_ledger::Ledger| {
-        let read = |account| ledger.read_public_accounts(&[TestNetwork::derive_address(account)]);
+        let read = |account| {
+            ledger.get_locks().read_public_accounts(&[TestNetwork::derive_address(account)])
+        };
         [0, 1, 2].map(|account| read(account).map(|states| states[0].next_sequence))
     };
     assert_eq!(read_sequences(&ledger), [None, None, Some(0)]);
@@ -111,10 +113,10 @@ fn conflicting_reports_make_the_validator_abstain() {
     let transfers = [1, 2].map(|recipient| network.sign_transfer(0, 0, &[(recipient, 5)]));
     let unfunded = network.sign_transfer(7, 0, &[(1, 5)]);
     let reported =
-        create_proposal(&ledger, &[transfers[0].clone(), transfers[1].clone(), unfunded.clone()]);
+        hash_batch(&ledger, &[transfers[0].clone(), transfers[1].clone(), unfunded.clone()]);
     assert_eq!(ledger.adopt_locks(&reported, Duration::ZERO), [unfunded]);
     assert_eq!(vote_on(&mut ledger, &transfers), [Some(Conflict); 2]);
-    let (locks, _) = ledger.list_locks(quorumpay_ledger::AccountIndex(0), 10, u64::MAX);
+    let (locks, _) = ledger.get_locks().list_locks(quorumpay_ledger::AccountIndex(0), 10, u64::MAX);
     assert_eq!(locks.iter().map(|(_, transfers)| transfers.len()).collect::<Vec<_>>(), [2]);
 }
 
@@ -125,12 +127,11 @@ fn only_reported_locks_that_can_change_the_state_are_new() {
     let sign_transfer = |sender, amount| network.sign_transfer(sender, 0, &[(9, amount)]);
     apply_batch(&network, &mut ledger, &[sign_transfer(0, 1)]);
     let adopted = [sign_transfer(1, 1), sign_transfer(2, 1), sign_transfer(2, 2)];
-    ledger.adopt_locks(&create_proposal(&ledger, &adopted), Duration::ZERO);
+    ledger.adopt_locks(&hash_batch(&ledger, &adopted), Duration::ZERO);
 
     let known = [sign_transfer(0, 2), sign_transfer(1, 1), sign_transfer(2, 3)];
     let new = [sign_transfer(1, 2), sign_transfer(3, 1), sign_transfer(7, 1)];
-    let selected =
-        ledger.select_new_locks(&create_proposal(&ledger, &[known, new.clone()].concat()));
+    let selected = ledger.select_new_locks(&hash_batch(&ledger, &[known, new.clone()].concat()));
     assert_eq!(selected.batch.transfers, new);
-    assert_eq!(selected.ids, create_proposal(&ledger, &new).ids);
+    assert_eq!(selected.ids, hash_batch(&ledger, &new).ids);
 }

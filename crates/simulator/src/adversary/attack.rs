@@ -205,11 +205,11 @@ impl Attack {
                 self.allowed_reporters.insert(*subject, reporters);
             }
             Step::WaitForAnnouncement { subject, reporter } => {
-                let roster = hosts[*reporter]
+                let incarnations = hosts[*reporter]
                     .get_validator()
-                    .map(|validator| validator.get_ledger().get_roster());
-                return Ok(roster.is_some_and(|roster| {
-                    roster.get_announcement(to_validator_index(*subject)).is_some()
+                    .map(|validator| validator.get_ledger().get_incarnations());
+                return Ok(incarnations.is_some_and(|incarnations| {
+                    incarnations.get_announcement(to_validator_index(*subject)).is_some()
                 }));
             }
         }

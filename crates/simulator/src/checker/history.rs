@@ -76,7 +76,8 @@ impl History {
 
     pub fn compare_ledger(&self, validator: usize, ledger: &Ledger) -> Checked {
         let expected = &self.states[self.current.0].accounts;
-        for (index, actual) in ledger.read_accounts(&self.addresses).iter().enumerate() {
+        for (index, actual) in ledger.get_accounts().read_states(&self.addresses).iter().enumerate()
+        {
             require!(
                 *actual == expected[index],
                 LedgerRules,
@@ -110,7 +111,7 @@ impl History {
 
     /// Continues from the state that `ledger` was rebuilt to, which must include the durable one.
     pub fn restore_state(&mut self, validator: usize, ledger: &Ledger) -> Checked {
-        let cursor = ledger.get_archive_cursor();
+        let cursor = ledger.get_log().get_archive_cursor();
         let restored = self.states_by_chain.get(&cursor.chain.0).copied();
         require!(
             restored.is_some_and(|state| self.iter_ancestors(state).any(|id| id == self.durable)),

@@ -8,7 +8,7 @@ mod votes;
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
-use quorumpay_ledger::{AccountIndex, Ledger, SlotLocation};
+use quorumpay_ledger::{AccountIndex, Ledger, RecordConverter, SlotLocation};
 use quorumpay_protocol::{
     Address, Batch, Memo, Network, Signature, Signed, SignedTransfer, Slot, Transfer, TransferId,
     ValidatorIndex, View, Vote, recovery::ReportPage,
@@ -220,9 +220,8 @@ impl Checker {
     /// Applies the validator's uncommitted records from index `start` to its reference state, and
     /// compares that with `ledger`.
     pub fn check_records(&mut self, validator: usize, ledger: &Ledger, start: usize) -> Checked {
-        for entry in &ledger.get_changes().records[start..] {
-            let record = ledger
-                .create_record_converter()
+        for entry in &ledger.get_log().get_changes().records[start..] {
+            let record = RecordConverter::new(ledger.get_accounts())
                 .expand_record(&entry.payload)
                 .expect("a new record expands");
             record.transfers.iter().try_for_each(|transfer| self.check_certified(transfer))?;
@@ -256,7 +255,7 @@ impl Checker {
         );
         let slots: Vec<Slot> = accepted.iter().map(|(transfer, _)| *transfer.get_slot()).collect();
         history.restore_state(validator, ledger)?;
-        for (slot, location) in slots.iter().zip(ledger.locate_slots(&slots)) {
+        for (slot, location) in slots.iter().zip(ledger.get_locks().locate_slots(&slots)) {
             require!(
                 matches!(
                     location,
@@ -271,7 +270,7 @@ impl Checker {
 
     /// Checks that a validator which has just recovered knows each slot that earlier votes certify.
     pub fn check_recovery(&mut self, validator: ValidatorIndex, ledger: &Ledger) -> Checked {
-        let incarnation = ledger.get_roster().get_incarnation(validator);
+        let incarnation = ledger.get_incarnations().get_incarnation(validator);
         for (slot, state) in &self.slots {
             let unfenced = state.votes.find_unfenced_transfer(
                 validator,
@@ -279,7 +278,7 @@ impl Checker {
                 &self.is_compromised,
                 self.honest_quorum,
             );
-            let is_known = match &ledger.locate_slots(&[*slot])[0] {
+            let is_known = match &ledger.get_locks().locate_slots(&[*slot])[0] {
                 SlotLocation::Applied => true,
                 SlotLocation::SequenceGap => false,
                 SlotLocation::Open { lock, proof } => lock.is_some() || proof.is_some(),
@@ -291,7 +290,7 @@ impl Checker {
             );
         }
         // A report lists two transfers for a slot on which the validator abstains.
-        let (accounts, _) = ledger.list_locks(AccountIndex(0), ACCOUNT_COUNT, u64::MAX);
+        let (accounts, _) = ledger.get_locks().list_locks(AccountIndex(0), ACCOUNT_COUNT, u64::MAX);
         let abstentions = accounts.iter().filter(|(_, transfers)| transfers.len() > 1);
         self.coverage.add(Counter::Abstentions, abstentions.count() as u64);
         self.coverage.increment(Counter::RecoveriesCompleted);
@@ -328,11 +327,12 @@ impl Checker {
     /// is still locked there.
     pub fn find_unsettled_slot(&self, ledger: &Ledger) -> Option<Slot> {
         let mut slots = self.slots.iter().filter(|(_, state)| state.signed.len() == 1);
-        let unsettled = slots.find(|(slot, state)| match &ledger.locate_slots(&[**slot])[0] {
-            SlotLocation::Applied => false,
-            SlotLocation::Open { lock: Some(_), .. } => true,
-            _ => state.certified.is_some(),
-        });
+        let unsettled =
+            slots.find(|(slot, state)| match &ledger.get_locks().locate_slots(&[**slot])[0] {
+                SlotLocation::Applied => false,
+                SlotLocation::Open { lock: Some(_), .. } => true,
+                _ => state.certified.is_some(),
+            });
         unsettled.map(|(slot, _)| *slot)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{cell::OnceCell, vec};
 
-use quorumpay_ledger::{RecordSource, Resolution};
+use quorumpay_ledger::{RecordConverter, RecordSource, ResolvedAccounts};
 use quorumpay_protocol::{
     BatchCertificate, BatchId, Committee, EncodedRecord, HashedRecord, Network, Record, RecordId,
     compact::CompactRecord,
@@ -16,7 +16,7 @@ use super::{Class, Job, Validator, admission::Ticket, effect::JobResult, schedul
 /// A certified record. One that arrived in the compact form has its genesis accounts resolved.
 pub(super) struct VerifiedRecord {
     hashed: HashedRecord,
-    resolution: Option<Resolution>,
+    resolved_accounts: Option<ResolvedAccounts>,
 }
 
 /// An `Apply` or `ApplyCompact` request. It applies one record per step.
@@ -59,7 +59,9 @@ pub(super) fn verify_records(
 ) -> Vec<Option<VerifiedRecord>> {
     let records = encoded.into_iter().map(|record| record.decode().ok());
     let verified = Record::verify_all(records, network).into_iter();
-    verified.map(|hashed| Some(VerifiedRecord { hashed: hashed?, resolution: None })).collect()
+    verified
+        .map(|hashed| Some(VerifiedRecord { hashed: hashed?, resolved_accounts: None }))
+        .collect()
 }
 
 impl Validator {
@@ -86,18 +88,18 @@ impl Validator {
         ticket: Ticket,
         compact: Vec<(RecordId, CompactRecord)>,
     ) {
-        let converter = self.ledger.create_record_converter();
+        let converter = RecordConverter::new(self.ledger.get_accounts());
         self.start_verification(ticket, move |network| {
             let mut resolutions = Vec::with_capacity(compact.len());
             let records = compact.iter().map(|(_, record)| {
-                let (record, resolution) = converter.import_record(record).ok().unzip();
-                resolutions.push(resolution);
+                let (record, resolved_accounts) = converter.import_record(record).ok().unzip();
+                resolutions.push(resolved_accounts);
                 record
             });
             let verified = Record::verify_all(records, network).into_iter().zip(resolutions);
-            let checked = verified.zip(&compact).map(|((hashed, resolution), (id, _))| {
+            let checked = verified.zip(&compact).map(|((hashed, resolved_accounts), (id, _))| {
                 let hashed = hashed.filter(|hashed| hashed.compute_id() == *id)?;
-                Some(VerifiedRecord { hashed, resolution })
+                Some(VerifiedRecord { hashed, resolved_accounts })
             });
             checked.collect()
         });
@@ -135,10 +137,15 @@ impl Validator {
         let source = if class == Class::Relay { RecordSource::CatchUp } else { RecordSource::Live };
         let records = task.records.as_mut().expect("only a verified task is ready");
         if let Some(record) = records.next() {
-            let result = record.map(|VerifiedRecord { hashed, resolution }| match resolution {
-                Some(resolution) => self.ledger.apply_imported_record(&hashed, resolution),
-                None => self.ledger.apply_record(&hashed, source),
-            });
+            let result =
+                record.map(
+                    |VerifiedRecord { hashed, resolved_accounts }| match resolved_accounts {
+                        Some(resolved_accounts) => {
+                            self.ledger.apply_imported_record(&hashed, resolved_accounts)
+                        }
+                        None => self.ledger.apply_record(&hashed, source),
+                    },
+                );
             if let Some(id) = result.and_then(|result| result.get_applied_id()) {
                 self.recovery.settle_record(id);
             }
@@ -161,16 +168,24 @@ impl Validator {
             return self.reject(ticket, Rejection::UnknownBatch);
         };
         let (committee, leaf_count) = (self.network.get_committee(), kept.tree.get_leaf_count());
-        let (certified, transfers) =
-            (get_certified_indexes(committee, leaf_count, votes), &kept.proposal.batch.transfers);
+        let (certified, transfers) = (
+            get_certified_indexes(committee, leaf_count, votes),
+            &kept.hashed_batch.batch.transfers,
+        );
         if self.ledger.is_far_behind(certified.iter().map(|index| &transfers[index].transfer)) {
             return self.respond(ticket, Response::Applied(vec![ApplyResult::Declined]));
         }
         let result = match pending.verify_votes(committee) {
             Some(min_leaf_count) if min_leaf_count <= leaf_count && !certified.is_empty() => {
-                let (proposal, resolution) = (&kept.proposal, &kept.resolution);
-                let result =
-                    self.ledger.apply_batch(proposal, resolution, &kept.tree, &certified, votes);
+                let (hashed_batch, resolved_accounts) =
+                    (&kept.hashed_batch, &kept.resolved_accounts);
+                let result = self.ledger.apply_batch(
+                    hashed_batch,
+                    resolved_accounts,
+                    &kept.tree,
+                    &certified,
+                    votes,
+                );
                 if certified.len() == usize::from(leaf_count) && result != ApplyResult::Declined {
                     pipeline.remove_batch(batch_id);
                 }

@@ -80,9 +80,9 @@ impl Validator {
         convert: fn(&RecordConverter, &[u8]) -> Result<Vec<u8>, LoadError>,
         create_response: fn(Vec<Vec<u8>>) -> Response,
     ) {
-        let converter = self.ledger.create_record_converter();
+        let converter = RecordConverter::new(self.ledger.get_accounts());
         // A later record may have accounts that the converter does not know.
-        let record_count = self.ledger.get_archive_cursor().record_count;
+        let record_count = self.ledger.get_log().get_archive_cursor().record_count;
         let read = move |archives: &Archives| {
             let (mut records, mut read_bytes, mut reply_bytes) = (Vec::new(), 0, 0);
             for position in positions.into_iter().take_while(|position| *position < record_count) {
@@ -101,11 +101,11 @@ impl Validator {
     }
 
     pub(super) fn find_certificate(&mut self, ticket: Ticket, slot: Slot) {
-        let Some(position) = self.ledger.find_last_record(&slot) else {
+        let Some(position) = self.ledger.get_accounts().find_last_record(&slot) else {
             return self.respond(ticket, Response::Certificate(None));
         };
         let (converter, network_id) =
-            (self.ledger.create_record_converter(), *self.network.get_id());
+            (RecordConverter::new(self.ledger.get_accounts()), *self.network.get_id());
         let read = move |archives: &Archives| {
             let record = converter.expand_record(&read_payload(&archives.records, position)?)?;
             let position =

@@ -211,7 +211,7 @@ impl Validator {
             Request::Recover(input) => self.handle_recovery_input(ticket, input),
             Request::GetStatus => self.respond(ticket, Response::Status(self.get_status())),
             Request::Audit { start, seed, bucket } => {
-                let page = self.ledger.audit_accounts(start, seed, bucket);
+                let page = self.ledger.get_accounts().compute_audit_page(start, seed, bucket);
                 self.respond(ticket, Response::Audit(page));
             }
         }
@@ -277,10 +277,10 @@ impl Validator {
         let counts = self.ledger.get_counts();
         Status {
             phase: self.get_phase(),
-            incarnation: self.ledger.get_roster().get_incarnation(self.index),
+            incarnation: self.ledger.get_incarnations().get_incarnation(self.index),
             is_disk_full: self.is_disk_full,
             account_count: counts.accounts,
-            record_count: self.ledger.get_archive_cursor().record_count,
+            record_count: self.ledger.get_log().get_archive_cursor().record_count,
             applied_count: counts.applied_transfers,
             deferred_count: counts.deferred_transfers,
             lock_count: counts.locks,

@@ -120,12 +120,12 @@ impl Validator {
     }
 
     fn get_backlog_bytes(&self) -> usize {
-        self.outbox.withheld_cost + self.ledger.get_changes().log.len()
+        self.outbox.withheld_cost + self.ledger.get_log().get_changes().log.len()
     }
 
     /// Returns when the next commit is due, if one is needed and none is running.
     pub(super) fn get_commit_time(&self) -> Option<Duration> {
-        let (outbox, changes) = (&self.outbox, self.ledger.get_changes());
+        let (outbox, changes) = (&self.outbox, self.ledger.get_log().get_changes());
         if outbox.is_commit_running || (outbox.withheld.is_empty() && changes.is_empty()) {
             return None;
         }

@@ -53,7 +53,8 @@ impl Archives {
 
 impl Validator {
     pub(super) fn read_accounts(&mut self, ticket: Ticket, request: &ReadRequest) {
-        let Some(accounts) = self.ledger.read_public_accounts(&request.addresses) else {
+        let Some(accounts) = self.ledger.get_locks().read_public_accounts(&request.addresses)
+        else {
             return self.reject(ticket, Rejection::NotActive);
         };
         let reply = ReadReply { accounts };
@@ -64,7 +65,7 @@ impl Validator {
     }
 
     pub(super) fn query_slots(&mut self, ticket: Ticket, slots: &[Slot]) {
-        let locations = self.ledger.locate_slots(slots);
+        let locations = self.ledger.get_locks().locate_slots(slots);
         let read = move |archives: &Archives| {
             let (mut statuses, mut byte_count) = (Vec::new(), 0);
             for location in locations {
@@ -102,12 +103,13 @@ impl Validator {
 
     pub(super) fn filter_locks(&mut self, ticket: Ticket, start: u64, slots: Vec<Slot>) {
         let cursor = start + slots.len() as u64;
-        let slots = self.ledger.filter_pending_locks(start, &slots);
+        let slots = self.ledger.get_locks().filter_pending_locks(start, &slots);
         self.respond(ticket, Response::Locks { slots, cursor });
     }
 
     pub(super) fn verify_proofs(&mut self, ticket: Ticket, proofs: Vec<EquivocationProof>) {
-        let (proofs, network_id) = (self.ledger.select_new_proofs(proofs), *self.network.get_id());
+        let (proofs, network_id) =
+            (self.ledger.get_locks().select_new_proofs(proofs), *self.network.get_id());
         self.outbox.push_job(Job::new(ticket.class, move || {
             JobResult::Resume(Task::StoreProofs(ticket, verify_proofs(&network_id, proofs)))
         }));

@@ -38,7 +38,7 @@ const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) enum Stage {
     #[default]
     Active,
-    /// The start-up check, or the first step of a recovery if the roster says so.
+    /// The start-up check, or the first step of a recovery if the incarnation table says so.
     Attesting {
         challenge: Challenge,
         attesters: BTreeSet<ValidatorIndex>,
@@ -78,18 +78,18 @@ impl Validator {
     pub(super) fn get_phase(&self) -> Phase {
         match self.recovery.stage {
             Stage::Active => Phase::Active,
-            _ if self.ledger.get_roster().is_recovering() => Phase::Recovering,
+            _ if self.ledger.get_incarnations().is_recovering() => Phase::Recovering,
             _ => Phase::Checking,
         }
     }
 
-    /// Starts the start-up check, or a new attempt to recover if the roster says so.
+    /// Starts the start-up check, or a new attempt to recover if the incarnation table says so.
     pub(super) fn start_attempt(&mut self) {
         let challenge = Challenge { subject: self.index, nonce: self.rng.random() };
         self.recovery.stage = Stage::Attesting { challenge, attesters: BTreeSet::new() };
         // The locks that this attempt adopts replace votes from before any cutoff.
         self.recovery.cutoffs.clear();
-        if self.ledger.get_roster().is_recovering() && self.recovery.settled.is_none() {
+        if self.ledger.get_incarnations().is_recovering() && self.recovery.settled.is_none() {
             self.recovery.settled = Some(SettledRecords::default());
             let archive = self.archives.records.clone();
             self.outbox.push_job_after_commit(Job::new(Class::Relay, move || {
@@ -122,14 +122,14 @@ impl Validator {
     }
 
     fn is_forgotten(&self, vote: &Vote) -> bool {
-        let incarnation = self.ledger.get_roster().get_incarnation(self.index);
+        let incarnation = self.ledger.get_incarnations().get_incarnation(self.index);
         vote.signer == self.index
-            && vote.get_progress() > (incarnation, self.ledger.get_log_position())
+            && vote.get_progress() > (incarnation, self.ledger.get_log().get_position())
     }
 
     /// Starts a recovery if an applied certificate holds a forgotten vote.
     pub(super) fn check_own_votes(&mut self) {
-        let latest = self.ledger.get_roster().get_latest_vote(self.index);
+        let latest = self.ledger.get_incarnations().get_latest_vote(self.index);
         if self.get_phase() != Phase::Recovering
             && latest.is_some_and(|(_, v)| self.is_forgotten(v))
         {
@@ -146,7 +146,7 @@ impl Validator {
             let last = self.recovery.last_announcements.get(&announcement.signer);
             let is_allowed = announcement.signer == self.index
                 || last.is_none_or(|time| *time + MIN_ANNOUNCEMENT_INTERVAL <= self.now);
-            if is_allowed && self.ledger.get_roster().is_new(&announcement) {
+            if is_allowed && self.ledger.get_incarnations().is_new(&announcement) {
                 if !announcement.verify(self.network.get_committee(), &()) {
                     return Err(Rejection::InvalidSignature);
                 }
@@ -160,18 +160,19 @@ impl Validator {
     /// Raises the view to a verified announcement. The validator never votes in an incarnation of
     /// its own that it learned this way: no quorum may have recorded that one.
     pub(super) fn adopt_announcement(&mut self, announcement: Announcement) {
-        if announcement.signer == self.index && self.ledger.get_roster().is_new(&announcement) {
+        if announcement.signer == self.index && self.ledger.get_incarnations().is_new(&announcement)
+        {
             self.start_recovery();
         }
         self.ledger.record_announcement(announcement);
     }
 
     pub(super) fn sign_attestation(&mut self, ticket: Ticket, challenge: &Challenge) {
-        let roster = self.ledger.get_roster();
+        let incarnations = self.ledger.get_incarnations();
         let attestation = Attestation {
             phase: self.get_phase(),
-            latest_vote: roster.get_latest_vote(challenge.subject).cloned(),
-            latest_announcement: roster.get_announcement(challenge.subject).cloned(),
+            latest_vote: incarnations.get_latest_vote(challenge.subject).cloned(),
+            latest_announcement: incarnations.get_announcement(challenge.subject).cloned(),
         };
         let signed = self.signer.sign_statement(challenge, attestation);
         self.respond(ticket, Response::Attestation(Box::new(signed)));
@@ -226,7 +227,7 @@ impl Validator {
     }
 
     fn announce_incarnation(&mut self, challenge: Challenge) {
-        let Incarnation(previous) = self.ledger.get_roster().get_incarnation(self.index);
+        let Incarnation(previous) = self.ledger.get_incarnations().get_incarnation(self.index);
         let Some(incarnation) = previous.checked_add(1).map(Incarnation) else {
             // A reused incarnation would not fence the forgotten votes, so the recovery never ends.
             return tracing::error!(
@@ -241,11 +242,11 @@ impl Validator {
     }
 
     pub(super) fn become_active(&mut self) {
-        if self.ledger.get_roster().is_recovering() {
+        if self.ledger.get_incarnations().is_recovering() {
             self.ledger.set_recovering(false);
         }
         // This is repeated at each start, because a restart may follow a recovery at once.
-        if self.ledger.get_roster().get_incarnation(self.index) > Incarnation(0) {
+        if self.ledger.get_incarnations().get_incarnation(self.index) > Incarnation(0) {
             self.ledger.withhold_locked_accounts();
         }
         (self.recovery.stage, self.recovery.settled) = (Stage::Active, None);
@@ -268,7 +269,7 @@ impl Validator {
             },
             Stage::Reporting { challenge, reports } => RecoveryTask::Report {
                 challenge: *challenge,
-                announcements: self.ledger.get_roster().get_announcements(),
+                announcements: self.ledger.get_incarnations().get_announcements(),
                 steps: (reports.iter().filter(|_| is_loaded))
                     .filter_map(|(reporter, report)| Some((*reporter, report.get_step()?)))
                     .collect(),

@@ -6,7 +6,7 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use quorumpay_ledger::{AccountIndex, Proposal};
+use quorumpay_ledger::{AccountIndex, HashedBatch};
 use quorumpay_protocol::{
     Announcement, Batch, Incarnation, IndexSet, Network, RecordId, Signed, SignedTransfer,
     ValidatorIndex, View,
@@ -88,7 +88,7 @@ pub(super) struct VerifiedPage {
     reporter: ValidatorIndex,
     /// Its locks have moved to `locks`.
     page: ReportPage,
-    locks: Arc<Proposal>,
+    locks: Arc<HashedBatch>,
 }
 
 impl Validator {
@@ -103,17 +103,18 @@ impl Validator {
         if let Err(rejection) = self.record_announcements(announcements).and(self.check_active()) {
             return self.reject(ticket, rejection);
         }
-        if self.ledger.get_roster().get_incarnation(challenge.subject) < announced {
+        if self.ledger.get_incarnations().get_incarnation(challenge.subject) < announced {
             return self.reject(ticket, Rejection::Overloaded);
         }
         let cutoff = self.choose_cutoff(ticket.connection, challenge);
-        let (accounts, next) = self.ledger.list_locks(AccountIndex(start), MAX_LIST_LENGTH, cutoff);
+        let (accounts, next) =
+            self.ledger.get_locks().list_locks(AccountIndex(start), MAX_LIST_LENGTH, cutoff);
         let mut page = ReportPage {
             start,
             next: next.map(|account| account.0),
-            announcements: self.ledger.get_roster().get_announcements(),
+            announcements: self.ledger.get_incarnations().get_announcements(),
             locks: Vec::new(),
-            archive: self.ledger.get_archive_cursor(),
+            archive: self.ledger.get_log().get_archive_cursor(),
         };
         let signer = self.signer.clone();
         let read = move |archives: &Archives| {
@@ -139,10 +140,10 @@ impl Validator {
     /// Returns the log position of the [`Cutoff`] for `challenge`. The validator is active. Anyone may
     /// request a report, so each connection has its own cutoff, which no other can move.
     fn choose_cutoff(&mut self, connection: ConnectionId, challenge: Challenge) -> u64 {
-        let incarnation = self.ledger.get_roster().get_incarnation(challenge.subject);
+        let incarnation = self.ledger.get_incarnations().get_incarnation(challenge.subject);
         let log_position = (self.recovery.cutoffs.get(&connection))
             .filter(|cutoff| (cutoff.challenge, cutoff.incarnation) == (challenge, incarnation))
-            .map_or(self.ledger.get_log_position(), |cutoff| cutoff.log_position);
+            .map_or(self.ledger.get_log().get_position(), |cutoff| cutoff.log_position);
         let expires_at = self.now + CUTOFF_LIFETIME;
         let cutoff = Cutoff { challenge, incarnation, log_position, expires_at };
         self.recovery.cutoffs.insert(connection, cutoff);
@@ -177,7 +178,7 @@ impl Validator {
             || report.get_step() != Some(ReportStep::Page { start: page.start })
             || page.next.is_some_and(|next| next <= page.start)
             || view.get_incarnation(self.index)
-                != self.ledger.get_roster().get_incarnation(self.index)
+                != self.ledger.get_incarnations().get_incarnation(self.index)
         {
             return;
         }
@@ -229,7 +230,7 @@ impl Validator {
         if report.settled == catch_up.target {
             // An honest reporter's locks are all next and funded now, or applied.
             let locks = Arc::new(Batch { transfers: mem::take(&mut catch_up.locks) });
-            self.ledger.adopt_locks(&Proposal::new(locks, self.network.get_id()), self.now);
+            self.ledger.adopt_locks(&HashedBatch::new(locks, self.network.get_id()), self.now);
             report.catch_up = None;
         } else if report.settled.record_count >= catch_up.target.record_count {
             *report = Report::default();
@@ -241,7 +242,7 @@ impl Validator {
     pub(super) fn review_reports(&mut self) {
         let Stage::Reporting { reports, .. } = &mut self.recovery.stage else { return };
         for (reporter, report) in reports.iter_mut() {
-            let latest = self.ledger.get_roster().get_incarnation(*reporter);
+            let latest = self.ledger.get_incarnations().get_incarnation(*reporter);
             if report.incarnation.is_some_and(|incarnation| incarnation < latest) {
                 *report = Report::default();
             }
@@ -270,12 +271,14 @@ fn verify_page(
         return None;
     }
     let Signed { signer: reporter, body: mut page, .. } = signed;
-    let locks =
-        Proposal::new(Arc::new(Batch { transfers: mem::take(&mut page.locks) }), network.get_id());
+    let locks = HashedBatch::new(
+        Arc::new(Batch { transfers: mem::take(&mut page.locks) }),
+        network.get_id(),
+    );
     Some(VerifiedPage { challenge, reporter, page, locks })
 }
 
-fn verify_locks(Proposal { batch, ids }: &Proposal) -> bool {
+fn verify_locks(HashedBatch { batch, ids }: &HashedBatch) -> bool {
     let digests = batch.transfers.iter().zip(ids).map(|(lock, id)| lock.to_signed_digest(id));
     quorumpay_crypto::verify_batch(&digests.collect::<Vec<_>>())
 }

@@ -1,10 +1,10 @@
-//! The path of a batch: screened by state, staged, hashed and verified by a job together with the
+//! The path of a batch: prechecked by state, staged, hashed and verified by a job together with the
 //! batches staged beside it, locked, signed, and kept for its certificate.
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use quorumpay_ledger::{Proposal, Resolution, Screening};
+use quorumpay_ledger::{HashedBatch, PrecheckResult, ResolvedAccounts};
 use quorumpay_protocol::{
     Announcement, Ballot, Batch, BatchId, BatchTree, CoordinateHint, MISSING_HINT, NetworkId,
     SenderSignatures,
@@ -36,13 +36,13 @@ struct StagedBatch {
     batch: Arc<Batch>,
     /// Empty, or one per transfer. They are dropped when the signatures are verified.
     hints: Vec<CoordinateHint>,
-    screening: Screening,
+    precheck: PrecheckResult,
 }
 
 pub(super) struct VerifiedBatch {
     ticket: Ticket,
-    proposal: Arc<Proposal>,
-    screening: Screening,
+    hashed_batch: Arc<HashedBatch>,
+    precheck: PrecheckResult,
     tree: BatchTree,
     is_valid: bool,
 }
@@ -66,14 +66,14 @@ impl UnsignedVote {
 }
 
 pub(super) struct KeptBatch {
-    pub proposal: Arc<Proposal>,
-    pub resolution: Resolution,
+    pub hashed_batch: Arc<HashedBatch>,
+    pub resolved_accounts: ResolvedAccounts,
     pub tree: BatchTree,
     cost: usize,
     expires_at: Duration,
 }
 
-/// The batches of one class, from their screening to their certificate.
+/// The batches of one class, from their precheck to their certificate.
 #[derive(Default)]
 pub(super) struct VotePipeline {
     staged: Vec<StagedBatch>,
@@ -125,10 +125,10 @@ impl Validator {
         batch: Arc<Batch>,
         hints: Vec<CoordinateHint>,
     ) {
-        let screening = self.ledger.screen_batch(&batch);
+        let precheck = self.ledger.precheck_batch(&batch);
         let pipeline = &mut self.pipelines[ticket.class as usize];
         pipeline.staged_transfer_count += batch.transfers.len();
-        pipeline.staged.push(StagedBatch { ticket, batch, hints, screening });
+        pipeline.staged.push(StagedBatch { ticket, batch, hints, precheck });
     }
 
     /// Returns whether requests of listed gateways wait for the state machine or for a worker.
@@ -183,24 +183,26 @@ impl Validator {
     }
 
     fn vote_on_batch(&mut self, verified: VerifiedBatch) -> Option<UnsignedVote> {
-        let VerifiedBatch { ticket, proposal, screening, tree, is_valid } = verified;
+        let VerifiedBatch { ticket, hashed_batch, precheck, tree, is_valid } = verified;
         let validity = is_valid.then_some(()).ok_or(Rejection::InvalidSignature);
         // The phase may have changed while the job ran.
         if let Err(rejection) = validity.and(self.check_active()).and(self.check_writable()) {
             self.reject(ticket, rejection);
             return None;
         }
-        let (refused, reasons) = self.ledger.lock_batch(&proposal, &screening, self.now);
-        let roster = self.ledger.get_roster();
+        let (refused, reasons) = self.ledger.lock_batch(&hashed_batch, &precheck, self.now);
+        let incarnations = self.ledger.get_incarnations();
         let ballot = Ballot {
             refused,
             timestamp_ms: self.now.as_millis() as u64,
-            log_position: self.ledger.get_log_position(),
-            view: roster.get_view(),
+            log_position: self.ledger.get_log().get_position(),
+            view: incarnations.get_view(),
         };
-        let (batch_id, announcements) = (tree.get_batch_id(), roster.get_announcements());
-        let (resolution, expires_at) = (screening.resolution, self.now + KEPT_DURATION);
-        let kept = KeptBatch { proposal, resolution, tree, cost: ticket.cost, expires_at };
+        let (batch_id, announcements) = (tree.get_batch_id(), incarnations.get_announcements());
+        let (resolved_accounts, expires_at) =
+            (precheck.resolved_accounts, self.now + KEPT_DURATION);
+        let kept =
+            KeptBatch { hashed_batch, resolved_accounts, tree, cost: ticket.cost, expires_at };
         self.pipelines[ticket.class as usize].keep_batch(kept);
         Some(UnsignedVote { ticket, batch_id, ballot, reasons, announcements })
     }
@@ -225,7 +227,7 @@ impl Validator {
     /// Sends the votes that a worker has signed. One whose view is outdated by now is signed again, so
     /// that no vote leaves after a report with a later view, and announcements cannot starve a client.
     pub(super) fn release_votes(&mut self, votes: Vec<(UnsignedVote, Response)>) {
-        let view = self.ledger.get_roster().get_view();
+        let view = self.ledger.get_incarnations().get_view();
         for (mut vote, response) in votes {
             let has_recovered =
                 vote.ballot.view.get_incarnation(self.index) != view.get_incarnation(self.index);
@@ -235,7 +237,7 @@ impl Validator {
                 self.respond_now(vote.ticket, response);
             } else {
                 vote.ballot.view = view.clone();
-                vote.announcements = self.ledger.get_roster().get_announcements();
+                vote.announcements = self.ledger.get_incarnations().get_announcements();
                 let response = vote.sign(&self.signer);
                 self.respond(vote.ticket, response);
             }
@@ -266,15 +268,21 @@ fn verify_batches(network_id: &NetworkId, staged: Vec<StagedBatch>) -> Vec<Verif
     let mut signatures = SenderSignatures::with_capacity(transfer_count);
     let mut signature_hints = Vec::with_capacity(transfer_count);
     let mut ends = Vec::with_capacity(staged.len());
-    let hash_batch = |StagedBatch { ticket, batch, hints, screening }| {
-        let proposal = Proposal::new(batch, network_id);
-        let Proposal { batch, ids } = &*proposal;
-        for index in screening.iter_candidates() {
+    let hash_batch = |StagedBatch { ticket, batch, hints, precheck }| {
+        let hashed_batch = HashedBatch::new(batch, network_id);
+        let HashedBatch { batch, ids } = &*hashed_batch;
+        for index in precheck.iter_candidates() {
             signatures.push_transfer(&batch.transfers[index], &ids[index]);
             signature_hints.push(*hints.get(index).unwrap_or(&MISSING_HINT));
         }
         ends.push(signatures.get_transfer_count());
-        VerifiedBatch { ticket, tree: BatchTree::build(ids), proposal, screening, is_valid: true }
+        VerifiedBatch {
+            ticket,
+            tree: BatchTree::build(ids),
+            hashed_batch,
+            precheck,
+            is_valid: true,
+        }
     };
     let mut batches: Vec<VerifiedBatch> = staged.into_iter().map(hash_batch).collect();
     for invalid in signatures.find_invalid(&mut signature_hints) {

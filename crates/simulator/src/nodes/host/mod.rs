@@ -279,12 +279,12 @@ impl Host {
             let (now, validator) =
                 (process.clock.get_time(&environment.scheduler), &mut process.parts.validator);
             let has_work = validator.run_step(now);
-            let record_count = validator.get_ledger().get_changes().records.len();
+            let record_count = validator.get_ledger().get_log().get_changes().records.len();
             let start = std::mem::replace(&mut process.checked_record_count, record_count);
             if is_honest && start < record_count {
                 environment.checker.check_records(index, validator.get_ledger(), start)?;
             }
-            let is_recovering = validator.get_ledger().get_roster().is_recovering();
+            let is_recovering = validator.get_ledger().get_incarnations().is_recovering();
             if std::mem::replace(&mut process.was_recovering, is_recovering)
                 && !is_recovering
                 && is_honest
@@ -300,7 +300,8 @@ impl Host {
             );
 
             let effects: Vec<Effect> = std::iter::from_fn(|| validator.poll_effect(now)).collect();
-            process.checked_record_count = validator.get_ledger().get_changes().records.len();
+            process.checked_record_count =
+                validator.get_ledger().get_log().get_changes().records.len();
             let timeout = process.clock.to_true_time(validator.get_next_timeout());
             let point = environment.checker.start_commit(index, validator.get_ledger());
             for effect in effects {

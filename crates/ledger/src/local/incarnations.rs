@@ -5,18 +5,19 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{Announcement, BatchId, Incarnation, ValidatorIndex, View, Vote};
 
-use crate::{Ledger, log::LogEntry};
+use super::change_log::ChangeLog;
+use crate::format::LogEntry;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Roster {
+pub struct IncarnationTable {
     announcements: BTreeMap<ValidatorIndex, Announcement>,
-    /// From applied certificates. They let their signers notice a rollback.
+    /// Each signer's latest vote in an applied certificate, with which it can detect a rollback.
     latest_votes: BTreeMap<ValidatorIndex, (BatchId, Vote)>,
     /// Durable, so that a restart in the middle of a recovery does not look clean.
     is_recovering: bool,
 }
 
-impl Roster {
+impl IncarnationTable {
     pub fn get_view(&self) -> View {
         self.announcements.values().map(|announced| (announced.signer, announced.body)).collect()
     }
@@ -55,23 +56,17 @@ impl Roster {
             }
         }
     }
-}
 
-impl Ledger {
-    pub fn get_roster(&self) -> &Roster {
-        &self.roster
-    }
-
-    /// Raises the view to an announcement that the caller has verified.
-    pub fn record_announcement(&mut self, announcement: Announcement) {
-        if self.roster.is_new(&announcement) {
-            self.changes.append_entry(&LogEntry::Announcement(announcement.clone()));
-            self.roster.announcements.insert(announcement.signer, announcement);
+    /// Stores and logs a verified `announcement`, if it raises its signer's incarnation.
+    pub(crate) fn record_announcement(&mut self, log: &mut ChangeLog, announcement: Announcement) {
+        if self.is_new(&announcement) {
+            log.append_entry(&LogEntry::Announcement(announcement.clone()));
+            self.announcements.insert(announcement.signer, announcement);
         }
     }
 
-    pub fn set_recovering(&mut self, is_recovering: bool) {
-        self.changes.append_entry(&LogEntry::Recovering(is_recovering));
-        self.roster.is_recovering = is_recovering;
+    pub(crate) fn set_recovering(&mut self, log: &mut ChangeLog, is_recovering: bool) {
+        log.append_entry(&LogEntry::Recovering(is_recovering));
+        self.is_recovering = is_recovering;
     }
 }

@@ -3,12 +3,13 @@
 use quorumpay_protocol::{
     Record, Transfer,
     codec::DecodeError,
-    compact::{CompactRecord, read_transfer},
+    compact::{AccountIndex, CompactRecord, read_transfer},
 };
 
 use crate::{
-    AccountIndex, Ledger, LoadError, Resolution,
-    log::strip_version,
+    error::LoadError,
+    format::strip_version,
+    replicated::{AccountStore, ResolvedAccounts},
     table::{AddressReader, PREFETCH_GROUP_LENGTH, prefetch},
 };
 
@@ -22,14 +23,12 @@ pub struct RecordConverter {
     genesis_count: u32,
 }
 
-impl Ledger {
-    pub fn create_record_converter(&self) -> RecordConverter {
-        let genesis_count = self.network.get_file().genesis.account_count as u32;
-        RecordConverter { addresses: self.accounts.get_address_reader().clone(), genesis_count }
-    }
-}
-
 impl RecordConverter {
+    pub fn new(accounts: &AccountStore) -> Self {
+        let addresses = accounts.get_table().get_address_reader().clone();
+        Self { addresses, genesis_count: accounts.get_genesis_count() }
+    }
+
     /// Restores the record that an entry of the record archive holds.
     pub fn expand_record(&self, payload: &[u8]) -> Result<Record, LoadError> {
         Ok(self.decode_record(strip_version(payload)?, self.addresses.len())?.0)
@@ -37,12 +36,17 @@ impl RecordConverter {
 
     /// Converts an entry of the record archive to the form that other validators can import.
     pub fn export_record(&self, payload: &[u8]) -> Result<CompactRecord, LoadError> {
-        let (mut record, mut accounts) =
+        let (mut record, accounts) =
             Record::decode_compact(strip_version(payload)?, self.addresses.len())?;
-        let is_local = |account: &mut AccountIndex| account.0 >= self.genesis_count;
-        let local: Vec<_> = accounts.iter_mut().map(|account| account.take_if(is_local)).collect();
+        // Only genesis accounts have the same index at every validator.
+        let (shared, local): (Vec<_>, Vec<_>) = (accounts.into_iter())
+            .map(|account| match account {
+                Some(index) if index.0 < self.genesis_count => (account, None),
+                _ => (None, account),
+            })
+            .unzip();
         restore_addresses(&self.addresses, &mut record.transfers, &local);
-        Ok(record.encode_compact(&accounts))
+        Ok(record.encode_compact(&shared))
     }
 
     /// Restores a record that another validator has exported, and resolves its genesis accounts. It
@@ -50,7 +54,7 @@ impl RecordConverter {
     pub fn import_record(
         &self,
         record: &CompactRecord,
-    ) -> Result<(Record, Resolution), DecodeError> {
+    ) -> Result<(Record, ResolvedAccounts), DecodeError> {
         self.decode_record(&record.0, self.genesis_count)
     }
 
@@ -58,25 +62,26 @@ impl RecordConverter {
         &self,
         bytes: &[u8],
         account_count: u32,
-    ) -> Result<(Record, Resolution), DecodeError> {
+    ) -> Result<(Record, ResolvedAccounts), DecodeError> {
         let (mut record, accounts) = Record::decode_compact(bytes, account_count)?;
         restore_addresses(&self.addresses, &mut record.transfers, &accounts);
-        Ok((record, Resolution(accounts)))
+        Ok((record, ResolvedAccounts(accounts)))
     }
 }
 
 /// Decodes transfers up to the end of `bytes`, and restores their addresses.
 pub(crate) fn expand_transfers(
-    addresses: &AddressReader,
+    store: &AccountStore,
     mut bytes: &[u8],
-) -> Result<(Vec<Transfer>, Resolution), LoadError> {
+) -> Result<(Vec<Transfer>, ResolvedAccounts), LoadError> {
+    let addresses = store.get_table().get_address_reader();
     let mut transfers = Vec::with_capacity(bytes.len() / TYPICAL_TRANSFER_BYTES);
     let mut accounts = Vec::with_capacity(2 * transfers.capacity());
     while !bytes.is_empty() {
         transfers.push(read_transfer(&mut bytes, addresses.len(), &mut accounts)?);
     }
     restore_addresses(addresses, &mut transfers, &accounts);
-    Ok((transfers, Resolution(accounts)))
+    Ok((transfers, ResolvedAccounts(accounts)))
 }
 
 /// Sets the address of each of `accounts` that has an index. It is a pass of its own, so that the

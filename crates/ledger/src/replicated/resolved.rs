@@ -1,18 +1,18 @@
 //! Looks up the accounts of many transfers at once, so that later passes need no hash lookup.
 
 use quorumpay_protocol::{
-    Address, Transfer,
-    compact::{AccountIndexes, push_transfer},
+    AccountState, Address, Transfer,
+    compact::{AccountIndex, AccountIndexes, push_transfer},
 };
 
-use crate::{AccountIndex, table::AccountTable};
+use crate::table::AccountTable;
 
 /// For each transfer of a list, the sender's account and then each recipient's. `None` means that
 /// the account was not looked up, or did not exist at the time of the lookup; it may exist now.
 #[derive(Clone, Debug, Default)]
-pub struct Resolution(pub(crate) AccountIndexes);
+pub struct ResolvedAccounts(pub(crate) AccountIndexes);
 
-/// A transfer and its part of a [`Resolution`].
+/// A transfer and its part of a [`ResolvedAccounts`].
 #[derive(Clone, Copy)]
 pub(crate) struct ResolvedTransfer<'a> {
     pub transfer: &'a Transfer,
@@ -20,7 +20,7 @@ pub(crate) struct ResolvedTransfer<'a> {
     pub recipients: &'a [Option<AccountIndex>],
 }
 
-impl Resolution {
+impl ResolvedAccounts {
     pub(crate) fn new<'a>(
         table: &AccountTable,
         transfers: impl IntoIterator<Item = &'a Transfer>,
@@ -35,7 +35,11 @@ impl Resolution {
     }
 
     /// Looks up the accounts of `transfers` that are still `None`.
-    pub(crate) fn complete(&mut self, table: &AccountTable, transfers: &[Transfer]) {
+    pub(crate) fn resolve_remaining_accounts(
+        &mut self,
+        table: &AccountTable,
+        transfers: &[Transfer],
+    ) {
         let addresses = transfers.iter().flat_map(Transfer::iter_addresses);
         let unresolved = addresses.zip(&self.0).filter(|(_, account)| account.is_none());
         let found = table.find_many(unresolved.map(|(address, _)| address));
@@ -44,8 +48,8 @@ impl Resolution {
         }
     }
 
-    /// Pairs the resolution with the `transfers` that it was made from.
-    pub(crate) fn attach<'a>(
+    /// Pairs the accounts with the `transfers` that they were resolved for.
+    pub(crate) fn attach_transfers<'a>(
         &'a self,
         transfers: impl IntoIterator<Item = &'a Transfer>,
     ) -> Vec<ResolvedTransfer<'a>> {
@@ -60,6 +64,9 @@ impl Resolution {
 }
 
 impl ResolvedTransfer<'_> {
+    /// The capacity to reserve for a compact transfer. One with a single output takes about 18 bytes.
+    pub const RESERVED_BYTES: usize = 24;
+
     pub fn iter_accounts(&self) -> impl Iterator<Item = AccountIndex> {
         self.sender.into_iter().chain(self.recipients.iter().flatten().copied())
     }
@@ -71,8 +78,10 @@ impl ResolvedTransfer<'_> {
         push_transfer(self.transfer, accounts, bytes);
     }
 
+    /// Returns the sender's account and its state, which is the default if it has no account.
     #[inline]
-    pub fn find_sender(&self, table: &AccountTable) -> Option<AccountIndex> {
-        self.sender.or_else(|| table.find(&self.transfer.get_slot().sender))
+    pub fn read_sender(&self, table: &AccountTable) -> (Option<AccountIndex>, AccountState) {
+        let sender = self.sender.or_else(|| table.find(&self.transfer.get_slot().sender));
+        (sender, sender.map(|sender| table[sender].get_state()).unwrap_or_default())
     }
 }

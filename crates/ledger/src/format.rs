@@ -1,0 +1,83 @@
+//! The encodings of log payloads and archive entries.
+
+use std::{borrow::Cow, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{
+    Announcement, BatchId, NetworkId, Record, Signature, SignedTransfer, codec,
+    compact::RecordHeader,
+};
+
+use crate::error::LoadError;
+
+/// The first byte of each log payload, archive entry and snapshot chunk.
+pub const FORMAT_VERSION: u8 = 1;
+
+/// A log payload is the version byte and then any number of these.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum LogEntry<'a> {
+    Lock(LoggedLocks),
+    /// The transfers that were applied in one step. `record` is the payload of their archive entry.
+    Apply {
+        batch_id: BatchId,
+        record: Cow<'a, [u8]>,
+    },
+    Defer(Record),
+    /// Signed transfers that conflict with the slot's lock, or with each other.
+    Conflict {
+        transfers: Vec<SignedTransfer>,
+        kind: ConflictKind,
+    },
+    Announcement(Announcement),
+    Recovering(bool),
+    /// The first entry of a log.
+    Network(NetworkId),
+}
+
+/// New locks: compact transfers, and the signature of each.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct LoggedLocks {
+    pub transfers: Vec<u8>,
+    pub signatures: Vec<Signature>,
+}
+
+/// The effect of conflicting transfers on their slot.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ConflictKind {
+    /// They are stored as an equivocation proof, and the lock state stays.
+    Proof,
+    /// Recovery reports listed them as locks, so the validator also abstains for the slot.
+    Abstention,
+}
+
+/// Checks the version byte of `bytes`, and returns the bytes after it.
+pub fn strip_version(bytes: &[u8]) -> Result<&[u8], LoadError> {
+    match *bytes {
+        [FORMAT_VERSION, ref rest @ ..] => Ok(rest),
+        [actual, ..] => Err(LoadError::UnsupportedVersion { expected: FORMAT_VERSION, actual }),
+        [] => Err(io::Error::other("the version byte is missing").into()),
+    }
+}
+
+/// Encodes the payload of an entry of the record archive.
+pub fn encode_record_entry(header: &RecordHeader, compact_transfers: &[u8]) -> Vec<u8> {
+    let mut payload = codec::encode(&(FORMAT_VERSION, header));
+    payload.extend_from_slice(compact_transfers);
+    payload
+}
+
+/// Splits the payload of an entry of the record archive into its header and compact transfers.
+pub fn split_record_entry(payload: &[u8]) -> Result<(RecordHeader, &[u8]), LoadError> {
+    let mut bytes = strip_version(payload)?;
+    Ok((RecordHeader::deserialize(&mut bytes)?, bytes))
+}
+
+/// Encodes the payload of an entry of the lock archive.
+pub fn encode_lock_entry(transfer: &SignedTransfer) -> Vec<u8> {
+    codec::encode(&(FORMAT_VERSION, transfer))
+}
+
+/// Decodes the payload of an entry of the lock archive.
+pub fn decode_lock_entry(payload: &[u8]) -> Result<SignedTransfer, LoadError> {
+    Ok(codec::decode(strip_version(payload)?)?)
+}

@@ -1,0 +1,211 @@
+//! The owner of the components. It lends them for queries, and routes each change to them.
+
+use std::{io::Read, sync::Arc, time::Duration};
+
+use quorumpay_protocol::{
+    Announcement, Batch, BatchTree, HashedRecord, IndexSet, Network, SignedTransfer, Transfer,
+    Vote,
+    message::{ApplyResult, RefusalReason},
+};
+
+use crate::{
+    applying::{Leaf, RecordApplier, RecordSource},
+    batch::HashedBatch,
+    error::LoadError,
+    format::{ConflictKind, LogEntry},
+    local::{
+        LocalState,
+        change_log::{ChangeLog, Changes},
+        incarnations::IncarnationTable,
+        locks::LockReader,
+    },
+    replicated::{AccountStore, ResolvedAccounts},
+    snapshot::SnapshotWriter,
+    voting::{self, PrecheckResult},
+};
+
+/// The durable state of one validator.
+pub struct Ledger {
+    pub(crate) network: Arc<Network>,
+    /// The replicated state.
+    pub(crate) accounts: AccountStore,
+    pub(crate) local: LocalState,
+    snapshot: Option<SnapshotWriter>,
+}
+
+/// The sizes of the ledger's components.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Counts {
+    pub accounts: u64,
+    pub applied_transfers: u64,
+    pub deferred_transfers: u64,
+    pub locks: u64,
+    pub proofs: u64,
+}
+
+impl Ledger {
+    /// Builds the state before the first transfer from the network's genesis file.
+    pub fn from_genesis(network: Arc<Network>, genesis: impl Read) -> Result<Self, LoadError> {
+        let accounts = AccountStore::from_genesis(genesis, &network.get_file().genesis)?;
+        let local = LocalState::new(*network.get_id());
+        Ok(Self { network, accounts, local, snapshot: None })
+    }
+
+    pub fn get_network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    pub fn get_accounts(&self) -> &AccountStore {
+        &self.accounts
+    }
+
+    pub fn get_locks(&self) -> LockReader<'_> {
+        LockReader { locks: &self.local.locks, accounts: &self.accounts }
+    }
+
+    pub fn get_incarnations(&self) -> &IncarnationTable {
+        &self.local.incarnations
+    }
+
+    pub fn get_log(&self) -> &ChangeLog {
+        &self.local.log
+    }
+
+    pub fn get_counts(&self) -> Counts {
+        Counts {
+            accounts: self.accounts.get_table().len().into(),
+            applied_transfers: self.accounts.get_applied_count(),
+            deferred_transfers: self.local.deferred.len() as u64,
+            locks: self.local.locks.get_lock_count(),
+            proofs: self.local.locks.get_proof_count(),
+        }
+    }
+
+    /// Selects the transfers of `batch` whose signatures [`Self::lock_batch`] needs verified.
+    pub fn precheck_batch(&self, batch: &Batch) -> PrecheckResult {
+        voting::precheck_batch(&self.accounts, batch)
+    }
+
+    /// Votes on a batch whose `precheck` candidates all have valid signatures. Returns the refused
+    /// indexes and the reason for each. The other transfers are locked.
+    pub fn lock_batch(
+        &mut self,
+        batch: &Arc<HashedBatch>,
+        precheck: &PrecheckResult,
+        now: Duration,
+    ) -> (IndexSet, Vec<RefusalReason>) {
+        voting::lock_batch(&mut self.accounts, &mut self.local, batch, precheck, now)
+    }
+
+    /// Returns the `reported` locks that [`Self::adopt_locks`] would not ignore: those whose slot is
+    /// neither applied, nor locked on the same transfer, nor abstained on.
+    pub fn select_new_locks(&self, reported: &HashedBatch) -> Arc<HashedBatch> {
+        voting::select_new_locks(&self.accounts, &self.local.locks, reported)
+    }
+
+    /// Adopts another validator's `reported` locks, whose signatures are verified, and abstains where
+    /// they conflict. Returns those with a sequence gap or insufficient funds, to be offered again.
+    pub fn adopt_locks(
+        &mut self,
+        reported: &Arc<HashedBatch>,
+        now: Duration,
+    ) -> Vec<SignedTransfer> {
+        voting::adopt_locks(&mut self.accounts, &mut self.local, reported, now)
+    }
+
+    /// Stores an equivocation proof, if its slot is next and has none yet. `transfers` have verified
+    /// signatures, and omit the one that the slot is locked on.
+    pub fn store_proof(&mut self, transfers: Vec<SignedTransfer>) {
+        let LocalState { locks, log, .. } = &mut self.local;
+        locks.store_conflict(&mut self.accounts, log, transfers, ConflictKind::Proof);
+    }
+
+    /// Moves a bounded number of old locks to the lock archive, and returns whether more are due.
+    pub fn archive_old_locks(&mut self, now: Duration) -> bool {
+        self.local.locks.archive_old_locks(&mut self.accounts, &mut self.local.log, now)
+    }
+
+    /// Withholds the state of each account that is locked now, until its slot is applied or has an
+    /// equivocation proof. A slot that only a lost disk had applied comes back as a lock, and a read
+    /// must not show its sequence going backwards before relays have completed it again.
+    pub fn withhold_locked_accounts(&mut self) {
+        self.local.locks.withhold_locked_accounts(&mut self.accounts);
+    }
+
+    /// Applies the transfers of `batch` at the indexes `certified`. The caller has verified `votes`.
+    pub fn apply_batch(
+        &mut self,
+        batch: &HashedBatch,
+        resolved_accounts: &ResolvedAccounts,
+        tree: &BatchTree,
+        certified: &IndexSet,
+        votes: &Arc<[Vote]>,
+    ) -> ApplyResult {
+        let transfers = resolved_accounts.attach_transfers(batch.iter_transfers());
+        let leaves: Vec<Leaf> = certified.iter().map(|index| (index, transfers[index])).collect();
+        self.create_applier().apply_leaves(tree, votes, &leaves, RecordSource::Live)
+    }
+
+    /// Applies a record that the caller has verified.
+    pub fn apply_record(&mut self, hashed: &HashedRecord, source: RecordSource) -> ApplyResult {
+        let resolved = ResolvedAccounts::new(self.accounts.get_table(), &hashed.record.transfers);
+        self.create_applier().apply_record(hashed, &resolved, source)
+    }
+
+    /// Applies a record from [`crate::RecordConverter::import_record`] that the caller has verified.
+    pub fn apply_imported_record(
+        &mut self,
+        hashed: &HashedRecord,
+        mut resolved: ResolvedAccounts,
+    ) -> ApplyResult {
+        resolved.resolve_remaining_accounts(self.accounts.get_table(), &hashed.record.transfers);
+        self.create_applier().apply_record(hashed, &resolved, RecordSource::CatchUp)
+    }
+
+    /// Returns whether the ledger is so far behind that it would decline a live record with
+    /// `transfers`. The caller then need neither verify that record nor look up its accounts.
+    pub fn is_far_behind<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) -> bool {
+        let LocalState { decline_policy, deferred, .. } = &self.local;
+        decline_policy.is_far_behind(self.accounts.get_table(), deferred, transfers)
+    }
+
+    /// Raises the signer's incarnation to an `announcement` that the caller has verified.
+    pub fn record_announcement(&mut self, announcement: Announcement) {
+        self.local.incarnations.record_announcement(&mut self.local.log, announcement);
+    }
+
+    pub fn set_recovering(&mut self, is_recovering: bool) {
+        self.local.incarnations.set_recovering(&mut self.local.log, is_recovering);
+    }
+
+    /// Starts an empty log. Later entries refer to genesis accounts by index, so without this entry
+    /// they would replay on another network's genesis.
+    pub fn record_network_id(&mut self) {
+        self.local.log.append_entry(&LogEntry::Network(*self.network.get_id()));
+    }
+
+    pub fn take_changes(&mut self) -> Changes {
+        self.local.log.take_changes()
+    }
+
+    /// Starts a snapshot of the present state. The caller has just taken the changes.
+    pub fn start_snapshot(&mut self) {
+        assert!(self.snapshot.is_none(), "a snapshot is already in progress");
+        let network_id = *self.network.get_id();
+        self.snapshot = Some(SnapshotWriter::new(network_id, &mut self.accounts, &self.local));
+    }
+
+    /// Returns the next chunk of the snapshot in progress, or `None` once it is complete.
+    pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
+        let writer = self.snapshot.as_mut()?;
+        let chunk = writer.write_chunk(&mut self.accounts, &mut self.local.locks);
+        if writer.is_complete() {
+            self.snapshot = None;
+        }
+        Some(chunk)
+    }
+
+    pub(crate) fn create_applier(&mut self) -> RecordApplier<'_> {
+        RecordApplier::new(self.network.get_id(), &mut self.accounts, &mut self.local)
+    }
+}

@@ -1,0 +1,250 @@
+//! Rebuilds a ledger from its last snapshot and the later log payloads. Stored bytes are input, so
+//! a violated invariant is an error here and never an assertion.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use borsh::BorshDeserialize;
+use quorumpay_protocol::{
+    Batch, BatchId, NetworkId, Record, SignedTransfer, compact::AccountIndex,
+};
+
+use crate::{
+    batch::HashedBatch,
+    converter::expand_transfers,
+    error::{Inconsistency, LoadError},
+    format::{LogEntry, LoggedLocks, split_record_entry, strip_version},
+    ledger::Ledger,
+    local::{
+        change_log::{ChangeLog, Changes},
+        locks::RecentLock,
+    },
+    replicated::ResolvedTransfer,
+    rules::{ApplyDecision, LockState},
+    snapshot::{AccountRow, Header, SnapshotItem},
+    table::PREFETCH_GROUP_LENGTH,
+};
+
+/// Lock entries that a replay postpones, because nearly all are released soon: 200 ms of the peak.
+const MAX_POSTPONED_LOCK_ENTRIES: usize = 256;
+/// At 200,000 per second, a counter takes a million years to reach this, and as long to overflow.
+const MAX_COUNTER: u64 = 1 << 63;
+
+/// A ledger that is being loaded. It lacks some locks until [`Self::finish_replay`], so it cannot vote.
+pub struct LedgerLoader {
+    ledger: Ledger,
+    postponed_locks: VecDeque<LoggedLocks>,
+}
+
+impl LedgerLoader {
+    /// `genesis` is the result of [`Ledger::from_genesis`].
+    pub fn new(genesis: Ledger) -> Self {
+        Self { ledger: genesis, postponed_locks: VecDeque::new() }
+    }
+
+    pub fn get_log(&self) -> &ChangeLog {
+        self.ledger.get_log()
+    }
+
+    /// Loads the next chunk of a snapshot. [`Self::check_snapshot`] follows the last one.
+    pub fn load_snapshot_chunk(&mut self, chunk: &[u8]) -> Result<(), LoadError> {
+        let mut bytes = strip_version(chunk)?;
+        let (mut rows, mut locked_transfers, mut senders) = (Vec::new(), Vec::new(), Vec::new());
+        let mut row_index = 0u32;
+        while !bytes.is_empty() {
+            let Ledger { accounts, local, .. } = &mut self.ledger;
+            let account_count = accounts.get_table().len();
+            let check_index = |account: AccountIndex| match account.0 < account_count {
+                true => Ok(account),
+                false => Err(Inconsistency::AccountOutOfRange { account, account_count }),
+            };
+            match SnapshotItem::deserialize(&mut bytes)? {
+                SnapshotItem::Header(header) => self.load_header(*header)?,
+                SnapshotItem::Account(row) => {
+                    row_index = row_index.wrapping_add(row.index_delta);
+                    rows.push((check_index(AccountIndex(row_index))?, row));
+                    if rows.len() == PREFETCH_GROUP_LENGTH {
+                        self.load_account_rows(&mut rows);
+                    }
+                }
+                SnapshotItem::Address(account, address) => {
+                    accounts.load_address(check_index(account)?, address)?;
+                }
+                SnapshotItem::ArchivedSlot(account, slot) => {
+                    local.locks.set_archived_slot(accounts, check_index(account)?, *slot);
+                }
+                SnapshotItem::EndOfAccounts => {
+                    accounts.index_loaded_accounts()?;
+                    self.load_account_rows(&mut rows);
+                }
+                SnapshotItem::RecentLock(sender, transfer) => {
+                    senders.push(check_index(sender)?);
+                    locked_transfers.push(*transfer);
+                }
+                SnapshotItem::Deferred(record) => self.restore_deferred_record(*record)?,
+            }
+        }
+        self.load_account_rows(&mut rows);
+        self.restore_locks(locked_transfers, &senders)
+    }
+
+    /// Checks the invariants that keep the ledger's arithmetic from overflowing, which a checksum
+    /// cannot do for a snapshot that was written wrong.
+    pub fn check_snapshot(&self) -> Result<(), LoadError> {
+        let Ledger { network, accounts, local, .. } = &self.ledger;
+        accounts.check_totals(network.get_file().genesis.supply)?;
+        let counters = [
+            ("applied count", accounts.get_applied_count()),
+            ("log position", local.log.get_position()),
+        ];
+        match counters.into_iter().find(|(_, value)| *value > MAX_COUNTER) {
+            Some((name, value)) => Err(Inconsistency::CounterTooLarge { name, value }.into()),
+            None => Ok(()),
+        }
+    }
+
+    /// Repeats the changes of one log payload, and returns their archive entries.
+    pub fn replay_payload(&mut self, payload: &[u8]) -> Result<Changes, LoadError> {
+        let mut bytes = strip_version(payload)?;
+        while !bytes.is_empty() {
+            self.replay_entry(LogEntry::deserialize(&mut bytes)?)?;
+        }
+        Ok(Changes { log: Vec::new(), ..self.ledger.take_changes() })
+    }
+
+    pub fn finish_replay(mut self) -> Result<Ledger, LoadError> {
+        self.restore_postponed_locks(0)?;
+        Ok(self.ledger)
+    }
+
+    fn check_network_id(&self, actual: NetworkId) -> Result<(), LoadError> {
+        let expected = *self.ledger.network.get_id();
+        (actual == expected).then_some(()).ok_or(LoadError::WrongNetwork { expected, actual })
+    }
+
+    fn load_header(&mut self, header: Header) -> Result<(), LoadError> {
+        self.check_network_id(header.network_id)?;
+        self.ledger.accounts.load_counts(header.account_count, header.applied_count);
+        self.ledger.local.log = ChangeLog::from_end_positions(header.end_positions);
+        self.ledger.local.incarnations = header.incarnations;
+        Ok(())
+    }
+
+    /// Drains `rows` into the account store.
+    fn load_account_rows(&mut self, rows: &mut Vec<(AccountIndex, AccountRow)>) {
+        let accounts = &mut self.ledger.accounts;
+        accounts.get_table().prefetch(rows.iter().map(|(index, _)| *index));
+        for (index, row) in rows.drain(..) {
+            let account = accounts.get_account_mut(index);
+            account.set_state(&row.state);
+            account.set_last_record(row.last_record);
+        }
+    }
+
+    fn replay_entry(&mut self, entry: LogEntry) -> Result<(), LoadError> {
+        self.ledger.local.log.advance_position(&entry);
+        match entry {
+            LogEntry::Lock(locks) => {
+                self.postponed_locks.push_back(locks);
+                self.restore_postponed_locks(MAX_POSTPONED_LOCK_ENTRIES)?;
+            }
+            LogEntry::Apply { batch_id, record } => {
+                self.replay_record(&batch_id, record.into_owned())?
+            }
+            LogEntry::Defer(record) => self.restore_deferred_record(record)?,
+            LogEntry::Conflict { transfers, kind } => {
+                self.restore_postponed_locks(0)?;
+                let Ledger { accounts, local, .. } = &mut self.ledger;
+                local.locks.store_conflict(accounts, &mut local.log, transfers, kind);
+            }
+            LogEntry::Announcement(announcement) => self.ledger.record_announcement(announcement),
+            LogEntry::Recovering(is_recovering) => self.ledger.set_recovering(is_recovering),
+            LogEntry::Network(id) => self.check_network_id(id)?,
+        }
+        Ok(())
+    }
+
+    /// Retries no deferred transfer, because the log holds each successful retry as a record.
+    fn replay_record(&mut self, batch_id: &BatchId, payload: Vec<u8>) -> Result<(), LoadError> {
+        let (header, compact_transfers) = split_record_entry(&payload)?;
+        // The usual lock entry is released as a whole, and then need not even be decoded.
+        self.postponed_locks.retain(|locks| locks.transfers != compact_transfers);
+        let ledger = &mut self.ledger;
+        let (transfers, resolved_accounts) = expand_transfers(&ledger.accounts, compact_transfers)?;
+        for group in resolved_accounts.attach_transfers(&transfers).chunks(PREFETCH_GROUP_LENGTH) {
+            let accounts = group.iter().flat_map(ResolvedTransfer::iter_accounts);
+            ledger.accounts.get_table().prefetch(accounts);
+            let mut applier = ledger.create_applier();
+            for resolved in group {
+                if applier.apply_transfer(resolved) != ApplyDecision::Apply {
+                    let (slot, total) =
+                        (*resolved.transfer.get_slot(), resolved.transfer.get_total());
+                    let (_, sender) = resolved.read_sender(ledger.accounts.get_table());
+                    return Err(Inconsistency::TransferNotApplicable { slot, total, sender }.into());
+                }
+            }
+        }
+        ledger.create_applier().archive_record(batch_id, &header, payload);
+        Ok(())
+    }
+
+    /// Restores all but the last `remaining_count` postponed entries, except for applied slots.
+    fn restore_postponed_locks(&mut self, remaining_count: usize) -> Result<(), LoadError> {
+        while self.postponed_locks.len() > remaining_count
+            && let Some(logged) = self.postponed_locks.pop_front()
+        {
+            let accounts = &self.ledger.accounts;
+            let (transfers, resolved_accounts) = expand_transfers(accounts, &logged.transfers)?;
+            let transfers = resolved_accounts.attach_transfers(&transfers);
+            let (mut locked_transfers, mut senders) = (Vec::new(), Vec::new());
+            for (resolved, signature) in transfers.iter().zip(logged.signatures) {
+                let (sender, state) = resolved.read_sender(accounts.get_table());
+                let slot = resolved.transfer.get_slot();
+                if slot.sequence >= state.next_sequence {
+                    senders.push(sender.ok_or(Inconsistency::UnknownLockSender(*slot))?);
+                    let transfer = resolved.transfer.clone();
+                    locked_transfers.push(SignedTransfer { transfer, signature });
+                }
+            }
+            self.restore_locks(locked_transfers, &senders)?;
+        }
+        Ok(())
+    }
+
+    /// Locks the next slot of each of `senders` on the corresponding one of `transfers`.
+    fn restore_locks(
+        &mut self,
+        transfers: Vec<SignedTransfer>,
+        senders: &[AccountIndex],
+    ) -> Result<(), LoadError> {
+        let Ledger { network, accounts, local, .. } = &mut self.ledger;
+        let batch = HashedBatch::new(Arc::new(Batch { transfers }), network.get_id());
+        for (index, &account) in senders.iter().enumerate() {
+            if index % PREFETCH_GROUP_LENGTH == 0 {
+                let group = senders[index..].iter().take(PREFETCH_GROUP_LENGTH);
+                accounts.get_table().prefetch(group.copied());
+            }
+            let lock = RecentLock {
+                batch: batch.clone(),
+                index: index as u16,
+                account,
+                locked_at: Duration::ZERO,
+                log_position: 0,
+            };
+            if local.locks.get_state(accounts, account) != LockState::Unlocked {
+                let slot = *lock.get_transfer().transfer.get_slot();
+                return Err(Inconsistency::RepeatedLock(slot).into());
+            }
+            local.locks.insert_lock(accounts, lock);
+        }
+        Ok(())
+    }
+
+    fn restore_deferred_record(&mut self, record: Record) -> Result<(), LoadError> {
+        let Ledger { network, accounts, local, .. } = &mut self.ledger;
+        let hashed = record.compute_hashes(network.get_id());
+        local
+            .deferred
+            .insert_record(accounts, hashed.map_err(Inconsistency::InvalidDeferredRecord)?);
+        Ok(())
+    }
+}

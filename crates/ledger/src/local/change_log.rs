@@ -1,0 +1,113 @@
+//! The changes that have yet to reach the disk, and the ends of the log and of both archives.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{
+    Hash, RecordId, SignedTransfer, TransferId, codec, recovery::ArchiveCursor,
+};
+
+use crate::format::{FORMAT_VERSION, LogEntry, encode_lock_entry};
+
+/// An entry of the record archive or of the lock archive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArchiveEntry {
+    /// The record id, or the id of the locked transfer.
+    pub id: Hash,
+    /// The chain hash up to and including this entry.
+    pub chain: Hash,
+    pub payload: Vec<u8>,
+}
+
+/// What must reach the disk. Only `log` needs a sync: its replay produces the rest again.
+#[derive(Debug, Default)]
+pub struct Changes {
+    /// One payload for the write-ahead log, or nothing.
+    pub log: Vec<u8>,
+    pub records: Vec<ArchiveEntry>,
+    pub locks: Vec<ArchiveEntry>,
+}
+
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.log.is_empty() && self.records.is_empty() && self.locks.is_empty()
+    }
+}
+
+/// The part of a [`ChangeLog`] that a snapshot stores.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct EndPositions {
+    log_position: u64,
+    record_archive: ArchiveCursor,
+    /// Its chain hash covers the transfer ids of the entries.
+    lock_archive: ArchiveCursor,
+}
+
+/// Collects [`Changes`]. Its positions include the changes that are not durable yet.
+#[derive(Default)]
+pub struct ChangeLog {
+    changes: Changes,
+    ends: EndPositions,
+}
+
+impl ChangeLog {
+    /// Returns the number of lock entries in the log, which each vote signs.
+    pub fn get_position(&self) -> u64 {
+        self.ends.log_position
+    }
+
+    /// Returns the end of the record archive.
+    pub fn get_archive_cursor(&self) -> ArchiveCursor {
+        self.ends.record_archive
+    }
+
+    /// Returns the end of the lock archive. Its entries after a snapshot may differ after a restart.
+    pub fn get_lock_archive_cursor(&self) -> ArchiveCursor {
+        self.ends.lock_archive
+    }
+
+    /// Returns what has changed since the last [`crate::Ledger::take_changes`].
+    pub fn get_changes(&self) -> &Changes {
+        &self.changes
+    }
+
+    pub(crate) fn from_end_positions(ends: EndPositions) -> Self {
+        Self { changes: Changes::default(), ends }
+    }
+
+    pub(crate) fn get_end_positions(&self) -> EndPositions {
+        self.ends
+    }
+
+    pub(crate) fn take_changes(&mut self) -> Changes {
+        std::mem::take(&mut self.changes)
+    }
+
+    pub(crate) fn append_entry(&mut self, entry: &LogEntry) {
+        if self.changes.log.is_empty() {
+            self.changes.log.push(FORMAT_VERSION);
+        }
+        codec::encode_into(entry, &mut self.changes.log);
+        self.advance_position(entry);
+    }
+
+    /// Moves the log position past `entry`, which was appended or replayed.
+    pub(crate) fn advance_position(&mut self, entry: &LogEntry) {
+        if let LogEntry::Lock(_) = entry {
+            self.ends.log_position += 1;
+        }
+    }
+
+    pub(crate) fn archive_record(&mut self, id: RecordId, payload: Vec<u8>) {
+        let archive = &mut self.ends.record_archive;
+        archive.advance(&id);
+        self.changes.records.push(ArchiveEntry { id: id.0, chain: archive.chain.0, payload });
+    }
+
+    /// Appends `transfer` to the lock archive, and returns its position there.
+    pub(crate) fn archive_transfer(&mut self, id: TransferId, transfer: &SignedTransfer) -> u64 {
+        let archive = &mut self.ends.lock_archive;
+        archive.advance(&RecordId(id.0));
+        let payload = encode_lock_entry(transfer);
+        self.changes.locks.push(ArchiveEntry { id: id.0, chain: archive.chain.0, payload });
+        archive.record_count - 1
+    }
+}

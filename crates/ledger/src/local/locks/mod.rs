@@ -1,0 +1,16 @@
+//! Locks, equivocation proofs and abstentions. Each belongs to its account's next slot, and ends
+//! only when a certificate for that slot is applied.
+//!
+//! Nearly every lock ends within milliseconds, so a **recent** lock only points into its batch. One
+//! that gets old, or meets a conflict, is **archived**: its transfer moves to the lock archive on
+//! disk, and memory keeps the transfer id and the archive position.
+
+mod reader;
+mod slot;
+mod table;
+
+pub use self::{
+    reader::{LockReader, SlotLocation},
+    slot::{ArchivedSlot, RecentLock, TransferLocation},
+    table::LockTable,
+};

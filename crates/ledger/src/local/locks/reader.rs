@@ -1,0 +1,143 @@
+//! Queries that join the locks with the accounts.
+
+use std::cmp::Ordering;
+
+use quorumpay_protocol::{
+    AccountState, Address, EquivocationProof, Slot, TransferId, compact::AccountIndex,
+};
+
+use super::{slot::TransferLocation, table::LockTable};
+use crate::{replicated::AccountStore, rules::LockState, table::Flag};
+
+/// Archived slots that one page of locks scans: about 0.3 ms of work.
+const MAX_SCANNED_SLOTS: usize = 1 << 16;
+
+/// One slot, with the location of each signed transfer that the validator holds for it.
+#[derive(Clone, Debug)]
+pub enum SlotLocation {
+    Applied,
+    SequenceGap,
+    Open { lock: Option<TransferLocation>, proof: Option<[TransferLocation; 2]> },
+}
+
+/// Read-only access to a ledger's locks and proofs.
+#[derive(Clone, Copy)]
+pub struct LockReader<'a> {
+    pub(crate) locks: &'a LockTable,
+    pub(crate) accounts: &'a AccountStore,
+}
+
+impl LockReader<'_> {
+    /// Returns the states for a client's read, or `None` if one of the accounts is withheld. See
+    /// [`crate::Ledger::withhold_locked_accounts`].
+    pub fn read_public_accounts(&self, addresses: &[Address]) -> Option<Vec<AccountState>> {
+        let table = self.accounts.get_table();
+        let states = table.read_many(&table.find_many(addresses), |account| {
+            let is_withheld = account.annotations.has_flag(Flag::MayBeStale)
+                && !account.annotations.has_flag(Flag::HasProof);
+            (!is_withheld).then(|| account.get_state())
+        });
+        states.into_iter().map(|state| state.unwrap_or(Some(AccountState::default()))).collect()
+    }
+
+    pub fn locate_slots(&self, slots: &[Slot]) -> Vec<SlotLocation> {
+        let senders = self.find_senders(slots);
+        slots.iter().zip(senders).map(|(slot, sender)| self.locate_slot(slot, sender)).collect()
+    }
+
+    /// `slots` belong to consecutive entries of the lock archive, from the position `start`. Returns
+    /// those that are still locked on their entry and have no proof.
+    pub fn filter_pending_locks(&self, start: u64, slots: &[Slot]) -> Vec<Slot> {
+        let entries = (start..).zip(slots).zip(self.find_senders(slots));
+        let pending = entries.filter_map(|((position, slot), sender)| {
+            let sender = sender.filter(|sender| !self.has_proof(*sender))?;
+            let archived = self.locks.get_archived_slot(self.accounts, sender)?;
+            (archived.entry == Some(position)).then_some(*slot)
+        });
+        pending.collect()
+    }
+
+    /// Returns the `proofs` whose slot is next and has no proof yet, each with the id that the slot
+    /// is locked on.
+    pub fn select_new_proofs(
+        &self,
+        proofs: Vec<EquivocationProof>,
+    ) -> Vec<(EquivocationProof, Option<TransferId>)> {
+        let senders = self.find_senders(proofs.iter().map(EquivocationProof::get_slot));
+        let select_proof = |(proof, sender): (EquivocationProof, Option<AccountIndex>)| {
+            let sender = sender.filter(|sender| !self.has_proof(*sender))?;
+            if self.accounts.get_table()[sender].next_sequence != proof.get_slot().sequence {
+                return None;
+            }
+            match self.locks.get_state(self.accounts, sender) {
+                LockState::Locked(id) => Some((proof, Some(id))),
+                LockState::Unlocked | LockState::Abstaining => Some((proof, None)),
+            }
+        };
+        proofs.into_iter().zip(senders).filter_map(select_proof).collect()
+    }
+
+    /// Lists up to `limit` accounts from `start` that were locked at the log position `cutoff`, each
+    /// with the locked transfer, or both transfers of an abstention. Also returns the `start` of
+    /// the next page.
+    pub fn list_locks(
+        &self,
+        start: AccountIndex,
+        limit: usize,
+        cutoff: u64,
+    ) -> (Vec<(AccountIndex, Vec<TransferLocation>)>, Option<AccountIndex>) {
+        let mut archived = self.locks.iter_archived_slots(start);
+        let mut locks: Vec<_> = (archived.by_ref().take(MAX_SCANNED_SLOTS))
+            .filter(|(_, slot)| slot.state != LockState::Unlocked && slot.log_position <= cutoff)
+            .map(|(account, slot)| match slot.state {
+                LockState::Abstaining => {
+                    (*account, slot.locate_proof().into_iter().flatten().collect())
+                }
+                _ => (*account, slot.locate_lock().into_iter().collect()),
+            })
+            .take(limit)
+            .collect();
+        let end = archived.next().map(|(account, _)| *account);
+        let recent = self.locks.iter_recent_locks().filter(|lock| {
+            lock.log_position <= cutoff
+                && lock.account >= start
+                && end.is_none_or(|end| lock.account < end)
+        });
+        locks.extend(
+            recent.map(|lock| (lock.account, vec![TransferLocation::Memory(lock.clone())])),
+        );
+        locks.sort_by_key(|(account, _)| *account);
+        let next = locks.get(limit).map(|(account, _)| *account).or(end);
+        locks.truncate(limit);
+        (locks, next)
+    }
+
+    fn find_senders<'a>(
+        &self,
+        slots: impl IntoIterator<Item = &'a Slot>,
+    ) -> Vec<Option<AccountIndex>> {
+        self.accounts.get_table().find_many(slots.into_iter().map(|slot| &slot.sender))
+    }
+
+    fn has_proof(&self, account: AccountIndex) -> bool {
+        self.accounts.get_annotations(account).has_flag(Flag::HasProof)
+    }
+
+    fn locate_slot(&self, slot: &Slot, sender: Option<AccountIndex>) -> SlotLocation {
+        let Self { locks, accounts } = self;
+        let next_sequence = sender.map_or(0, |sender| accounts.get_table()[sender].next_sequence);
+        match slot.sequence.cmp(&next_sequence) {
+            Ordering::Less => SlotLocation::Applied,
+            Ordering::Greater => SlotLocation::SequenceGap,
+            Ordering::Equal => {
+                let recent = sender.and_then(|sender| locks.get_recent_lock(accounts, sender));
+                let archived = sender.and_then(|sender| locks.get_archived_slot(accounts, sender));
+                let lock = recent.cloned().map(TransferLocation::Memory);
+                SlotLocation::Open {
+                    lock: lock.or_else(|| archived?.locate_lock()),
+                    proof: archived.and_then(|archived| archived.locate_proof()),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Local state: what this validator has received and promised. It differs between validators that
+//! have applied the same certificates.
+
+pub mod change_log;
+pub mod decline;
+pub mod deferred;
+pub mod incarnations;
+pub mod locks;
+
+use quorumpay_protocol::NetworkId;
+
+use self::{
+    change_log::ChangeLog, decline::DeclinePolicy, deferred::DeferredSet,
+    incarnations::IncarnationTable, locks::LockTable,
+};
+
+pub struct LocalState {
+    pub locks: LockTable,
+    pub deferred: DeferredSet,
+    pub decline_policy: DeclinePolicy,
+    pub incarnations: IncarnationTable,
+    pub log: ChangeLog,
+}
+
+impl LocalState {
+    pub fn new(network_id: NetworkId) -> Self {
+        Self {
+            locks: LockTable::new(network_id),
+            deferred: DeferredSet::default(),
+            decline_policy: DeclinePolicy::default(),
+            incarnations: IncarnationTable::default(),
+            log: ChangeLog::default(),
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! The balance, next sequence and credit count of every account.
+
+use std::io::Read;
+
+use quorumpay_protocol::{
+    AccountState, Address, Amount, Slot, Transfer,
+    compact::AccountIndex,
+    genesis::GenesisSummary,
+    limits::MAX_LIST_LENGTH,
+    message::{AuditPage, compute_audit_checksum},
+};
+
+use super::scan::{Scan, ScanProgress};
+use crate::{
+    error::{Inconsistency, LoadError},
+    table::{Account, AccountTable, Annotations},
+};
+
+/// Accounts in one audit page: about 0.3 ms of work, and 64 accounts per bucket on average.
+const AUDIT_PAGE_ACCOUNTS: u32 = 1 << 14;
+
+/// The accounts. It never lends its table mutably, so no change can bypass a snapshot in progress.
+pub struct AccountStore {
+    table: AccountTable,
+    /// The accounts below this index come from the genesis file.
+    genesis_count: u32,
+    /// The number of applied transfers, which equals the sum of all next sequences.
+    applied_count: u64,
+    scan: Scan,
+}
+
+/// Queries.
+impl AccountStore {
+    /// Returns the state of each address, even if it is withheld from clients.
+    pub fn read_states(&self, addresses: &[Address]) -> Vec<AccountState> {
+        let states = self.table.read_many(&self.table.find_many(addresses), Account::get_state);
+        states.into_iter().map(Option::unwrap_or_default).collect()
+    }
+
+    /// Returns the archive position of the record with `slot`, if it is its sender's last debit.
+    pub fn find_last_record(&self, slot: &Slot) -> Option<u64> {
+        let account = &self.table[self.table.find(&slot.sender)?];
+        (account.next_sequence.checked_sub(1) == Some(slot.sequence))
+            .then(|| account.get_last_record())
+    }
+
+    /// Summarizes the accounts of one page from the index `start`, and lists those in `bucket`.
+    pub fn compute_audit_page(&self, start: u32, seed: u64, bucket: Option<u8>) -> AuditPage {
+        let end = start.saturating_add(AUDIT_PAGE_ACCOUNTS).min(self.table.len());
+        let mut page = AuditPage {
+            next: (end < self.table.len()).then_some(end),
+            applied_count: self.applied_count,
+            balance_sum: Amount::ZERO,
+            checksums: Box::new([0; 256]),
+            accounts: Vec::new(),
+        };
+        for index in start..end {
+            if page.accounts.len() == MAX_LIST_LENGTH {
+                page.next = Some(index);
+                break;
+            }
+            let account = AccountIndex(index);
+            let address = *self.table.get_address(account);
+            let state = self.table[account].get_state();
+            let (account_bucket, checksum) = compute_audit_checksum(seed, &address, &state);
+            let sum = &mut page.checksums[usize::from(account_bucket)];
+            *sum = sum.wrapping_add(checksum);
+            page.balance_sum.0 += state.balance.0;
+            if bucket == Some(account_bucket) {
+                page.accounts.push((address, state));
+            }
+        }
+        page
+    }
+
+    #[inline]
+    pub(crate) fn get_table(&self) -> &AccountTable {
+        &self.table
+    }
+
+    pub(crate) fn get_genesis_count(&self) -> u32 {
+        self.genesis_count
+    }
+
+    pub(crate) fn get_applied_count(&self) -> u64 {
+        self.applied_count
+    }
+
+    #[inline]
+    pub(crate) fn get_annotations(&self, account: AccountIndex) -> &Annotations {
+        &self.table[account].annotations
+    }
+}
+
+/// Changes.
+impl AccountStore {
+    /// The only mutable access to an account's state. It first copies the row for a scan in progress.
+    #[inline]
+    pub(crate) fn get_account_mut(&mut self, index: AccountIndex) -> &mut Account {
+        let account = &mut self.table[index];
+        self.scan.copy_on_write(index, account);
+        account
+    }
+
+    /// Lends the local part of a row, which no snapshot contains.
+    #[inline]
+    pub(crate) fn get_annotations_mut(&mut self, account: AccountIndex) -> &mut Annotations {
+        &mut self.table[account].annotations
+    }
+
+    /// Returns the account of `address`, which it creates with the default state if needed.
+    pub(crate) fn find_or_create_account(&mut self, address: &Address) -> AccountIndex {
+        self.table.find_or_create(address)
+    }
+
+    /// Debits `sender` for `transfer`, which the record at `record_position` of the archive holds.
+    ///
+    /// # Panics
+    /// If the debit is out of sequence or exceeds the balance. The apply rule excludes both.
+    #[inline]
+    pub(crate) fn debit_account(
+        &mut self,
+        sender: AccountIndex,
+        transfer: &Transfer,
+        record_position: u64,
+    ) {
+        let account = self.get_account_mut(sender);
+        assert!(
+            transfer.get_slot().sequence == account.next_sequence
+                && transfer.get_total().0 <= account.balance,
+            "a debit must have the next sequence and at most the balance of {:?}",
+            account.get_state()
+        );
+        account.balance -= transfer.get_total().0;
+        account.next_sequence += 1;
+        account.set_last_record(record_position);
+        self.applied_count += 1;
+    }
+
+    /// Starts a scan of the accounts as they are now.
+    pub(crate) fn start_scan(&mut self) {
+        assert!(!self.is_scanning(), "a scan is already in progress");
+        self.scan = Scan::new(self.table.len());
+    }
+
+    pub(crate) fn is_scanning(&self) -> bool {
+        !self.scan.is_complete()
+    }
+
+    /// Calls `visit` for a bounded number of accounts, as they were at [`Self::start_scan`].
+    pub(crate) fn continue_scan(
+        &mut self,
+        visit: impl FnMut(AccountIndex, &Address, &Account),
+    ) -> ScanProgress {
+        self.scan.run_step(&mut self.table, visit)
+    }
+}
+
+/// Loading.
+impl AccountStore {
+    pub(crate) fn from_genesis(
+        genesis: impl Read,
+        summary: &GenesisSummary,
+    ) -> Result<Self, LoadError> {
+        let table = AccountTable::from_genesis(genesis, summary)?;
+        Ok(Self { genesis_count: table.len(), table, applied_count: 0, scan: Scan::default() })
+    }
+
+    /// Takes the counts of a snapshot's header. Each new account then needs [`Self::load_address`].
+    pub(crate) fn load_counts(&mut self, account_count: u32, applied_count: u64) {
+        self.table.grow(account_count);
+        self.applied_count = applied_count;
+    }
+
+    pub(crate) fn load_address(
+        &mut self,
+        account: AccountIndex,
+        address: Address,
+    ) -> Result<(), LoadError> {
+        self.table.load_address(account, address)
+    }
+
+    /// Makes the loaded accounts findable, unless an address occurs twice.
+    pub(crate) fn index_loaded_accounts(&mut self) -> Result<(), LoadError> {
+        self.table.index_loaded_accounts()
+    }
+
+    /// Checks that every account is indexed, that the balances add up to `supply`, and that the
+    /// sequences add up to the applied count.
+    pub(crate) fn check_totals(&self, supply: Amount) -> Result<(), Inconsistency> {
+        let (account_count, applied_count) = (self.table.len(), self.applied_count);
+        let indexed_count = self.table.get_address_reader().len();
+        if indexed_count < account_count {
+            return Err(Inconsistency::AccountsIncomplete { indexed_count, account_count });
+        }
+        let (mut balance_sum, mut sequence_sum) = (0, 0);
+        for account in (0..account_count).map(|index| &self.table[AccountIndex(index)]) {
+            balance_sum += u128::from(account.balance);
+            sequence_sum += u128::from(account.next_sequence);
+        }
+        if balance_sum != supply.0.into() {
+            return Err(Inconsistency::WrongSupply { balance_sum, supply });
+        }
+        if sequence_sum != applied_count.into() {
+            return Err(Inconsistency::WrongAppliedCount { sequence_sum, applied_count });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,29 @@
+//! The apply rule: apply a certified transfer when its sequence is the account's next and the
+//! balance covers it, and otherwise defer it until the missing certificates arrive.
+//!
+//! The rule reads only replicated state, so no lock can affect it. Only the debit of a slot lowers
+//! the sender's balance or passes that slot, and a slot has at most one certified transfer. So
+//! applying one certificate never disables another, and every delivery order ends in the same state.
+
+use std::cmp::Ordering;
+
+use quorumpay_protocol::{AccountState, Transfer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ApplyDecision {
+    /// Debit the sender and credit the recipients, in one step.
+    Apply,
+    /// An earlier debit or a credit of the sender is missing.
+    Defer,
+    AlreadyApplied,
+}
+
+/// Decides on a certified `transfer`. A `sender` without an account has the default state.
+#[inline]
+pub fn decide_apply(transfer: &Transfer, sender: &AccountState) -> ApplyDecision {
+    match transfer.get_slot().sequence.cmp(&sender.next_sequence) {
+        Ordering::Less => ApplyDecision::AlreadyApplied,
+        Ordering::Equal if transfer.get_total() <= sender.balance => ApplyDecision::Apply,
+        Ordering::Equal | Ordering::Greater => ApplyDecision::Defer,
+    }
+}

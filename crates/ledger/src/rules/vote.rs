@@ -1,0 +1,71 @@
+//! The vote rule: accept a transfer if its sequence is the account's next, the balance covers it,
+//! the slot is unlocked or locked on the same id, and its signature is valid. Accepting locks the
+//! slot; refusing never does. A sender without an account has the default state.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorumpay_protocol::{AccountState, Transfer, TransferId, message::RefusalReason};
+
+/// What a validator may accept for an account's next slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LockState {
+    #[default]
+    Unlocked,
+    Locked(TransferId),
+    /// Recovery found conflicting locks, and this validator may have voted for either.
+    Abstaining,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoteDecision {
+    LockAndAccept,
+    /// The slot is already locked on this transfer.
+    AcceptAgain,
+    Refuse(RefusalReason),
+}
+
+/// Decides on a `transfer` whose signature is valid. `lock` belongs to the sender's next slot.
+#[inline]
+pub fn decide_vote(
+    transfer: &Transfer,
+    id: &TransferId,
+    sender: &AccountState,
+    lock: &LockState,
+) -> VoteDecision {
+    if let Some(reason) = find_account_refusal(transfer, sender) {
+        return VoteDecision::Refuse(reason);
+    }
+    match lock {
+        LockState::Unlocked => VoteDecision::LockAndAccept,
+        LockState::Locked(locked_id) if locked_id == id => VoteDecision::AcceptAgain,
+        LockState::Locked(_) | LockState::Abstaining => {
+            VoteDecision::Refuse(RefusalReason::Conflict)
+        }
+    }
+}
+
+/// Returns the reason, if any, to refuse `transfer` without verifying its signature.
+///
+/// A conflict is no such reason, because an equivocation proof needs a verified signature. The
+/// transfer after a recent lock passes too: a busy sender's next transfer arrives right behind the
+/// certificate of the locked one, which is usually applied before [`decide_vote`] runs.
+#[inline]
+pub fn precheck_vote(
+    transfer: &Transfer,
+    sender: &AccountState,
+    has_recent_lock: bool,
+) -> Option<RefusalReason> {
+    let reason = find_account_refusal(transfer, sender)?;
+    let follows_lock = has_recent_lock && transfer.get_slot().sequence == sender.next_sequence + 1;
+    (!follows_lock).then_some(reason)
+}
+
+#[inline]
+fn find_account_refusal(transfer: &Transfer, sender: &AccountState) -> Option<RefusalReason> {
+    match sender.next_sequence.checked_sub(transfer.get_slot().sequence) {
+        None => Some(RefusalReason::SequenceGap),
+        Some(0) if transfer.get_total() <= sender.balance => None,
+        Some(0) => Some(RefusalReason::InsufficientFunds),
+        Some(1) => Some(RefusalReason::Applied),
+        Some(2..) => Some(RefusalReason::AppliedEarlier),
+    }
+}

@@ -1,0 +1,50 @@
+//! The five bytes of local state in an account's row.
+
+use bytemuck::{Pod, Zeroable};
+
+/// Each flag is written by one component, which its comment names.
+#[derive(Clone, Copy)]
+pub enum Flag {
+    /// `LockTable`: the account's next slot has entries in the lock archive.
+    HasArchivedSlot = 1,
+    /// `AccountStore`: the row is ahead of the scan in progress, and was copied for it.
+    IsCopied = 2,
+    /// `LockTable`: the next slot may have been applied here before a disk loss.
+    MayBeStale = 4,
+    /// `LockTable`: the archived slot has an equivocation proof.
+    HasProof = 8,
+    /// `DeferredSet`: a sender without this flag has no deferred transfer.
+    MayHaveDeferred = 16,
+}
+
+/// Local state that shares the account's cache line, so that reading it costs no second cache miss.
+/// It is never stored: each component sets its part again when it is loaded.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Annotations {
+    flags: u8,
+    /// The key of the account's recent lock plus one, or zero.
+    recent_lock: [u8; 4],
+}
+
+impl Annotations {
+    pub fn get_recent_lock_key(&self) -> Option<usize> {
+        (u32::from_ne_bytes(self.recent_lock) as usize).checked_sub(1)
+    }
+
+    pub fn set_recent_lock_key(&mut self, key: Option<usize>) {
+        self.recent_lock = key.map_or(0, |key| key as u32 + 1).to_ne_bytes();
+    }
+
+    pub fn has_flag(&self, flag: Flag) -> bool {
+        self.flags & flag as u8 != 0
+    }
+
+    pub fn set_flag(&mut self, flag: Flag) {
+        self.flags |= flag as u8;
+    }
+
+    pub fn clear_flag(&mut self, flag: Flag) {
+        self.flags &= !(flag as u8);
+    }
+}

@@ -1,0 +1,155 @@
+//! Runs the vote rule over a batch, and takes the locks that it decides on.
+//!
+//! Signatures are most of the cost, so [`precheck_batch`] filters by state first, the caller
+//! verifies the rest on another thread, and [`lock_batch`] checks the state again.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_protocol::{Batch, IndexSet, SignedTransfer, message::RefusalReason};
+
+use crate::{
+    batch::HashedBatch,
+    format::{ConflictKind, LogEntry, LoggedLocks},
+    local::{
+        LocalState,
+        locks::{LockTable, RecentLock},
+    },
+    replicated::{AccountStore, ResolvedAccounts, ResolvedTransfer},
+    rules::{LockState, VoteDecision, decide_vote, precheck_vote},
+    table::PREFETCH_GROUP_LENGTH,
+};
+
+/// The result of the first pass over a batch.
+pub struct PrecheckResult {
+    pub resolved_accounts: ResolvedAccounts,
+    /// For each transfer, the reason to refuse it without verifying its signature.
+    refusals: Vec<Option<RefusalReason>>,
+}
+
+impl PrecheckResult {
+    /// Iterates over the indexes of the transfers whose signatures the caller must verify.
+    pub fn iter_candidates(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.refusals.len()).filter(|index| self.refusals[*index].is_none())
+    }
+}
+
+pub fn precheck_batch(accounts: &AccountStore, batch: &Batch) -> PrecheckResult {
+    let table = accounts.get_table();
+    let precheck_transfer = |resolved: &ResolvedTransfer| {
+        let (sender, state) = resolved.read_sender(table);
+        let lock_key = sender.and_then(|sender| table[sender].annotations.get_recent_lock_key());
+        precheck_vote(resolved.transfer, &state, lock_key.is_some())
+    };
+    let transfers = batch.transfers.iter().map(|signed| &signed.transfer);
+    let resolved_accounts = ResolvedAccounts::new(table, transfers.clone());
+    let mut refusals = Vec::with_capacity(batch.transfers.len());
+    for group in resolved_accounts.attach_transfers(transfers).chunks(PREFETCH_GROUP_LENGTH) {
+        table.prefetch(group.iter().filter_map(|resolved| resolved.sender));
+        refusals.extend(group.iter().map(precheck_transfer));
+    }
+    PrecheckResult { resolved_accounts, refusals }
+}
+
+pub fn lock_batch(
+    accounts: &mut AccountStore,
+    LocalState { locks, log, .. }: &mut LocalState,
+    hashed: &Arc<HashedBatch>,
+    precheck: &PrecheckResult,
+    now: Duration,
+) -> (IndexSet, Vec<RefusalReason>) {
+    let transfers = precheck.resolved_accounts.attach_transfers(hashed.iter_transfers());
+    let (mut refused, mut reasons) = (IndexSet::default(), Vec::new());
+    let mut logged = LoggedLocks {
+        transfers: Vec::with_capacity(ResolvedTransfer::RESERVED_BYTES * transfers.len()),
+        signatures: Vec::with_capacity(transfers.len()),
+    };
+    let log_position = log.get_position() + 1;
+    for (index, resolved) in transfers.iter().enumerate() {
+        if index % PREFETCH_GROUP_LENGTH == 0 {
+            let group = transfers[index..].iter().take(PREFETCH_GROUP_LENGTH);
+            accounts.get_table().prefetch(group.filter_map(|resolved| resolved.sender));
+        }
+        let (sender, state) = resolved.read_sender(accounts.get_table());
+        let lock = sender.map_or(LockState::Unlocked, |sender| locks.get_state(accounts, sender));
+        let decision = decide_vote(resolved.transfer, &hashed.ids[index], &state, &lock);
+        match (precheck.refusals[index], decision) {
+            (None, VoteDecision::LockAndAccept) => {
+                let account = sender.expect("a sender with a positive balance has an account");
+                let lock = RecentLock {
+                    batch: hashed.clone(),
+                    index: index as u16,
+                    account,
+                    locked_at: now,
+                    log_position,
+                };
+                locks.insert_lock(accounts, lock);
+                resolved.push_compact(&mut logged.transfers);
+                logged.signatures.push(hashed.batch.transfers[index].signature);
+            }
+            (None, VoteDecision::AcceptAgain) => {}
+            // A transfer that failed the precheck has no verified signature, so it stays refused. Only
+            // `Applied` is brought up to date, because it says that the certificate is still served.
+            (None | Some(RefusalReason::Applied), VoteDecision::Refuse(reason))
+            | (Some(reason), _) => {
+                refused.push(index);
+                reasons.push(reason);
+            }
+        }
+    }
+    if !logged.signatures.is_empty() {
+        log.append_entry(&LogEntry::Lock(logged));
+    }
+    // A conflict may be with a lock of this batch, so it follows that lock in the log.
+    for (index, reason) in refused.iter().zip(&reasons) {
+        if *reason == RefusalReason::Conflict {
+            let signed = hashed.batch.transfers[index].clone();
+            locks.store_conflict(accounts, log, vec![signed], ConflictKind::Proof);
+        }
+    }
+    (refused, reasons)
+}
+
+pub fn select_new_locks(
+    accounts: &AccountStore,
+    locks: &LockTable,
+    reported: &HashedBatch,
+) -> Arc<HashedBatch> {
+    let PrecheckResult { resolved_accounts, refusals } = precheck_batch(accounts, &reported.batch);
+    let resolved = resolved_accounts.attach_transfers(reported.iter_transfers());
+    let is_new = |index: &usize| match (refusals[*index], resolved[*index].sender) {
+        (Some(RefusalReason::Applied | RefusalReason::AppliedEarlier), _) => false,
+        (None, Some(sender)) => match locks.get_state(accounts, sender) {
+            LockState::Unlocked => true,
+            LockState::Locked(id) => id != reported.ids[*index],
+            LockState::Abstaining => false,
+        },
+        _ => true,
+    };
+    let (transfers, ids) = ((0..refusals.len()).filter(is_new))
+        .map(|index| (reported.batch.transfers[index].clone(), reported.ids[index]))
+        .unzip();
+    Arc::new(HashedBatch { batch: Arc::new(Batch { transfers }), ids })
+}
+
+pub fn adopt_locks(
+    accounts: &mut AccountStore,
+    local: &mut LocalState,
+    reported: &Arc<HashedBatch>,
+    now: Duration,
+) -> Vec<SignedTransfer> {
+    let precheck = precheck_batch(accounts, &reported.batch);
+    let (refused, reasons) = lock_batch(accounts, local, reported, &precheck, now);
+    let LocalState { locks, log, .. } = local;
+    let mut undecided = Vec::new();
+    for (index, reason) in refused.iter().zip(reasons) {
+        let signed = reported.batch.transfers[index].clone();
+        match reason {
+            RefusalReason::Applied | RefusalReason::AppliedEarlier => {}
+            RefusalReason::Conflict => {
+                locks.store_conflict(accounts, log, vec![signed], ConflictKind::Abstention)
+            }
+            RefusalReason::SequenceGap | RefusalReason::InsufficientFunds => undecided.push(signed),
+        }
+    }
+    undecided
+}
