@@ -22,7 +22,7 @@ def parametrize_cases(cases):
 
 NETWORK = qp.Network(load_vectors("network")["description"])
 TRANSFERS, CERTIFICATES = load_vectors("transfers"), load_vectors("certificates")
-READS = load_vectors("reads")
+READS, AUTHORIZATION = load_vectors("reads"), load_vectors("authorization")
 
 
 def test_network_file_and_description_give_the_same_ids():
@@ -130,3 +130,17 @@ def test_signed_read_counts_once_and_only_if_valid(case):
     nonce, replies = bytes.fromhex(READS["nonce"]), [case["json"]] * 2
     accounts = verify_signed_accounts(NETWORK, READS["address"], nonce, replies)
     assert accounts == ([qp.Account(12_500_000, 300, 2)] if case["is_valid"] else [])
+
+
+@parametrize_cases(AUTHORIZATION["queries"])
+def test_account_query(case):
+    key = qp.SigningKey(bytes.fromhex(case["seed"]))
+    sequence = None if case["sequence"] is None else int(case["sequence"])
+    header = qp.sign_query(NETWORK, key, sequence=sequence, expires_at=case["expires_at"])
+    assert header == case["authorization"]
+
+
+@parametrize_cases(AUTHORIZATION["transfers"])
+def test_transfer_proof(case):
+    signed = decode(bytes.fromhex(case["encoding"]), qp.SignedTransfer.read)
+    assert qp.build_transfer_proof(signed) == case["authorization"]

@@ -3,6 +3,7 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 
+import { signQuery } from "./access.js";
 import { parseAmount } from "./amount.js";
 import {
   type Certificate,
@@ -11,7 +12,7 @@ import {
   verifyCertificate,
 } from "./certificate.js";
 import { checkInteger, encodeList, encodeVarint, joinBytes } from "./codec.js";
-import { computeHash, Domain } from "./crypto.js";
+import { computeHash, Domain, type SigningKey } from "./crypto.js";
 import {
   FormatError,
   GatewayError,
@@ -74,6 +75,7 @@ interface Request<T> {
   readonly path: string;
   /** Makes the request a POST. */
   readonly body?: object;
+  readonly headers?: Record<string, string>;
   readonly parse: (response: Field) => T;
 }
 
@@ -151,14 +153,14 @@ export class Client {
     });
   }
 
-  /** Asks every validator about one sequence of an account, through one gateway. */
-  async querySlot(address: string, sequence: bigint): Promise<SlotReport> {
-    return this.sendWithFailover(this.buildSlotQuery(address, sequence));
+  /** Asks every validator about one sequence of the account of `key`, through one gateway. */
+  async querySlot(key: SigningKey, sequence: bigint): Promise<SlotReport> {
+    return this.sendWithFailover(this.buildSlotQuery(key, sequence));
   }
 
   /** Returns the report of each gateway that has one, so that no single one can hide a lock. */
-  async querySlotAtAllGateways(address: string, sequence: bigint): Promise<SlotReport[]> {
-    const request = this.buildSlotQuery(address, sequence);
+  async querySlotAtAllGateways(key: SigningKey, sequence: bigint): Promise<SlotReport[]> {
+    const request = this.buildSlotQuery(key, sequence);
     const results = await Promise.all(
       this.gatewayUrls.map((url) => this.sendRequest(url, request)),
     );
@@ -170,9 +172,9 @@ export class Client {
     return `accounts/${address}`;
   }
 
-  private buildSlotQuery(address: string, sequence: bigint): Request<SlotReport> {
+  private buildSlotQuery(key: SigningKey, sequence: bigint): Request<SlotReport> {
     const { network } = this;
-    const slot = { sender: network.parseAddress(address), sequence };
+    const slot = { sender: key.publicKey, sequence };
     const parseTransfer = (json: Field) => {
       const signed = parseSignedTransferJson(network, json);
       if (!isSameSlot(signed.transfer, slot) || !hasValidSignature(network, signed)) {
@@ -190,7 +192,8 @@ export class Client {
         transfers: response.getMember("transfers").getItems(2).map(parseTransfer),
       };
     };
-    return { path: `accounts/${address}/slots/${sequence}`, parse };
+    const path = `accounts/${network.formatAddress(key.publicKey)}/slots/${sequence}`;
+    return { path, headers: { authorization: signQuery(network, key, { sequence }) }, parse };
   }
 
   private async sendWithFailover<T>(request: Request<T>): Promise<T> {
@@ -211,13 +214,13 @@ export class Client {
   private async sendRequest<T>(url: string, request: Request<T>): Promise<T | GatewayError> {
     try {
       const response = await fetch(`${url}/v1/${request.path}`, {
+        headers: {
+          ...request.headers,
+          ...(request.body && { "content-type": "application/json" }),
+        },
         redirect: "error",
         signal: AbortSignal.timeout(this.timeoutMs),
-        ...(request.body && {
-          method: "POST",
-          headers: { "content-type": "application/json" },
-          body: JSON.stringify(request.body),
-        }),
+        ...(request.body && { method: "POST", body: JSON.stringify(request.body) }),
       });
       const json = await readJson(response);
       const code = response.ok ? undefined : json.getMember("code").getString();

@@ -18,6 +18,7 @@ export enum Domain {
   Vote = 8,
   ReadRequest = 11,
   ReadReply = 12,
+  AccountQuery = 17,
 }
 
 export function computeHash(domain: Domain, ...parts: Uint8Array[]): Uint8Array {

@@ -4,6 +4,8 @@
  * The stores are in `quorumpay/node` and `quorumpay/browser`.
  */
 
+export { buildTransferProof, signQuery } from "./access.js";
+export type { QueryOptions } from "./access.js";
 export { formatAmount, parseAmount } from "./amount.js";
 export {
   decodeCertificateFile,

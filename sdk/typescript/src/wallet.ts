@@ -93,6 +93,7 @@ export class Wallet {
 
   private constructor(
     private readonly client: Client,
+    private readonly key: SigningKey,
     private readonly store: Store,
     private readonly state: WalletState,
   ) {
@@ -115,7 +116,7 @@ export class Wallet {
     try {
       const state = await WalletState.load(client.network, key, store, origin);
       await state.commit();
-      return new Wallet(client, store, state);
+      return new Wallet(client, key, store, state);
     } catch (error) {
       await store.close();
       throw error;
@@ -337,8 +338,8 @@ export class Wallet {
     const { nextSequence, queueEnd } = this.state.header;
     const accounts = await client.readSignedAccounts(address, nextSequence);
     const reports = restorePolicy
-      ? await client.querySlotAtAllGateways(address, nextSequence)
-      : [await client.querySlot(address, nextSequence)];
+      ? await client.querySlotAtAllGateways(this.key, nextSequence)
+      : [await client.querySlot(this.key, nextSequence)];
     const isStalled = await this.updateState((state) => {
       const balance = this.applyFindings(accounts, reports);
       if (balance !== undefined && !state.pending) {

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { createServer, type RequestListener } from "node:http";
+import { createServer, type IncomingMessage, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
@@ -99,7 +99,7 @@ export class Proxy {
     const proxy = new Proxy();
     proxy.url = await startServer(context, (request, response) => {
       text(request)
-        .then((body) => proxy.forwardRequest(gatewayUrl, request.url ?? "", body))
+        .then((body) => proxy.forwardRequest(gatewayUrl, request, body))
         .then(
           (reply) =>
             reply ? response.writeHead(reply.status).end(reply.body) : response.destroy(),
@@ -109,11 +109,13 @@ export class Proxy {
     return proxy;
   }
 
-  private async forwardRequest(gatewayUrl: string, path: string, body: string) {
+  private async forwardRequest(gatewayUrl: string, request: IncomingMessage, body: string) {
+    const [path, { authorization }] = [request.url ?? "", request.headers];
+    const get = authorization ? { headers: { authorization } } : {};
     const isDropped = this.droppedPath !== undefined && path.includes(this.droppedPath);
     const post = { method: "POST", headers: { "content-type": "application/json" }, body };
     const isForwarded = !isDropped || this.isDroppedForwarded;
-    const response = isForwarded ? await fetch(gatewayUrl + path, body ? post : {}) : undefined;
+    const response = isForwarded ? await fetch(gatewayUrl + path, body ? post : get) : undefined;
     this.paths.push(path);
     if (path === "/v1/transfers") this.submissions.push(body);
     if (isDropped || !response) return undefined;

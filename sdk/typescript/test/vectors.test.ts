@@ -176,3 +176,16 @@ test("signed read counts once and only if valid", () => {
     assert.deepEqual(verifySignedAccounts(network, address, nonce, replies), expected);
   }
 });
+
+test("authorization headers", () => {
+  for (const each of listCases("authorization", "queries")) {
+    const [key, sequence] = [new qp.SigningKey(getBytes(each, "seed")), each.getMember("sequence")];
+    const expiresAt = each.getMember("expires_at").getInteger(Number.MAX_SAFE_INTEGER);
+    const options = { expiresAt, ...(sequence.value !== null && { sequence: sequence.getU64() }) };
+    assert.equal(qp.signQuery(network, key, options), getText(each, "authorization"));
+  }
+  for (const each of listCases("authorization", "transfers")) {
+    const signed = decode(getBytes(each, "encoding"), readSignedTransfer);
+    assert.equal(qp.buildTransferProof(signed), getText(each, "authorization"));
+  }
+});

@@ -3,6 +3,7 @@
 //! Each case states its expected verdict, and the generator asserts that this implementation agrees.
 //! `UPDATE_EXPECT=1 cargo test -p quorumpay-gateway --test vectors` rewrites the files.
 
+mod authorization;
 mod certificates;
 mod messages;
 mod signatures;

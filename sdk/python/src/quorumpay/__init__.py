@@ -1,5 +1,6 @@
 """A QuorumPay wallet that pays exactly once, and offline verification of payments."""
 
+from .access import build_transfer_proof, sign_query
 from .amount import format_amount, parse_amount
 from .certificate import (
     Certificate,
@@ -41,8 +42,10 @@ __all__ = [
     "VerifiedPayment",
     "Wallet",
     "WalletError",
+    "build_transfer_proof",
     "decode_certificate_file",
     "format_amount",
     "parse_amount",
+    "sign_query",
     "verify_payment",
 ]

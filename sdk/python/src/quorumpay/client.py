@@ -6,14 +6,15 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 import httpx
 
+from .access import sign_query
 from .amount import parse_amount
 from .certificate import Certificate
 from .codec import MAX_U64, check_bytes, check_integer, encode_list, encode_varint
-from .crypto import Domain, compute_hash
+from .crypto import Domain, SigningKey, compute_hash
 from .errors import FormatError, GatewayError, QuorumPayError, VerificationError, report_malformed
 from .network import MAX_VALIDATORS, Network
 from .transfer import SignedTransfer
@@ -54,6 +55,15 @@ class SlotReport:
     gap_count: int
     # The locked transfers, whose signatures are verified.
     transfers: tuple[SignedTransfer, ...]
+
+
+@dataclass(frozen=True)
+class _Request(Generic[T]):
+    path: str
+    parse: Callable[[Any], T]
+    # Makes the request a POST.
+    body: object = None
+    headers: dict[str, str] | None = None
 
 
 class Client:
@@ -99,19 +109,21 @@ class Client:
             certificate.verify(self.network)
             return certificate
 
-        certificate = self._send_with_failover("transfers", parse, signed.to_json(self.network))
+        request = _Request("transfers", parse, signed.to_json(self.network))
+        certificate = self._send_with_failover(request)
         if certificate.transfer != signed.transfer:
             raise SupersededError(certificate)
         return certificate
 
     def submit_certificate(self, certificate: Certificate) -> None:
         """Returns when a gateway reports that a quorum of validators has stored the certificate."""
-        self._send_with_failover("certificates", lambda _: None, certificate.to_json(self.network))
+        body = certificate.to_json(self.network)
+        self._send_with_failover(_Request("certificates", lambda _: None, body))
 
     def read_account(self, address: str, min_sequence: int = 0) -> Account:
         """Returns a quorum read. It is the gateway's word: for display, never for signing."""
         path = f"{self._build_account_path(address)}?min_sequence={min_sequence}"
-        return self._send_with_failover(path, _parse_account)
+        return self._send_with_failover(_Request(path, _parse_account))
 
     def read_signed_accounts(self, address: str, sequence: int) -> list[Account]:
         """Returns the fresh, verified statements of more than f distinct validators."""
@@ -124,28 +136,26 @@ class Client:
             return accounts
 
         path = f"{self._build_account_path(address)}/signed?sequence={sequence}&nonce={nonce.hex()}"
-        return self._send_with_failover(path, parse)
+        return self._send_with_failover(_Request(path, parse))
 
-    def query_slot(self, address: str, sequence: int) -> SlotReport:
-        """Asks every validator about one sequence of an account, through one gateway."""
-        return self._send_with_failover(*self._build_slot_query(address, sequence))
+    def query_slot(self, key: SigningKey, sequence: int) -> SlotReport:
+        """Asks every validator about one sequence of the account of `key`, through one gateway."""
+        return self._send_with_failover(self._build_slot_query(key, sequence))
 
-    def query_slot_at_all_gateways(self, address: str, sequence: int) -> list[SlotReport]:
+    def query_slot_at_all_gateways(self, key: SigningKey, sequence: int) -> list[SlotReport]:
         """Returns the report of each gateway that has one, so that none alone can hide a lock."""
-        reports = []
+        request, reports = self._build_slot_query(key, sequence), []
         for url in self.gateway_urls:
             with suppress(GatewayError):
-                reports.append(self._send_request(url, *self._build_slot_query(address, sequence)))
+                reports.append(self._send_request(url, request))
         return reports
 
     def _build_account_path(self, address: str) -> str:
         self.network.parse_address(address)
         return f"accounts/{address}"
 
-    def _build_slot_query(
-        self, address: str, sequence: int
-    ) -> tuple[str, Callable[[Any], SlotReport]]:
-        network, slot = self.network, (self.network.parse_address(address), sequence)
+    def _build_slot_query(self, key: SigningKey, sequence: int) -> _Request[SlotReport]:
+        network, slot = self.network, (key.public_key, sequence)
 
         def parse(body: Any) -> SlotReport:
             check_integer("transfer count", len(body["transfers"]), 0, 2)
@@ -159,14 +169,16 @@ class Client:
             )
             return SlotReport(reply_count, applied_count, gap_count, transfers)
 
-        return f"accounts/{address}/slots/{sequence}", parse
+        path = f"accounts/{network.format_address(key.public_key)}/slots/{sequence}"
+        headers = {"authorization": sign_query(network, key, sequence=sequence)}
+        return _Request(path, parse, headers=headers)
 
-    def _send_with_failover(self, path: str, parse: Callable[[Any], T], body: object = None) -> T:
+    def _send_with_failover(self, request: _Request[T]) -> T:
         errors = []
         first_index, count = self._first_index, len(self.gateway_urls)
         for index in range(first_index, first_index + count):
             try:
-                result = self._send_request(self.gateway_urls[index % count], path, parse, body)
+                result = self._send_request(self.gateway_urls[index % count], request)
             except GatewayError as error:
                 errors.append(error)
             else:
@@ -175,15 +187,13 @@ class Client:
         # A gateway's own answer says more than a failed connection.
         raise min(errors, key=lambda error: error.code == "unreachable")
 
-    def _send_request(
-        self, url: str, path: str, parse: Callable[[Any], T], body: object = None
-    ) -> T:
+    def _send_request(self, url: str, request: _Request[T]) -> T:
         try:
-            response, content = self._exchange_bytes(f"{url}/v1/{path}", body)
+            response, content = self._exchange_bytes(url, request)
             with report_malformed("response"):
                 value: Any = json.loads(content) if content else None
                 if response.is_success or value["code"] == "superseded":
-                    return parse(value)
+                    return request.parse(value)
                 retry_after_s = _RETRY_AFTER_S if "retry-after" in response.headers else 0
                 raise GatewayError(str(value["code"]), repr(value["detail"]), retry_after_s)
         except httpx.HTTPError as error:
@@ -191,9 +201,10 @@ class Client:
         except (FormatError, VerificationError) as error:
             raise GatewayError("invalid_reply", f"{url}: {error}") from error
 
-    def _exchange_bytes(self, url: str, body: object) -> tuple[httpx.Response, bytearray]:
+    def _exchange_bytes(self, url: str, request: _Request[T]) -> tuple[httpx.Response, bytearray]:
         deadline, content = time.monotonic() + self._timeout_s, bytearray()
-        with self._http.stream("GET" if body is None else "POST", url, json=body) as response:
+        method, url = "GET" if request.body is None else "POST", f"{url}/v1/{request.path}"
+        with self._http.stream(method, url, json=request.body, headers=request.headers) as response:
             for chunk in response.iter_raw():
                 content += chunk
                 check_integer("response length", len(content), 0, _MAX_RESPONSE_BYTES)

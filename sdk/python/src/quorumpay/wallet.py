@@ -72,7 +72,7 @@ class Wallet:
             store.close()
             raise
         self.address = self._state.header.address
-        self._client, self._store = client, store
+        self._client, self._key, self._store = client, key, store
         self._condition = threading.Condition()
         self._futures: dict[str, Future[Receipt]] = {}
         self._stop_reason: WalletError | None = None
@@ -272,9 +272,9 @@ class Wallet:
             number, policy = self._requested_survey, self._restore_policy
         accounts = self._client.read_signed_accounts(self.address, sequence)
         if policy:
-            reports = self._client.query_slot_at_all_gateways(self.address, sequence)
+            reports = self._client.query_slot_at_all_gateways(self._key, sequence)
         else:
-            reports = [self._client.query_slot(self.address, sequence)]
+            reports = [self._client.query_slot(self._key, sequence)]
         with self._update_state() as state:
             balance = self._apply_findings(state, accounts, reports)
             if balance is not None and state.pending is None:
