@@ -181,6 +181,7 @@ impl ProcessSetup {
     pub fn write_indexer_config(&self, http: HttpConfig) -> Result<()> {
         self.write_keyless_config(toml! {
             data_directory = "data"
+            public = true
             http = (Value::try_from(http)?)
         })
     }

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use reqwest::{StatusCode, redirect::Policy};
+use reqwest::{StatusCode, header::AUTHORIZATION, redirect::Policy};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
-use crate::http::schema::{FeedPage, HistoryPage};
+use crate::{
+    Credential,
+    http::schema::{AccountCounts, FeedPage, HistoryPage},
+};
 
 /// Four times the largest page.
 const MAX_RESPONSE_BYTES: usize = 2 << 20;
@@ -45,6 +48,7 @@ pub struct IndexerClient {
     http: reqwest::Client,
     base_url: String,
     timeout: Duration,
+    credential: Option<Credential>,
 }
 
 impl IndexerClient {
@@ -54,7 +58,22 @@ impl IndexerClient {
         // Loading the system's root certificates fails on a machine that has none.
         let is_plain = base_url.starts_with("http://");
         let http = if is_plain { builder.tls_certs_only([]) } else { builder }.build()?;
-        Ok(Self { http, base_url: base_url.trim_end_matches('/').into(), timeout })
+        Ok(Self {
+            http,
+            base_url: base_url.trim_end_matches('/').into(),
+            timeout,
+            credential: None,
+        })
+    }
+
+    /// Sends `credential` with every further request. A public indexer needs none.
+    pub fn set_credential(&mut self, credential: Credential) {
+        self.credential = Some(credential);
+    }
+
+    /// Returns the numbers of transfers and credits of `address` that the indexer holds.
+    pub async fn read_counts(&self, address: &str) -> Result<AccountCounts, ClientError> {
+        self.fetch_json(&format!("{address}/counts"), (), self.timeout).await
     }
 
     /// Returns the credits of `address` after `cursor`. If there is none, it waits up to `wait`.
@@ -66,7 +85,7 @@ impl IndexerClient {
         wait: Duration,
     ) -> Result<FeedPage, ClientError> {
         let query = PageQuery { cursor, limit, wait_ms: Some(wait.as_millis()) };
-        self.fetch_page(&format!("{address}/feed"), query, self.timeout + wait).await
+        self.fetch_json(&format!("{address}/feed"), query, self.timeout + wait).await
     }
 
     /// Returns the debits and credits of `address` from `cursor`, newest first.
@@ -77,19 +96,23 @@ impl IndexerClient {
         limit: usize,
     ) -> Result<HistoryPage, ClientError> {
         let query = PageQuery { cursor, limit, wait_ms: None };
-        self.fetch_page(&format!("{address}/history"), query, self.timeout).await
+        self.fetch_json(&format!("{address}/history"), query, self.timeout).await
     }
 
-    async fn fetch_page<T: DeserializeOwned>(
+    async fn fetch_json<T: DeserializeOwned>(
         &self,
         path: &str,
-        query: PageQuery<'_>,
+        query: impl Serialize,
         duration: Duration,
     ) -> Result<T, ClientError> {
         let url = format!("{}/v1/accounts/{path}", self.base_url);
         let fetch = async {
             loop {
-                let response = self.http.get(&url).query(&query).send().await?;
+                let mut request = self.http.get(&url).query(&query);
+                if let Some(credential) = &self.credential {
+                    request = request.header(AUTHORIZATION, credential.to_string());
+                }
+                let response = request.send().await?;
                 if response.status() != StatusCode::TOO_MANY_REQUESTS {
                     return read_response(response).await;
                 }

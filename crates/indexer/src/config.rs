@@ -24,6 +24,11 @@ pub struct Config {
     pub network: PathBuf,
     /// Holds the history. An indexer rebuilds a lost one, but the old cursors are then invalid.
     pub data_directory: PathBuf,
+    /// Whether anyone may read every payment, as on a test network: false.
+    #[serde(default)]
+    pub public: bool,
+    /// A file with the operator's token, which opens every account: none.
+    pub token_file: Option<PathBuf>,
     /// The validators to follow: all. The history is complete if one of them is honest and current.
     pub sources: Option<BTreeSet<ValidatorIndex>>,
     /// The payments whose index entries are buffered in memory and rebuilt by a restart: 1,048,576.
@@ -43,6 +48,8 @@ impl Config {
         Self {
             network,
             data_directory,
+            public: false,
+            token_file: None,
             sources: None,
             buffered_payments: None,
             cache_mib: None,
@@ -58,6 +65,7 @@ impl Config {
         Ok(Self {
             network: resolve_path(path, &config.network),
             data_directory: resolve_path(path, &config.data_directory),
+            token_file: config.token_file.map(|file| resolve_path(path, &file)),
             http: config.http.resolve_paths(path),
             ..config
         })

@@ -18,4 +18,5 @@ mod store;
 
 pub use client::{ClientError, IndexerClient};
 pub use config::Config;
+pub use http::access::Credential;
 pub use server::{Indexer, run};

@@ -14,7 +14,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use crate::{
     Config,
     follower::Follower,
-    http::{Api, build_router},
+    http::{Api, access::AccessPolicy, build_router},
     sources::Sources,
     store::{Store, StoreError},
 };
@@ -64,15 +64,17 @@ impl Indexer {
         readiness: Readiness,
     ) -> anyhow::Result<Self> {
         let validators = config.list_sources(network.get_committee())?;
+        let access = AccessPolicy::load(config, *network.get_id())?;
         let store = Store::open(config, *network.get_id()).with_context(|| {
             format!("cannot open {} (`data_directory`)", config.data_directory.display())
         })?;
         let (store, draining) = (Arc::new(store), CancellationToken::new());
+        let sources =
+            Arc::new(Sources::new(network.clone(), store.clone(), validators.len(), readiness));
         let api =
-            Api { network: network.clone(), store: store.clone(), draining: draining.clone() };
+            Api { network, store, sources: sources.clone(), access, draining: draining.clone() };
         let (router, api) = (build_router(&config.http)?, Arc::new(api));
         let listener = HttpListener::bind(&config.http, router, move || api.clone())?;
-        let sources = Arc::new(Sources::new(network, store, validators.len(), readiness));
         let mut tasks = JoinSet::new();
         for validator in validators {
             tasks.spawn(Follower::new(sources.clone(), validator)?.run());

@@ -1,4 +1,4 @@
-//! What the followers share: the right to fetch, and the state behind `/ready`.
+//! What the followers share: the right to fetch, and how current the store is.
 
 use std::{sync::Arc, time::Duration};
 
@@ -22,6 +22,8 @@ pub struct Sources {
     pub fetch_lock: tokio::sync::Mutex<()>,
     /// Among f + 1 validators one is honest.
     required_count: usize,
+    /// A quorum of sources includes an honest member of every other quorum.
+    complete_count: usize,
     current_times: Mutex<HashMap<ValidatorIndex, Instant>>,
     readiness: Readiness,
 }
@@ -35,12 +37,21 @@ impl Sources {
     ) -> Self {
         Self {
             required_count: source_count.min(network.get_committee().get_max_faulty() + 1),
+            complete_count: source_count.min(network.get_committee().get_quorum()),
             network,
             store,
             fetch_lock: Default::default(),
             current_times: Mutex::default(),
             readiness,
         }
+    }
+
+    /// Returns whether the store has every transfer that a quorum had applied [`CURRENT_DURATION`]
+    /// ago. With fewer sources than a quorum, it returns whether the store has all of theirs.
+    pub fn is_current(&self) -> bool {
+        let times = self.current_times.lock();
+        times.values().filter(|time| time.elapsed() < CURRENT_DURATION).count()
+            >= self.complete_count
     }
 
     /// Records the result of one attempt to reach the end of the archive of `source`.

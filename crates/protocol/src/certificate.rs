@@ -96,12 +96,20 @@ impl Certificate {
     /// Returns a certificate for each output that discloses that output alone.
     pub fn iter_payments(&self) -> impl Iterator<Item = PaymentCertificate> + '_ {
         let tree = self.transfer.build_output_tree();
-        let outputs = self.transfer.get_outputs().iter().enumerate();
-        outputs.map(move |(index, output)| PaymentCertificate {
+        (0..).map_while(move |index| self.build_payment(&tree, index))
+    }
+
+    /// Returns a certificate that discloses the output at `index` alone, if there is that output.
+    pub fn extract_payment(&self, index: usize) -> Option<PaymentCertificate> {
+        self.build_payment(&self.transfer.build_output_tree(), index)
+    }
+
+    fn build_payment(&self, output_tree: &MerkleTree, index: usize) -> Option<PaymentCertificate> {
+        Some(PaymentCertificate {
             header: self.transfer.get_header(),
             output_index: index as u16,
-            output: output.clone(),
-            output_path: tree.get_cover([index].into_iter()),
+            output: self.transfer.get_outputs().get(index)?.clone(),
+            output_path: output_tree.get_cover([index].into_iter()),
             proof: self.proof.clone(),
         })
     }

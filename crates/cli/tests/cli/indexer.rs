@@ -3,16 +3,18 @@
 use std::{collections::BTreeSet, fs, time::Duration};
 
 use quorumpay_client::Route;
+use quorumpay_gateway::http::schema;
 use quorumpay_harness::{
     cluster::{ClusterOptions, Process},
     process_id::ProcessId,
 };
-use quorumpay_indexer::{ClientError, Config, IndexerClient};
-use quorumpay_protocol::{ValidatorIndex, testing::TestNetwork};
+use quorumpay_indexer::{ClientError, Config, Credential, IndexerClient};
+use quorumpay_protocol::{Slot, Transfer, ValidatorIndex, testing::TestNetwork};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
-use tokio::time::sleep;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -85,7 +87,7 @@ async fn start_cluster() -> TestCluster {
     TestCluster::start_with_options(4, &[1_000_000; SENDER_COUNT], add_indexer).await
 }
 
-async fn restart_indexer(indexer: &Process, configure: impl FnOnce(&mut Config)) {
+pub async fn restart_indexer(indexer: &Process, configure: impl FnOnce(&mut Config)) {
     indexer.kill().await.unwrap();
     let path = indexer.get_setup().get_config_path();
     let mut config = Config::load(&path).unwrap();
@@ -163,6 +165,83 @@ async fn feed_continues_across_a_change_of_source_and_a_rebuilt_archive() {
     expected.extend(pay_merchant(&test, 2).await);
     test.get_validator(0).start().unwrap();
     merchant.assert_complete(&test, &expected).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slot_lookup_tells_a_paid_old_transfer_from_an_unpaid_one() {
+    let test = start_cluster().await;
+    let indexer = test.cluster.get_process(ProcessId::indexer(0));
+    restart_indexer(indexer, |config| config.public = false).await;
+    test.cluster.wait_until_ready().await.unwrap();
+    let [paid, unpaid, next] = [(0, 1), (0, 2), (1, 1)]
+        .map(|(sequence, units)| test.keys.sign_transfer(0, sequence, &[(MERCHANT, units)]));
+    // Without the gateway, so that its cache has neither certificate.
+    for signed in [paid.clone(), next] {
+        settle_transfer(&test.connect_client(Route::Direct), signed).await;
+    }
+    test.assert_converges(2).await;
+
+    let (network, http) = (test.get_network(), reqwest::Client::new());
+    let (file, sender) =
+        (network.get_file(), network.format_address(&TestNetwork::derive_address(0)));
+    let submit_url = format!("{}/v1/transfers", file.gateways[0].http_url.as_ref().unwrap());
+    let slot_url = format!("{}/v1/accounts/{sender}/transfers/0", file.indexers[0]);
+    let send_until = async |request: reqwest::RequestBuilder, status: u16| -> Value {
+        let send = async || {
+            request.try_clone()?.send().await.ok().filter(|reply| reply.status() == status)
+        };
+        wait_until(send).await.json().await.unwrap()
+    };
+    for (signed, is_paid) in [(paid, true), (unpaid, false)] {
+        let body = schema::SignedTransfer::new(network, &signed);
+        let problem = send_until(http.post(&submit_url).json(&body), 409).await;
+        assert_eq!(problem["code"], "outcome_unknown");
+        assert!(
+            problem["detail"].as_str().unwrap().contains("may or may not be paid"),
+            "{problem}"
+        );
+        let proof = Credential::Transfer((&signed).into()).to_string();
+        let slot = send_until(http.get(&slot_url).header("authorization", proof), 200).await;
+        let id = signed.transfer.compute_id(network.get_id());
+        assert_eq!(slot["transfer_id"] == json!(id), is_paid);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_of_payroll_credits_cost_only_their_entries() {
+    const PAYROLL_COUNT: usize = 40;
+    const PAGE_COUNT: usize = 350;
+    /// A chunk and a segment of the largest size. One payroll has 139 KB.
+    const MAX_BYTES_PER_ENTRY: usize = 24 << 10;
+    let test = start_cluster().await;
+    let payroll =
+        test.keys.sign_transfer(0, 0, &Vec::from_iter((0..4096).map(|n| (n, 1)))).transfer;
+    let (network, key) = (test.get_network(), TestNetwork::derive_account_key(0));
+    let payer = test.connect_client(Route::Gateways);
+    for sequence in 0..PAYROLL_COUNT as u64 {
+        let transfer =
+            Transfer::new(Slot { sequence, ..*payroll.get_slot() }, payroll.get_outputs());
+        settle_transfer(&payer, transfer.unwrap().sign(network.get_id(), &key)).await;
+    }
+    let mut employee = Merchant::new(&test);
+    employee.read_until(PAYROLL_COUNT).await;
+
+    let indexer = test.cluster.get_process(ProcessId::indexer(0));
+    let pages =
+        (0..PAGE_COUNT).map(|_| employee.client.read_history(&employee.address, None, 1000));
+    let mut honest = Merchant::new(&test);
+    let load = async {
+        tokio::join!(futures::future::try_join_all(pages), honest.read_until(PAYROLL_COUNT))
+    };
+    let result = test.cluster.run_with_memory_cap(1 << 30, timeout(TIMEOUT, load)).await;
+    let (pages, ()) = result.unwrap().unwrap();
+    assert!(pages.unwrap().iter().all(|page| page.entries.len() == PAYROLL_COUNT));
+    let read_bytes = indexer.fetch_metric("quorumpay_indexer_read_bytes_total").await.unwrap();
+    let bytes_per_entry = read_bytes as usize / (PAGE_COUNT * PAYROLL_COUNT);
+    assert!(
+        (1..MAX_BYTES_PER_ENTRY).contains(&bytes_per_entry),
+        "{bytes_per_entry} bytes per entry"
+    );
 }
 
 #[tokio::test]

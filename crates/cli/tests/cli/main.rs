@@ -6,6 +6,7 @@ mod byzantine;
 mod devnet;
 mod genesis;
 mod guides;
+mod history;
 mod indexer;
 mod network;
 mod operations;

@@ -8,8 +8,7 @@ use axum::{
         Path, Query,
         rejection::{PathRejection, QueryRejection},
     },
-    http::{HeaderName, header::CACHE_CONTROL},
-    response::IntoResponse,
+    http::HeaderMap,
 };
 use quorumpay_gateway::http::{
     Problem,
@@ -20,11 +19,13 @@ use tokio::time::sleep;
 use utoipa::IntoParams;
 
 use super::{
-    Client,
-    schema::{Direction, FeedPage, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH, Payment},
+    Client, OPERATIONS_PER_LOOKUP,
+    access::Resource,
+    schema::{
+        AccountCounts, Direction, FeedPage, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH, Payment,
+    },
 };
 
-const NO_STORE: [(HeaderName, &str); 1] = [(CACHE_CONTROL, "no-store")];
 const DEFAULT_PAGE_LENGTH: usize = 100;
 /// Entries that count as one operation against a client's rate. At the default rate, one client
 /// can read 40,000 payments per second.
@@ -68,22 +69,30 @@ pub struct HistoryParameters {
 )]
 pub async fn read_feed(
     Extension(client): Extension<Client>,
+    headers: HeaderMap,
     address: Result<Path<String>, PathRejection>,
     parameters: Result<Query<FeedParameters>, QueryRejection>,
-) -> Result<impl IntoResponse, Problem> {
+) -> Result<Json<FeedPage>, Problem> {
     let (api, Query(FeedParameters { cursor, limit, wait_ms })) = (&client.handle, parameters?);
     let (limit, account) = (charge_page(&client, limit)?, api.parse_address(&address?)?);
+    api.access.authorize_request(&headers, Resource::Account(account))?;
     let wait_ms = wait_ms.unwrap_or(0);
     if wait_ms > MAX_WAIT_MS {
         Err(FieldError::new("wait_ms", format!("{wait_ms} exceeds {MAX_WAIT_MS}")))?;
     }
     let read_page = || {
         let (network, cursor) = (api.network.clone(), cursor.clone());
+        let is_current = api.sources.is_current();
         api.store.run_blocking(move |store| {
             let feed = store.read_feed(&account, cursor.as_deref(), limit)?;
             let payments = feed.payments.into_iter().map(|item| Payment::new(&network, item));
             let (credit_count, cursor) = (Integer(feed.credit_count), feed.cursor);
-            Ok::<_, Problem>(FeedPage { payments: payments.collect(), credit_count, cursor })
+            Ok::<_, Problem>(FeedPage {
+                payments: payments.collect(),
+                credit_count,
+                cursor,
+                is_current,
+            })
         })
     };
     let mut timer = std::pin::pin!(sleep(Duration::from_millis(wait_ms)));
@@ -98,7 +107,7 @@ pub async fn read_feed(
                 () = api.draining.cancelled() => {}
             }
         }
-        return Ok((NO_STORE, Json(page)));
+        return Ok(Json(page));
     }
 }
 
@@ -113,21 +122,55 @@ pub async fn read_feed(
 )]
 pub async fn read_history(
     Extension(client): Extension<Client>,
+    headers: HeaderMap,
     address: Result<Path<String>, PathRejection>,
     parameters: Result<Query<HistoryParameters>, QueryRejection>,
-) -> Result<impl IntoResponse, Problem> {
+) -> Result<Json<HistoryPage>, Problem> {
     let (api, Query(HistoryParameters { cursor, limit })) = (&client.handle, parameters?);
     let (limit, account) = (charge_page(&client, limit)?, api.parse_address(&address?)?);
-    let network = api.network.clone();
+    api.access.authorize_request(&headers, Resource::Account(account))?;
+    let (network, is_current) = (api.network.clone(), api.sources.is_current());
     let page = api.store.run_blocking(move |store| {
         let history = store.read_history(&account, cursor.as_deref(), limit)?;
         let entries = history.entries.into_iter().map(|(payment, is_debit)| HistoryEntry {
             direction: if is_debit { Direction::Debit } else { Direction::Credit },
             payment: Payment::new(&network, payment),
         });
-        Ok::<_, Problem>(HistoryPage { entries: entries.collect(), cursor: history.cursor })
+        Ok::<_, Problem>(HistoryPage {
+            entries: entries.collect(),
+            cursor: history.cursor,
+            is_current,
+        })
     });
-    Ok((NO_STORE, Json(page.await?)))
+    Ok(Json(page.await?))
+}
+
+/// Count an account's transfers and credits
+///
+/// The account's history is complete if neither count is below the validators'. The first request for
+/// millions of credits can get 429, and a repeated one continues the count.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{address}/counts",
+    params(("address" = String, Path, description = "A bech32m address")),
+    responses((status = OK, description = "What this indexer holds", body = AccountCounts)),
+)]
+pub async fn read_counts(
+    Extension(client): Extension<Client>,
+    headers: HeaderMap,
+    address: Result<Path<String>, PathRejection>,
+) -> Result<Json<AccountCounts>, Problem> {
+    let (api, account) = (&client.handle, client.handle.parse_address(&address?)?);
+    client.charge_operations(OPERATIONS_PER_LOOKUP)?;
+    api.access.authorize_request(&headers, Resource::Account(account))?;
+    let credit_count = loop {
+        match api.store.run_blocking(move |store| store.advance_credit_count(&account)).await? {
+            Some(count) => break Integer(count),
+            None => client.charge_operations(OPERATIONS_PER_LOOKUP)?,
+        }
+    };
+    let sequence = api.store.run_blocking(move |store| store.find_next_sequence(&account)).await?;
+    Ok(Json(AccountCounts { next_sequence: Integer(sequence), credit_count }))
 }
 
 /// Counts a page against the client's rate, and returns its length.

@@ -1,28 +1,41 @@
 //! The HTTP/JSON API, which `docs/indexer.md` describes. It has the listener, the limits, the
 //! encodings and the problem documents of the gateway's API.
 
+pub(crate) mod access;
 mod accounts;
 pub mod schema;
 mod transfers;
 
 use std::sync::Arc;
 
-use axum::Router;
+use axum::{Router, http::header::CACHE_CONTROL, middleware::map_response, response::Response};
 use quorumpay_gateway::http::{
     self, HttpConfig, Problem, ProblemCode, complete_router, render_openapi_document,
     schema::FieldError,
 };
 use quorumpay_protocol::{Address, Network};
 use tokio_util::sync::CancellationToken;
-use utoipa::OpenApi;
+use utoipa::{
+    OpenApi,
+    openapi::security::{ApiKey, ApiKeyValue, SecurityScheme},
+};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::store::{CursorError, QueryError, Store, StoreError};
+use self::access::AccessPolicy;
+use crate::{
+    sources::Sources,
+    store::{CursorError, QueryError, Store, StoreError},
+};
+
+/// Finding a transfer or counting one step of credits costs at most as much as a page of 100 entries.
+const OPERATIONS_PER_LOOKUP: usize = 5;
 
 /// What all requests share.
 pub(crate) struct Api {
     pub network: Arc<Network>,
     pub store: Arc<Store>,
+    pub sources: Arc<Sources>,
+    pub access: AccessPolicy,
     /// Ends the long polls.
     pub draining: CancellationToken,
 }
@@ -36,13 +49,24 @@ impl Api {
 }
 
 #[derive(OpenApi)]
-#[openapi(info(title = "QuorumPay indexer", version = "1"), components(schemas(Problem)))]
+#[openapi(
+    info(title = "QuorumPay indexer", version = "1"),
+    components(schemas(Problem)),
+    security(("credential" = [])),
+)]
 struct DocumentHeader;
 
 fn list_routes() -> OpenApiRouter {
-    OpenApiRouter::with_openapi(DocumentHeader::openapi())
+    let description = "`QuorumPay` and a signed account query, `QuorumPay-Transfer` and a transfer \
+                       proof, or `Bearer` and the operator's token. A public indexer needs none";
+    let header = ApiKey::Header(ApiKeyValue::with_description("Authorization", description));
+    let mut document = DocumentHeader::openapi();
+    let components = document.components.get_or_insert_default();
+    components.add_security_scheme("credential", SecurityScheme::ApiKey(header));
+    OpenApiRouter::with_openapi(document)
         .routes(routes!(accounts::read_feed))
         .routes(routes!(accounts::read_history))
+        .routes(routes!(accounts::read_counts))
         .routes(routes!(transfers::find_by_id))
         .routes(routes!(transfers::find_by_slot))
         .routes(routes!(transfers::download_certificate))
@@ -54,7 +78,8 @@ pub fn build_openapi_document() -> String {
 }
 
 pub(crate) fn build_router(config: &HttpConfig) -> anyhow::Result<Router> {
-    complete_router(list_routes(), config)
+    let forbid_caching = async |response: Response| ([(CACHE_CONTROL, "no-store")], response);
+    complete_router(list_routes().layer(map_response(forbid_caching)), config)
 }
 
 impl From<StoreError> for Problem {

@@ -26,7 +26,7 @@ pub struct Payment {
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^([0-9a-f]{2}){0,64}$")]
     pub memo_hex: Vec<u8>,
-    /// When this indexer stored the payment. Transfers carry no time of their own.
+    /// The payment's date: the median timestamp of the votes that accept its transfer.
     #[schema(value_type = String, format = DateTime)]
     pub indexed_at: Timestamp,
 }
@@ -41,7 +41,7 @@ impl Payment {
             recipient: network.format_address(&payment.output.recipient),
             amount: Amount(payment.output.amount),
             memo_hex: payment.output.memo.as_bytes().into(),
-            indexed_at: payment.indexed_at,
+            indexed_at: payment.vote_time,
         }
     }
 }
@@ -55,6 +55,9 @@ pub struct FeedPage {
     pub credit_count: Integer,
     /// The cursor of the next request. It does not expire.
     pub cursor: String,
+    /// Whether the indexer has reached the end of a quorum of archives, or of all that it follows,
+    /// within the last 10 s. If not, older payments may be missing too.
+    pub is_current: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -78,10 +81,26 @@ pub struct HistoryPage {
     pub entries: Vec<HistoryEntry>,
     /// The cursor of the next page, or null on the last.
     pub cursor: Option<String>,
+    /// Whether the indexer has reached the end of a quorum of archives, or of all that it follows,
+    /// within the last 10 s. If not, older payments may be missing too.
+    pub is_current: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AccountCounts {
+    /// The sequence after the account's last indexed transfer.
+    pub next_sequence: Integer,
+    /// The number of indexed outputs that pay the account.
+    pub credit_count: Integer,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct FinalTransfer {
     pub transfer_id: Bytes32,
-    pub certificate: Certificate,
+    /// Present if the caller may see every output.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certificate: Option<Certificate>,
+    /// Otherwise, the outputs that pay `account`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payments: Option<Vec<Payment>>,
 }

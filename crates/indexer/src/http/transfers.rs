@@ -1,4 +1,4 @@
-//! The routes that return the certificate of one transfer.
+//! The routes that return one transfer, or the part of it that the caller may see.
 
 use axum::{
     Extension, Json,
@@ -6,49 +6,68 @@ use axum::{
         Path, Query,
         rejection::{PathRejection, QueryRejection},
     },
+    http::HeaderMap,
 };
 use quorumpay_gateway::http::{
     Problem, ProblemCode,
-    schema::{self, Bytes32, Integer},
+    schema::{self, Bytes32, FieldError, Integer},
 };
-use quorumpay_protocol::{Certificate, CertificateFile, Network, Slot, TransferId};
+use quorumpay_protocol::{CertificateFile, Slot, TransferId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::{Client, schema::FinalTransfer};
-use crate::store::{Store, StoreError};
+use super::{
+    Client, OPERATIONS_PER_LOOKUP,
+    access::Resource,
+    schema::{FinalTransfer, Payment},
+};
+use crate::store::TransferView;
 
-/// A Merkle path needs the id of every transfer in the record, which costs about as much as a page
-/// of 100 entries.
-const OPERATIONS_PER_LOOKUP: usize = 5;
+/// A lookup reads, hashes or formats each output of its transfer. The largest then counts as 45
+/// operations, so a rate that allows the largest page allows it too.
+const OUTPUTS_PER_OPERATION: usize = 100;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct TransferParameters {
+    /// The sender or recipient that asks. A signed query needs it.
+    account: Option<String>,
+}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct CertificateParameters {
-    /// Certifies this output alone, without disclosing the others.
+    /// The sender or recipient that asks. A signed query needs it.
+    account: Option<String>,
+    /// Certifies this output alone. It is required if `account` may not see the others.
     output_index: Option<u16>,
 }
 
 /// Find a transfer by its id
 ///
-/// 404 means that the indexer has not seen the transfer, not that it will never be final.
+/// 404 means that the indexer has not seen the transfer, not that it will never be final. A transfer
+/// that `account` has neither sent nor received gets the same answer.
 #[utoipa::path(
     get,
     path = "/v1/transfers/{id}",
-    params(("id" = Bytes32, Path, description = "The transfer id")),
+    params(("id" = Bytes32, Path, description = "The transfer id"), TransferParameters),
     responses((status = OK, description = "The final transfer", body = FinalTransfer)),
 )]
 pub async fn find_by_id(
     Extension(client): Extension<Client>,
+    headers: HeaderMap,
     id: Result<Path<TransferId>, PathRejection>,
+    parameters: Result<Query<TransferParameters>, QueryRejection>,
 ) -> Result<Json<FinalTransfer>, Problem> {
-    let Path(id) = id?;
-    let certificate = find_certificate(&client, move |store| store.find_certificate_by_id(&id));
-    Ok(describe_transfer(&client.handle.network, &certificate.await?))
+    let (Path(id), Query(TransferParameters { account })) = (id?, parameters?);
+    describe_transfer(&client, find_view(&client, &headers, id, account).await?).await
 }
 
 /// Find the transfer that is final for a sender's sequence
+///
+/// After `outcome_unknown` from a gateway, a transfer is paid exactly if this returns its id.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{address}/transfers/{sequence}",
@@ -60,12 +79,15 @@ pub async fn find_by_id(
 )]
 pub async fn find_by_slot(
     Extension(client): Extension<Client>,
+    headers: HeaderMap,
     path: Result<Path<(String, Integer)>, PathRejection>,
 ) -> Result<Json<FinalTransfer>, Problem> {
-    let Path((address, Integer(sequence))) = path?;
-    let slot = Slot { sender: client.handle.parse_address(&address)?, sequence };
-    let certificate = find_certificate(&client, move |store| store.find_certificate_by_slot(&slot));
-    Ok(describe_transfer(&client.handle.network, &certificate.await?))
+    let (api, Path((address, Integer(sequence)))) = (&client.handle, path?);
+    let slot = Slot { sender: api.parse_address(&address)?, sequence };
+    client.charge_operations(OPERATIONS_PER_LOOKUP)?;
+    api.access.authorize_request(&headers, Resource::Slot(slot))?;
+    let view = api.store.run_blocking(move |store| store.find_transfer_by_slot(&slot)).await?;
+    describe_transfer(&client, charge_view(&client, view)?).await
 }
 
 /// Download a certificate file
@@ -79,35 +101,77 @@ pub async fn find_by_slot(
 )]
 pub async fn download_certificate(
     Extension(client): Extension<Client>,
+    headers: HeaderMap,
     id: Result<Path<TransferId>, PathRejection>,
     parameters: Result<Query<CertificateParameters>, QueryRejection>,
 ) -> Result<Vec<u8>, Problem> {
-    let (Path(id), output_index) = (id?, parameters?.output_index);
-    let certificate =
-        find_certificate(&client, move |store| store.find_certificate_by_id(&id)).await?;
-    let Some(index) = output_index else {
-        return Ok(CertificateFile::Transfer(certificate).encode());
+    let (Path(id), Query(CertificateParameters { account, output_index })) = (id?, parameters?);
+    let view = find_view(&client, &headers, id, account).await?;
+    check_output_index(&view, output_index)?;
+    let file = client.handle.store.run_blocking(move |store| {
+        let certificate = store.read_certificate(&view)?;
+        let Some(index) = output_index else {
+            return Ok(CertificateFile::Transfer(certificate).encode());
+        };
+        let payment = certificate.extract_payment(index.into());
+        Ok(CertificateFile::Payment(payment.expect("the view has this output")).encode())
+    });
+    file.await
+}
+
+/// Succeeds if `view` has the output at `output_index`, or without one, every output.
+fn check_output_index(view: &TransferView, output_index: Option<u16>) -> Result<(), Problem> {
+    let detail = match output_index {
+        None if view.is_whole() => return Ok(()),
+        None => Err(FieldError::new("output_index", "required, as the transfer pays others too"))?,
+        Some(index) if view.contains_output(index.into()) => return Ok(()),
+        Some(index) if view.is_whole() => {
+            let count = view.get_output_count();
+            format!("output_index is {index}, and the transfer has {count} outputs")
+        }
+        Some(index) => format!("output_index is {index}, and `account` has no such output"),
     };
-    let payment = certificate.iter_payments().nth(index.into()).ok_or_else(|| {
-        let count = certificate.transfer.get_outputs().len();
-        let detail = format!("output_index is {index}, and the transfer has {count} outputs");
-        Problem::new(ProblemCode::NotFound, detail)
-    })?;
-    Ok(CertificateFile::Payment(payment).encode())
+    Err(Problem::new(ProblemCode::NotFound, detail))
 }
 
-async fn find_certificate(
+/// Returns what `account` may see of the transfer `id`, if `headers` allow asking for that account.
+async fn find_view(
     client: &Client,
-    find: impl FnOnce(&Store) -> Result<Option<Certificate>, StoreError> + Send + 'static,
-) -> Result<Certificate, Problem> {
+    headers: &HeaderMap,
+    id: TransferId,
+    account: Option<String>,
+) -> Result<TransferView, Problem> {
+    let api = &client.handle;
+    let account = account.map(|text| api.network.parse_address(&text)).transpose();
+    let account = account.map_err(|error| FieldError::new("account", error))?;
     client.charge_operations(OPERATIONS_PER_LOOKUP)?;
-    let certificate = client.handle.store.run_blocking(find).await?;
-    certificate.ok_or_else(|| Problem::new(ProblemCode::NotFound, "the transfer is not indexed"))
+    api.access
+        .authorize_request(headers, account.map_or(Resource::AllAccounts, Resource::Account))?;
+    let view = api.store.run_blocking(move |store| store.find_transfer_by_id(&id, account)).await?;
+    charge_view(client, view)
 }
 
-fn describe_transfer(network: &Network, certificate: &Certificate) -> Json<FinalTransfer> {
-    Json(FinalTransfer {
-        transfer_id: Bytes32(certificate.transfer.compute_id(network.get_id()).0),
-        certificate: schema::Certificate::new(network, certificate),
-    })
+/// Counts the outputs of a transfer that was found against the client's rate.
+fn charge_view(client: &Client, view: Option<TransferView>) -> Result<TransferView, Problem> {
+    let view =
+        view.ok_or_else(|| Problem::new(ProblemCode::NotFound, "the transfer is not indexed"))?;
+    client.charge_operations(view.get_output_count() / OUTPUTS_PER_OPERATION)?;
+    Ok(view)
+}
+
+async fn describe_transfer(
+    client: &Client,
+    view: TransferView,
+) -> Result<Json<FinalTransfer>, Problem> {
+    let network = client.handle.network.clone();
+    let transfer = client.handle.store.run_blocking(move |store| {
+        let (certificate, payments) = if view.is_whole() {
+            (Some(schema::Certificate::new(&network, &store.read_certificate(&view)?)), None)
+        } else {
+            let payments = store.read_received_payments(&view)?.into_iter();
+            (None, Some(payments.map(|payment| Payment::new(&network, payment)).collect()))
+        };
+        Ok(Json(FinalTransfer { transfer_id: Bytes32(view.id.0), certificate, payments }))
+    });
+    transfer.await
 }

@@ -9,9 +9,11 @@
 //! | before the log is synced | the commit is absent or whole; nobody has seen it |
 //! | after that, or during a flush | the replay from the checkpoint rebuilds the same entries |
 
+mod counts;
 mod cursor;
 mod indexes;
 mod log;
+mod lookups;
 mod position;
 mod queries;
 mod table;
@@ -40,14 +42,15 @@ use quorumpay_protocol::{
 use quorumpay_storage::{Disk, FileLock, OsDisk, StorageError};
 use rayon::prelude::*;
 
-pub use self::{cursor::CursorError, log::Payment, queries::QueryError};
 use self::{
+    counts::{CountCache, MAX_CACHED_COUNTS},
     indexes::Indexes,
     log::{LogEntry, RecordLog},
     position::Position,
     table::Key,
     waiters::Waiters,
 };
+pub use self::{cursor::CursorError, log::Payment, lookups::TransferView, queries::QueryError};
 use crate::Config;
 
 /// Slots that one task looks up: enough to outweigh the cost of handing it to another thread.
@@ -90,10 +93,10 @@ impl From<DecodeError> for StoreError {
 }
 
 pub struct Store {
-    network_id: NetworkId,
     log: RecordLog,
     indexes: Arc<Indexes>,
     waiters: Waiters,
+    credit_counts: CountCache,
     /// Held while a commit updates the indexes in parallel. A lookup waits for it, and so finds
     /// every payment that a feed has shown.
     publication_lock: RwLock<()>,
@@ -131,10 +134,10 @@ impl Store {
         let open_log = |path: &Path| RecordLog::open(path, network_id);
         let open_indexes = |path: &Path| Indexes::open(path, config.get_cache_bytes());
         let store = Self {
-            network_id,
             log: open_database(&disk, directory, "log", open_log)?,
             indexes: open_database(&disk, directory, "indexes", open_indexes)?.into(),
             waiters: Waiters::default(),
+            credit_counts: CountCache::new(MAX_CACHED_COUNTS),
             publication_lock: RwLock::default(),
             max_buffered_payments: config.get_buffered_payments(),
             writer: Mutex::default(),
@@ -269,7 +272,9 @@ fn read_value<T: BorshDeserialize>(
     keyspace: &Keyspace,
     key: impl AsRef<[u8]>,
 ) -> Result<Option<T>> {
-    Ok(keyspace.get(key)?.map(|bytes| codec::decode(&bytes)).transpose()?)
+    let Some(bytes) = keyspace.get(key)? else { return Ok(None) };
+    counter!("quorumpay_indexer_read_bytes_total").increment(bytes.len() as u64);
+    Ok(Some(codec::decode(&bytes)?))
 }
 
 fn read_required<T: BorshDeserialize>(keyspace: &Keyspace, key: [u8; 8]) -> Result<T> {

@@ -1,13 +1,13 @@
-//! Feeds, history pages and certificates. The cost of each is independent of the account's length.
+//! Feeds and history pages. The cost of a page is proportional to its length.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use quorumpay_protocol::{Address, Certificate, Slot, TransferId};
+use quorumpay_protocol::Address;
 
 use super::{
     CursorError, Payment, Position, Result, Store, StoreError,
     cursor::{decode_cursor, encode_cursor},
-    table::{Key, Order, Table},
+    table::Order,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -135,25 +135,5 @@ impl Store {
             credits.extend(found.into_iter().map(|(_, position)| (position, None)));
         }
         Ok(credits.into_iter().merge_by(debits, |credit, debit| credit.0 >= debit.0).collect())
-    }
-
-    pub fn find_certificate_by_id(&self, id: &TransferId) -> Result<Option<Certificate>> {
-        let certificate = self.find_certificate(&self.indexes.ids, Key::new(&id.0, 0))?;
-        // The key holds only half of the id.
-        Ok(certificate.filter(|found| found.transfer.compute_id(&self.network_id) == *id))
-    }
-
-    pub fn find_certificate_by_slot(&self, slot: &Slot) -> Result<Option<Certificate>> {
-        let key = Key { hash: self.indexes.hash_account(&slot.sender), number: slot.sequence };
-        self.find_certificate(&self.indexes.debits, key)
-    }
-
-    fn find_certificate(&self, table: &Table, key: Key) -> Result<Option<Certificate>> {
-        drop(self.publication_lock.read());
-        let Some(position) = table.find_position(key)? else { return Ok(None) };
-        let entry = self.log.read_entry(position.get_record_number())?;
-        let index = position.get_transfer_index();
-        let certificate = entry.and_then(|entry| entry.record.extract_certificate(index));
-        certificate.ok_or(StoreError::MissingPayment(position)).map(Some)
     }
 }

@@ -9,7 +9,7 @@ use quorumpay_indexer::http::{
 use quorumpay_protocol::{CertificateFile, TransferId};
 use serde_json::Value;
 
-use crate::support::{Fixture, MERCHANT, TIMEOUT};
+use crate::support::{Fixture, MERCHANT, TIMEOUT, wait_until};
 
 async fn fetch_body(fixture: &Fixture, path: &str) -> (u16, Vec<u8>) {
     let response = reqwest::get(fixture.get_url(path)).await.unwrap();
@@ -80,7 +80,7 @@ async fn lookups_return_certificates_that_verify() {
         for path in [format!("/v1/transfers/{id}"), by_slot] {
             let found: FinalTransfer =
                 serde_json::from_slice(&fetch_body(&fixture, &path).await.1).unwrap();
-            assert_eq!(found.certificate.parse(network).unwrap().verify(network), Ok(id));
+            assert_eq!(found.certificate.unwrap().parse(network).unwrap().verify(network), Ok(id));
         }
         for query in ["", "?output_index=1"] {
             let path = format!("/v1/transfers/{id}/certificate{query}");
@@ -124,4 +124,52 @@ async fn invalid_requests_get_problems_that_name_the_cause() {
         assert_eq!(status, expected_status, "{path}: {problem}");
         assert!(problem["detail"].as_str().unwrap().contains(expected_detail), "{path}: {problem}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_are_not_current_while_a_quorum_of_archives_is_unread() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    // A liar and a validator that lags show empty archives, which is enough for `/ready`.
+    for archive in &fixture.archives[..2] {
+        archive.lock().entries.push(fixture.certify_payments([1]));
+        archive.lock().is_withholding = true;
+    }
+    fixture.readiness.set_not_ready("stopped");
+    fixture.restart_indexer();
+    wait_until(|| fixture.readiness.get_not_ready_reason().is_none()).await;
+    let (client, address) = (fixture.create_client(), fixture.format_address(MERCHANT));
+    assert!(!client.read_history(&address, None, 1).await.unwrap().is_current);
+    assert!(!fixture.read_feed(None).await.1.is_current);
+
+    fixture.archives[0].lock().is_withholding = false;
+    fixture.publish_entries(0, []).await;
+    let page = client.read_history(&address, None, 1).await.unwrap();
+    assert_eq!((page.is_current, page.entries.len()), (true, 1));
+    assert!(fixture.read_feed(None).await.1.is_current);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lookups_and_counts_are_charged_for_their_work() {
+    let mut fixture = Fixture::start();
+    let sign =
+        |sequence, count| fixture.keys.sign_transfer(1, sequence, &vec![(MERCHANT, 1); count]);
+    let record = fixture.certify_batch(&[sign(0, 1), sign(1, 4096), sign(2, 4096)]);
+    fixture.publish_entries(0, [record]).await;
+    fixture.stop_indexer().await;
+    // Two steps of a count per second, of the three that the merchant needs.
+    fixture.config.http.max_client_rate = 10.try_into().ok();
+    fixture.restart_indexer();
+    let [sender, merchant] = [1, MERCHANT].map(|account| fixture.format_address(account));
+    for (sequence, expected_status) in [(0, 200), (1, 413)] {
+        let path = format!("/v1/accounts/{sender}/transfers/{sequence}");
+        assert_eq!(fetch_body(&fixture, &path).await.0, expected_status);
+    }
+    let read_counts = async |address| {
+        let counts = fixture.create_client().read_counts(address).await.unwrap();
+        (counts.next_sequence.0, counts.credit_count.0)
+    };
+    assert_eq!((read_counts(&sender).await, read_counts(&merchant).await), ((3, 0), (0, 8193)));
+    fixture.publish_entries(0, [fixture.certify_payments([2])]).await;
+    assert_eq!(read_counts(&merchant).await, (0, 8194));
 }

@@ -1,6 +1,8 @@
 //! Tests of an in-process indexer over scripted archives, through its HTTP API.
 
+mod access;
 mod api;
 mod restart;
 mod sources;
 mod support;
+mod upgrade;

@@ -89,6 +89,7 @@ impl Fixture {
         let mut config = Config::new("".into(), directory.path().into(), HttpConfig::new(loopback));
         // Most queries then span the buffers and several runs on disk.
         config.buffered_payments = 16.try_into().ok();
+        config.public = true;
         let readiness = Readiness::new();
         let mut fixture = Self {
             keys,

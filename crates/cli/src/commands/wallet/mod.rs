@@ -9,6 +9,7 @@ mod receive;
 mod restore;
 mod resume;
 mod session;
+mod sign_query;
 
 use crate::{console::Console, error::CommandResult};
 
@@ -22,6 +23,8 @@ pub enum Arguments {
     Balance(session::SessionArguments),
     /// List the payments that the wallet made and received, newest first, from an indexer.
     History(history::Arguments),
+    /// Print an `Authorization` header value that opens the history at indexers for 30 minutes.
+    SignQuery(sign_query::Arguments),
     /// Make one payment and wait until it is final.
     Pay(pay::Arguments),
     /// Pay every row of a CSV file exactly once.
@@ -42,6 +45,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         Arguments::Address(arguments) => keys::print_address(arguments, console),
         Arguments::Balance(arguments) => balance::run(arguments, console),
         Arguments::History(arguments) => history::run(arguments, console),
+        Arguments::SignQuery(arguments) => sign_query::run(arguments, console),
         Arguments::Pay(arguments) => pay::run(arguments, console),
         Arguments::Payroll(arguments) => payroll::run(arguments, console),
         Arguments::Resume(arguments) => resume::run(arguments, console),

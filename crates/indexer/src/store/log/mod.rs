@@ -1,25 +1,27 @@
 //! The record log: each record that brought a new transfer, stored once, in the order of arrival.
 //!
-//! It is the only part of the store that a commit syncs. A record's transfers are stored in chunks,
-//! so that a page of history reads a few kilobytes for each entry instead of a whole record.
+//! It is the only part of the store that a commit syncs.
+
+mod chunk;
+mod migration;
+mod reads;
 
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
 use jiff::Timestamp;
 use quorumpay_protocol::{
     ChainHash, HashedRecord, IndexSet, NetworkId, Output, Record, RecordId, Slot, Transfer,
     TransferId, ValidatorIndex, Vote, codec, recovery::ArchiveCursor,
 };
 
+use self::chunk::{CHUNK_LENGTH, build_chunks, iter_segments};
 use super::{Position, Result, StoreError, read_required, read_value};
 
 /// Covers the keys and values of the log and of the indexes.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const IDENTITY_KEY: &str = "identity";
-/// About 3 KB of single payments, which is within one block.
-const CHUNK_LENGTH: usize = 32;
 
 /// A verified record, and the positions in `record.transfers` whose slots it was first to bring.
 pub struct LogEntry {
@@ -33,7 +35,8 @@ pub struct Payment {
     pub slot: Slot,
     pub output_index: u16,
     pub output: Output,
-    pub indexed_at: Timestamp,
+    /// The median timestamp of the votes that accept the transfer.
+    pub vote_time: Timestamp,
 }
 
 /// A record without its transfers.
@@ -48,11 +51,13 @@ struct Header {
     votes: Vec<Vote>,
 }
 
-/// Consecutive transfers of one record, and the Unix time of their commit.
-#[derive(BorshDeserialize)]
-struct Chunk {
-    time_ms: i64,
-    transfers: Vec<Transfer>,
+impl Header {
+    fn build_entry(self, network_id: &NetworkId, transfers: Vec<Transfer>) -> Result<LogEntry> {
+        let Self { new_transfers, leaf_count, indexes, cover, votes, .. } = self;
+        let record = Record { leaf_count, indexes, cover, votes: votes.into(), transfers };
+        let record = record.compute_hashes(network_id).map_err(StoreError::from_corruption)?;
+        Ok(LogEntry { record, new_transfers })
+    }
 }
 
 pub struct RecordLog {
@@ -60,8 +65,10 @@ pub struct RecordLog {
     database: Database,
     /// Record number to [`Header`].
     headers: Keyspace,
-    /// The position of a chunk's first transfer to its [`Chunk`].
+    /// The position of a chunk's first transfer to its [`chunk::Chunk`].
     chunks: Keyspace,
+    /// The position of a segment's first output to its outputs.
+    segments: Keyspace,
     /// The id of every record whose transfers are all in the log, stored or redundant.
     record_ids: Keyspace,
     /// The identity, and the cursor of each source.
@@ -73,21 +80,27 @@ impl RecordLog {
         let database = Database::builder(directory).open()?;
         let open_keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
         let metadata = open_keyspace("metadata")?;
-        match read_value(&metadata, IDENTITY_KEY)? {
-            None => metadata.insert(IDENTITY_KEY, codec::encode(&(FORMAT_VERSION, network_id)))?,
-            Some((FORMAT_VERSION, actual)) if actual == network_id => {}
-            Some((FORMAT_VERSION, actual)) => {
+        let identity = (FORMAT_VERSION, network_id);
+        let version = match read_value(&metadata, IDENTITY_KEY)?.unwrap_or(identity) {
+            (version @ 1..=FORMAT_VERSION, actual) if actual == network_id => version,
+            (1..=FORMAT_VERSION, actual) => {
                 return Err(StoreError::WrongNetwork { expected: network_id, actual });
             }
-            Some((actual, _)) => {
+            (actual, _) => {
                 return Err(StoreError::UnsupportedVersion { expected: FORMAT_VERSION, actual });
             }
+        };
+        let (headers, record_ids) = (open_keyspace("headers")?, open_keyspace("record_ids")?);
+        let (chunks, segments) = (open_keyspace("transfers")?, open_keyspace("outputs")?);
+        let log = Self { network_id, database, headers, chunks, segments, record_ids, metadata };
+        if version == 1 {
+            log.convert_old_chunks()?;
         }
+        log.metadata.insert(IDENTITY_KEY, codec::encode(&identity))?;
         // A commit that a kill interrupted before its sync is about to become visible.
-        database.persist(PersistMode::SyncAll)?;
-        let (headers, chunks) = (open_keyspace("headers")?, open_keyspace("chunks")?);
-        let record_ids = open_keyspace("record_ids")?;
-        Ok(Self { network_id, database, headers, chunks, record_ids, metadata })
+        log.database.persist(PersistMode::SyncAll)?;
+        log.delete_old_chunks()?;
+        Ok(log)
     }
 
     /// Durably and atomically appends those `entries` that have a new transfer after `end`, and
@@ -97,7 +110,6 @@ impl RecordLog {
         mut end: ArchiveCursor,
         entries: &[LogEntry],
     ) -> Result<ArchiveCursor> {
-        let time_ms = Timestamp::now().as_millisecond();
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         for LogEntry { record: hashed, new_transfers } in entries {
             let (id, number, record) = (hashed.compute_id(), end.record_count, &hashed.record);
@@ -115,13 +127,23 @@ impl RecordLog {
                 votes: record.votes.to_vec(),
             };
             batch.insert(&self.headers, number.to_be_bytes(), codec::encode(&header));
-            for (index, transfers) in record.transfers.chunks(CHUNK_LENGTH).enumerate() {
-                let key = build_chunk_key(number, index * CHUNK_LENGTH);
-                batch.insert(&self.chunks, key, codec::encode(&(time_ms, transfers)));
-            }
+            self.insert_transfers(&mut batch, number, hashed);
         }
         batch.commit()?;
         Ok(end)
+    }
+
+    /// Adds the chunks and the segments of the record `number` to `batch`.
+    fn insert_transfers(&self, batch: &mut OwnedWriteBatch, number: u64, hashed: &HashedRecord) {
+        for (start, chunk) in (0..).step_by(CHUNK_LENGTH).zip(build_chunks(hashed)) {
+            batch.insert(&self.chunks, build_chunk_key(number, start), codec::encode(&chunk));
+        }
+        for (index, transfer) in hashed.record.transfers.iter().enumerate() {
+            for (start, outputs) in iter_segments(transfer) {
+                let key = Position::new(number, index, start).0.to_be_bytes();
+                batch.insert(&self.segments, key, codec::encode(outputs));
+            }
+        }
     }
 
     pub fn contains_record(&self, id: &RecordId) -> Result<bool> {
@@ -131,50 +153,11 @@ impl RecordLog {
     /// Returns the chain hash of the first `record_count` records, if the log has that many.
     pub fn read_chain(&self, record_count: u64) -> Result<Option<ChainHash>> {
         let Some(number) = record_count.checked_sub(1) else { return Ok(Some(Default::default())) };
-        let header: Option<Header> = read_value(&self.headers, number.to_be_bytes())?;
-        Ok(header.map(|header| header.chain))
+        Ok(self.read_header(number)?.map(|header| header.chain))
     }
 
-    pub fn read_entry(&self, number: u64) -> Result<Option<LogEntry>> {
-        let Some(header) = read_value(&self.headers, number.to_be_bytes())? else {
-            return Ok(None);
-        };
-        let Header { new_transfers, leaf_count, indexes, cover, votes, .. } = header;
-        let mut transfers = Vec::with_capacity(indexes.len());
-        for start in (0..indexes.len()).step_by(CHUNK_LENGTH) {
-            let chunk: Chunk = read_required(&self.chunks, build_chunk_key(number, start))?;
-            transfers.extend(chunk.transfers);
-        }
-        let record = Record { leaf_count, indexes, cover, votes: votes.into(), transfers };
-        let record =
-            record.compute_hashes(&self.network_id).map_err(StoreError::from_corruption)?;
-        Ok(Some(LogEntry { record, new_transfers }))
-    }
-
-    /// Returns the payment at each of `positions`. Consecutive positions in one chunk share its read,
-    /// and those in one transfer share the computation of its id.
-    pub fn read_payments(&self, positions: &[Position]) -> Result<Vec<Payment>> {
-        let get_key =
-            |at: &Position| build_chunk_key(at.get_record_number(), at.get_transfer_index());
-        let mut payments = Vec::with_capacity(positions.len());
-        for in_chunk in positions.chunk_by(|a, b| get_key(a) == get_key(b)) {
-            let Chunk { time_ms, transfers } = read_required(&self.chunks, get_key(&in_chunk[0]))?;
-            let indexed_at =
-                Timestamp::from_millisecond(time_ms).map_err(StoreError::from_corruption)?;
-            for in_transfer in in_chunk.chunk_by(|a, b| a.with_output(0) == b.with_output(0)) {
-                let transfer = transfers.get(in_transfer[0].get_transfer_index() % CHUNK_LENGTH);
-                let transfer = transfer.ok_or(StoreError::MissingPayment(in_transfer[0]))?;
-                let (transfer_id, slot) =
-                    (transfer.compute_id(&self.network_id), *transfer.get_slot());
-                for position in in_transfer {
-                    let output = transfer.get_outputs().get(position.get_output_index()).cloned();
-                    let output = output.ok_or(StoreError::MissingPayment(*position))?;
-                    let output_index = position.get_output_index() as u16;
-                    payments.push(Payment { transfer_id, slot, output_index, output, indexed_at });
-                }
-            }
-        }
-        Ok(payments)
+    fn read_header(&self, number: u64) -> Result<Option<Header>> {
+        read_value(&self.headers, number.to_be_bytes())
     }
 
     pub fn load_source_cursor(&self, source: ValidatorIndex) -> Result<ArchiveCursor> {

@@ -1,0 +1,148 @@
+//! `quorumpay wallet history`. It does not need the wallet's lock.
+
+mod reader;
+
+use std::{
+    fmt,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use quorumpay_indexer::http::schema::{Direction, HistoryEntry};
+use quorumpay_protocol::{Address, Amount, Memo, Network, TransferId};
+use serde::Serialize;
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use self::reader::HistoryReader;
+use super::session::{Session, SessionArguments};
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+    text::{escape_memo, escape_memo_cell},
+};
+
+const DEFAULT_LIMIT: usize = 50;
+/// The fields of [`Row`], so that a file without rows has its header too.
+const CSV_HEADER: &str =
+    "indexed_at,direction,amount,counterparty,memo,memo_hex,transfer_id,output_index,sequence";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    session: SessionArguments,
+    /// The indexer to ask [default: the first in the network file that has every payment].
+    #[arg(long, value_name = "URL")]
+    indexer: Option<String>,
+    /// The most entries to list [default: 50, and all with --csv].
+    #[arg(long, value_name = "N")]
+    limit: Option<NonZeroUsize>,
+    /// Write the entries to this file, and print only their number.
+    #[arg(long, value_name = "OUT")]
+    csv: Option<PathBuf>,
+}
+
+/// A history entry whose text has been validated, because the indexer is not trusted.
+#[derive(Serialize)]
+struct Row {
+    indexed_at: String,
+    direction: Direction,
+    amount: Amount,
+    counterparty: String,
+    /// Invalid UTF-8 becomes U+FFFD; `memo_hex` has the exact bytes.
+    memo: String,
+    memo_hex: String,
+    transfer_id: TransferId,
+    output_index: u16,
+    sequence: u64,
+    #[serde(skip)]
+    memo_bytes: Memo,
+}
+
+impl Row {
+    fn new(network: &Network, account: &Address, entry: HistoryEntry) -> Result<Self> {
+        let HistoryEntry { direction, payment } = entry;
+        let (own, other) = match direction {
+            Direction::Debit => (&payment.sender, &payment.recipient),
+            Direction::Credit => (&payment.recipient, &payment.sender),
+        };
+        ensure!(network.parse_address(own)? == *account, "it lists a payment of {own}");
+        Ok(Self {
+            indexed_at: format!("{:.3}", payment.indexed_at),
+            direction,
+            amount: payment.amount.0,
+            counterparty: network.format_address(&network.parse_address(other)?),
+            memo: String::from_utf8_lossy(&payment.memo_hex).into(),
+            memo_hex: hex::encode(&payment.memo_hex),
+            transfer_id: TransferId(payment.transfer_id.0),
+            output_index: payment.output_index,
+            sequence: payment.sequence.0,
+            memo_bytes: Memo::new(&payment.memo_hex)?,
+        })
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (sign, preposition) = match self.direction {
+            Direction::Debit => ('-', "to"),
+            Direction::Credit => ('+', "from"),
+        };
+        let Self { indexed_at, amount, counterparty, .. } = self;
+        write!(formatter, "{indexed_at} {sign}{amount} {preposition} {counterparty}")?;
+        match escape_memo(&self.memo_bytes).as_str() {
+            "" => Ok(()),
+            memo => write!(formatter, ", memo: {memo}"),
+        }
+    }
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    let session = Session::open(&arguments.session)?;
+    let urls = match arguments.indexer {
+        Some(url) => vec![url],
+        None => session.network.get_file().indexers.clone(),
+    };
+    if urls.is_empty() {
+        let message = "the network file lists no indexer; name one with --indexer";
+        return Err(CommandError::new(ErrorKind::Usage, message));
+    }
+    let default_limit = if arguments.csv.is_some() { usize::MAX } else { DEFAULT_LIMIT };
+    let limit = arguments.limit.map_or(default_limit, NonZeroUsize::get);
+    let reader = HistoryReader::new(&session, limit)?;
+    if let Some(path) = &arguments.csv {
+        let row_count = write_csv(path, reader, &urls)?;
+        let text = format!("wrote {row_count} entries to {}", path.display());
+        return Ok(console.print_result(&json!({ "entry_count": row_count, "csv": path }), text)?);
+    }
+    let push_row = |rows: &mut Vec<Row>, row| {
+        rows.push(row);
+        Ok(())
+    };
+    let rows = reader.collect_rows(&urls, || Ok(Vec::new()), push_row)?;
+    let lines: Vec<_> = rows.iter().map(Row::to_string).collect();
+    let text = if rows.is_empty() { "no payments".into() } else { lines.join("\n") };
+    Ok(console.print_result(&json!({ "entries": rows }), text)?)
+}
+
+/// Writes the history, and returns its number of rows. The file appears only when it is complete.
+fn write_csv(path: &Path, reader: HistoryReader, urls: &[String]) -> CommandResult<usize> {
+    let describe_failure = || format!("cannot write {}", path.display());
+    let create_writer = || {
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let file = NamedTempFile::new_in(directory).with_context(describe_failure)?;
+        let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(file);
+        writer.write_record(CSV_HEADER.split(',')).with_context(describe_failure)?;
+        Ok((writer, 0))
+    };
+    let (writer, row_count) =
+        reader.collect_rows(urls, create_writer, |(writer, row_count), row| {
+            *row_count += 1;
+            let row = Row { memo: escape_memo_cell(&row.memo_bytes), ..row };
+            Ok(writer.serialize(row).with_context(describe_failure)?)
+        })?;
+    let file = writer.into_inner().with_context(describe_failure)?;
+    file.persist(path).with_context(describe_failure)?;
+    Ok(row_count)
+}

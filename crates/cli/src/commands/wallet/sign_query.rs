@@ -1,0 +1,43 @@
+//! `quorumpay wallet sign-query`. It needs neither a connection nor the wallet's lock.
+
+use std::{path::PathBuf, time::UNIX_EPOCH};
+
+use quorumpay_indexer::Credential;
+use quorumpay_protocol::{
+    Network, SigningKey,
+    access::{AccountQuery, QueryScope},
+};
+use quorumpay_service::load_network;
+use quorumpay_wallet::WalletDirectory;
+use serde_json::json;
+
+use crate::{console::Console, error::CommandResult, prompt::read_passphrase};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The wallet directory.
+    #[arg(long, env = "QUORUMPAY_WALLET", value_name = "DIRECTORY")]
+    wallet: PathBuf,
+    /// The network file.
+    #[arg(long, env = "QUORUMPAY_NETWORK", value_name = "FILE")]
+    network: PathBuf,
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    let network = load_network(&arguments.network)?;
+    let key = read_key(&WalletDirectory::open(&arguments.wallet)?)?;
+    let query = sign_history_query(&network, &key)?;
+    let value = Credential::Query(query).to_string();
+    let document = json!({ "authorization": value, "expires_at": query.expires_at });
+    Ok(console.print_result(&document, value)?)
+}
+
+/// Asks for the passphrase if the key is encrypted.
+pub fn read_key(directory: &WalletDirectory) -> CommandResult<SigningKey> {
+    let file = directory.read_key_file()?;
+    Ok(file.decode_key(read_passphrase(&file)?.as_deref())?)
+}
+
+pub fn sign_history_query(network: &Network, key: &SigningKey) -> CommandResult<AccountQuery> {
+    Ok(AccountQuery::sign(network.get_id(), key, QueryScope::History, UNIX_EPOCH.elapsed()?))
+}

@@ -1,0 +1,143 @@
+//! Who may read what: the credentials in the `Authorization` header, and their checks.
+
+use std::{fmt, fs, path::Path, str::FromStr};
+
+use anyhow::{Context, bail, ensure};
+use axum::http::{HeaderMap, header::AUTHORIZATION};
+use quorumpay_crypto::sha256;
+use quorumpay_gateway::http::{Problem, ProblemCode};
+use quorumpay_protocol::{
+    Address, Hash, NetworkId, Slot,
+    access::{AccountQuery, QueryScope, SlotProof, TransferProof},
+    codec,
+};
+use subtle::ConstantTimeEq;
+
+use crate::Config;
+
+const TOKEN_SCHEME: &str = "Bearer";
+const TRANSFER_SCHEME: &str = "QuorumPay-Transfer";
+/// 128 bits in hexadecimal.
+const MIN_TOKEN_LENGTH: usize = 32;
+
+/// The value of an `Authorization` header.
+#[derive(Clone)]
+pub enum Credential {
+    /// The operator's token, which opens everything.
+    Token(String),
+    /// Opens the history or one slot of the account that has signed it.
+    Query(AccountQuery),
+    /// Opens the slot of a signed transfer.
+    Transfer(TransferProof),
+}
+
+impl fmt::Display for Credential {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Token(token) => write!(formatter, "{TOKEN_SCHEME} {token}"),
+            Self::Query(query) => write!(formatter, "{} {query}", AccountQuery::SCHEME),
+            Self::Transfer(proof) => {
+                write!(formatter, "{TRANSFER_SCHEME} {}", hex::encode(codec::encode(proof)))
+            }
+        }
+    }
+}
+
+impl FromStr for Credential {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (scheme, value) = text.split_once(' ').unwrap_or_default();
+        let value = value.trim_start();
+        if scheme.eq_ignore_ascii_case(TOKEN_SCHEME) {
+            Ok(Self::Token(value.into()))
+        } else if scheme.eq_ignore_ascii_case(AccountQuery::SCHEME) {
+            Ok(Self::Query(value.parse()?))
+        } else if scheme.eq_ignore_ascii_case(TRANSFER_SCHEME) {
+            Ok(Self::Transfer(codec::decode(&hex::decode(value)?)?))
+        } else {
+            let query_scheme = AccountQuery::SCHEME;
+            bail!("expected {query_scheme}, {TRANSFER_SCHEME} or {TOKEN_SCHEME}, and a value")
+        }
+    }
+}
+
+/// What a request reads.
+#[derive(Clone, Copy)]
+pub(crate) enum Resource {
+    AllAccounts,
+    Account(Address),
+    Slot(Slot),
+}
+
+pub(crate) struct AccessPolicy {
+    network_id: NetworkId,
+    is_public: bool,
+    /// Comparing hashes hides the token's length too.
+    token_hash: Option<Hash>,
+}
+
+impl AccessPolicy {
+    pub fn load(config: &Config, network_id: NetworkId) -> anyhow::Result<Self> {
+        let token_hash = config.token_file.as_deref().map(|path| {
+            read_token_hash(path)
+                .with_context(|| format!("cannot use {} (`token_file`)", path.display()))
+        });
+        Ok(Self { network_id, is_public: config.public, token_hash: token_hash.transpose()? })
+    }
+
+    /// Succeeds if `headers` open `resource`. The result does not depend on the store's contents.
+    pub fn authorize_request(
+        &self,
+        headers: &HeaderMap,
+        resource: Resource,
+    ) -> Result<(), Problem> {
+        if self.is_public {
+            return Ok(());
+        }
+        self.check_credential(headers, resource).map_err(|error| {
+            Problem::new(ProblemCode::Unauthorized, format!("the Authorization header: {error}"))
+        })
+    }
+
+    fn check_credential(&self, headers: &HeaderMap, resource: Resource) -> anyhow::Result<()> {
+        let header = headers.get(AUTHORIZATION).context(
+            "it is required, because this indexer is not public; \
+             `quorumpay wallet sign-query` prints a value for it",
+        )?;
+        let (network_id, now) = (&self.network_id, std::time::UNIX_EPOCH.elapsed()?);
+        match (header.to_str()?.parse()?, resource) {
+            (Credential::Token(token), _) => {
+                let actual = sha256(&[token.as_bytes()]);
+                let is_valid = self.token_hash.is_some_and(|hash| hash.ct_eq(&actual).into());
+                ensure!(is_valid, "the token is not this indexer's");
+            }
+            (Credential::Query(query), Resource::Account(account)) => {
+                query.verify(network_id, &account, QueryScope::History, now)?;
+            }
+            (Credential::Query(query), Resource::Slot(slot)) => {
+                let verify_scope = |scope| query.verify(network_id, &slot.sender, scope, now);
+                verify_scope(QueryScope::Slot(slot.sequence))
+                    .or_else(|_| verify_scope(QueryScope::History))?;
+            }
+            (Credential::Query(_), Resource::AllAccounts) => {
+                bail!("a signed query needs its signer's address in the parameter `account`")
+            }
+            (Credential::Transfer(proof), Resource::Slot(slot)) => {
+                SlotProof::Transfer(proof).verify(network_id, &slot, now)?;
+            }
+            (Credential::Transfer(_), _) => bail!("a signed transfer opens only its own slot"),
+        }
+        Ok(())
+    }
+}
+
+fn read_token_hash(path: &Path) -> anyhow::Result<Hash> {
+    let text = fs::read_to_string(path)?;
+    let token = text.trim();
+    ensure!(
+        token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic()),
+        "expected one word of at least {MIN_TOKEN_LENGTH} ASCII characters, as from `openssl rand -hex 32`"
+    );
+    Ok(sha256(&[token.as_bytes()]))
+}

@@ -1,0 +1,36 @@
+//! An account's numbers of transfers and credits, which a client compares with the validators'.
+//!
+//! A stored counter would cost a read and a write for each payment. Instead, credits are counted on
+//! demand, in steps of bounded work, and a cache remembers how far each account has been counted.
+
+use quorumpay_protocol::Address;
+
+use super::{Position, Result, Store, indexes::AccountHash, table::Order};
+
+/// The credits of one step, which takes about as long as a page of 100 entries.
+const STEP_LENGTH: usize = 4096;
+/// About 4 MB.
+pub const MAX_CACHED_COUNTS: usize = 1 << 16;
+
+/// For each account, a position and the number of its credits before that position.
+pub type CountCache = quick_cache::sync::Cache<AccountHash, (Position, u64)>;
+
+impl Store {
+    /// Returns the sequence after the highest of `account` in the store.
+    pub fn find_next_sequence(&self, account: &Address) -> Result<u64> {
+        let hash = self.indexes.hash_account(account);
+        let last = self.indexes.debits.list_entries(hash, 0..=u64::MAX, Order::Descending, 1)?;
+        Ok(last.first().map_or(0, |(sequence, _)| sequence.saturating_add(1)))
+    }
+
+    /// Counts one step of the credits of `account`, and returns their number if none remains.
+    pub fn advance_credit_count(&self, account: &Address) -> Result<Option<u64>> {
+        let (credits, hash) = (&self.indexes.credits, self.indexes.hash_account(account));
+        let (next, count) = self.credit_counts.get(&hash).unwrap_or_default();
+        let step = credits.list_entries(hash, next.0..=u64::MAX, Order::Ascending, STEP_LENGTH)?;
+        let count = count + step.len() as u64;
+        let Some((_, last)) = step.get(STEP_LENGTH - 1) else { return Ok(Some(count)) };
+        self.credit_counts.insert(hash, (Position(last.0 + 1), count));
+        Ok(None)
+    }
+}

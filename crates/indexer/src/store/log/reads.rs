@@ -1,0 +1,95 @@
+//! Reading records, payments and certificates from their chunks and segments.
+
+use itertools::Itertools;
+use quorumpay_protocol::{BatchTree, Certificate, Output, Transfer};
+
+use super::{
+    LogEntry, Payment, Position, RecordLog, Result, StoreError, build_chunk_key,
+    chunk::{CHUNK_LENGTH, Chunk, StoredTransfer, find_segment_start},
+    read_required,
+};
+
+impl RecordLog {
+    pub fn read_entry(&self, number: u64) -> Result<Option<LogEntry>> {
+        let Some(header) = self.read_header(number)? else { return Ok(None) };
+        let mut transfers = Vec::with_capacity(header.indexes.len());
+        for start in (0..header.indexes.len()).step_by(CHUNK_LENGTH) {
+            let chunk = self.read_chunk(Position::new(number, start, 0))?;
+            for (index, stored) in (start..).zip(&chunk.transfers) {
+                transfers.push(self.read_transfer(Position::new(number, index, 0), stored)?);
+            }
+        }
+        header.build_entry(&self.network_id, transfers).map(Some)
+    }
+
+    /// Returns the certificate of the transfer at `position`. It reads no other transfer's segments.
+    pub fn read_certificate(&self, position: Position) -> Result<Certificate> {
+        let header = self.read_header(position.get_record_number())?;
+        let header = header.ok_or(StoreError::MissingPayment(position))?;
+        let (chunk, transfer_index) = (self.read_chunk(position)?, position.get_transfer_index());
+        let transfer = self.read_transfer(position, find_transfer(&chunk, position)?)?;
+        let indexes = header.indexes.iter().skip(transfer_index - transfer_index % CHUNK_LENGTH);
+        let indexes = indexes.take(CHUNK_LENGTH).collect();
+        let ids =
+            chunk.transfers.iter().map(|item| item.compute_id(&self.network_id)).collect_vec();
+        let tree = BatchTree::build_partial(header.leaf_count, &indexes, &ids, &chunk.cover)
+            .map_err(StoreError::from_corruption)?;
+        let index = indexes.iter().nth(transfer_index % CHUNK_LENGTH);
+        let index = index.ok_or(StoreError::MissingPayment(position))?;
+        Ok(Certificate::new(transfer, &tree, index, header.votes.into()))
+    }
+
+    /// Returns the payment at each of `positions`. Consecutive positions share the read of a chunk or
+    /// of a segment.
+    pub fn read_payments(&self, positions: &[Position]) -> Result<Vec<Payment>> {
+        let get_key =
+            |at: &Position| build_chunk_key(at.get_record_number(), at.get_transfer_index());
+        let get_segment =
+            |at: &Position| (at.get_transfer_index(), find_segment_start(at.get_output_index()));
+        let mut payments = Vec::with_capacity(positions.len());
+        for in_chunk in positions.chunk_by(|a, b| get_key(a) == get_key(b)) {
+            let chunk = self.read_chunk(in_chunk[0])?;
+            for in_segment in in_chunk.chunk_by(|a, b| get_segment(a) == get_segment(b)) {
+                let (first, stored) = (in_segment[0], find_transfer(&chunk, in_segment[0])?);
+                let (start, outputs) = match find_segment_start(first.get_output_index()) {
+                    Some(start) => (start, &self.read_segment(first, start)?[..]),
+                    None => (0, stored.head.get_outputs()),
+                };
+                let transfer_id = stored.compute_id(&self.network_id);
+                for position in in_segment {
+                    let output = outputs.get(position.get_output_index() - start);
+                    payments.push(Payment {
+                        transfer_id,
+                        slot: *stored.head.get_slot(),
+                        output_index: position.get_output_index() as u16,
+                        output: output.ok_or(StoreError::MissingPayment(*position))?.clone(),
+                        vote_time: stored.get_vote_time(),
+                    });
+                }
+            }
+        }
+        Ok(payments)
+    }
+
+    fn read_transfer(&self, position: Position, stored: &StoredTransfer) -> Result<Transfer> {
+        let mut outputs = stored.head.get_outputs().to_vec();
+        for start in stored.iter_segment_starts() {
+            outputs.extend(self.read_segment(position, start)?);
+        }
+        Transfer::new(*stored.head.get_slot(), outputs).map_err(StoreError::from_corruption)
+    }
+
+    fn read_chunk(&self, position: Position) -> Result<Chunk> {
+        let key = build_chunk_key(position.get_record_number(), position.get_transfer_index());
+        read_required(&self.chunks, key)
+    }
+
+    fn read_segment(&self, transfer: Position, start: usize) -> Result<Vec<Output>> {
+        read_required(&self.segments, transfer.with_output(start).0.to_be_bytes())
+    }
+}
+
+fn find_transfer(chunk: &Chunk, position: Position) -> Result<&StoredTransfer> {
+    let transfer = chunk.transfers.get(position.get_transfer_index() % CHUNK_LENGTH);
+    transfer.ok_or(StoreError::MissingPayment(position))
+}

@@ -1,0 +1,94 @@
+//! Finding one transfer. That reads a bounded number of bytes, and tells what reading it whole costs.
+
+use itertools::Itertools;
+use quorumpay_protocol::{Address, Certificate, Slot, TransferId};
+
+use super::{
+    Payment, Position, Result, Store,
+    table::{Key, Order, Table},
+};
+
+/// A stored transfer, and which of its outputs a caller may see.
+pub struct TransferView {
+    pub id: TransferId,
+    sender: Address,
+    last_output: Position,
+    /// The outputs that pay the caller, if it may not see them all.
+    received: Option<Vec<Position>>,
+}
+
+impl TransferView {
+    /// Counts the hidden outputs too.
+    pub fn get_output_count(&self) -> usize {
+        self.last_output.get_output_index() + 1
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.received.is_none()
+    }
+
+    pub fn contains_output(&self, index: usize) -> bool {
+        match &self.received {
+            Some(received) => received.iter().any(|position| position.get_output_index() == index),
+            None => index < self.get_output_count(),
+        }
+    }
+}
+
+impl Store {
+    /// Returns the transfer `id` whole, or what `account` has sent or received of it.
+    pub fn find_transfer_by_id(
+        &self,
+        id: &TransferId,
+        account: Option<Address>,
+    ) -> Result<Option<TransferView>> {
+        let view = self.find_transfer(&self.indexes.ids, Key::new(&id.0, 0))?;
+        // The key holds only half of the id.
+        match (view.filter(|view| view.id == *id), account) {
+            (Some(view), Some(account)) if account != view.sender => {
+                self.limit_view(view, &account)
+            }
+            (view, _) => Ok(view),
+        }
+    }
+
+    pub fn find_transfer_by_slot(&self, slot: &Slot) -> Result<Option<TransferView>> {
+        let key = Key { hash: self.indexes.hash_account(&slot.sender), number: slot.sequence };
+        self.find_transfer(&self.indexes.debits, key)
+    }
+
+    /// Returns the certificate of the whole transfer, with the outputs that `view` hides.
+    pub fn read_certificate(&self, view: &TransferView) -> Result<Certificate> {
+        self.log.read_certificate(view.last_output)
+    }
+
+    /// Returns the payments of a view that is not whole.
+    pub fn read_received_payments(&self, view: &TransferView) -> Result<Vec<Payment>> {
+        self.log.read_payments(view.received.as_deref().unwrap_or_default())
+    }
+
+    fn find_transfer(&self, table: &Table, key: Key) -> Result<Option<TransferView>> {
+        drop(self.publication_lock.read());
+        let Some(last_output) = table.find_position(key)? else { return Ok(None) };
+        let first = self.log.read_payments(&[last_output.with_output(0)])?.pop();
+        Ok(first.map(|Payment { transfer_id: id, slot, .. }| TransferView {
+            id,
+            sender: slot.sender,
+            last_output,
+            received: None,
+        }))
+    }
+
+    /// Limits `view` to the outputs that pay `recipient`, and returns `None` if there is none.
+    fn limit_view(&self, view: TransferView, recipient: &Address) -> Result<Option<TransferView>> {
+        let (hash, count) = (self.indexes.hash_account(recipient), view.get_output_count());
+        let outputs = view.last_output.with_output(0).0..=view.last_output.0;
+        let credits = self.indexes.credits.list_entries(hash, outputs, Order::Ascending, count)?;
+        let received = credits.into_iter().map(|(_, position)| position).collect_vec();
+        Ok(match received.len() {
+            0 => None,
+            length if length == count => Some(view),
+            _ => Some(TransferView { received: Some(received), ..view }),
+        })
+    }
+}

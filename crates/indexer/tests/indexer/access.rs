@@ -1,0 +1,179 @@
+//! What each credential opens at an indexer that is not public.
+
+use std::{
+    fs,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use quorumpay_indexer::{Config, Credential};
+use quorumpay_protocol::{
+    CertificateFile, SignedTransfer, TransferId,
+    access::{AccountQuery, QueryScope},
+    testing::TestNetwork,
+};
+use serde_json::{Value, json};
+
+use crate::support::{Fixture, MERCHANT};
+
+const EMPLOYER: usize = 1;
+const COLLEAGUE: usize = 2;
+const STRANGER: usize = 3;
+const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+
+/// An indexer with a token, and one payroll that it has indexed.
+struct Payroll {
+    fixture: Fixture,
+    signed: SignedTransfer,
+    id: TransferId,
+}
+
+impl Payroll {
+    async fn start() -> Self {
+        let mut fixture = Fixture::start();
+        let outputs = [(COLLEAGUE, 777), (MERCHANT, 5), (COLLEAGUE, 777), (MERCHANT, 6)];
+        let signed = fixture.keys.sign_transfer(EMPLOYER, 0, &outputs);
+        fixture.publish_entries(0, [fixture.certify_batch(std::slice::from_ref(&signed))]).await;
+        fixture.stop_indexer().await;
+        let Config { network, data_directory, http, .. } = fixture.config.clone();
+        let token_file = data_directory.join("token");
+        fs::write(&token_file, format!("{TOKEN}\r\n")).unwrap();
+        fixture.config.token_file = Some(token_file);
+        fixture.config.public = Config::new(network, data_directory, http).public;
+        fixture.restart_indexer();
+        let id = signed.transfer.compute_id(fixture.keys.network.get_id());
+        Self { fixture, signed, id }
+    }
+
+    fn sign_query_at(&self, account: usize, scope: QueryScope, time: Duration) -> String {
+        let key = TestNetwork::derive_account_key(account);
+        let query = AccountQuery::sign(self.fixture.keys.network.get_id(), &key, scope, time);
+        Credential::Query(query).to_string()
+    }
+
+    fn sign_query(&self, account: usize, scope: QueryScope) -> String {
+        self.sign_query_at(account, scope, UNIX_EPOCH.elapsed().unwrap())
+    }
+
+    /// Returns the status and the body. An empty `authorization` sends no header.
+    async fn fetch_body(&self, path: &str, authorization: &str) -> (u16, Vec<u8>) {
+        let mut request = reqwest::Client::new().get(self.fixture.get_url(path));
+        if !authorization.is_empty() {
+            request = request.header("authorization", authorization);
+        }
+        let response = request.send().await.unwrap();
+        let status = response.status().as_u16();
+        assert_eq!(response.headers()["cache-control"], "no-store");
+        assert_eq!(response.headers().contains_key("www-authenticate"), status == 401);
+        (status, response.bytes().await.unwrap().into())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_credential_opens_only_its_scope() {
+    let payroll = Payroll::start().await;
+    let (employer, id) = (payroll.fixture.format_address(EMPLOYER), payroll.id);
+    let paths = [
+        format!("/v1/accounts/{employer}/transfers/0"),
+        format!("/v1/accounts/{employer}/history"),
+        format!("/v1/accounts/{employer}/feed"),
+        format!("/v1/accounts/{employer}/counts"),
+        format!("/v1/transfers/{id}?account={employer}"),
+        format!("/v1/transfers/{id}/certificate?account={employer}"),
+        format!("/v1/transfers/{id}"),
+        format!("/v1/transfers/{id}/certificate?output_index=0"),
+    ];
+    let (now, hour) = (UNIX_EPOCH.elapsed().unwrap(), Duration::from_hours(1));
+    let prove_transfer = |sender, sequence| {
+        let signed = payroll.fixture.keys.sign_transfer(sender, sequence, &[(STRANGER, 1)]);
+        Credential::Transfer((&signed).into()).to_string()
+    };
+    // Each header, and how many of the first paths it opens.
+    let cases = [
+        (format!("bearer {TOKEN}"), 8),
+        (payroll.sign_query(EMPLOYER, QueryScope::History), 6),
+        (payroll.sign_query(EMPLOYER, QueryScope::Slot(0)), 1),
+        (Credential::Transfer((&payroll.signed).into()).to_string(), 1),
+        (prove_transfer(EMPLOYER, 0), 1),
+        (prove_transfer(EMPLOYER, 1), 0),
+        (prove_transfer(STRANGER, 0), 0),
+        (payroll.sign_query(EMPLOYER, QueryScope::Slot(1)), 0),
+        (payroll.sign_query(MERCHANT, QueryScope::History), 0),
+        (payroll.sign_query_at(EMPLOYER, QueryScope::History, now - hour), 0),
+        (payroll.sign_query_at(EMPLOYER, QueryScope::History, now + hour), 0),
+        (format!("Bearer {}", &TOKEN[1..]), 0),
+        ("Bearer".into(), 0),
+        ("QuorumPay 1.2".into(), 0),
+        (String::new(), 0),
+    ];
+    for (authorization, open_count) in cases {
+        for (index, path) in paths.iter().enumerate() {
+            let status = payroll.fetch_body(path, &authorization).await.0;
+            assert_eq!(
+                status,
+                if index < open_count { 200 } else { 401 },
+                "{path} {authorization}"
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recipient_sees_only_its_own_outputs() {
+    let payroll = Payroll::start().await;
+    let (merchant, id) = (payroll.fixture.format_address(MERCHANT), payroll.id);
+    let query = payroll.sign_query(MERCHANT, QueryScope::History);
+    for (path, member) in [
+        (format!("/v1/accounts/{merchant}/history"), "entries"),
+        (format!("/v1/accounts/{merchant}/feed"), "payments"),
+        (format!("/v1/transfers/{id}?account={merchant}"), "payments"),
+    ] {
+        let body: Value =
+            serde_json::from_slice(&payroll.fetch_body(&path, &query).await.1).unwrap();
+        let recipients = body[member].as_array().unwrap().iter().map(|item| &item["recipient"]);
+        assert_eq!(Vec::from_iter(recipients), [&json!(merchant); 2]);
+        assert!(!body.to_string().contains(&payroll.fixture.format_address(COLLEAGUE)), "{body}");
+    }
+    let path = format!("/v1/transfers/{id}/certificate?account={merchant}");
+    for (suffix, status) in [("", 400), ("&output_index=0", 404), ("&output_index=4097", 404)] {
+        assert_eq!(payroll.fetch_body(&format!("{path}{suffix}"), &query).await.0, status);
+    }
+    let (_, body) = payroll.fetch_body(&format!("{path}&output_index=3"), &query).await;
+    let file = CertificateFile::decode(&body).unwrap();
+    assert_eq!(file.verify(&payroll.fixture.keys.network), Ok(id));
+    assert!(matches!(file, CertificateFile::Payment(payment) if payment.output.amount.0 == 6));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stranger_gets_the_same_answer_for_a_stored_and_an_unknown_transfer() {
+    let payroll = Payroll::start().await;
+    let [employer, stranger] = [EMPLOYER, STRANGER].map(|n| payroll.fixture.format_address(n));
+    let list_paths = |id: TransferId, sequence: u64| {
+        [
+            format!("/v1/accounts/{employer}/transfers/{sequence}"),
+            format!("/v1/transfers/{id}?account={stranger}"),
+            format!("/v1/transfers/{id}/certificate?account={stranger}"),
+            format!("/v1/transfers/{id}/certificate?account={stranger}&output_index=9"),
+        ]
+    };
+    for query in [payroll.sign_query(STRANGER, QueryScope::History), String::new()] {
+        for (stored, unknown) in
+            list_paths(payroll.id, 0).iter().zip(list_paths(TransferId([0; 32]), 1))
+        {
+            let expected = payroll.fetch_body(&unknown, &query).await;
+            assert_eq!(payroll.fetch_body(stored, &query).await, expected, "{stored}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_token_file_is_refused_and_no_token_opens_an_indexer_without_one() {
+    let mut payroll = Payroll::start().await;
+    payroll.fixture.stop_indexer().await;
+    fs::write(payroll.fixture.config.token_file.as_ref().unwrap(), "\n").unwrap();
+    let message = format!("{:#}", payroll.fixture.open_indexer().err().unwrap());
+    assert!(message.contains("`token_file`") && message.contains("at least 32"), "{message}");
+    payroll.fixture.config.token_file = None;
+    payroll.fixture.restart_indexer();
+    let path = format!("/v1/transfers/{}", payroll.id);
+    assert_eq!(payroll.fetch_body(&path, &format!("Bearer {TOKEN}")).await.0, 401);
+}
