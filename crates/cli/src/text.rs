@@ -5,6 +5,9 @@ use std::fmt::{self, Write};
 use quorumpay_protocol::{Amount, Memo, Network, Output};
 use serde::Serialize;
 
+/// East Asian spreadsheets accept the full-width forms too.
+const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+
 /// Returns `memo` with backslashes, control and format characters and invalid UTF-8 escaped, so
 /// that it cannot move the cursor, reorder a line or start a new one.
 pub fn escape_memo(memo: &Memo) -> String {
@@ -21,10 +24,20 @@ pub fn escape_memo(memo: &Memo) -> String {
     text
 }
 
-/// Returns `memo` for a CSV cell. A leading apostrophe keeps a spreadsheet from running a formula.
+/// Returns `memo` for a CSV cell, with an apostrophe before whatever could start a formula.
+///
+/// A spreadsheet that expects another delimiter than the file's ignores its quotation marks, so
+/// each delimiter in the memo can start a cell. [`escape_memo`] has replaced tabs and line ends.
 pub fn escape_memo_cell(memo: &Memo) -> String {
-    let text = escape_memo(memo);
-    if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text }
+    let mut cell = String::new();
+    for part in escape_memo(memo).split_inclusive([',', ';', '|']) {
+        let start = part.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
+        if start.starts_with(FORMULA_PREFIXES) {
+            cell.push('\'');
+        }
+        cell.push_str(part);
+    }
+    cell
 }
 
 /// An output as commands print it.
@@ -79,6 +92,20 @@ mod tests {
             let memo = Memo::new(bytes).unwrap();
             assert_eq!(escape_memo(&memo), expected_text);
             assert_eq!(escape_memo_cell(&memo), expected_cell);
+        }
+    }
+
+    #[test]
+    fn no_delimiter_turns_a_memo_into_a_formula() {
+        assert_eq!(escape_memo_cell(&Memo::new(b"x;=1+1;").unwrap()), "x;'=1+1;");
+        // Every memo of five of these characters.
+        let alphabet = b"x=\" ,;|\t\r\n";
+        for number in 0..100_000 {
+            let memo = [1, 10, 100, 1000, 10_000].map(|weight| alphabet[number / weight % 10]);
+            let text = escape_memo_cell(&Memo::new(&memo).unwrap());
+            for cell in text.split([',', ';', '|', '\t', '\r', '\n']) {
+                assert!(!cell.replace(['"', ' '], "").starts_with('='), "{text}");
+            }
         }
     }
 }
