@@ -23,9 +23,9 @@ measure_command() {
 address=$(quorumpay wallet address)
 payroll_file $QUORUMPAY_NETWORK 100000 > payroll.csv
 measure_command "one payment" quorumpay wallet pay --to "$address" --amount 1
-measure_command "payroll" quorumpay wallet payroll payroll.csv --yes --results results.csv
+measure_command "payroll" quorumpay wallet payroll payroll.csv --yes --run-id 1 --results results.csv
 [ "$(grep -c ',"paid",' results.csv)" = 100000 ]
-measure_command "same payroll again" quorumpay wallet payroll payroll.csv --yes
+measure_command "same payroll again" quorumpay wallet payroll payroll.csv --yes --run-id 1
 payment_rate $QUORUMPAY_NETWORK $QUORUMPAY_WALLET 1 100
 payment_rate $QUORUMPAY_NETWORK $QUORUMPAY_WALLET 100 10000
 payment_rate $QUORUMPAY_NETWORK $QUORUMPAY_WALLET 1000 100000

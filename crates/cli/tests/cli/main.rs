@@ -12,6 +12,7 @@ mod network;
 mod operations;
 mod outages;
 mod payroll;
+mod payroll_runs;
 mod shell;
 mod untrusted_input;
 mod validator;

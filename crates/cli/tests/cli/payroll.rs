@@ -58,8 +58,9 @@ fn saving_a_file_again_pays_nobody_twice() {
         ana.to_uppercase()
     );
     shell.write_file("resaved.csv", &resaved);
-    shell.write_file("extended.csv", format!("{resaved}Ben;Bonus;3;{ben}\r\n"));
-    let payroll = "wallet payroll --wallet firm --yes";
+    let cleo = shell.create_wallet("cleo");
+    shell.write_file("extended.csv", format!("{resaved}Cleo;Bonus;3;{cleo}\r\n"));
+    let payroll = "wallet payroll --wallet firm --yes --run-id May";
 
     let first =
         shell.run_command(&format!("{payroll} first.csv --results results.csv --certificates out"));
@@ -73,14 +74,19 @@ fn saving_a_file_again_pays_nobody_twice() {
         shell.run_command(&format!("{payroll} resaved.csv"))["already_paid"]["row_count"],
         3
     );
-    assert!(shell.expect_error(10, &format!("{payroll} extended.csv")).contains("3 of the 4 rows"));
-    shell.write_file("rewritten.csv", format!("address,amount,memo\n{ben},7,2\n"));
-    assert!(shell.expect_error(10, &format!("{payroll} rewritten.csv")).contains("row 2 differs"));
+    assert!(shell.expect_error(10, &format!("{payroll} extended.csv")).contains("1 of the 4 rows"));
+    shell.write_file("rewritten.csv", format!("address,amount,memo\n{ben},7.00,2\n"));
+    assert!(
+        shell
+            .expect_error(10, &format!("{payroll} rewritten.csv"))
+            .contains("row 2 has 7.000000 with memo \"2\"")
+    );
     let extended = shell.run_command(&format!("{payroll} extended.csv --only-new-rows"));
     assert_eq!(extended["paid"]["amount"], "3.000000");
-    shell.run_command(&format!("{payroll} resaved.csv --run-id June"));
+    shell.run_command(&format!("{} resaved.csv", payroll.replace("May", "June")));
     shell.wait_for_balance("ana", 4802);
-    shell.wait_for_balance("ben", 17);
+    shell.wait_for_balance("ben", 14);
+    shell.wait_for_balance("cleo", 3);
 
     assert_eq!(fs::read_dir(shell.get_path("out")).unwrap().count(), 3);
     let verified = shell.run_command(&format!("certificate verify out/row-3-{ben}.certificate"));
@@ -95,7 +101,7 @@ fn nothing_is_signed_before_validation_and_confirmation() {
     let write_amounts = |second| {
         shell.write_file("p.csv", format!("address,amount\n{address},6\n{address},{second}\n"))
     };
-    let payroll = "wallet payroll p.csv --wallet firm";
+    let payroll = "wallet payroll p.csv --wallet firm --run-id May";
 
     for (amount, cause) in
         [("0", "row 3: the amount is zero"), ("1.000", "row 3: amount \"1.000\" is ambiguous")]

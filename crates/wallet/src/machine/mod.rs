@@ -121,6 +121,11 @@ impl<S: Store> WalletMachine<S> {
         self.state.get_queue().iter()
     }
 
+    /// Reads every payment whose key is used, in the order of arrival.
+    pub fn iter_payments(&self) -> impl Iterator<Item = Result<Payment, WalletError>> {
+        self.state.iter_payments()
+    }
+
     /// Returns the status of each payment, or an error if its key was used for another output.
     pub fn read_statuses(&self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
         self.state.read_statuses(payments)

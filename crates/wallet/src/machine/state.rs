@@ -238,6 +238,13 @@ impl<S: Store> State<S> {
         payments.iter().map(read_status).collect()
     }
 
+    /// Skips the numbers of refused payments.
+    pub fn iter_payments(&self) -> impl Iterator<Item = Result<Payment, WalletError>> {
+        let keys = (0..self.header.queue_end).map(|number| StoreKey::Payment(number.to_be_bytes()));
+        let entries = keys.filter_map(|key| self.staged.read(&self.store, key).transpose());
+        entries.map(|entry| entry.map(|(payment, _): (_, StoredStatus)| payment))
+    }
+
     fn read_payment(&self, number: u64) -> Result<(Payment, StoredStatus), WalletError> {
         self.staged.read_required(&self.store, StoreKey::Payment(number.to_be_bytes()))
     }

@@ -4,15 +4,20 @@
 //! confirmation. A crash therefore leaves either none of a file's rows in the wallet or all of them,
 //! and a file of which the wallet knows only some rows is a different file.
 
+mod comparison;
+mod keys;
 mod results;
 mod rows;
 
 use std::{fmt, fs, path::PathBuf};
 
 use anyhow::Context;
+use clap::builder::NonEmptyStringValueParser;
+use comparison::Comparison;
 use indicatif::{ProgressBar, ProgressStyle};
+use keys::StoredRun;
 use quorumpay_protocol::Amount;
-use quorumpay_wallet::{Wallet, WalletError};
+use quorumpay_wallet::{FileStore, Payment, Wallet, WalletError, WalletMachine};
 use results::{RowResult, RowStatus, write_certificates, write_results};
 use rows::Payroll;
 use serde::Serialize;
@@ -28,6 +33,9 @@ use crate::{
     table::TableOptions,
 };
 
+/// The run id that release 0.1.0 used without `--run-id`.
+const DEFAULT_RUN_ID: &str = "default";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A CSV file with the columns address, amount and, optionally, memo.
@@ -41,12 +49,15 @@ pub struct Arguments {
     /// Validate the file and the balance and print the summary, but pay nothing.
     #[arg(long)]
     dry_run: bool,
-    /// A name for this run, such as 2027-01. Within one run id, equal rows of any file are paid once.
-    #[arg(long, value_name = "ID", default_value = "default")]
+    /// The name of this payroll, such as 2027-01. Within one run id, each address is paid once.
+    #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     run_id: String,
-    /// Accept a file that adds rows to one that was paid under this run id, and pay only those.
+    /// Accept a file that adds addresses to a run that was paid, and pay only those.
     #[arg(long)]
     only_new_rows: bool,
+    /// Confirm rows whose address and amount were also paid under the run id "default".
+    #[arg(long)]
+    repeat_default_rows: bool,
     /// Write the result of each row to this file.
     #[arg(long, value_name = "OUT.csv")]
     results: Option<PathBuf>,
@@ -71,6 +82,8 @@ struct Summary<'a> {
     total: Amount,
     largest_amount: Amount,
     repeated_row_count: usize,
+    /// The rows that the run has paid and the file lacks.
+    omitted_row_count: usize,
     unpaid: Subtotal,
     unfinished: Subtotal,
     paid: Subtotal,
@@ -83,21 +96,18 @@ struct Run<'a> {
     arguments: &'a Arguments,
     session: &'a Session,
     payroll: Payroll,
+    payments: Vec<Payment>,
+    omitted_row_count: usize,
     results: Vec<RowResult>,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let session = Session::open(&arguments.session)?;
     let prefix = session.network.get_file().address_prefix;
-    let payroll = Payroll::read(&arguments.file, arguments.table, prefix, &arguments.run_id)?;
+    let payroll = Payroll::read(&arguments.file, arguments.table, prefix)?;
     arguments.check_output_paths()?;
     let machine = session.open_machine()?;
-    let statuses = machine.read_statuses(&payroll.payments);
-    let statuses =
-        statuses.map_err(|error| explain_conflict(error, &payroll, &arguments.run_id))?;
-    let results = statuses.into_iter().map(RowResult::from).collect();
-    let mut run = Run { arguments: &arguments, session: &session, payroll, results };
-    run.check_overlap()?;
+    let mut run = Run::new(&arguments, &session, &machine, payroll)?;
 
     let outcome = if arguments.dry_run {
         session.read_account().and_then(|account| run.check_funds(account.balance))
@@ -114,26 +124,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     written?;
     let summary = run.summarize();
     if summary.already_paid.row_count == summary.row_count {
-        console
-            .print_notice("every row was paid earlier; to pay the file again, pass a new --run-id");
+        console.print_notice("every row was paid earlier under this run id, so nothing was paid");
     }
     Ok(console.print_result(&summary, &summary)?)
-}
-
-/// A row's key conflicts only if its memo is a number or a date, which the key omits.
-fn explain_conflict(error: WalletError, payroll: &Payroll, run_id: &str) -> CommandError {
-    let index = match &error {
-        WalletError::KeyConflict(key) => payroll.payments.iter().position(|row| row.key == *key),
-        _ => None,
-    };
-    let Some(index) = index else { return error.into() };
-    let message = format!(
-        "row {} differs from a row of an earlier file with the run id {run_id:?} only in a memo \
-         that is a number or a date, which a spreadsheet may have rewritten. If this is a new \
-         payroll, pass a new --run-id",
-        payroll.row_numbers[index]
-    );
-    CommandError::new(ErrorKind::IdempotencyConflict, message)
 }
 
 impl Arguments {
@@ -155,26 +148,29 @@ impl Arguments {
     }
 }
 
-impl Run<'_> {
-    /// A file with both known and new rows is either a correction or the next period's payroll, and
-    /// only the user knows which.
-    fn check_overlap(&self) -> CommandResult {
-        let Summary { run_id, row_count, unpaid, .. } = self.summarize();
-        let first_known = self.results.iter().position(|result| result.status != RowStatus::Unpaid);
-        match first_known {
-            Some(index) if unpaid.row_count > 0 && !self.arguments.only_new_rows => {
-                let message = format!(
-                    "{} of the {row_count} rows, starting with row {}, equal rows of an earlier \
-                     file with the run id {run_id:?}. To pay every row, pass a new --run-id; to \
-                     pay only the other {}, pass --only-new-rows",
-                    row_count - unpaid.row_count,
-                    self.payroll.row_numbers[index],
-                    unpaid.row_count,
-                );
-                Err(CommandError::new(ErrorKind::IdempotencyConflict, message))
-            }
-            _ => Ok(()),
+impl<'a> Run<'a> {
+    /// Fails if `payroll` conflicts with the payments that `machine` holds.
+    fn new(
+        arguments: &'a Arguments,
+        session: &'a Session,
+        machine: &WalletMachine<FileStore>,
+        payroll: Payroll,
+    ) -> CommandResult<Self> {
+        let run_id = arguments.run_id.as_str();
+        let [stored, default_run] =
+            StoredRun::collect_runs(machine.iter_payments(), [run_id, DEFAULT_RUN_ID])?;
+        let comparison =
+            Comparison::new(&payroll, &stored, session.network.get_file().address_prefix);
+        comparison.check_paid_addresses(run_id)?;
+        if !arguments.only_new_rows {
+            comparison.check_new_addresses(run_id)?;
         }
+        if !arguments.repeat_default_rows {
+            comparison.check_default_run(&default_run)?;
+        }
+        let (payments, omitted_row_count) = (comparison.build_payments(), comparison.omitted.len());
+        let results = machine.read_statuses(&payments)?.into_iter().map(RowResult::from).collect();
+        Ok(Self { arguments, session, payroll, payments, omitted_row_count, results })
     }
 
     fn check_funds(&self, balance: Amount) -> CommandResult {
@@ -205,7 +201,7 @@ impl Run<'_> {
             }
         }
 
-        let handles = wallet.enqueue(self.payroll.payments.clone()).await?;
+        let handles = wallet.enqueue(std::mem::take(&mut self.payments)).await?;
         for result in self.results.iter_mut().filter(|result| result.status == RowStatus::Unpaid) {
             result.status = RowStatus::Unfinished;
         }
@@ -236,7 +232,7 @@ impl Run<'_> {
     }
 
     fn write_files(&self) -> anyhow::Result<()> {
-        let Self { arguments, session, payroll, results } = self;
+        let Self { arguments, session, payroll, results, .. } = self;
         if let Some(path) = &arguments.results {
             write_results(path, &session.network, payroll, results)?;
         }
@@ -247,7 +243,7 @@ impl Run<'_> {
     }
 
     fn summarize(&self) -> Summary<'_> {
-        let amounts = self.payroll.payments.iter().map(|payment| payment.output.amount);
+        let amounts = self.payroll.outputs.iter().map(|output| output.amount);
         let compute_subtotal = |status| {
             let rows =
                 amounts.clone().zip(&self.results).filter(|(_, result)| result.status == status);
@@ -262,6 +258,7 @@ impl Run<'_> {
             total: self.payroll.total,
             largest_amount: amounts.clone().max().unwrap_or_default(),
             repeated_row_count: self.payroll.repeated_count,
+            omitted_row_count: self.omitted_row_count,
             unpaid: compute_subtotal(RowStatus::Unpaid),
             unfinished: compute_subtotal(RowStatus::Unfinished),
             paid: compute_subtotal(RowStatus::Paid),
@@ -283,6 +280,13 @@ impl fmt::Display for Summary<'_> {
                 formatter,
                 "\nidentical to an earlier row, and paid as well: {} row(s)",
                 self.repeated_row_count
+            )?;
+        }
+        if self.omitted_row_count > 0 {
+            write!(
+                formatter,
+                "\nin the run, but not in the file: {} row(s)",
+                self.omitted_row_count
             )?;
         }
         let subtotals = [

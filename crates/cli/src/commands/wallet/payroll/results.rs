@@ -64,14 +64,13 @@ pub fn write_results(
         // Quotes keep a memo in one cell where the spreadsheet's delimiter is the semicolon.
         let mut builder = csv::WriterBuilder::new();
         let mut writer = builder.quote_style(csv::QuoteStyle::NonNumeric).from_path(path)?;
-        for ((row, payment), result) in
-            payroll.row_numbers.iter().zip(&payroll.payments).zip(results)
+        for ((row, output), result) in payroll.row_numbers.iter().zip(&payroll.outputs).zip(results)
         {
             writer.serialize(ResultRecord {
                 row: *row,
-                address: network.format_address(&payment.output.recipient),
-                amount: payment.output.amount,
-                memo: escape_memo_cell(&payment.output.memo),
+                address: network.format_address(&output.recipient),
+                amount: output.amount,
+                memo: escape_memo_cell(&output.memo),
                 status: result.status,
                 transfer_id: result.receipt.as_ref().map(|receipt| receipt.transfer_id),
                 output_index: result.receipt.as_ref().map(|receipt| receipt.output_index),
