@@ -1,9 +1,6 @@
 //! The network file: everything that a client needs to reach a network and verify its certificates.
 
-use std::{
-    fmt, io,
-    path::{Path, PathBuf},
-};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -64,9 +61,8 @@ impl NetworkFile {
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetworkError {
-    #[error("cannot read the network file {path}: {error}")]
-    Unreadable { path: PathBuf, error: io::Error },
-    #[error("invalid network file: {0}")]
+    // The `toml` crate quotes the whole line, after the line and column numbers.
+    #[error("invalid network file: {:.1024}", .0.to_string())]
     Malformed(toml::de::Error),
     #[error("network file has version {0}, expected {expected}", expected = NetworkFile::VERSION)]
     UnsupportedVersion(u32),
@@ -109,12 +105,6 @@ impl Network {
 
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
         Self::new(toml::from_str(text).map_err(NetworkError::Malformed)?)
-    }
-
-    pub fn load(path: &Path) -> Result<Self, NetworkError> {
-        let text = std::fs::read_to_string(path)
-            .map_err(|error| NetworkError::Unreadable { path: path.into(), error })?;
-        Self::from_toml(&text)
     }
 
     pub fn get_file(&self) -> &NetworkFile {
