@@ -35,7 +35,11 @@ mod kernel;
 #[cfg(target_arch = "x86_64")]
 mod lanes;
 mod signature;
+#[cfg(test)]
+mod test_runner;
 
 #[cfg(target_arch = "x86_64")]
 pub use kernel::{Kernel, KeyTable};
 pub use signature::{CoordinateHint, MISSING_HINT, PreparedSignature, SignedDigest};
+#[cfg(test)]
+use test_runner::main;

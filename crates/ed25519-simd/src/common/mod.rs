@@ -13,7 +13,7 @@ mod point;
 mod scalar;
 mod sha512;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod words;
 
 use super::{field, vector};

@@ -1,5 +1,4 @@
 //! Each layer against an independent implementation: big integers, `sha2` or `curve25519-dalek`.
-//! On a CPU that cannot run the kernel, the tests that need it print a notice and are skipped.
 #![allow(unsafe_code)]
 
 use std::array::from_fn;
@@ -24,21 +23,32 @@ use super::scalar::Multiplier;
 use super::sha512::hash_96_bytes;
 use super::vector::Vector;
 use crate::lanes::LANE_COUNT;
+use crate::test_runner::Test;
+
+macro_rules! list_tests {
+    ($($name:ident,)*) => { &[$((stringify!($name), $name)),*] };
+}
+
+pub const TESTS: &[Test] = list_tests![
+    field_operations_match_big_integers_and_respect_limb_bounds,
+    zero_and_parity_tests_canonicalize_values_around_the_modulus,
+    scalar_multiplication_matches_big_integers,
+    sha512_matches_the_library,
+    decompression_accepts_the_same_encodings_as_the_library,
+    a_claimed_root_of_either_sign_is_accepted_and_any_other_claim_is_replaced,
+    multi_scalar_multiplication_matches_the_library_at_every_window_width,
+];
 
 /// Defines a test that runs with the kernel's target features and a seeded generator.
 macro_rules! kernel_test {
     (fn $name:ident($rng:ident) $body:block) => {
-        #[test]
         fn $name() {
             #[apply(vectorized)]
             fn run_test($rng: &mut StdRng) $body
 
-            if super::super::is_supported() {
-                // SAFETY: the CPU has the target features.
-                unsafe { run_test(&mut StdRng::seed_from_u64(215)) }
-            } else {
-                eprintln!("{}::{} skipped: unsupported CPU", module_path!(), stringify!($name));
-            }
+            assert!(super::super::is_supported(), "the CPU lacks this kernel's target features");
+            // SAFETY: the CPU has the target features.
+            unsafe { run_test(&mut StdRng::seed_from_u64(215)) }
         }
     };
 }

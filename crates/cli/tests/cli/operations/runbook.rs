@@ -133,11 +133,11 @@ async fn assert_disk_is_reported_full(deployment: &Deployment, payments: &Paymen
 }
 
 #[tokio::test]
+#[ignore = "needs a user namespace; scripts/test runs it where one can be created"]
 async fn full_file_system_stops_votes_until_it_has_room() {
     let deployment = Deployment::install();
-    let Some(file_system) = SmallFileSystem::mount(deployment.shell.get_path("mount"), 128) else {
-        return eprintln!("skipped: cannot mount a tmpfs in a user namespace");
-    };
+    let file_system = SmallFileSystem::mount(deployment.shell.get_path("mount"), 128)
+        .expect("a tmpfs can be mounted in a user namespace");
     for key in ["data_directory", "archive_directory"] {
         deployment.set_config_value(0, "validator", key, file_system.path.to_str().unwrap());
     }
