@@ -159,8 +159,6 @@ fn signing_matches_the_reference() {
         assert_eq!(key.seed(), &seed);
         assert_eq!(key.public_key(), reference.verification_key().to_bytes());
         assert_eq!(key.sign(&digest), reference.sign(&digest).to_bytes());
-        let trusted_key = SigningKey::from_seed_and_trusted_public_key(&seed, &key.public_key());
-        assert_eq!(trusted_key.sign(&digest), key.sign(&digest));
     }
 }
 

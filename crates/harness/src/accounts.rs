@@ -19,7 +19,7 @@ use quorumpay_protocol::{
 };
 use rayon::prelude::*;
 
-use crate::workload::Workload;
+use crate::{disposable_key::DisposableKey, workload::Workload};
 
 /// Accounts derived per parallel pass: 10 MB of memory, and 60 ms on 32 cores.
 const CHUNK_ACCOUNTS: u32 = 1 << 18;
@@ -100,9 +100,9 @@ impl Accounts {
     }
 
     /// Returns the key of an account without deriving its public key.
-    pub fn get_key(&self, index: u32) -> SigningKey {
+    pub fn get_key(&self, index: u32) -> DisposableKey {
         let secret = derive_secret(self.seed, "account", index.into());
-        SigningKey::from_seed_and_trusted_public_key(&secret, &self.get_address(index).0)
+        DisposableKey::new(secret, self.get_address(index))
     }
 
     /// Returns the address and the genesis balance of an account.

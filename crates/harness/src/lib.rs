@@ -5,6 +5,7 @@ pub mod bench;
 pub mod byzantine;
 pub mod cluster;
 pub mod deployment;
+pub mod disposable_key;
 pub mod faults;
 pub mod generator;
 pub mod history;

@@ -1,29 +1,25 @@
 //! A client of a process's administrative HTTP server.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::LazyLock, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::timeout,
-};
+use anyhow::{Result, ensure};
+use reqwest::{Client, StatusCode};
 
 /// A stopped process accepts the connection and never answers.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// It keeps no idle connection: processes restart, and callers use different runtimes.
+static CLIENT: LazyLock<Client> = LazyLock::new(|| {
+    let builder = Client::builder().no_proxy().tls_certs_only([]).pool_max_idle_per_host(0);
+    builder.timeout(REQUEST_TIMEOUT).build().expect("the client loads no system configuration")
+});
+
 /// Returns the body of `path`. Any status but 200 is an error, whose message is the body.
 pub async fn fetch_page(address: SocketAddr, path: &str) -> Result<String> {
-    let mut response = String::new();
-    let exchange = async {
-        let mut socket = TcpStream::connect(address).await?;
-        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
-        socket.read_to_string(&mut response).await
-    };
-    timeout(REQUEST_TIMEOUT, exchange).await??;
-    let (head, body) = response.split_once("\r\n\r\n").context("truncated HTTP response")?;
-    ensure!(head.split(' ').nth(1) == Some("200"), "{}", body.trim());
-    Ok(body.into())
+    let response = CLIENT.get(format!("http://{address}{path}")).send().await?;
+    let (status, body) = (response.status(), response.text().await?);
+    ensure!(status == StatusCode::OK, "{}", body.trim());
+    Ok(body)
 }
 
 /// Returns the sum of the metric `name` over all of its labels, from the Prometheus text format.

@@ -311,7 +311,7 @@ fn sign_conflict(plan: &Plan, arrival: &Arrival, position: usize) -> (SignedTran
     output.amount.0 += position as u64;
     let transfer = Transfer::new(plan.get_attacked_slot(arrival.sender), [output]);
     let key = plan.accounts.get_key(arrival.sender);
-    (transfer.expect("the output is valid").sign(plan.network.get_id(), &key), recipient)
+    (key.sign_transfer(plan.network.get_id(), transfer.expect("the output is valid")), recipient)
 }
 
 /// Divides `validators` into consecutive groups with the relative sizes in `split`.

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::Worker;
 use crate::{
+    disposable_key::DisposableKey,
     generator::{
         job::{Payment, Task},
         recorder::ArrivalResult,
@@ -90,10 +91,10 @@ impl Worker<'_> {
                 accounts.get_key(arrival.sender)
             }
             // A well-formed signature by another key, so that the verifier does all of its work.
-            _ => SigningKey::from_seed(&self.random.random()),
+            _ => DisposableKey::new(self.random.random(), accounts.get_address(arrival.sender)),
         };
         let transfer = Transfer::new(self.get_next_slot(arrival.sender), [output]);
-        transfer.expect("the output is valid").sign(self.plan.network.get_id(), &key)
+        key.sign_transfer(self.plan.network.get_id(), transfer.expect("the output is valid"))
     }
 
     fn get_next_slot(&self, sender: u32) -> Slot {
@@ -168,7 +169,7 @@ impl Worker<'_> {
         }
         let key = self.plan.accounts.get_key(arrival.sender);
         let payment = Payment {
-            signed: transfer.sign(self.plan.network.get_id(), &key),
+            signed: key.sign_transfer(self.plan.network.get_id(), transfer),
             sender: Some(arrival.sender),
             recipients,
             remaining_count: count - output_count,
