@@ -23,6 +23,7 @@ mod network;
 mod record;
 pub mod recovery;
 mod statement;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod transfer;
 mod view;

@@ -2,7 +2,7 @@
 //! empty disk, snapshots that bound the log, an append-only [`Archive`], and online backup.
 //!
 //! The crate is synchronous, spawns no thread, reads no clock and does all I/O through [`Disk`],
-//! so the same code runs on [`OsDisk`] in production and on [`MemoryDisk`] in a simulation.
+//! so the same code runs on [`OsDisk`] in production and on `MemoryDisk` in a simulation.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -33,16 +33,16 @@ mod backup;
 mod disk;
 mod error;
 mod format;
+#[cfg(feature = "testing")]
 pub mod fuzzing;
 mod log;
 mod snapshot;
 
 pub use archive::{Archive, ArchiveEntry, ArchiveReader};
 pub use backup::{BackupSummary, create_backup, restore_backup};
-pub use disk::{
-    BLOCK_SIZE, Disk, DiskImage, File, FileLock, MemoryDisk, MemoryMachine, OpenMode, OsDisk,
-    read_file, replace_file,
-};
+pub use disk::{BLOCK_SIZE, Disk, File, FileLock, OpenMode, OsDisk, read_file, replace_file};
+#[cfg(feature = "testing")]
+pub use disk::{DiskImage, MemoryDisk, MemoryMachine};
 pub use error::{Result, StorageError};
 pub use format::{MAX_PAYLOAD_SIZE, Magic, decode_envelope, encode_envelope};
 pub use log::{

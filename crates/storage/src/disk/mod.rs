@@ -4,7 +4,9 @@
 //! after [`Disk::sync_directory`]. Before that, a power loss may drop any of them independently,
 //! and may keep any subset of a write's 512-byte sectors. A rename is atomic.
 
+#[cfg(feature = "testing")]
 mod inode;
+#[cfg(feature = "testing")]
 mod memory;
 mod os;
 
@@ -12,6 +14,7 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::io;
 
+#[cfg(feature = "testing")]
 pub use memory::{DiskImage, MemoryDisk, MemoryMachine};
 pub use os::{FileLock, OsDisk};
 
