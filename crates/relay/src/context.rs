@@ -1,16 +1,18 @@
 //! What the relay's components share: the time, the links, the requests in flight and the timer.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use quorumpay_protocol::{
-    Network, ValidatorIndex, codec,
+    Network, RecordId, ValidatorIndex, codec,
+    compact::CompactRecord,
     message::{Envelope, Request, Response},
 };
+use quorumpay_sansio::{RequestTable, Timer};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Statistics, abandoned, catch_up, recovery};
+use crate::Statistics;
 
 /// The quorum driver shares the relay's connections, and uses the request ids below this one.
 pub(crate) const FIRST_REQUEST_ID: u64 = 1 << 63;
@@ -44,13 +46,6 @@ pub struct Frame {
     pub bytes: Bytes,
 }
 
-/// The component that sent a request, and what that component needs to handle the reply.
-pub(crate) enum Purpose {
-    Recovery(recovery::Purpose),
-    CatchUp(catch_up::Purpose),
-    Abandoned(abandoned::Purpose),
-}
-
 /// The end of a request. Every request has exactly one.
 pub(crate) struct Reply {
     pub(crate) validator: ValidatorIndex,
@@ -59,35 +54,22 @@ pub(crate) struct Reply {
     pub(crate) response: Option<Response>,
 }
 
-struct PendingRequest {
-    validator: ValidatorIndex,
-    send_time: Duration,
-    deadline: Duration,
-    purpose: Purpose,
-}
-
-impl PendingRequest {
-    fn finish(self, response: Option<Response>) -> (Purpose, Reply) {
-        (self.purpose, Reply { validator: self.validator, send_time: self.send_time, response })
-    }
-}
-
-pub(crate) struct Context {
+/// `K` tells the relay which component handles the reply to a request.
+pub(crate) struct Context<K> {
     pub(crate) network: Arc<Network>,
     pub(crate) own_validator: ValidatorIndex,
     pub(crate) id_window_length: usize,
     pub(crate) random: ChaCha8Rng,
     pub(crate) statistics: Statistics,
-    pub(crate) now: Duration,
+    pub(crate) timer: Timer,
     pub(crate) frames: Vec<Frame>,
-    pub(crate) next_timeout: Option<Duration>,
     is_connected: Vec<bool>,
     next_request_id: u64,
-    /// Each component bounds its own requests.
-    pending: BTreeMap<u64, PendingRequest>,
+    /// The kind and the send time of each request. Each component bounds its own requests.
+    requests: RequestTable<ValidatorIndex, (K, Duration)>,
 }
 
-impl Context {
+impl<K> Context<K> {
     pub(crate) fn new(network: Arc<Network>, options: Options) -> Self {
         let validator_count = network.get_committee().get_size();
         let peer_failure_counts = vec![0; validator_count];
@@ -98,25 +80,17 @@ impl Context {
             id_window_length: options.id_window_length,
             random: ChaCha8Rng::seed_from_u64(options.seed),
             statistics: Statistics { peer_failure_counts, ..Statistics::default() },
-            now: Duration::ZERO,
+            timer: Timer::default(),
             frames: Vec::new(),
-            next_timeout: None,
             next_request_id: FIRST_REQUEST_ID,
-            pending: BTreeMap::new(),
+            requests: RequestTable::default(),
         }
     }
 
-    /// Returns whether `time` has come. If it has not, the relay is polled again at `time`.
-    pub(crate) fn is_due(&mut self, time: Duration) -> bool {
-        if time > self.now {
-            self.wake_at(time);
-        }
-        time <= self.now
-    }
-
-    /// Has the relay polled again at `time` at the latest. Each poll starts without a timeout.
-    pub(crate) fn wake_at(&mut self, time: Duration) {
-        self.next_timeout = Some(self.next_timeout.map_or(time, |timeout| timeout.min(time)));
+    /// Iterates over all validators but the own one.
+    pub(crate) fn iter_peers(&self) -> impl Iterator<Item = ValidatorIndex> + use<K> {
+        let own_validator = self.own_validator;
+        self.network.get_committee().iter_indexes().filter(move |index| *index != own_validator)
     }
 
     pub(crate) fn record_peer_failure(&mut self, peer: ValidatorIndex) {
@@ -130,6 +104,9 @@ impl Context {
     pub(crate) fn set_connected(&mut self, validator: ValidatorIndex, is_connected: bool) {
         self.is_connected[usize::from(validator)] = is_connected;
         self.frames.retain(|frame| frame.validator != validator);
+        if !is_connected {
+            self.requests.expire_peer(validator);
+        }
     }
 
     /// Sends `request`. If `validator` is disconnected, the request fails at the next poll.
@@ -137,22 +114,27 @@ impl Context {
         &mut self,
         validator: ValidatorIndex,
         request: &Request,
-        purpose: impl Into<Purpose>,
+        kind: impl Into<K>,
     ) {
-        let id = self.next_request_id;
+        let (id, now) = (self.next_request_id, self.timer.now);
         self.next_request_id += 1;
-        let mut deadline = self.now;
+        let mut deadline = now;
         if self.is_connected(validator) {
             deadline += if validator == self.own_validator { OWN_TIMEOUT } else { PEER_TIMEOUT };
             let bytes = codec::encode(&Envelope { id, body: request }).into();
             self.frames.push(Frame { validator, bytes });
         }
-        let (send_time, purpose) = (self.now, purpose.into());
-        self.pending.insert(id, PendingRequest { validator, send_time, deadline, purpose });
+        self.requests.insert_request(id, validator, deadline, (kind.into(), now));
     }
 
-    pub(crate) fn send_own_request(&mut self, request: &Request, purpose: impl Into<Purpose>) {
-        self.send_request(self.own_validator, request, purpose);
+    pub(crate) fn send_own_request(&mut self, request: &Request, kind: impl Into<K>) {
+        self.send_request(self.own_validator, request, kind);
+    }
+
+    /// Sends the own validator the compact `records` that an archive follower has fetched.
+    pub(crate) fn send_records(&mut self, records: Vec<(RecordId, Vec<u8>)>, kind: impl Into<K>) {
+        let records = records.into_iter().map(|(id, bytes)| (id, CompactRecord(bytes)));
+        self.send_own_request(&Request::ApplyCompact(records.collect()), kind);
     }
 
     /// Matches a response to its request. A late or unsolicited response has none.
@@ -160,43 +142,30 @@ impl Context {
         &mut self,
         validator: ValidatorIndex,
         response: Envelope<Response>,
-    ) -> Option<(Purpose, Reply)> {
-        self.pending.get(&response.id).filter(|request| request.validator == validator)?;
-        Some(self.pending.remove(&response.id)?.finish(Some(response.body)))
+    ) -> Option<(K, Reply)> {
+        let (kind, send_time) = self.requests.match_response(response.id, validator)?;
+        Some((kind, Reply { validator, send_time, response: Some(response.body) }))
     }
 
     /// Fails the requests whose deadline has passed or whose connection is closed.
-    pub(crate) fn take_failed_requests(&mut self) -> Vec<(Purpose, Reply)> {
-        let failed = self.pending.extract_if(.., |_, request| {
-            request.deadline <= self.now || !self.is_connected[usize::from(request.validator)]
+    pub(crate) fn take_failed_requests(&mut self) -> Vec<(K, Reply)> {
+        let expired = self.requests.take_expired(self.timer.now).into_iter();
+        let replies = expired.map(|request| {
+            let (kind, send_time) = request.state;
+            (kind, Reply { validator: request.peer, send_time, response: None })
         });
-        failed.map(|(_, request)| request.finish(None)).collect()
+        replies.collect()
     }
 
     /// Forgets every request, for components that are about to be replaced.
     pub(crate) fn cancel_requests(&mut self) {
-        self.pending.clear();
+        self.requests = RequestTable::default();
     }
 
-    pub(crate) fn get_next_deadline(&self) -> Option<Duration> {
-        self.pending.values().map(|request| request.deadline).min()
-    }
-}
-
-impl From<recovery::Purpose> for Purpose {
-    fn from(purpose: recovery::Purpose) -> Self {
-        Self::Recovery(purpose)
-    }
-}
-
-impl From<catch_up::Purpose> for Purpose {
-    fn from(purpose: catch_up::Purpose) -> Self {
-        Self::CatchUp(purpose)
-    }
-}
-
-impl From<abandoned::Purpose> for Purpose {
-    fn from(purpose: abandoned::Purpose) -> Self {
-        Self::Abandoned(purpose)
+    pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
+        [self.timer.get_next_timeout(), self.requests.get_next_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

@@ -32,7 +32,7 @@ const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Sixteen lists of ids. Forgetting a delivery costs at most a repeated fetch.
 const MAX_DELIVERIES: usize = 16 * MAX_LIST_LENGTH;
 
-pub(crate) enum Purpose {
+pub(crate) enum RequestKind {
     Poll,
     /// An attestation, a report page or chain ids, from a peer.
     FetchInput(Step),
@@ -81,7 +81,7 @@ enum Delivery {
     Applied(Duration),
 }
 
-pub(crate) struct Courier {
+pub(crate) struct RecoveryClient {
     /// `None` until the own validator has answered on its current connection.
     task: Option<RecoveryTask>,
     /// `None` while a poll is in flight.
@@ -90,8 +90,8 @@ pub(crate) struct Courier {
     deliveries: BTreeMap<RecordId, Delivery>,
 }
 
-impl Courier {
-    pub(crate) fn new(context: &Context) -> Self {
+impl RecoveryClient {
+    pub(crate) fn new<K>(context: &Context<K>) -> Self {
         Self {
             task: None,
             poll_time: Some(Duration::ZERO),
@@ -108,18 +108,19 @@ impl Courier {
     /// still handing over the peer's records below `position`, which it does much faster.
     pub(crate) fn poll(
         &mut self,
-        context: &mut Context,
+        context: &mut Context<impl From<RequestKind>>,
         is_catching_up: impl Fn(ValidatorIndex, u64) -> bool,
     ) {
-        if self.poll_time.take_if(|time| context.is_due(*time)).is_some() {
-            context.send_own_request(&Request::Recover(RecoveryInput::Poll), Purpose::Poll);
+        if self.poll_time.is_some_and(|time| context.timer.poll_deadline(time)) {
+            self.poll_time = None;
+            context.send_own_request(&Request::Recover(RecoveryInput::Poll), RequestKind::Poll);
         }
         for peer in context.network.get_committee().iter_indexes() {
             let job = &self.jobs[usize::from(peer)];
             let Some(step) = self.find_step(peer) else { continue };
             if job.is_busy
                 || !context.is_connected(peer)
-                || !context.is_due(job.backoff.get_end_time())
+                || !context.timer.poll_deadline(job.backoff.get_end_time())
             {
                 continue;
             }
@@ -131,7 +132,7 @@ impl Courier {
             }
             if let Some(request) = self.build_request(step) {
                 self.jobs[usize::from(peer)].is_busy = true;
-                context.send_request(peer, &request, Purpose::FetchInput(step));
+                context.send_request(peer, &request, RequestKind::FetchInput(step));
             }
         }
     }
@@ -170,7 +171,11 @@ impl Courier {
 
     /// Fetches the job's next missing records, or waits for the job that is fetching them. Returns
     /// false if none is left.
-    fn fetch_missing_records(&mut self, context: &mut Context, peer: ValidatorIndex) -> bool {
+    fn fetch_missing_records(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        peer: ValidatorIndex,
+    ) -> bool {
         let job = &mut self.jobs[usize::from(peer)];
         job.missing.retain(|(_, id)| match self.deliveries.get(id) {
             Some(Delivery::Applied(time)) => *time < job.report_time,
@@ -179,33 +184,38 @@ impl Courier {
         let (mut positions, mut ids) = (Vec::new(), Vec::new());
         for (position, id) in job.missing.iter().take(MAX_FETCH_RECORDS) {
             if let Some(Delivery::Started(time)) = self.deliveries.get(id)
-                && context.now < *time + CLAIM_TIMEOUT
+                && context.timer.now < *time + CLAIM_TIMEOUT
             {
-                context.wake_at(context.now + CLAIM_POLL_INTERVAL);
+                context.timer.arm_timeout(context.timer.now + CLAIM_POLL_INTERVAL);
                 break;
             }
-            self.deliveries.insert(*id, Delivery::Started(context.now));
+            self.deliveries.insert(*id, Delivery::Started(context.timer.now));
             positions.push(*position);
             ids.push(*id);
         }
         if !positions.is_empty() {
             job.is_busy = true;
-            let purpose = Purpose::FetchRecords(ids);
-            context.send_request(peer, &Request::FetchCompactRecords(positions), purpose);
+            let kind = RequestKind::FetchRecords(ids);
+            context.send_request(peer, &Request::FetchCompactRecords(positions), kind);
         }
         !job.missing.is_empty()
     }
 
-    pub(crate) fn handle_reply(&mut self, context: &mut Context, purpose: Purpose, reply: Reply) {
+    pub(crate) fn handle_reply(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        kind: RequestKind,
+        reply: Reply,
+    ) {
         let peer = reply.validator;
-        match (purpose, reply.response) {
-            (Purpose::Poll, response) => {
+        match (kind, reply.response) {
+            (RequestKind::Poll, response) => {
                 self.handle_task(response);
                 let is_active = self.is_validator_active();
                 let interval = if is_active { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL };
-                self.poll_time = Some(context.now + interval);
+                self.poll_time = Some(context.timer.now + interval);
             }
-            (Purpose::FetchInput(step), response) => {
+            (RequestKind::FetchInput(step), response) => {
                 let Some(input) = response.and_then(|body| build_input(peer, step, body)) else {
                     return self.finish_step(context, peer, false);
                 };
@@ -213,10 +223,10 @@ impl Courier {
                     RecoveryInput::Chain { ids, .. } => ids.clone(),
                     _ => Vec::new(),
                 };
-                let purpose = Purpose::SubmitInput { peer, step, ids };
-                context.send_own_request(&Request::Recover(input), purpose);
+                let kind = RequestKind::SubmitInput { peer, step, ids };
+                context.send_own_request(&Request::Recover(input), kind);
             }
-            (Purpose::SubmitInput { peer, step, ids }, response) => {
+            (RequestKind::SubmitInput { peer, step, ids }, response) => {
                 self.handle_task(response);
                 let has_progress = self.find_step(peer) != Some(step);
                 self.finish_step(context, peer, has_progress);
@@ -224,14 +234,17 @@ impl Courier {
                     self.queue_missing_records(peer, &ids, reply.send_time);
                 }
             }
-            (Purpose::FetchRecords(ids), Some(Response::CompactRecords(records)))
+            (RequestKind::FetchRecords(ids), Some(Response::CompactRecords(records)))
                 if (1..=ids.len()).contains(&records.len()) =>
             {
-                let purpose = Purpose::ApplyRecords { peer, record_count: ids.len() };
+                let kind = RequestKind::ApplyRecords { peer, record_count: ids.len() };
                 let request = Request::ApplyCompact(ids.into_iter().zip(records).collect());
-                context.send_own_request(&request, purpose);
+                context.send_own_request(&request, kind);
             }
-            (Purpose::ApplyRecords { peer, record_count }, Some(Response::Applied(results))) => {
+            (
+                RequestKind::ApplyRecords { peer, record_count },
+                Some(Response::Applied(results)),
+            ) => {
                 let job = &mut self.jobs[usize::from(peer)];
                 for (_, id) in job.missing.iter().take(record_count) {
                     self.deliveries.remove(id);
@@ -239,15 +252,15 @@ impl Courier {
                 for result in results {
                     match job.missing.pop_front() {
                         Some((_, id)) if result.get_applied_id() == Some(id) => {
-                            self.deliveries.insert(id, Delivery::Applied(context.now));
+                            self.deliveries.insert(id, Delivery::Applied(context.timer.now));
                         }
                         _ => return self.finish_step(context, peer, false),
                     }
                 }
                 job.is_busy = false;
             }
-            (Purpose::FetchRecords(_), _) => self.finish_step(context, peer, false),
-            (Purpose::ApplyRecords { peer, .. }, _) => self.finish_step(context, peer, false),
+            (RequestKind::FetchRecords(_), _) => self.finish_step(context, peer, false),
+            (RequestKind::ApplyRecords { peer, .. }, _) => self.finish_step(context, peer, false),
         }
     }
 
@@ -266,12 +279,12 @@ impl Courier {
         }
     }
 
-    fn finish_step(&mut self, context: &Context, peer: ValidatorIndex, has_progress: bool) {
+    fn finish_step<K>(&mut self, context: &Context<K>, peer: ValidatorIndex, has_progress: bool) {
         let job = &mut self.jobs[usize::from(peer)];
         let mut backoff = job.backoff;
         *job = Job::IDLE;
         if !has_progress {
-            backoff.record_failure(context.now);
+            backoff.record_failure(context.timer.now);
             job.backoff = backoff;
         }
     }

@@ -6,24 +6,32 @@ use quorumpay_protocol::{
     Network, ValidatorIndex,
     message::{Envelope, Response},
 };
+use quorumpay_sansio::Timer;
 
 use crate::{
     Checkpoint, Statistics,
-    abandoned::Completer,
-    catch_up::CatchUp,
-    context::{Context, FIRST_REQUEST_ID, Frame, Options, Purpose, Reply},
-    recovery::Courier,
+    abandoned::{self, StaleLockResolver},
+    catch_up::{self, CatchUp},
+    context::{Context, FIRST_REQUEST_ID, Frame, Options, Reply},
+    recovery::{self, RecoveryClient},
 };
+
+/// The component that sent a request, and what that component needs to handle the reply.
+enum RequestKind {
+    Recovery(recovery::RequestKind),
+    CatchUp(catch_up::RequestKind),
+    Abandoned(abandoned::RequestKind),
+}
 
 /// One validator's relay, without I/O.
 ///
 /// Call [`Relay::poll`] after any inputs and at [`Relay::get_next_timeout`]. Time is monotonic.
 /// Methods panic if a validator index is outside the committee.
 pub struct Relay {
-    context: Context,
-    courier: Courier,
+    context: Context<RequestKind>,
+    recovery: RecoveryClient,
     catch_up: CatchUp,
-    completer: Completer,
+    resolver: StaleLockResolver,
 }
 
 impl Relay {
@@ -31,28 +39,29 @@ impl Relay {
     pub fn new(network: Arc<Network>, options: Options, checkpoint: &Checkpoint) -> Self {
         let mut context = Context::new(network, options);
         Self {
-            courier: Courier::new(&context),
+            recovery: RecoveryClient::new(&context),
             catch_up: CatchUp::new(&mut context, checkpoint),
-            completer: Completer::new(&mut context),
+            resolver: StaleLockResolver::new(&mut context),
             context,
         }
     }
 
     pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
-        self.context.now = now;
+        self.context.timer.now = now;
         self.context.set_connected(validator, true);
-        self.completer.driver.handle_connected(now, validator);
+        self.resolver.driver.handle_connected(now, validator);
         if validator == self.context.own_validator {
             self.restart(&self.get_checkpoint());
         } else {
-            self.catch_up.handle_connected(validator);
+            self.catch_up.set_connected(validator, true);
         }
     }
 
     pub fn handle_disconnected(&mut self, now: Duration, validator: ValidatorIndex) {
-        self.context.now = now;
+        self.context.timer.now = now;
         self.context.set_connected(validator, false);
-        self.completer.driver.handle_disconnected(now, validator);
+        self.catch_up.set_connected(validator, false);
+        self.resolver.driver.handle_disconnected(now, validator);
         self.fail_requests();
     }
 
@@ -63,39 +72,38 @@ impl Relay {
         validator: ValidatorIndex,
         response: Envelope<Response>,
     ) {
-        self.context.now = now;
+        self.context.timer.now = now;
         if response.id < FIRST_REQUEST_ID {
-            self.completer.driver.handle_response(now, validator, response);
-        } else if let Some((purpose, reply)) = self.context.finish_request(validator, response) {
-            self.dispatch_reply(purpose, reply);
+            self.resolver.driver.handle_response(now, validator, response);
+        } else if let Some((kind, reply)) = self.context.finish_request(validator, response) {
+            self.dispatch_reply(kind, reply);
         }
     }
 
     /// Returns the frames to send, in order.
     pub fn poll(&mut self, now: Duration) -> Vec<Frame> {
-        self.context.now = now;
-        self.context.next_timeout = None;
+        self.context.timer = Timer::new(now);
         self.fail_requests();
         let context = &mut self.context;
         if context.is_connected(context.own_validator) {
             self.catch_up.poll(context);
-            self.courier.poll(context, |peer, end| self.catch_up.is_approaching(peer, end, now));
-            if self.courier.is_validator_active() {
-                self.completer.poll_locks(context);
+            self.recovery.poll(context, |peer, end| self.catch_up.is_approaching(peer, end, now));
+            if self.recovery.is_validator_active() {
+                self.resolver.poll_locks(context);
             }
         }
-        self.completer.poll_driver(context);
+        self.resolver.poll_driver(context);
         mem::take(&mut context.frames)
     }
 
     /// Returns when to poll next if no input arrives.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        [self.context.next_timeout, self.context.get_next_deadline()].into_iter().flatten().min()
+        self.context.get_next_timeout()
     }
 
     /// Returns whether the own validator is connected and has passed its start-up check.
     pub fn is_validator_active(&self) -> bool {
-        self.context.is_connected(self.context.own_validator) && self.courier.is_validator_active()
+        self.context.is_connected(self.context.own_validator) && self.recovery.is_validator_active()
     }
 
     /// Returns the cursors for a later [`Relay::new`]. They are consistent at any time.
@@ -115,28 +123,46 @@ impl Relay {
     /// Forgets everything about the own validator except `checkpoint`, which is verified anew.
     fn restart(&mut self, checkpoint: &Checkpoint) {
         self.context.cancel_requests();
-        self.courier = Courier::new(&self.context);
+        self.recovery = RecoveryClient::new(&self.context);
         self.catch_up = CatchUp::new(&mut self.context, checkpoint);
-        self.completer.restart(&self.context);
+        self.resolver.restart(&self.context);
     }
 
     fn fail_requests(&mut self) {
-        for (purpose, reply) in self.context.take_failed_requests() {
-            self.dispatch_reply(purpose, reply);
+        for (kind, reply) in self.context.take_failed_requests() {
+            self.dispatch_reply(kind, reply);
         }
     }
 
-    fn dispatch_reply(&mut self, purpose: Purpose, reply: Reply) {
+    fn dispatch_reply(&mut self, kind: RequestKind, reply: Reply) {
         let context = &mut self.context;
-        match purpose {
-            Purpose::Recovery(purpose) => self.courier.handle_reply(context, purpose, reply),
-            Purpose::Abandoned(purpose) => self.completer.handle_reply(context, purpose, reply),
-            Purpose::CatchUp(purpose) => {
-                if self.catch_up.handle_reply(context, purpose, reply).is_err() {
+        match kind {
+            RequestKind::Recovery(kind) => self.recovery.handle_reply(context, kind, reply),
+            RequestKind::Abandoned(kind) => self.resolver.handle_reply(context, kind, reply),
+            RequestKind::CatchUp(kind) => {
+                if self.catch_up.handle_reply(context, kind, reply).is_err() {
                     tracing::warn!("the validator's archive was rebuilt; resetting all cursors");
                     self.restart(&Checkpoint::default());
                 }
             }
         }
+    }
+}
+
+impl From<recovery::RequestKind> for RequestKind {
+    fn from(kind: recovery::RequestKind) -> Self {
+        Self::Recovery(kind)
+    }
+}
+
+impl From<catch_up::RequestKind> for RequestKind {
+    fn from(kind: catch_up::RequestKind) -> Self {
+        Self::CatchUp(kind)
+    }
+}
+
+impl From<abandoned::RequestKind> for RequestKind {
+    fn from(kind: abandoned::RequestKind) -> Self {
+        Self::Abandoned(kind)
     }
 }

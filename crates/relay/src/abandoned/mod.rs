@@ -12,11 +12,7 @@ use std::{
     time::Duration,
 };
 
-use quorumpay_client::{
-    Operation, Outcome,
-    driver::{Driver, DriverConfig},
-    verify_operations,
-};
+use quorumpay_driver::{Driver, DriverConfig, Operation, Outcome, verify_operations};
 use quorumpay_protocol::{
     EquivocationProof, SignedTransfer, Slot, ValidatorIndex, codec,
     limits::{MAX_BATCH_OUTPUTS, TARGET_LIST_BYTES},
@@ -26,7 +22,7 @@ use rand::{Rng, seq::IteratorRandom};
 
 use self::{
     query::Query,
-    schedule::{DueSlot, Page, Schedule},
+    schedule::{DueSlot, ListKind, Schedule},
 };
 use crate::context::{Context, Frame, Reply};
 
@@ -46,15 +42,14 @@ const MAX_DUE_QUERIES: usize = 16;
 /// Outputs of the transfers in the driver. A transfer beyond the bound waits for its next round.
 const MAX_COMPLETING_OUTPUTS: usize = 4 * MAX_BATCH_OUTPUTS;
 
-pub(crate) enum Purpose {
-    ListLocks { is_rescan: bool },
-    RelistLocks(Page),
+pub(crate) enum RequestKind {
+    ListLocks(ListKind),
     QueryOwn(Vec<DueSlot>),
     QueryPeer { query_id: u64, offset: usize },
     SubmitProofs,
 }
 
-pub(crate) struct Completer {
+pub(crate) struct StaleLockResolver {
     /// It outlives the own validator's connection, like the requests that it has sent to peers.
     pub(crate) driver: Driver<Slot>,
     /// The output count of each transfer in the driver.
@@ -67,13 +62,13 @@ pub(crate) struct Completer {
     next_query_id: u64,
 }
 
-impl Completer {
-    pub(crate) fn new(context: &mut Context) -> Self {
+impl StaleLockResolver {
+    pub(crate) fn new(context: &mut Context<impl From<RequestKind>>) -> Self {
         let config = DriverConfig { cached_outputs: 0, ..DriverConfig::default() };
         Self {
             driver: Driver::new(context.network.clone(), config, context.random.random()),
             completing: BTreeMap::new(),
-            schedule: Schedule::new(&context.network, context.own_validator, context.now),
+            schedule: Schedule::new(&context.network, context.own_validator, context.timer.now),
             due_slots: VecDeque::new(),
             query_time: Some(Duration::ZERO),
             queries: BTreeMap::new(),
@@ -82,27 +77,29 @@ impl Completer {
     }
 
     /// Starts over with a validator whose locks and lock cursors may have changed.
-    pub(crate) fn restart(&mut self, context: &Context) {
-        self.schedule = Schedule::new(&context.network, context.own_validator, context.now);
-        self.query_time = Some(context.now);
+    pub(crate) fn restart<K>(&mut self, context: &Context<K>) {
+        self.schedule = Schedule::new(&context.network, context.own_validator, context.timer.now);
+        self.query_time = Some(context.timer.now);
         self.due_slots.clear();
         self.queries.clear();
     }
 
     /// Finds and queries old locks. It needs an active own validator.
-    pub(crate) fn poll_locks(&mut self, context: &mut Context) {
-        self.schedule.poll(context);
+    pub(crate) fn poll_locks(&mut self, context: &mut Context<impl From<RequestKind>>) {
+        while let Some((request, kind)) = self.schedule.poll_request(&mut context.timer) {
+            context.send_own_request(&request, RequestKind::ListLocks(kind));
+        }
         let network = context.network.clone();
         let committee = network.get_committee();
         let is_finished = |_: &u64, query: &mut Query| {
-            query.get_end_time(committee).is_some_and(|time| context.is_due(time))
+            query.get_end_time(committee).is_some_and(|time| context.timer.poll_deadline(time))
         };
         let finished: Vec<_> = self.queries.extract_if(.., is_finished).collect();
         for (_, mut query) in finished {
             submit_proofs(context, query.take_proofs());
             if query.is_sample() {
-                let peers: Vec<_> = iter_peers(context).collect();
-                self.send_query(context, query.widen(peers.len(), context.now), peers);
+                let peers: Vec<_> = context.iter_peers().collect();
+                self.send_query(context, query.widen(peers.len(), context.timer.now), peers);
             } else {
                 self.complete_transfers(context, query.into_abandoned(committee));
             }
@@ -110,33 +107,34 @@ impl Completer {
         if !self.due_slots.is_empty()
             && self.queries.len() < MAX_QUERIES
             && self.driver.get_connected().len() >= committee.get_quorum()
-            && self.query_time.take_if(|time| context.is_due(*time)).is_some()
+            && self.query_time.is_some_and(|time| context.timer.poll_deadline(time))
         {
+            self.query_time = None;
             let count = self.due_slots.len().min(get_max_query_slots(context));
             let due: Vec<_> = self.due_slots.drain(..count).collect();
             let request = Request::QuerySlots(due.iter().map(|due| due.slot).collect());
-            context.send_own_request(&request, Purpose::QueryOwn(due));
+            context.send_own_request(&request, RequestKind::QueryOwn(due));
         }
     }
 
-    pub(crate) fn poll_driver(&mut self, context: &mut Context) {
-        let output = self.driver.poll(context.now);
+    pub(crate) fn poll_driver(&mut self, context: &mut Context<impl From<RequestKind>>) {
+        let output = self.driver.poll(context.timer.now);
         for frame in output.frames {
             let copy_frame = |validator| Frame { validator, bytes: frame.bytes.clone() };
             context.frames.extend(frame.validators.iter().map(copy_frame));
         }
         for completion in output.completions {
             self.completing.remove(&completion.tag);
-            if let quorumpay_client::Reply::Outcome(Outcome::Final(_)) = completion.reply {
+            if let quorumpay_driver::Reply::Outcome(Outcome::Final(_)) = completion.reply {
                 context.statistics.completed_transfer_count += 1;
             }
         }
         if let Some(timeout) = self.driver.get_next_timeout() {
-            context.wake_at(timeout);
+            context.timer.arm_timeout(timeout);
         }
     }
 
-    fn complete_transfers(&mut self, context: &Context, transfers: Vec<SignedTransfer>) {
+    fn complete_transfers<K>(&mut self, context: &Context<K>, transfers: Vec<SignedTransfer>) {
         let mut output_count: usize = self.completing.values().sum();
         let operations = transfers.into_iter().filter_map(|transfer| {
             let tag = (*transfer.transfer.get_slot(), transfer.transfer.get_outputs().len());
@@ -147,25 +145,27 @@ impl Completer {
         let (valid, _) = verify_operations(&context.network, operations.collect());
         for ((slot, output_count), operation) in valid {
             if self.completing.insert(slot, output_count).is_none() {
-                self.driver.submit(context.now, slot, operation);
+                self.driver.submit(context.timer.now, slot, operation);
             }
         }
     }
 
-    pub(crate) fn handle_reply(&mut self, context: &mut Context, purpose: Purpose, reply: Reply) {
-        let due = match purpose {
-            Purpose::ListLocks { is_rescan } => {
-                self.schedule.handle_list(is_rescan, reply.response, context.now)
+    pub(crate) fn handle_reply(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        kind: RequestKind,
+        reply: Reply,
+    ) {
+        let due = match kind {
+            RequestKind::ListLocks(kind) => {
+                self.schedule.handle_list(kind, reply.response, context.timer.now)
             }
-            Purpose::RelistLocks(page) => {
-                self.schedule.handle_relist(page, reply.response, context.now)
-            }
-            Purpose::QueryOwn(due) => self.start_query(context, due, reply.response),
-            Purpose::QueryPeer { query_id, offset } => {
+            RequestKind::QueryOwn(due) => self.start_query(context, due, reply.response),
+            RequestKind::QueryPeer { query_id, offset } => {
                 return self.handle_peer_statuses(context, query_id, offset, reply);
             }
             // A validator that missed a proof still lists the slot to its own relay.
-            Purpose::SubmitProofs => return,
+            RequestKind::SubmitProofs => return,
         };
         self.due_slots.extend(due);
         self.due_slots.truncate(MAX_DUE_QUERIES * get_max_query_slots(context));
@@ -175,38 +175,47 @@ impl Completer {
     /// other slots.
     fn start_query(
         &mut self,
-        context: &mut Context,
+        context: &mut Context<impl From<RequestKind>>,
         mut due: Vec<DueSlot>,
         response: Option<Response>,
     ) -> Vec<DueSlot> {
-        self.query_time = Some(context.now + QUERY_INTERVAL);
+        self.query_time = Some(context.timer.now + QUERY_INTERVAL);
         let Some(Response::Slots(statuses)) = response else { return due };
         let unanswered = due.split_off(statuses.len().min(due.len()));
         let size = context.network.get_committee().get_size().div_ceil(VALIDATORS_PER_SAMPLE);
         let connected: Vec<_> =
-            iter_peers(context).filter(|peer| context.is_connected(*peer)).collect();
+            context.iter_peers().filter(|peer| context.is_connected(*peer)).collect();
         let sample = connected.into_iter().choose_multiple(&mut context.random, size);
-        let query = Query::new(&due, statuses, sample.len(), context.now);
+        let query = Query::new(&due, statuses, sample.len(), context.timer.now);
         context.statistics.queried_slot_count += query.get_slots(0).len() as u64;
         self.send_query(context, query, sample);
         unanswered
     }
 
-    fn send_query(&mut self, context: &mut Context, query: Query, peers: Vec<ValidatorIndex>) {
+    fn send_query(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        query: Query,
+        peers: Vec<ValidatorIndex>,
+    ) {
         let slots = query.get_slots(0);
         if !slots.is_empty() {
             let (query_id, request) = (self.next_query_id, Request::QuerySlots(slots));
             self.next_query_id += 1;
             self.queries.insert(query_id, query);
             for peer in peers {
-                context.send_request(peer, &request, Purpose::QueryPeer { query_id, offset: 0 });
+                context.send_request(
+                    peer,
+                    &request,
+                    RequestKind::QueryPeer { query_id, offset: 0 },
+                );
             }
         }
     }
 
     fn handle_peer_statuses(
         &mut self,
-        context: &mut Context,
+        context: &mut Context<impl From<RequestKind>>,
         query_id: u64,
         offset: usize,
         reply: Reply,
@@ -228,22 +237,18 @@ impl Completer {
         } else if remaining.is_empty() {
             query.finish_peer(true);
         } else {
-            let purpose = Purpose::QueryPeer { query_id, offset: end };
-            context.send_request(reply.validator, &Request::QuerySlots(remaining), purpose);
+            let kind = RequestKind::QueryPeer { query_id, offset: end };
+            context.send_request(reply.validator, &Request::QuerySlots(remaining), kind);
         }
     }
 }
 
-fn iter_peers(context: &Context) -> impl Iterator<Item = ValidatorIndex> {
-    context.network.get_committee().iter_indexes().filter(|index| *index != context.own_validator)
-}
-
-fn get_max_query_slots(context: &Context) -> usize {
+fn get_max_query_slots<K>(context: &Context<K>) -> usize {
     MAX_NETWORK_QUERY_SLOTS / context.network.get_committee().get_size()
 }
 
-/// Hands `proofs` to every validator, which ends the other relays' interest in their slots.
-fn submit_proofs(context: &mut Context, proofs: Vec<EquivocationProof>) {
+/// Sends `proofs` to every validator, whose relay then stops querying their slots.
+fn submit_proofs(context: &mut Context<impl From<RequestKind>>, proofs: Vec<EquivocationProof>) {
     context.statistics.proof_count += proofs.len() as u64;
     let mut proofs = proofs.into_iter().peekable();
     while proofs.peek().is_some() {
@@ -254,7 +259,7 @@ fn submit_proofs(context: &mut Context, proofs: Vec<EquivocationProof>) {
         }
         let request = Request::SubmitProofs(list);
         for validator in context.network.get_committee().iter_indexes() {
-            context.send_request(validator, &request, Purpose::SubmitProofs);
+            context.send_request(validator, &request, RequestKind::SubmitProofs);
         }
     }
 }

@@ -12,9 +12,7 @@ use quorumpay_protocol::{
     Network, Slot, ValidatorIndex,
     message::{Request, Response},
 };
-
-use super::Purpose;
-use crate::context::Context;
+use quorumpay_sansio::Timer;
 
 const LIST_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval between pages of the scan that starts over at the end, for slots that failed.
@@ -43,6 +41,12 @@ pub(crate) struct Page {
     cursor: u64,
     slots: Vec<Slot>,
     round: u32,
+}
+
+/// What a `ListLocks` request is for.
+pub(crate) enum ListKind {
+    Scan { is_rescan: bool },
+    NextRound(Page),
 }
 
 #[derive(Clone, Copy)]
@@ -78,24 +82,40 @@ impl Schedule {
         }
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context) {
-        while let Some((_, page)) = self.pages.pop_front_if(|(time, _)| context.is_due(*time)) {
+    /// Returns the next request that is due.
+    pub(super) fn poll_request(&mut self, timer: &mut Timer) -> Option<(Request, ListKind)> {
+        if self.pages.front().is_some_and(|(time, _)| timer.poll_deadline(*time)) {
+            let (_, page) = self.pages.pop_front()?;
             self.relisting_count += 1;
-            let request = Request::ListLocks { cursor: page.cursor };
-            context.send_own_request(&request, Purpose::RelistLocks(page));
+            return Some((Request::ListLocks { cursor: page.cursor }, ListKind::NextRound(page)));
         }
         if self.pages.len() + self.relisting_count >= MAX_PAGES {
-            return;
+            return None;
         }
         for (scan, is_rescan) in self.scans.iter_mut().zip([false, true]) {
-            if scan.list_time.take_if(|time| context.is_due(*time)).is_some() {
+            if scan.list_time.is_some_and(|time| timer.poll_deadline(time)) {
+                scan.list_time = None;
                 let request = Request::ListLocks { cursor: scan.cursor };
-                context.send_own_request(&request, Purpose::ListLocks { is_rescan });
+                return Some((request, ListKind::Scan { is_rescan }));
             }
+        }
+        None
+    }
+
+    /// Returns the listed slots that this relay queries now.
+    pub(super) fn handle_list(
+        &mut self,
+        kind: ListKind,
+        response: Option<Response>,
+        now: Duration,
+    ) -> Vec<DueSlot> {
+        match kind {
+            ListKind::Scan { is_rescan } => self.handle_scan(is_rescan, response, now),
+            ListKind::NextRound(page) => self.handle_relist(page, response, now),
         }
     }
 
-    pub(super) fn handle_list(
+    fn handle_scan(
         &mut self,
         is_rescan: bool,
         response: Option<Response>,
@@ -113,7 +133,7 @@ impl Schedule {
         self.run_round(page, now)
     }
 
-    pub(super) fn handle_relist(
+    fn handle_relist(
         &mut self,
         mut page: Page,
         response: Option<Response>,

@@ -5,19 +5,24 @@
 
 use std::{mem, time::Duration};
 
+use quorumpay_follower::{ArchiveFollower, PAGE_LENGTH};
 use quorumpay_protocol::{
     RecordId,
     message::{RecordIds, Request, Response},
     recovery::ArchiveCursor,
 };
+use quorumpay_sansio::Timer;
 
-use super::{ArchiveRebuilt, PAGE_LENGTH, Purpose, missing::MissingRecords, window::IdWindow};
-use crate::context::{Context, Reply};
+use super::window::IdWindow;
+use crate::context::Reply;
 
 /// The interval after a failed request, and before the first one.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The interval while no grace period ends.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The own archive is no longer the one that the cursors were computed for.
+pub(crate) struct ArchiveRebuilt;
 
 enum Phase {
     /// Checks the checkpoint's cursor.
@@ -82,26 +87,25 @@ impl OwnArchive {
         self.list_time = self.list_time.min(grace_end_time);
     }
 
-    pub(super) fn poll(&mut self, context: &mut Context) {
-        if self.is_listing || !context.is_due(self.list_time) {
-            return;
+    /// Returns the request that is due, and the acknowledged records that its response will cover.
+    pub(super) fn poll_request(&mut self, timer: &mut Timer) -> Option<(Request, Vec<RecordId>)> {
+        if self.is_listing || !timer.poll_deadline(self.list_time) {
+            return None;
         }
         self.is_listing = true;
-        let is_in_grace = self.grace_end_time > context.now;
-        self.list_time =
-            if is_in_grace { self.grace_end_time } else { context.now + IDLE_INTERVAL };
+        let is_in_grace = self.grace_end_time > timer.now;
+        self.list_time = if is_in_grace { self.grace_end_time } else { timer.now + IDLE_INTERVAL };
         let (start, limit) = match self.phase {
             Phase::Verifying => (self.cursor.record_count, 0),
             Phase::Loading(cursor) => (cursor.record_count, PAGE_LENGTH as u16),
             Phase::Following(_) => (self.cursor.record_count, PAGE_LENGTH as u16),
         };
-        let purpose = Purpose::ListOwn { acknowledged: mem::take(&mut self.acknowledged) };
-        context.send_own_request(&Request::ListRecords { start, limit }, purpose);
+        Some((Request::ListRecords { start, limit }, mem::take(&mut self.acknowledged)))
     }
 
     pub(super) fn handle_list(
         &mut self,
-        missing: &mut MissingRecords,
+        follower: &mut ArchiveFollower,
         acknowledged: Vec<RecordId>,
         reply: Reply,
     ) -> Result<(), ArchiveRebuilt> {
@@ -128,7 +132,7 @@ impl OwnArchive {
         let mut cursor = start;
         for id in &ids {
             self.window.insert(id, cursor.record_count);
-            missing.remove(id);
+            follower.mark_stored(id);
             cursor.advance(id);
         }
         if cursor.record_count < record_count {
@@ -144,7 +148,7 @@ impl OwnArchive {
         (self.phase, self.cursor) = (Phase::Following(reply.send_time), cursor);
         for id in &acknowledged {
             self.window.insert(id, cursor.record_count);
-            missing.remove(id);
+            follower.mark_stored(id);
         }
         Ok(())
     }

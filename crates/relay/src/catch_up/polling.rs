@@ -1,8 +1,8 @@
-//! How closely the relay follows the peers.
+//! The grace period and the rotation interval of catch-up.
 //!
 //! A validator declines a live record that depends on many records which it lacks. At a high rate
 //! of transfers, the records of one grace period are enough for that, so a relay that always waited
-//! would keep its validator behind for good. While the relay supplies much of what the validator
+//! would keep its validator behind permanently. While the relay supplies much of what the validator
 //! applies, it therefore neither waits nor lists at its usual interval.
 
 use std::time::Duration;
@@ -14,22 +14,22 @@ const GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// delivered, so a missed one is usually noticed within two intervals.
 const ROTATION_INTERVAL: Duration = Duration::from_millis(50);
 /// About the time that a fetch and its application take.
-const EAGER_ROTATION_INTERVAL: Duration = Duration::from_millis(10);
+const LAGGING_ROTATION_INTERVAL: Duration = Duration::from_millis(10);
 /// Covers a grace period and a rotation interval.
 const SAMPLE_DURATION: Duration = Duration::from_millis(200);
-/// The relay is eager after a sample in which it has supplied at least this many records, and at
-/// least one in this many of all that the validator applied.
-const EAGER_THRESHOLD: u64 = 8;
+/// The validator is lagging after a sample in which the relay has supplied at least this many
+/// records, and at least one in this many of all that the validator applied.
+const LAGGING_THRESHOLD: u64 = 8;
 
 #[derive(Default)]
-pub(super) struct Pace {
-    is_eager: bool,
+pub(super) struct PollingPolicy {
+    is_lagging: bool,
     sample_end_time: Duration,
     sample_start_count: u64,
     supplied_count: u64,
 }
 
-impl Pace {
+impl PollingPolicy {
     /// Counts a record that the validator has applied from the relay, and lacked before.
     pub(super) fn count_supplied_record(&mut self) {
         self.supplied_count += 1;
@@ -40,7 +40,8 @@ impl Pace {
         if now >= self.sample_end_time {
             let growth = record_count.saturating_sub(self.sample_start_count);
             *self = Self {
-                is_eager: self.supplied_count >= EAGER_THRESHOLD.max(growth / EAGER_THRESHOLD),
+                is_lagging: self.supplied_count
+                    >= LAGGING_THRESHOLD.max(growth / LAGGING_THRESHOLD),
                 sample_end_time: now + SAMPLE_DURATION,
                 sample_start_count: record_count,
                 supplied_count: 0,
@@ -50,10 +51,10 @@ impl Pace {
 
     /// Returns how long a listed record must stay missing before it is fetched.
     pub(super) fn get_grace_period(&self) -> Duration {
-        if self.is_eager { Duration::ZERO } else { GRACE_PERIOD }
+        if self.is_lagging { Duration::ZERO } else { GRACE_PERIOD }
     }
 
     pub(super) fn get_rotation_interval(&self) -> Duration {
-        if self.is_eager { EAGER_ROTATION_INTERVAL } else { ROTATION_INTERVAL }
+        if self.is_lagging { LAGGING_ROTATION_INTERVAL } else { ROTATION_INTERVAL }
     }
 }

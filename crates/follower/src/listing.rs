@@ -1,0 +1,170 @@
+//! Lists one source's record ids, checks their chain hash, and queues those that the sink lacks.
+
+use std::{collections::VecDeque, time::Duration};
+
+use quorumpay_protocol::{
+    RecordId, ValidatorIndex,
+    message::{RecordIds, Request},
+    recovery::ArchiveCursor,
+};
+use quorumpay_sansio::{BackoffTimer, Timer};
+
+use crate::{
+    config::{FollowerConfig, PAGE_LENGTH, SinkState},
+    missing::MissingRecords,
+};
+
+/// After a shorter list, the source is listed only in its turn of the rotation.
+const MIN_BACKLOG_LIST_LENGTH: usize = 256;
+
+pub(crate) struct QueuedRecord {
+    /// The cursor just before the record, so `record_count` is its position.
+    pub(crate) cursor: ArchiveCursor,
+    pub(crate) id: RecordId,
+}
+
+/// What a list of ids did to its source's queue.
+#[derive(Debug, PartialEq, Eq)]
+pub enum ListOutcome {
+    NothingQueued,
+    RecordsQueued,
+    /// The archive was rebuilt or the source is faulty. It is listed again from position 0.
+    CursorReset,
+}
+
+/// The follower's progress in one source's archive.
+pub struct Listing {
+    pub(crate) source: ValidatorIndex,
+    /// The listed records that were missing, in the source's order, from the first that still is.
+    pub(crate) queue: VecDeque<QueuedRecord>,
+    pub(crate) is_connected: bool,
+    pub(crate) has_backlog: bool,
+    pub(crate) is_request_pending: bool,
+    pub(crate) request_time: Duration,
+    progress_time: Duration,
+    /// The end of the listed ids.
+    cursor: ArchiveCursor,
+    /// The archive's length, as the source last claimed it.
+    claimed_count: u64,
+    max_queue_length: usize,
+    min_interval: Duration,
+    /// Each reset lets a source have its whole archive listed again.
+    reset_backoff: BackoffTimer,
+}
+
+impl Listing {
+    pub(crate) fn new(config: &FollowerConfig, source: ValidatorIndex, now: Duration) -> Self {
+        Self {
+            source,
+            queue: VecDeque::new(),
+            is_connected: false,
+            has_backlog: true,
+            is_request_pending: false,
+            request_time: Duration::ZERO,
+            progress_time: now,
+            cursor: ArchiveCursor::default(),
+            claimed_count: 0,
+            max_queue_length: config.max_queued_pages * PAGE_LENGTH,
+            min_interval: config.min_list_interval,
+            reset_backoff: BackoffTimer::new(config.fault_backoff),
+        }
+    }
+
+    /// Returns the end of the prefix whose records the sink holds. A later follower can start there.
+    pub fn get_covered_cursor(&self) -> ArchiveCursor {
+        self.queue.front().map_or(self.cursor, |record| record.cursor)
+    }
+
+    /// Returns when the covered cursor last advanced, or the follower was created.
+    pub fn get_progress_time(&self) -> Duration {
+        self.progress_time
+    }
+
+    pub fn get_listed_count(&self) -> u64 {
+        self.cursor.record_count
+    }
+
+    /// Returns how many records the source claims beyond the covered cursor.
+    pub fn get_lag(&self) -> u64 {
+        self.claimed_count.saturating_sub(self.get_covered_cursor().record_count)
+    }
+
+    pub fn has_queued_records(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn iter_queued_ids(&self) -> impl Iterator<Item = RecordId> {
+        self.queue.iter().map(|record| record.id)
+    }
+
+    /// Iterates over the queued records from `position` of the archive.
+    pub(crate) fn iter_from(&self, position: u64) -> impl Iterator<Item = (u64, &RecordId)> {
+        let index = self.queue.partition_point(|record| record.cursor.record_count < position);
+        self.queue.range(index..).map(|record| (record.cursor.record_count, &record.id))
+    }
+
+    pub(crate) fn pop_covered_records(&mut self, missing: &MissingRecords, now: Duration) {
+        while self.queue.pop_front_if(|record| missing.get(&record.id).is_none()).is_some() {
+            self.progress_time = now;
+        }
+    }
+
+    pub(crate) fn reset_cursor(&mut self, cursor: ArchiveCursor) {
+        self.cursor = cursor;
+        self.has_backlog = true;
+        self.queue.clear();
+    }
+
+    /// Returns whether the source may be listed now.
+    pub(crate) fn poll_ready(&self, timer: &mut Timer) -> bool {
+        let ready_time =
+            self.reset_backoff.get_end_time().max(self.request_time + self.min_interval);
+        !self.is_request_pending
+            && self.is_connected
+            && self.queue.len() + PAGE_LENGTH <= self.max_queue_length
+            && timer.poll_deadline(ready_time)
+    }
+
+    pub(crate) fn start_request(&mut self, now: Duration) -> Request {
+        self.is_request_pending = true;
+        self.has_backlog = false;
+        self.request_time = now;
+        Request::ListRecords { start: self.cursor.record_count, limit: PAGE_LENGTH as u16 }
+    }
+
+    pub(crate) fn handle_list(
+        &mut self,
+        now: Duration,
+        list: &RecordIds,
+        sink: &SinkState,
+        is_stored: impl Fn(&RecordId) -> bool,
+        missing: &mut MissingRecords,
+    ) -> ListOutcome {
+        self.claimed_count = list.record_count;
+        if list.start != self.cursor {
+            self.reset_backoff.record_failure(now);
+            return ListOutcome::CursorReset;
+        }
+        let old_length = self.queue.len();
+        if old_length == 0 && !list.ids.is_empty() {
+            self.progress_time = now;
+        }
+        for id in &list.ids {
+            if !is_stored(id) {
+                missing.insert(*id, now + sink.grace_period);
+                self.queue.push_back(QueuedRecord { cursor: self.cursor, id: *id });
+            }
+            self.cursor.advance(id);
+        }
+        // Stored ids never fill the queue, so this is what stops an endless list of them. An honest
+        // archive that is this much longer than the sink's is still listed in its turn.
+        let plausible_count = 2 * sink.record_count + self.max_queue_length as u64;
+        self.has_backlog = list.ids.len() >= MIN_BACKLOG_LIST_LENGTH
+            && self.cursor.record_count < list.record_count.min(plausible_count);
+        if self.queue.len() > old_length {
+            ListOutcome::RecordsQueued
+        } else {
+            ListOutcome::NothingQueued
+        }
+    }
+}
