@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     recovery::Phase,
     testing::TestNetwork,
 };
-use quorumpay_validator::{InlineValidator, OpenError};
+use quorumpay_validator::{OpenError, Store};
 
 use crate::support::{BALANCE, Cluster, build_vote_request};
 
@@ -45,7 +45,7 @@ fn log_and_snapshot_of_another_network_are_refused() {
     for node in &cluster.nodes[..2] {
         let (network, settings) = (other.network.clone(), node.settings.clone());
         let result =
-            InlineValidator::open(network, &other.genesis, &node.get_disks(), settings, [0; 32]);
+            Store::open(network, || Ok(&other.genesis[..]), &node.get_disks(), settings, [0; 32]);
         assert!(matches!(result, Err(OpenError::Ledger(LoadError::WrongNetwork { .. }))));
     }
 }

@@ -1,141 +1,84 @@
 //! A committee in which the test is every relay, every gateway and the last f validators.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    ops::{Deref, DerefMut},
+    time::Duration,
+};
 
 use quorumpay_protocol::{
-    Announcement, Ballot, Batch, BatchId, BatchTree, EquivocationProof, Incarnation, Signed,
+    Announcement, Ballot, BatchId, BatchTree, EquivocationProof, Incarnation, Signed,
     SignedTransfer, Statement, ValidatorIndex, Vote,
-    message::{Envelope, Request, Response, Status},
-    recovery::{
-        Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage, ReportStep,
-    },
+    message::{Request, Response},
+    recovery::{Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage, ReportStep},
     testing::TestNetwork,
     verify_votes,
 };
-use quorumpay_storage::{MemoryDisk, MemoryMachine};
-use quorumpay_validator::{Client, Disks, InlineValidator, Reply, Role, Settings, Store};
+pub use quorumpay_testkit::build_vote_request;
+use quorumpay_testkit::{self as testkit, Client, Role, byzantine::ResponseMutator};
 
 pub const BALANCE: u64 = 100;
 /// The time before each request. It exceeds the rate limit of announcements, and the age at which a
 /// lock moves to the lock archive.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
-/// Longer than any delay of a batch or of a commit.
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-pub struct Node {
-    machine: MemoryMachine,
-    pub data: MemoryDisk,
-    pub archive: MemoryDisk,
-    pub watermark: MemoryDisk,
-    /// They take effect at the next restart.
-    pub settings: Settings,
-    validator: Option<InlineValidator>,
-}
-
-impl Node {
-    pub fn get_disks(&self) -> Disks {
-        Disks {
-            data: Arc::new(self.data.clone()),
-            archive: Arc::new(self.archive.clone()),
-            watermark: Arc::new(self.watermark.clone()),
-        }
-    }
-}
+/// Lets a whole recovery end within the lifetime of a report's cutoff.
+const SHORT_REQUEST_INTERVAL: Duration = Duration::from_millis(40);
 
 pub struct Cluster {
-    pub test: TestNetwork,
     /// The q honest validators. The Byzantine ones follow them in the committee.
-    pub nodes: Vec<Node>,
-    now: Duration,
+    honest: testkit::Cluster,
     request_interval: Duration,
-    start_count: u8,
     /// Every accepting vote so far, as an adversary would keep them.
     votes: Vec<(BatchId, Vote)>,
 }
 
+impl Deref for Cluster {
+    type Target = testkit::Cluster;
+
+    fn deref(&self) -> &Self::Target {
+        &self.honest
+    }
+}
+
+impl DerefMut for Cluster {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.honest
+    }
+}
+
 impl Cluster {
-    /// Starts a committee whose honest validators are active.
+    /// Starts a committee whose honest validators have passed their start-up check with each
+    /// other's attestations.
     pub fn start(validator_count: usize, account_count: usize) -> Self {
         let test = TestNetwork::new(validator_count, &vec![BALANCE; account_count]);
-        let create_node = |index: usize| {
-            let machine = MemoryMachine::new(index as u64);
-            let [data, archive, watermark] = [(); 3].map(|()| machine.create_disk());
-            let settings = Settings::new(&test.network, test.validator_keys[index].clone());
-            let node = Node { machine, data, archive, watermark, settings, validator: None };
-            Store::create(&node.get_disks(), index as u64).unwrap();
-            node
-        };
-        let nodes = (0..test.network.get_committee().get_quorum()).map(create_node).collect();
-        let mut cluster = Self {
-            test,
-            nodes,
-            now: Duration::ZERO,
-            request_interval: REQUEST_INTERVAL,
-            start_count: 0,
-            votes: Vec::new(),
-        };
-        (0..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
-        (0..cluster.nodes.len()).for_each(|index| cluster.pass_start_up_check(index));
+        let quorum = test.network.get_committee().get_quorum();
+        let mut honest = testkit::Cluster::create(test);
+        honest.nodes.truncate(quorum);
+        honest.nodes.iter_mut().for_each(testkit::Node::start);
+        let mut cluster = Self { honest, request_interval: REQUEST_INTERVAL, votes: Vec::new() };
+        (0..quorum).for_each(|index| cluster.pass_start_up_check(index));
         cluster
     }
 
-    /// Cuts the power, and opens whatever the disks now hold.
     pub fn restart_node(&mut self, index: usize) {
-        self.start_count += 1;
-        let (network, node) = (self.test.network.clone(), &mut self.nodes[index]);
-        node.machine.power_cycle();
-        let (disks, settings, seed) =
-            (node.get_disks(), node.settings.clone(), [self.start_count; 32]);
-        node.validator = Some(
-            InlineValidator::open(network, &self.test.genesis, &disks, settings, seed).unwrap(),
-        );
+        self.nodes[index].restart();
     }
 
     pub fn wipe_node(&mut self, index: usize) {
-        self.nodes[index].data.wipe();
-        self.nodes[index].archive.wipe();
-        self.restart_node(index);
-    }
-
-    pub fn get_status(&self, index: usize) -> Status {
-        self.nodes[index].validator.as_ref().unwrap().0.validator.get_status()
+        self.nodes[index].wipe_disks();
     }
 
     pub fn get_phase(&self, index: usize) -> Phase {
         self.get_status(index).phase
     }
 
-    /// Returns the validator for a test that schedules its jobs and commits, and the current time.
-    pub fn get_validator(&mut self, index: usize) -> (&mut InlineValidator, Duration) {
-        (self.nodes[index].validator.as_mut().unwrap(), self.now)
-    }
-
     pub fn advance_time(&mut self) {
-        self.now += self.request_interval;
+        self.honest.now += self.request_interval;
     }
 
     /// Keeps a whole recovery within the lifetime of a report's cutoff. An expired cutoff would let a
     /// test pass without the rule that replaces it.
     pub fn shorten_request_interval(&mut self) {
-        self.request_interval = POLL_INTERVAL;
-    }
-
-    /// Submits all `requests` at the current time, and returns the replies in their order of departure.
-    pub fn exchange_requests(
-        &mut self,
-        index: usize,
-        requests: Vec<(Client, Request)>,
-    ) -> Vec<Reply> {
-        let validator = self.nodes[index].validator.as_mut().unwrap();
-        for (id, (client, body)) in (0..).zip(requests) {
-            validator.submit_request(self.now, client, Envelope { id, body });
-        }
-        let mut replies = Vec::new();
-        while !validator.0.validator.is_idle() {
-            replies.extend(validator.run_until_idle(self.now).unwrap());
-            self.now += POLL_INTERVAL;
-        }
-        replies
+        self.request_interval = SHORT_REQUEST_INTERVAL;
     }
 
     /// Sends one request as the validator's relay.
@@ -220,9 +163,7 @@ impl Cluster {
         context: &T::Context,
         body: T,
     ) -> Signed<T> {
-        let (committee, key) =
-            (self.test.network.get_committee(), &self.test.validator_keys[index]);
-        Signed::sign(committee, ValidatorIndex(index as u8), key, context, body)
+        ResponseMutator::for_validator(&self.test, index).sign_statement(context, body)
     }
 
     pub fn submit_input(&mut self, subject: usize, input: RecoveryInput) -> RecoveryTask {
@@ -253,13 +194,8 @@ impl Cluster {
         latest_announcement: Option<Announcement>,
     ) -> RecoveryInput {
         let (challenge, _) = self.get_challenge(subject);
-        let attestation =
-            Attestation { phase: Phase::Active, latest_vote: None, latest_announcement };
-        RecoveryInput::Attestation(Box::new(self.forge_statement(
-            attester,
-            &challenge,
-            attestation,
-        )))
+        let attester = ResponseMutator::for_validator(&self.test, attester);
+        RecoveryInput::Attestation(attester.forge_attestation(&challenge, latest_announcement))
     }
 
     pub fn fetch_attestation(&mut self, subject: usize, attester: usize) -> RecoveryInput {
@@ -299,20 +235,12 @@ impl Cluster {
 
     /// A Byzantine page shows no lock, no record, and no announcement except the subject's.
     pub fn request_page(&mut self, subject: usize, reporter: usize, start: u32) -> Response {
-        let (challenge, mut announcements) = self.get_challenge(subject);
+        let (challenge, announcements) = self.get_challenge(subject);
+        let request = Request::Report { challenge, announcements, start };
         if reporter < self.nodes.len() {
-            return self
-                .send_request(reporter, Request::Report { challenge, announcements, start });
+            return self.send_request(reporter, request);
         }
-        announcements.retain(|announcement| announcement.signer == challenge.subject);
-        let page = ReportPage {
-            start,
-            next: None,
-            announcements,
-            locks: Vec::new(),
-            archive: Default::default(),
-        };
-        Response::Report(self.forge_statement(reporter, &challenge, page))
+        ResponseMutator::for_validator(&self.test, reporter).forge_response(&request).unwrap()
     }
 
     pub fn fetch_page(
@@ -384,8 +312,4 @@ impl Cluster {
         self.wipe_node(subject);
         self.recover_node(subject, reporters)
     }
-}
-
-pub fn build_vote_request(transfers: Vec<SignedTransfer>) -> Request {
-    Request::Vote(Arc::new(Batch { transfers }))
 }

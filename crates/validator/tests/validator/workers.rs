@@ -14,9 +14,9 @@ const CLIENT: Client = Client { connection: 1, role: Role::Public };
 /// completes. Returns the response to `request`.
 fn delay_signing_job(cluster: &mut Cluster, request: Request, intervening: Request) -> Response {
     cluster.advance_time();
-    let (inline, now) = cluster.get_validator(1);
-    inline.submit_request(now, CLIENT, Envelope { id: 0, body: request });
-    let Opened { validator, store, .. } = &mut inline.0;
+    let (now, node) = (cluster.now, cluster.get_node(1));
+    node.submit_request(CLIENT, Envelope { id: 0, body: request });
+    let Opened { validator, store, .. } = node.get_components();
     let job = loop {
         match validator.poll_effect(now) {
             Some(Effect::Commit(commit)) => {
@@ -35,10 +35,10 @@ fn delay_signing_job(cluster: &mut Cluster, request: Request, intervening: Reque
             None => assert!(validator.run_step(now), "no commit holds a job for the request"),
         }
     };
-    inline.submit_request(now, CLIENT, Envelope { id: 1, body: intervening });
-    inline.run_until_idle(now).unwrap();
-    inline.0.validator.handle_event(now, Event::Completed(job.run()));
-    let mut replies = inline.run_until_idle(now).unwrap().into_iter();
+    node.submit_request(CLIENT, Envelope { id: 1, body: intervening });
+    node.poll_replies();
+    node.get_components().validator.handle_event(now, Event::Completed(job.run()));
+    let mut replies = node.poll_replies().into_iter();
     replies.find(|reply| reply.response.id == 0).unwrap().response.body
 }
 

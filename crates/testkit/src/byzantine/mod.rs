@@ -1,0 +1,21 @@
+//! The ways in which a validator can lie.
+//!
+//! A [`Mutation`] changes one kind of response, and leaves every other kind as it is. A
+//! [`ResponseMutator`] holds a validator's key: it applies a mutation and signs the result, or forges
+//! a response without a validator. Callers decide only which mutation to apply, and when.
+
+mod archive;
+mod mutator;
+mod reads;
+mod recovery;
+mod scripted_archive;
+mod votes;
+
+pub use self::{
+    archive::{IdListMutation, LockListMutation, RecordMutation},
+    mutator::{Context, Interceptor, Mutation, ResponseMutator, SigningContext, corrupt_signature},
+    reads::ReadMutation,
+    recovery::{AttestationMutation, ReportMutation},
+    scripted_archive::serve_archive,
+    votes::{REFUSAL_REASONS, VoteMutation},
+};

@@ -1,0 +1,181 @@
+//! Applies mutations, and signs with a dishonest validator's key.
+
+use std::sync::Arc;
+
+use quorumpay_protocol::{
+    AccountState, Announcement, Ballot, BatchId, BatchTree, Hash, HintedBatch, Network, Signed,
+    SigningKey, Statement, ValidatorIndex,
+    message::{ReadReply, Request, Response, SlotStatus, VoteReply},
+    recovery::{Attestation, Challenge, Phase, ReportPage},
+    testing::TestNetwork,
+};
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// Replaces a validator's response to a request, or drops it by returning `None`.
+pub type Interceptor = Box<dyn FnMut(&Request, Response) -> Option<Response> + Send>;
+
+/// A change to the content of a response. [`ResponseMutator::mutate_response`] signs the result.
+pub trait Mutation {
+    fn apply_to(&self, response: &mut Response, context: &mut Context);
+}
+
+/// What a [`Mutation`] may use besides the response.
+pub struct Context<'a> {
+    pub mutator: &'a ResponseMutator,
+    pub signing: &'a SigningContext,
+    pub random: &'a mut dyn RngCore,
+}
+
+/// The part of a request that the response's signature covers although the response omits it.
+pub enum SigningContext {
+    Batch { id: BatchId, leaf_count: usize },
+    Read(Hash),
+    Challenge(Challenge),
+    Unsigned,
+}
+
+/// The index and key of a Byzantine validator.
+pub struct ResponseMutator {
+    pub network: Arc<Network>,
+    pub index: ValidatorIndex,
+    pub key: SigningKey,
+}
+
+impl ResponseMutator {
+    pub fn for_validator(test: &TestNetwork, index: usize) -> Self {
+        let key = test.validator_keys[index].clone();
+        Self { network: test.network.clone(), index: ValidatorIndex(index as u8), key }
+    }
+
+    pub fn compute_signing_context(&self, request: &Request) -> SigningContext {
+        match request {
+            Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }) => {
+                let ids = batch.compute_ids(self.network.get_id());
+                SigningContext::Batch {
+                    id: BatchTree::build(&ids).get_batch_id(),
+                    leaf_count: ids.len(),
+                }
+            }
+            Request::Read(read) => SigningContext::Read(read.compute_hash()),
+            Request::Attest(challenge) | Request::Report { challenge, .. } => {
+                SigningContext::Challenge(*challenge)
+            }
+            _ => SigningContext::Unsigned,
+        }
+    }
+
+    /// Applies `mutation` to `response`, and gives the result a valid signature.
+    pub fn mutate_response(
+        &self,
+        mutation: &(impl Mutation + ?Sized),
+        signing: &SigningContext,
+        response: &mut Response,
+        random: &mut dyn RngCore,
+    ) {
+        mutation.apply_to(response, &mut Context { mutator: self, signing, random });
+        match (signing, response) {
+            (SigningContext::Batch { id, .. }, Response::Vote(reply)) => {
+                self.sign_again(id, &mut reply.vote)
+            }
+            (SigningContext::Read(hash), Response::Read(reply)) => self.sign_again(hash, reply),
+            (SigningContext::Challenge(challenge), Response::Attestation(attestation)) => {
+                self.sign_again(challenge, &mut **attestation)
+            }
+            (SigningContext::Challenge(challenge), Response::Report(page)) => {
+                self.sign_again(challenge, page)
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns an interceptor that applies `mutation` to every response, with a fixed random seed.
+    pub fn into_interceptor(self, mutation: impl Mutation + Send + 'static) -> Interceptor {
+        let mut random = ChaCha8Rng::seed_from_u64(self.index.0.into());
+        Box::new(move |request, mut response| {
+            let signing = self.compute_signing_context(request);
+            self.mutate_response(&mutation, &signing, &mut response, &mut random);
+            Some(response)
+        })
+    }
+
+    /// Returns the valid response of a validator that remembers nothing, which is the one that helps
+    /// a double-spend most: it accepts every transfer, and shows no account, lock, record or evidence.
+    /// Returns `None` for the kinds of request that have no such response.
+    pub fn forge_response(&self, request: &Request) -> Option<Response> {
+        Some(match (request, self.compute_signing_context(request)) {
+            (_, SigningContext::Batch { id, .. }) => self.forge_vote(&id),
+            (Request::Read(read), SigningContext::Read(hash)) => {
+                let accounts = vec![AccountState::default(); read.addresses.len()];
+                Response::Read(self.sign_statement(&hash, ReadReply { accounts }))
+            }
+            (Request::QuerySlots(slots), _) => {
+                Response::Slots(vec![SlotStatus::Open { lock: None, proof: None }; slots.len()])
+            }
+            (Request::Attest(challenge), _) => {
+                Response::Attestation(self.forge_attestation(challenge, None))
+            }
+            (Request::Report { challenge, announcements, start }, _) => {
+                // A page without the announcements of its subject and its signer is superseded.
+                let required = [challenge.subject, self.index];
+                let announcements =
+                    announcements.iter().filter(|each| required.contains(&each.signer));
+                let page = ReportPage {
+                    start: *start,
+                    next: None,
+                    announcements: announcements.cloned().collect(),
+                    locks: Vec::new(),
+                    archive: Default::default(),
+                };
+                Response::Report(self.sign_statement(challenge, page))
+            }
+            _ => return None,
+        })
+    }
+
+    /// Returns a vote that accepts the whole batch, with an empty view and the log position 0.
+    pub fn forge_vote(&self, batch_id: &BatchId) -> Response {
+        let vote = self.sign_statement(batch_id, Ballot::default());
+        Response::Vote(VoteReply { vote, reasons: Vec::new(), announcements: Vec::new() })
+    }
+
+    /// Returns an attestation of an active validator that holds only `latest_announcement`.
+    pub fn forge_attestation(
+        &self,
+        challenge: &Challenge,
+        latest_announcement: Option<Announcement>,
+    ) -> Box<Signed<Attestation>> {
+        let body = Attestation { phase: Phase::Active, latest_vote: None, latest_announcement };
+        Box::new(self.sign_statement(challenge, body))
+    }
+
+    pub fn sign_statement<T: Statement>(&self, context: &T::Context, body: T) -> Signed<T> {
+        self.sign_statement_as(self.index, context, body)
+    }
+
+    /// Attributes a statement to `signer`. Its signature is invalid unless that is this validator.
+    pub fn sign_statement_as<T: Statement>(
+        &self,
+        signer: ValidatorIndex,
+        context: &T::Context,
+        body: T,
+    ) -> Signed<T> {
+        Signed::sign(self.network.get_committee(), signer, &self.key, context, body)
+    }
+
+    fn sign_again<T: Statement + Clone>(&self, context: &T::Context, signed: &mut Signed<T>) {
+        *signed = self.sign_statement(context, signed.body.clone());
+    }
+}
+
+/// Flips the lowest bit of the byte at `byte_index` of the signature, if `response` has one.
+pub fn corrupt_signature(response: &mut Response, byte_index: usize) {
+    let signature = match response {
+        Response::Vote(reply) => &mut reply.vote.signature,
+        Response::Read(reply) => &mut reply.signature,
+        Response::Attestation(attestation) => &mut attestation.signature,
+        Response::Report(page) => &mut page.signature,
+        _ => return,
+    };
+    signature[byte_index] ^= 1;
+}

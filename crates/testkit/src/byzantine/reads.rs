@@ -1,0 +1,83 @@
+//! False answers about the current state.
+
+use quorumpay_protocol::{
+    AccountState, Address, Amount, EquivocationProof, SignedTransfer, Transfer,
+    message::{Response, SlotStatus},
+};
+use rand::{Rng, RngCore};
+
+use super::mutator::{Context, Mutation};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadMutation {
+    /// Reports this state for every account.
+    ReplaceAccounts(AccountState),
+    /// Reports this status for every slot.
+    ReplaceSlots(SlotStatus),
+    /// Changes a recipient in a certificate, which invalidates it.
+    RedirectCertificate,
+    /// Draws a false value for each account, slot, certificate, status and audit page.
+    Randomize,
+}
+
+impl Mutation for ReadMutation {
+    fn apply_to(&self, response: &mut Response, Context { random, .. }: &mut Context) {
+        match (self, response) {
+            (Self::ReplaceAccounts(state), Response::Read(reply)) => {
+                reply.body.accounts.fill(*state)
+            }
+            (Self::ReplaceSlots(status), Response::Slots(slots)) => slots.fill(status.clone()),
+            (
+                Self::RedirectCertificate | Self::Randomize,
+                Response::Certificate(Some(certificate)),
+            ) => {
+                certificate.transfer = redirect_transfer(&certificate.transfer, random);
+            }
+            (Self::Randomize, Response::Read(reply)) => {
+                reply.body.accounts.iter_mut().for_each(|state| falsify_account(state, random));
+            }
+            (Self::Randomize, Response::Slots(slots)) => {
+                slots.iter_mut().for_each(|status| falsify_slot(status, random));
+            }
+            (Self::Randomize, Response::Status(status)) => {
+                status.applied_count += u64::from(random.next_u32())
+            }
+            (Self::Randomize, Response::Audit(page)) => {
+                page.balance_sum.0 = page.balance_sum.0.wrapping_add(1)
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The true sequence with a higher balance is the lie that could make a wallet sign an overdraft.
+fn falsify_account(state: &mut AccountState, random: &mut dyn RngCore) {
+    match random.random_range(0..4) {
+        0 => *state = AccountState::default(),
+        1 => state.next_sequence += 1_000_000,
+        _ => state.balance = Amount(u64::MAX),
+    }
+}
+
+fn falsify_slot(status: &mut SlotStatus, random: &mut dyn RngCore) {
+    *status = match (&*status, random.random_range(0..3)) {
+        (SlotStatus::Open { lock: Some(real), .. }, 0) => {
+            let forged = SignedTransfer {
+                transfer: redirect_transfer(&real.transfer, random),
+                ..(**real).clone()
+            };
+            let proof = EquivocationProof([(**real).clone(), forged.clone()]);
+            SlotStatus::Open { lock: Some(Box::new(forged)), proof: Some(Box::new(proof)) }
+        }
+        (SlotStatus::Open { .. } | SlotStatus::SequenceGap, 0 | 1) => SlotStatus::Applied,
+        (SlotStatus::Open { lock: None, .. }, _) => SlotStatus::SequenceGap,
+        _ => SlotStatus::Open { lock: None, proof: None },
+    };
+}
+
+/// Returns `transfer` with its first output paid to a random address.
+pub(super) fn redirect_transfer(transfer: &Transfer, random: &mut dyn RngCore) -> Transfer {
+    let mut outputs = transfer.get_outputs().to_vec();
+    outputs[0].recipient = Address(random.random());
+    Transfer::new(*transfer.get_slot(), outputs).expect("only a recipient differs")
+}

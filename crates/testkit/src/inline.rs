@@ -1,0 +1,38 @@
+//! Performs a validator's effects in the caller's thread, instead of the server's threads.
+
+use std::time::Duration;
+
+use quorumpay_storage::StorageError;
+use quorumpay_validator::{Effect, Event, Opened, Output, Reply};
+
+/// Does all the work that is due at `now`, and returns the replies.
+pub fn run_until_idle(components: &mut Opened, now: Duration) -> Result<Vec<Reply>, StorageError> {
+    let Opened { validator, store, maintenance } = components;
+    let mut replies = Vec::new();
+    validator.handle_event(now, Event::DiskFull(maintenance.is_disk_full()?));
+    loop {
+        let outputs = match validator.poll_effect(now) {
+            Some(Effect::Output(output)) => vec![output],
+            Some(Effect::Commit(commit)) => {
+                let committed = store.commit(commit)?;
+                validator.handle_event(now, Event::Committed);
+                if let Some(request) = committed.snapshot {
+                    maintenance.start_snapshot(request)?;
+                    while let Some(chunk) = validator.continue_snapshot() {
+                        maintenance.write_snapshot(Some(&chunk))?;
+                    }
+                    maintenance.write_snapshot(None)?;
+                }
+                committed.outputs
+            }
+            None if validator.run_step(now) => continue,
+            None => return Ok(replies),
+        };
+        for output in outputs {
+            match output {
+                Output::Reply(reply) => replies.push(reply),
+                Output::Job(job) => validator.handle_event(now, Event::Completed(job.run())),
+            }
+        }
+    }
+}
