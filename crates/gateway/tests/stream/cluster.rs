@@ -2,24 +2,17 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use quorumpay_client::{
-    Client, ClientConfig, Route, VALIDATOR_OPTIONS,
+    Client, ClientConfig, Route,
     stream::{CLIENT_OPTIONS, GATEWAY_OPTIONS},
 };
 use quorumpay_gateway::{Config, Gateway};
-use quorumpay_protocol::{
-    GatewayEntry, Network, SigningKey, codec,
-    message::{Envelope, Request, Response},
-    recovery::{RecoveryInput, RecoveryTask},
-    testing::TestNetwork,
-};
-use quorumpay_service::{Clock, Readiness};
-use quorumpay_storage::{Disk, MemoryMachine};
+use quorumpay_protocol::{GatewayEntry, Network, SigningKey, testing::TestNetwork};
+use quorumpay_service::Readiness;
+use quorumpay_testkit::{Role, ServedCluster};
 use quorumpay_transport::{
-    AcceptedConnection, ConnectionOptions, FrameReceiver, FrameSender, Listener, ListenerOptions,
+    ConnectionOptions, FrameReceiver, FrameSender, Listener, ListenerOptions,
 };
-use quorumpay_validator::{self as validator, Disks, InlineValidator, Role, Settings, Store};
 use tokio::task::JoinSet;
 
 pub const ACCOUNT_COUNT: usize = 600;
@@ -47,17 +40,9 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start() -> Self {
-        let mut test = TestNetwork::new(4, &[INITIAL_BALANCE; ACCOUNT_COUNT]);
-        let clock = Clock::new();
-        let mut file = test.network.get_file().clone();
-        let mut validators = Vec::new();
-        for (index, validator) in open_validators(&test, clock.now()).into_iter().enumerate() {
-            let listener = bind_listener(&test.validator_keys[index], VALIDATOR_OPTIONS);
-            file.validators[index].endpoint = listener.local_address().to_string();
-            validators.push(JoinSet::from_iter([serve_validator(validator, listener, clock)]));
-        }
-        test.network = Arc::new(Network::new(file).unwrap());
-        Self { test, validators }
+        let test = TestNetwork::new(4, &[INITIAL_BALANCE; ACCOUNT_COUNT]);
+        let ServedCluster { test, servers, .. } = ServedCluster::start(test, Role::Gateway);
+        Self { test, validators: servers }
     }
 
     pub fn start_gateway(&self) -> Gateway {
@@ -108,64 +93,4 @@ pub fn bind_mock_gateway() -> Listener {
 pub async fn connect_stream(gateway: &Gateway) -> (FrameReceiver, FrameSender) {
     let (endpoint, key) = (gateway.get_address().to_string(), derive_gateway_key().public_key());
     quorumpay_transport::connect(&endpoint, key, None, CLIENT_OPTIONS).await.unwrap()
-}
-
-/// Opens the validators, and activates them with each other's attestations as their relays would.
-fn open_validators(test: &TestNetwork, now: Duration) -> Vec<InlineValidator> {
-    let open_validator = |key: &SigningKey| {
-        let machine = MemoryMachine::new(0);
-        let create_disk = || Arc::new(machine.create_disk()) as Arc<dyn Disk>;
-        let disks = Disks { data: create_disk(), archive: create_disk(), watermark: create_disk() };
-        Store::create(&disks, 1).unwrap();
-        let (network, settings) = (test.network.clone(), Settings::new(&test.network, key.clone()));
-        InlineValidator::open(network, &test.genesis, &disks, settings, key.public_key()).unwrap()
-    };
-    let mut validators: Vec<_> = test.validator_keys.iter().map(open_validator).collect();
-    let validator_count = validators.len();
-    let mut send_request = |index: usize, body| {
-        let client = validator::Client { connection: u64::MAX, role: Role::Relay };
-        validators[index].submit_request(now, client, Envelope { id: 0, body });
-        let mut times = (0..100).map(|step| now + Duration::from_millis(step));
-        let reply = times.find_map(|time| validators[index].run_until_idle(time).unwrap().pop());
-        reply.expect("the validator answers").response.body
-    };
-    for subject in 0..validator_count {
-        let mut input = RecoveryInput::Poll;
-        while let Response::Task(RecoveryTask::Attest { challenge, missing }) =
-            send_request(subject, Request::Recover(input))
-        {
-            input = match send_request(missing[0].into(), Request::Attest(challenge)) {
-                Response::Attestation(attestation) => RecoveryInput::Attestation(attestation),
-                response => panic!("expected an attestation, got {response:?}"),
-            };
-        }
-    }
-    validators
-}
-
-async fn serve_validator(validator: InlineValidator, mut listener: Listener, clock: Clock) {
-    let validator = Arc::new(Mutex::new(validator));
-    let (mut senders, mut connections) = (Vec::<FrameSender>::new(), JoinSet::new());
-    let mut ticks = tokio::time::interval(Duration::from_millis(2));
-    loop {
-        tokio::select! {
-            AcceptedConnection { mut receiver, sender, .. } = listener.accept() => {
-                let client = validator::Client { connection: senders.len() as u64, role: Role::Gateway };
-                senders.push(sender);
-                let validator = validator.clone();
-                connections.spawn(async move {
-                    while let Ok(frame) = receiver.receive().await {
-                        let request = codec::decode(&frame).unwrap();
-                        validator.lock().submit_request(clock.now(), client, request);
-                    }
-                });
-            }
-            _ = ticks.tick() => {
-                for reply in validator.lock().run_until_idle(clock.now()).unwrap() {
-                    let frame = codec::encode(&reply.response).into();
-                    senders[reply.connection as usize].try_send(frame).ok();
-                }
-            }
-        }
-    }
 }
