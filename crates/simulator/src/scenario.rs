@@ -3,9 +3,10 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Address, Amount, Memo, Network, Output, Signed, SignedTransfer, SigningKey, Slot, Statement,
-    Transfer, ValidatorIndex, testing::TestNetwork,
+    Address, Amount, Memo, Network, Output, SignedTransfer, SigningKey, Slot, Transfer,
+    ValidatorIndex, testing::TestNetwork,
 };
+use quorumpay_testkit::byzantine::ResponseMutator;
 use rand::Rng;
 
 use crate::{
@@ -127,16 +128,11 @@ impl Scenario {
             .sign(self.network.get_id(), &self.account_keys[sender])
     }
 
-    /// Signs anything with the key of a compromised validator.
-    pub fn forge_statement<T: Statement>(
-        &self,
-        validator: usize,
-        context: &T::Context,
-        body: T,
-    ) -> Signed<T> {
+    /// Returns a mutator with the key of a compromised validator.
+    pub fn create_mutator(&self, validator: usize) -> ResponseMutator {
         assert!(self.compromised.contains(&validator), "validator {validator} is not compromised");
-        let (committee, key) = (self.network.get_committee(), &self.validator_keys[validator]);
-        Signed::sign(committee, to_validator_index(validator), key, context, body)
+        let (index, key) = (to_validator_index(validator), self.validator_keys[validator].clone());
+        ResponseMutator { network: self.network.clone(), index, key }
     }
 }
 

@@ -333,11 +333,11 @@ impl Attack {
         for validator in &scenario.compromised {
             let signer = to_validator_index(*validator);
             let view = View::from_iter([(signer, highest.get_incarnation(signer))]);
-            votes.push(scenario.forge_statement(
-                *validator,
-                &tree.get_batch_id(),
-                Ballot { view, ..Ballot::default() },
-            ));
+            votes.push(
+                scenario
+                    .create_mutator(*validator)
+                    .sign_statement(&tree.get_batch_id(), Ballot { view, ..Ballot::default() }),
+            );
         }
         votes.sort_by_key(|vote| vote.signer);
         votes.into()

@@ -2,14 +2,16 @@
 //! responses it edits. Its own relay keeps that validator current, so its lies are plausible.
 
 use quorumpay_protocol::{
-    AccountState, Amount, Announcement, Ballot, Batch, BatchTree, HintedBatch, Incarnation,
-    RecordId,
+    AccountState, Amount, RecordId,
     limits::MAX_ARCHIVE_LENGTH,
-    message::{ApplyResult, ReadReply, RefusalReason, Request, Response, SlotStatus, VoteReply},
-    recovery::{ArchiveCursor, Attestation, Phase, ReportPage},
+    message::{ApplyResult, Request, Response, SlotStatus},
+};
+use quorumpay_testkit::byzantine::{
+    IdListMutation, Mutation, REFUSAL_REASONS, ReadMutation, RecordMutation, ReportMutation,
+    SigningContext, VoteMutation, corrupt_signature,
 };
 use quorumpay_validator::Reply;
-use rand::{Rng, seq::SliceRandom};
+use rand::Rng;
 
 use crate::{
     Counter,
@@ -66,33 +68,11 @@ pub fn intercept_request(
 
 /// Returns the well-formed response that helps a double-spend most.
 fn collude(environment: &Environment, validator: usize, request: &Request) -> Option<Response> {
-    let scenario = &environment.scenario;
-    Some(match request {
-        Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }) => {
-            build_vote(environment, validator, batch, Ballot::default(), Vec::new(), Vec::new())
-        }
-        Request::Attest(challenge) => {
-            let attestation =
-                Attestation { phase: Phase::Active, latest_vote: None, latest_announcement: None };
-            Response::Attestation(Box::new(scenario.forge_statement(
-                validator,
-                challenge,
-                attestation,
-            )))
-        }
-        Request::Report { challenge, announcements, start } => {
-            let required = [challenge.subject, to_validator_index(validator)];
-            let announcements =
-                announcements.iter().filter(|a| required.contains(&a.signer)).cloned().collect();
-            let (locks, archive) = Default::default();
-            let page = ReportPage { start: *start, next: None, announcements, locks, archive };
-            Response::Report(scenario.forge_statement(validator, challenge, page))
-        }
-        Request::QuerySlots(slots) => {
-            Response::Slots(vec![SlotStatus::Open { lock: None, proof: None }; slots.len()])
-        }
-        _ => return None,
-    })
+    // The real validator answers reads, because a false read does not help a double-spend.
+    if matches!(request, Request::Read(_)) {
+        return None;
+    }
+    environment.scenario.create_mutator(validator).forge_response(request)
 }
 
 /// Returns a response that is meant to stall or to mislead an honest client.
@@ -102,12 +82,35 @@ fn forge_response(
     request: &Request,
 ) -> Option<Response> {
     let Environment { scheduler, scenario, .. } = environment;
-    let random = &mut scheduler.random;
-    Some(match request {
-        Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }) => {
-            return Some(forge_vote(environment, validator, batch));
+    let (random, mutator) = (&mut scheduler.random, scenario.create_mutator(validator));
+    let signing = mutator.compute_signing_context(request);
+    let mutation: Box<dyn Mutation> = match (request, &signing) {
+        (_, SigningContext::Batch { id, leaf_count }) => {
+            Box::new(match random.random_range(0..4) {
+                0 => {
+                    let refused = (0..*leaf_count).filter(|_| random.random_ratio(3, 4)).collect();
+                    VoteMutation::Refuse(refused, random.draw_item(&REFUSAL_REASONS))
+                }
+                // Supersedes the votes of an honest validator.
+                1 => VoteMutation::RaiseIncarnations {
+                    validators: vec![to_validator_index(random.draw_item(&scenario.uncompromised))],
+                    increment: 99,
+                    is_announced: false,
+                },
+                // Supersedes its own earlier votes.
+                2 => VoteMutation::RaiseIncarnations {
+                    validators: vec![mutator.index],
+                    increment: random.random_range(1..10),
+                    is_announced: true,
+                },
+                _ => {
+                    let mut response = mutator.forge_vote(id);
+                    corrupt_signature(&mut response, 0);
+                    return Some(response);
+                }
+            })
         }
-        Request::Certify(_) | Request::Apply(_) => {
+        (Request::Certify(_) | Request::Apply(_), _) => {
             let id = RecordId(random.random());
             let results = [
                 ApplyResult::Applied(id),
@@ -115,92 +118,32 @@ fn forge_response(
                 ApplyResult::Declined,
                 ApplyResult::Invalid,
             ];
-            Response::Applied(vec![random.draw_item(&results)])
+            return Some(Response::Applied(vec![random.draw_item(&results)]));
         }
-        Request::Read(read) => {
+        (Request::Read(_), _) => {
             let value = random.draw_item(&[0, 1, u64::MAX]);
-            let account = AccountState {
+            Box::new(ReadMutation::ReplaceAccounts(AccountState {
                 balance: Amount(random.draw_item(&[0, u64::MAX])),
                 next_sequence: value,
                 credit_count: value,
-            };
-            let reply = ReadReply { accounts: vec![account; read.addresses.len()] };
-            Response::Read(scenario.forge_statement(validator, &read.compute_hash(), reply))
+            }))
         }
-        Request::QuerySlots(slots) => {
-            Response::Slots(vec![
-                random.draw_item(&[SlotStatus::Applied, SlotStatus::SequenceGap]);
-                slots.len()
-            ])
+        (Request::QuerySlots(_), _) => {
+            let status = random.draw_item(&[SlotStatus::Applied, SlotStatus::SequenceGap]);
+            Box::new(ReadMutation::ReplaceSlots(status))
         }
         // An endless report, or one with an archive that does not exist.
-        Request::Report { challenge, announcements, start } => {
-            let page = ReportPage {
-                start: *start,
-                next: random.draw_item(&[None, Some(*start), start.checked_add(1)]),
-                announcements: announcements.clone(),
-                locks: Vec::new(),
-                archive: ArchiveCursor {
-                    record_count: random.draw_item(&[0, 1, MAX_ARCHIVE_LENGTH]),
-                    ..Default::default()
-                },
-            };
-            Response::Report(scenario.forge_statement(validator, challenge, page))
-        }
-        Request::GetCertificate(_) => Response::Certificate(None),
+        (Request::Report { announcements, start, .. }, _) => Box::new(ReportMutation::Replace {
+            next: random.draw_item(&[None, Some(*start), start.checked_add(1)]),
+            record_count: random.draw_item(&[0, 1, MAX_ARCHIVE_LENGTH]),
+            announcements: announcements.clone(),
+        }),
+        (Request::GetCertificate(_), _) => return Some(Response::Certificate(None)),
         _ => return None,
-    })
-}
-
-fn forge_vote(environment: &mut Environment, validator: usize, batch: &Batch) -> Response {
-    let Environment { scheduler, scenario, .. } = environment;
-    let random = &mut scheduler.random;
-    let (mut ballot, mut reasons, mut announcements) = (Ballot::default(), Vec::new(), Vec::new());
-    let lie = random.random_range(0..4);
-    match lie {
-        // Refuses some transfers, with a false hint.
-        0 => {
-            use RefusalReason::*;
-            ballot.refused =
-                (0..batch.transfers.len()).filter(|_| random.random_ratio(3, 4)).collect();
-            let hints = [Applied, Conflict, InsufficientFunds, SequenceGap, AppliedEarlier];
-            reasons = vec![random.draw_item(&hints); ballot.refused.len()];
-        }
-        // Supersedes the votes of an honest validator, without its announcement.
-        1 => ballot.view.raise_incarnation(
-            to_validator_index(random.draw_item(&scenario.uncompromised)),
-            Incarnation(99),
-        ),
-        // Supersedes its own earlier votes.
-        2 => {
-            let incarnation = Incarnation(random.random_range(1..10));
-            ballot.view.raise_incarnation(to_validator_index(validator), incarnation);
-            announcements.push(scenario.forge_statement(validator, &(), incarnation));
-        }
-        _ => {}
-    }
-    let mut response = build_vote(environment, validator, batch, ballot, reasons, announcements);
-    if let (3, Response::Vote(reply)) = (lie, &mut response) {
-        reply.vote.signature[0] ^= 1;
-    }
-    response
-}
-
-fn build_vote(
-    environment: &Environment,
-    validator: usize,
-    batch: &Batch,
-    ballot: Ballot,
-    reasons: Vec<RefusalReason>,
-    announcements: Vec<Announcement>,
-) -> Response {
-    let scenario = &environment.scenario;
-    let batch_id = BatchTree::build(&batch.compute_ids(scenario.network.get_id())).get_batch_id();
-    Response::Vote(VoteReply {
-        vote: scenario.forge_statement(validator, &batch_id, ballot),
-        reasons,
-        announcements,
-    })
+    };
+    let mut response = mutator.forge_response(request)?;
+    mutator.mutate_response(&*mutation, &signing, &mut response, random);
+    Some(response)
 }
 
 /// Makes an erratic validator lie about its history: it omits, reorders, invents and corrupts records.
@@ -212,22 +155,17 @@ pub fn tamper_with_response(environment: &mut Environment, validator: usize, rep
     {
         return;
     }
-    match (random.random_range(0..8), &mut reply.response.body) {
-        (0, Response::RecordIds(list)) => list.ids.reverse(),
-        (1, Response::RecordIds(list)) => list.ids.clear(),
-        (2, Response::RecordIds(list)) => {
-            list.ids.push(RecordId(random.random()));
-            list.record_count = random.draw_item(&[list.record_count + 1, MAX_ARCHIVE_LENGTH]);
-        }
-        (0, Response::CompactRecords(records)) => records.shuffle(random),
-        (1, Response::CompactRecords(records)) => records.clear(),
-        (2, Response::CompactRecords(records)) => {
-            for record in records {
-                let offset = random.random_range(0..record.0.len());
-                record.0[offset] ^= 1;
-            }
-        }
+    let response = &mut reply.response.body;
+    let mutation: &dyn Mutation = match (random.random_range(0..8), &*response) {
+        (0, Response::RecordIds(_)) => &IdListMutation::Reverse,
+        (1, Response::RecordIds(_)) => &IdListMutation::OmitAll,
+        (2, Response::RecordIds(_)) => &IdListMutation::AppendRandomId,
+        (0, Response::CompactRecords(_)) => &RecordMutation::Shuffle,
+        (1, Response::CompactRecords(_)) => &RecordMutation::Truncate(0),
+        (2, Response::CompactRecords(_)) => &RecordMutation::FlipBit,
         _ => return,
-    }
+    };
+    let mutator = scenario.create_mutator(validator);
+    mutator.mutate_response(mutation, &SigningContext::Unsigned, response, random);
     scheduler.coverage.increment(Counter::ByzantineResponses);
 }
