@@ -7,12 +7,12 @@ use quorumpay_client::{
     ConnectedDriver,
     stream::{GATEWAY_OPTIONS, decode_frame},
 };
-use quorumpay_protocol::{Network, SigningKey, limits::MAX_VALIDATORS};
+use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::{
-    AdminServer, Readiness, init_logging, load_key_file, load_network, raise_open_file_limit,
-    start_runtime, wait_for_shutdown,
+    AdminServer, Readiness, abort_on_panic, count_client_descriptors, init_logging, load_key_file,
+    load_network, raise_open_file_limit, start_runtime, wait_for_shutdown,
 };
-use quorumpay_transport::{AcceptedConnection, Listener, ListenerOptions};
+use quorumpay_transport::{AcceptedConnection, ConnectionPool, Listener, ListenerOptions};
 use tokio::{
     runtime::Handle,
     task::JoinSet,
@@ -24,7 +24,7 @@ use crate::{
     Config, GatewayHandle,
     admission::Admission,
     engine::Engine,
-    http::{HttpListener, build_router},
+    http::{HttpConfig, HttpListener, build_router},
     session::{Shared, Sink},
     verifier::start_verifiers,
 };
@@ -33,13 +33,11 @@ use crate::{
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval between checks while draining, and the time that the last frames get to leave.
 const FLUSH_DELAY: Duration = Duration::from_millis(50);
-/// Descriptors that clients cannot take: one for each possible validator, and 64 for files, the
-/// runtime and the administrative server.
-const RESERVED_DESCRIPTORS: usize = MAX_VALIDATORS + 64;
 
 /// Runs a gateway until SIGINT or SIGTERM. The paths in `config` must be resolved.
 pub fn run(config: Config) -> anyhow::Result<()> {
     init_logging(&config.log)?;
+    abort_on_panic();
     let network = Arc::new(load_network(&config.network).context("configuration key `network`")?);
     let key = load_key_file(&config.key).context("configuration key `key`")?;
     let http_runtime =
@@ -85,12 +83,7 @@ impl Gateway {
         readiness: Readiness,
         http_runtime: &Handle,
     ) -> anyhow::Result<Self> {
-        let open_file_limit =
-            raise_open_file_limit().context("cannot raise the open file limit")?;
-        let options = build_listener_options(open_file_limit.try_into().unwrap_or(usize::MAX));
-        tracing::info!(open_file_limit, options.max_connections, "set the connection limit");
-        let listener =
-            Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
+        let (listener, shared_pool) = bind_listener(config, key)?;
         let admission = Admission::new(config.get_max_in_flight());
         let shared = Arc::new(Shared::new(admission));
         let (job_sender, jobs) = start_verifiers(config.get_verifier_threads(), &network, &shared)
@@ -114,7 +107,10 @@ impl Gateway {
             let (handle, _context) = (handle.clone(), http_runtime.enter());
             HttpListener::bind(config, build_router(config)?, move || handle.create_client())
         });
-        let http = http.transpose()?;
+        let mut http = http.transpose()?;
+        if let Some((http, pool)) = http.as_mut().zip(shared_pool) {
+            http.share_pool(pool);
+        }
         Ok(Self {
             http_address: http.as_ref().map(HttpListener::get_address),
             _http_task: (http.map(|http| http_runtime.spawn(http.run(draining.clone()))))
@@ -156,12 +152,36 @@ impl Gateway {
 
 /// Returns limits under which new clients are refused before the descriptors run out, so that the
 /// gateway can still reconnect to validators, and a refused client fails over without a timeout.
-fn build_listener_options(open_file_limit: usize) -> ListenerOptions {
-    let defaults = ListenerOptions::new(GATEWAY_OPTIONS);
-    let available_count = open_file_limit.saturating_sub(RESERVED_DESCRIPTORS).max(2);
-    let max_pending_handshakes = defaults.max_pending_handshakes.min(available_count.div_ceil(16));
-    let max_connections = defaults.max_connections.min(available_count - max_pending_handshakes);
-    ListenerOptions { max_connections, max_pending_handshakes, ..defaults }
+fn build_listener_options(open_file_limit: u64) -> ListenerOptions {
+    ListenerOptions::new(GATEWAY_OPTIONS).fit_descriptors(count_client_descriptors(open_file_limit))
+}
+
+/// Binds the binary interface, and leaves descriptors for the HTTP API. If the API's limit would take
+/// more than half of them, it also returns a pool for both, so that either can use them all.
+fn bind_listener(
+    config: &Config,
+    key: &SigningKey,
+) -> anyhow::Result<(Listener, Option<Arc<ConnectionPool>>)> {
+    let open_file_limit = raise_open_file_limit().context("cannot raise the open file limit")?;
+    let descriptor_count = count_client_descriptors(open_file_limit);
+    let http_count = config.http.as_ref().map_or(0, HttpConfig::get_max_connections);
+    let is_pool_shared = http_count > descriptor_count / 2;
+    let options = build_listener_options(open_file_limit);
+    let options = if is_pool_shared {
+        ListenerOptions { max_connections: http_count, ..options }.fit_descriptors(descriptor_count)
+    } else {
+        options.fit_descriptors(descriptor_count - http_count)
+    };
+    tracing::info!(
+        open_file_limit,
+        options.max_connections,
+        is_pool_shared,
+        "set the connection limit"
+    );
+    let listener =
+        Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
+    let shared_pool = is_pool_shared.then(|| listener.get_pool().clone());
+    Ok((listener, shared_pool))
 }
 
 /// Owns the connection tasks, which end with it.

@@ -9,7 +9,8 @@ use quorumpay_protocol::{
 };
 use quorumpay_service::{
     AdminError, AdminServer, Clock, KeyFileError, LogError, NetworkFileError, Readiness,
-    init_logging, load_key_file, load_network, lower_thread_priority, wait_for_shutdown,
+    abort_on_panic, init_logging, load_key_file, load_network, lower_thread_priority,
+    wait_for_shutdown,
 };
 use quorumpay_storage::OsDisk;
 use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer, TransportError};
@@ -60,6 +61,7 @@ pub enum ServerError {
 /// Runs a relay on the calling thread until SIGINT or SIGTERM.
 pub fn run(config: Config) -> Result<(), ServerError> {
     init_logging(&config.log)?;
+    abort_on_panic();
     lower_thread_priority(NICENESS);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime

@@ -19,8 +19,11 @@ use axum::{
     http::{StatusCode, header::CONTENT_TYPE},
     routing::get,
 };
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use parking_lot::Mutex;
+use quorumpay_transport::{ConnectionPool, PoolLimits, accept_socket, bind_socket};
 use serde::{Deserialize, Serialize};
 use tokio::{net::TcpListener, task::JoinSet};
 
@@ -33,6 +36,13 @@ const DURATION_BUCKETS: &[f64] = &[
 const MAX_SIZE_BUCKET_EXPONENT: i32 = 24;
 /// The recorder keeps raw histogram samples until a scrape or an upkeep, so this bounds its memory.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A scraper and a few probes. A newcomer replaces the oldest connection, so none needs a timeout, and
+/// each buffers at most one page.
+const POOL_LIMITS: PoolLimits = PoolLimits {
+    max_connections: 16,
+    max_buffered_bytes: usize::MAX,
+    min_idle_time: Duration::ZERO,
+};
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// The process's recorder, which all of its admin servers share.
@@ -116,8 +126,7 @@ impl AdminServer {
     /// one that is created earlier records nothing.
     pub async fn start(config: &AdminConfig, readiness: Readiness) -> Result<Self, AdminError> {
         let add_address = |error| AdminError { address: config.listen, error };
-        let listener = TcpListener::bind(config.listen).await.map_err(add_address)?;
-        let local_address = listener.local_addr().map_err(add_address)?;
+        let (listener, local_address) = bind_socket(config.listen).map_err(add_address)?;
         let recorder = LazyLock::force(&RECORDER);
         let get_metrics = async || ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], RECORDER.render());
         let router = Router::new()
@@ -127,11 +136,7 @@ impl AdminServer {
             .with_state(readiness);
 
         let mut tasks = JoinSet::new();
-        tasks.spawn(async move {
-            if let Err(error) = axum::serve(listener, router).await {
-                tracing::error!(%error, "admin server stopped");
-            }
-        });
+        tasks.spawn(serve_connections(listener, router));
         tasks.spawn(async {
             loop {
                 tokio::time::sleep(UPKEEP_INTERVAL).await;
@@ -145,6 +150,20 @@ impl AdminServer {
     /// Returns the bound address, with the port that the kernel chose if port 0 was requested.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+}
+
+/// Owns the connection tasks, which end with it.
+async fn serve_connections(listener: TcpListener, router: Router) {
+    let (pool, mut connections) = (ConnectionPool::new(POOL_LIMITS), JoinSet::new());
+    loop {
+        let (socket, peer_address) = accept_socket(&listener).await;
+        while connections.try_join_next().is_some() {}
+        if let Some(lease) = pool.admit_connection(peer_address.ip()).await {
+            let service = TowerToHyperService::new(router.clone());
+            let connection = http1::Builder::new().serve_connection(TokioIo::new(socket), service);
+            connections.spawn(lease.run_until_evicted(connection));
+        }
     }
 }
 

@@ -1,5 +1,5 @@
 //! What every long-running QuorumPay process shares: its configuration file, key file, logs,
-//! administrative HTTP server, clock, backoff, descriptor limit and shutdown signal.
+//! administrative HTTP server, clock, backoff, descriptor limit, panic hook and shutdown signal.
 
 mod admin;
 mod backoff;
@@ -23,5 +23,8 @@ pub use key_file::{
     KeyFileError, create_private_file, generate_key_file, load_key_file, write_key_file,
 };
 pub use logging::{LogConfig, LogError, LogFormat, init_logging};
-pub use process::{lower_thread_priority, raise_open_file_limit, start_runtime, wait_for_shutdown};
+pub use process::{
+    abort_on_panic, count_client_descriptors, lower_thread_priority, raise_open_file_limit,
+    start_runtime, wait_for_shutdown,
+};
 pub use text::{escape_controls, truncate_middle};

@@ -1,9 +1,23 @@
-//! Signals, threads and resource limits.
+//! Signals, panics, threads and resource limits.
 
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
 };
+
+/// Descriptors that clients cannot take: a link to each of 256 validators (or a validator's files, since
+/// it has no links), 16 connections to the admin port, and 48 for other files and the runtimes.
+const RESERVED_DESCRIPTORS: u64 = 256 + 16 + 48;
+
+/// Makes a panic in any thread or task abort the process, after the usual message. A server that
+/// continued without that thread would pass its health checks, with state that may violate an invariant.
+pub fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort()
+    }));
+}
 
 /// Returns a future that completes at the first SIGINT or SIGTERM after this call. The handlers are
 /// installed by the call, not by the first poll, so call it before reporting readiness.
@@ -39,4 +53,9 @@ pub fn lower_thread_priority(niceness: i32) {
 /// 1,024 is far below a server's connection count.
 pub fn raise_open_file_limit() -> std::io::Result<u64> {
     rlimit::increase_nofile_limit(u64::MAX)
+}
+
+/// Returns how many of `open_file_limit` descriptors the clients of a server's public ports may hold.
+pub fn count_client_descriptors(open_file_limit: u64) -> usize {
+    open_file_limit.saturating_sub(RESERVED_DESCRIPTORS).max(1).try_into().unwrap_or(usize::MAX)
 }

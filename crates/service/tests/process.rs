@@ -1,9 +1,10 @@
-//! Signals, resource limits and the clock.
+//! Signals, panics, resource limits and the clock.
 
-use std::time::Duration;
+use std::{os::unix::process::ExitStatusExt, time::Duration};
 
-use quorumpay_service::{Clock, raise_open_file_limit, wait_for_shutdown};
+use quorumpay_service::{Clock, abort_on_panic, raise_open_file_limit, wait_for_shutdown};
 use rlimit::Resource;
+use rustix::process::Signal;
 use tokio::time::{Instant, sleep_until, timeout};
 
 #[tokio::test]
@@ -34,4 +35,26 @@ async fn timer_expires_when_the_clock_reaches_its_deadline() {
     assert_eq!(clock.now(), deadline);
     assert!(clock.to_instant(Duration::ZERO) <= Instant::now());
     assert!(clock.to_instant(Duration::MAX) > Instant::now());
+}
+
+/// Runs itself in a child process, in which the variable selects where to panic.
+#[tokio::test]
+async fn panic_in_a_thread_or_a_task_aborts_the_process() {
+    const SITE_VARIABLE: &str = "QUORUMPAY_TEST_PANIC_SITE";
+    if let Ok(site) = std::env::var(SITE_VARIABLE) {
+        Resource::CORE.set(0, 0).unwrap();
+        abort_on_panic();
+        match site.as_str() {
+            "thread" => drop(std::thread::spawn(|| panic!("panic in a thread")).join()),
+            _ => drop(tokio::spawn(async { panic!("panic in a task") }).await),
+        }
+        return;
+    }
+    for site in ["thread", "task"] {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.args(["panic_in_a_thread_or_a_task", "--nocapture"]).env(SITE_VARIABLE, site);
+        let output = command.output().unwrap();
+        assert_eq!(output.status.signal(), Some(Signal::ABORT.as_raw()), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("panic in a {site}")));
+    }
 }

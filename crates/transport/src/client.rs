@@ -9,7 +9,9 @@ use tokio_rustls::TlsConnector;
 
 use crate::{
     ConnectionOptions, FrameReceiver, FrameSender, PublicKey, TransportError,
-    connection::start_connection, frame::KEEPALIVE, tls,
+    connection::{Admission, start_connection},
+    frame::KEEPALIVE,
+    tls,
 };
 
 /// Connects to `endpoint` (`host:port`), which must prove `server_key`. With an `identity`, the
@@ -62,5 +64,5 @@ async fn perform_handshake(
         return Err(TransportError::ProtocolMismatch { expected: options.protocol });
     }
     let (socket, tls) = stream.into_inner();
-    Ok(start_connection(socket, tls.into(), None, options))
+    Ok(start_connection(socket, tls.into(), Admission::Outgoing, options))
 }

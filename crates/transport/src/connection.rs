@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::{net::TcpStream, sync::OwnedSemaphorePermit};
 
 use crate::{
-    ConnectionOptions, FrameReceiver, FrameSender, TransportError, sender::SendQueue,
+    ConnectionOptions, FrameReceiver, FrameSender, Lease, TransportError, sender::SendQueue,
     writer::Writer,
 };
 
@@ -21,16 +21,27 @@ use crate::{
 /// in the L2 cache.
 pub(crate) const MAX_IO_LENGTH: usize = 256 << 10;
 
-/// Starts framing on a socket whose handshake is complete. `permit` is released with the socket.
+/// The limit that a connection counts against.
+pub(crate) enum Admission {
+    Outgoing,
+    Listed { _permit: OwnedSemaphorePermit },
+    Pooled(Lease),
+}
+
+/// Starts framing on a socket whose handshake is complete. `admission` is released with the socket.
 pub(crate) fn start_connection(
     socket: TcpStream,
     mut tls: rustls::Connection,
-    permit: Option<OwnedSemaphorePermit>,
+    admission: Admission,
     options: ConnectionOptions,
 ) -> (FrameReceiver, FrameSender) {
     tls.set_buffer_limit(Some(MAX_IO_LENGTH));
-    let session = Arc::new(TlsSession { tls: Mutex::new(tls), _permit: permit });
-    let queue = Arc::new(SendQueue::new(options.max_queued_bytes));
+    let meter = match &admission {
+        Admission::Pooled(lease) => Some(lease.get_meter().clone()),
+        Admission::Outgoing | Admission::Listed { .. } => None,
+    };
+    let session = Arc::new(TlsSession { tls: Mutex::new(tls), _admission: admission });
+    let queue = Arc::new(SendQueue::new(options.max_queued_bytes, meter));
     let (read_half, write_half) = socket.into_split();
     let writer =
         Writer { socket: write_half, session: session.clone(), queue: queue.clone(), options };
@@ -41,7 +52,7 @@ pub(crate) fn start_connection(
 /// Converts between plaintext and TLS records, without I/O.
 pub(crate) struct TlsSession {
     tls: Mutex<rustls::Connection>,
-    _permit: Option<OwnedSemaphorePermit>,
+    _admission: Admission,
 }
 
 impl TlsSession {

@@ -15,7 +15,9 @@ pub enum TransportError {
     HandshakeTimeout(Duration),
     #[error("the server's key is {}, expected {}", hex::encode(.actual), hex::encode(.expected))]
     ServerKeyMismatch { expected: PublicKey, actual: PublicKey },
-    #[error("the peer does not support protocol {expected}: check its endpoint and its version")]
+    #[error(
+        "this side speaks {expected} and the peer does not: check its endpoint and its version"
+    )]
     ProtocolMismatch { expected: &'static str },
     #[error("the server refused the connection after the handshake: it is at its connection limit")]
     Refused,
@@ -25,6 +27,10 @@ pub enum TransportError {
     ReceiveTimeout(Duration),
     #[error("the peer read nothing for {0:?}")]
     SendTimeout(Duration),
+    #[error("a frame was not transferred within {0:?}")]
+    FrameTimeout(Duration),
+    #[error("the connection was evicted at the limit on connections or on their memory")]
+    Evicted,
     #[error("the peer closed the connection")]
     ClosedByPeer,
     #[error("the connection was closed locally")]

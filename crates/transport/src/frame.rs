@@ -38,6 +38,11 @@ impl FrameDecoder {
         &mut self.buffer
     }
 
+    /// Returns the allocated bytes, which are 0 once decoding has stopped at a frame boundary.
+    pub(crate) fn get_capacity(&self) -> usize {
+        self.buffer.capacity()
+    }
+
     /// Returns the next complete frame that is not a keepalive.
     pub(crate) fn decode_frame(&mut self) -> Result<Option<Bytes>, TransportError> {
         while let Some((header, remainder)) = self.buffer[self.offset..].split_first_chunk() {

@@ -1,7 +1,8 @@
 //! Framed TLS 1.3 connections between peers that are identified by Ed25519 public keys.
 //!
 //! A server binds a [`Listener`]. A client calls [`connect`] for one connection, or starts
-//! [`Links`] for a set of connections that reconnect by themselves.
+//! [`Links`] for a set of connections that reconnect by themselves. A [`ConnectionPool`] bounds what
+//! untrusted clients hold, on a listener and on the HTTP ports alike.
 //!
 //! # Wire format
 //!
@@ -22,18 +23,24 @@ pub mod fuzzing;
 mod links;
 mod listener;
 mod options;
+mod pool;
 mod receiver;
 mod sender;
+mod socket;
 mod tls;
 mod writer;
 
 pub use client::connect;
 pub use error::{SendError, TransportError};
 pub use links::{LinkEvent, LinkEvents, Links, Peer};
-pub use listener::{ACCEPT_ERROR_BACKOFF, AcceptedConnection, Listener, bind_socket};
+pub use listener::{AcceptedConnection, Listener};
 pub use options::{ConnectionOptions, ListenerOptions};
+pub use pool::{
+    Buffer, ConnectionPool, DEFAULT_MAX_BUFFERED_BYTES, Lease, Meter, PoolLimits, identify_source,
+};
 pub use receiver::FrameReceiver;
 pub use sender::FrameSender;
+pub use socket::{accept_socket, bind_socket};
 pub use tls::PRIVATE_KEY_PREFIX;
 
 /// An Ed25519 public key.

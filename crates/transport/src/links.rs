@@ -3,7 +3,7 @@
 //! Each peer has its own budget of undelivered events. A peer that exhausts it is not read until
 //! the consumer catches up, so it delays other peers by at most that budget.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem::discriminant, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -202,7 +202,18 @@ impl Link {
     }
 
     fn record_error(&self, error: TransportError) {
-        tracing::debug!(index = self.index, endpoint = self.endpoint, %error, "link is down");
-        self.states[self.index].lock().last_error = Some(error);
+        let previous = self.states[self.index].lock().last_error.replace(error.clone());
+        let is_repeated = previous.as_ref().map(discriminant) == Some(discriminant(&error));
+        match error {
+            // No retry corrects these, so the operator must see them.
+            TransportError::ProtocolMismatch { .. } | TransportError::ServerKeyMismatch { .. }
+                if !is_repeated =>
+            {
+                tracing::warn!(index = self.index, endpoint = self.endpoint, %error, "link is down");
+            }
+            _ => {
+                tracing::debug!(index = self.index, endpoint = self.endpoint, %error, "link is down")
+            }
+        }
     }
 }

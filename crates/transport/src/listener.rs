@@ -1,40 +1,40 @@
 //! The server's side of the handshake, and admission.
 //!
-//! A client's key is unknown until its handshake completes. The connection limit therefore applies
-//! after the handshake, and stalled handshakes are evicted, so that neither established nor
-//! half-open connections can keep a listed key out.
+//! A client's key is unknown until its handshake completes. So handshakes have a pool of their own, and
+//! the connection limit applies after them: neither established nor half-open connections can keep a
+//! listed key out.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    io,
-    net::SocketAddr,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use quorumpay_crypto::SigningKey;
 use tokio::{
     io::AsyncWriteExt,
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    time::{Instant, sleep, timeout, timeout_at},
+    sync::{Semaphore, mpsc},
+    task::{
+        JoinSet,
+        coop::{consume_budget, unconstrained},
+    },
+    time::{Instant, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ConnectionOptions, FrameReceiver, FrameSender, ListenerOptions, PublicKey, TransportError,
-    connection::start_connection, frame::KEEPALIVE, tls,
+    ConnectionOptions, ConnectionPool, FrameReceiver, FrameSender, ListenerOptions, PoolLimits,
+    PublicKey, TransportError, accept_socket, bind_socket,
+    connection::{Admission, start_connection},
+    frame::KEEPALIVE,
+    tls,
 };
 
-/// Holds all clients of a gateway when they reconnect at once. The kernel caps it at
-/// `net.core.somaxconn`.
-const BACKLOG_LENGTH: u32 = 65_535;
-/// The pause after a failed `accept`, which would otherwise spin while descriptors are exhausted.
-pub const ACCEPT_ERROR_BACKOFF: Duration = Duration::from_millis(100);
-/// A handshake is not evicted before this age: one intercontinental round trip, with headroom.
+/// A handshake counts as stalled at this age: one intercontinental round trip, with headroom.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(500);
+/// A burst waits in the kernel's backlog for at most this long. Then its excess is refused, so that a
+/// client behind it still has more than half of its `handshake_timeout`.
+const MAX_BACKLOG_DELAY: Duration = Duration::from_secs(2);
 /// Admitted connections that await [`Listener::accept`]. Further ones wait as pending handshakes.
 const ACCEPT_QUEUE_LENGTH: usize = 1024;
 
@@ -51,6 +51,7 @@ pub struct AcceptedConnection {
 /// listening, and leaves accepted connections open.
 pub struct Listener {
     local_address: SocketAddr,
+    pool: Arc<ConnectionPool>,
     connections: mpsc::Receiver<AcceptedConnection>,
     accept_task: AbortOnDropHandle<()>,
 }
@@ -67,21 +68,36 @@ impl Listener {
         let (connection_sender, connections) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
         let create_reservation =
             |key: &PublicKey| (*key, Arc::new(Semaphore::new(options.connections_per_listed_key)));
+        let pool = ConnectionPool::new(PoolLimits {
+            max_connections: options.max_connections,
+            max_buffered_bytes: options.max_buffered_bytes,
+            min_idle_time: options.connection.keepalive_interval,
+        });
         let acceptor = Arc::new(Acceptor {
             tls: tls::build_server_config(identity, options.connection.protocol).into(),
             options: options.connection,
-            shared_permits: Arc::new(Semaphore::new(options.max_connections)),
+            pool: pool.clone(),
             reserved_permits: options.listed_keys.iter().map(create_reservation).collect(),
             runtimes: options.runtimes,
             connections: connection_sender,
         });
         let accept_task = tokio::spawn(acceptor.run(socket, options.max_pending_handshakes));
-        Ok(Self { local_address, connections, accept_task: AbortOnDropHandle::new(accept_task) })
+        Ok(Self {
+            local_address,
+            pool,
+            connections,
+            accept_task: AbortOnDropHandle::new(accept_task),
+        })
     }
 
     /// Returns the bound address, with the port that the kernel chose if port 0 was requested.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Returns the pool of the unlisted connections, which another port of the process may share.
+    pub fn get_pool(&self) -> &Arc<ConnectionPool> {
+        &self.pool
     }
 
     /// Returns the next admitted connection. Cancel-safe. Failed handshakes are only logged.
@@ -100,19 +116,10 @@ impl Listener {
     }
 }
 
-/// Listens on `address` with a long backlog, and returns the socket with its actual address.
-pub fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    let local_address = socket.local_addr()?;
-    Ok((socket.listen(BACKLOG_LENGTH)?, local_address))
-}
-
 struct Acceptor {
     tls: TlsAcceptor,
     options: ConnectionOptions,
-    shared_permits: Arc<Semaphore>,
+    pool: Arc<ConnectionPool>,
     reserved_permits: HashMap<PublicKey, Arc<Semaphore>>,
     runtimes: HashMap<PublicKey, Handle>,
     connections: mpsc::Sender<AcceptedConnection>,
@@ -120,30 +127,34 @@ struct Acceptor {
 
 impl Acceptor {
     async fn run(self: Arc<Self>, listener: TcpListener, max_pending_handshakes: usize) {
-        // Each handshake with the time from which it may be evicted, oldest first.
-        let mut handshakes = VecDeque::<(Instant, AbortOnDropHandle<()>)>::new();
+        let handshake_pool = ConnectionPool::new(PoolLimits {
+            max_connections: max_pending_handshakes,
+            max_buffered_bytes: usize::MAX,
+            min_idle_time: MIN_EVICTION_AGE,
+        });
+        let mut handshakes = JoinSet::new();
+        let mut backlog_start_time = Instant::now();
         loop {
-            let (socket, peer_address) = match listener.accept().await {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_ERROR_BACKOFF).await;
-                    continue;
+            consume_budget().await;
+            let (socket, peer_address) = match unconstrained(listener.accept()).now_or_never() {
+                Some(Ok(queued)) => queued,
+                _ => {
+                    let accepted = accept_socket(&listener).await;
+                    backlog_start_time = Instant::now();
+                    accepted
                 }
             };
-            // Without listed keys no handshake can succeed now, and refused clients keep retrying.
-            if self.reserved_permits.is_empty() && self.shared_permits.available_permits() == 0 {
+            // Without listed keys the handshake cannot succeed now, and refused clients keep retrying.
+            if self.reserved_permits.is_empty() && !self.pool.can_admit(peer_address.ip()) {
                 continue;
             }
-            while handshakes.pop_front_if(|(_, task)| task.is_finished()).is_some() {}
-            if handshakes.len() >= max_pending_handshakes
-                && let Some((eviction_time, oldest_task)) = handshakes.pop_front()
-            {
-                // The timeout drops the handle, which aborts the handshake.
-                timeout_at(eviction_time, oldest_task).await.ok();
+            while handshakes.try_join_next().is_some() {}
+            let deadline = backlog_start_time + MAX_BACKLOG_DELAY;
+            let lease = handshake_pool.admit_connection_until(peer_address.ip(), deadline).await;
+            if let Some(lease) = lease {
+                let handshake = Box::pin(self.clone().admit_client(socket, peer_address));
+                handshakes.spawn(lease.run_until_evicted(handshake));
             }
-            let task = tokio::spawn(self.clone().admit_client(socket, peer_address));
-            handshakes.push_back((Instant::now() + MIN_EVICTION_AGE, AbortOnDropHandle::new(task)));
         }
     }
 
@@ -169,7 +180,7 @@ impl Acceptor {
             handshake.map_err(|error| tls::classify_handshake_error(error, protocol))?;
         tls::check_protocol(stream.get_ref().1, protocol)?;
         let peer_key = tls::get_peer_key(stream.get_ref().1);
-        let Some(permit) = self.acquire_permit(peer_key) else {
+        let Some(admission) = self.acquire_admission(peer_key, peer_address).await else {
             stream.shutdown().await?;
             return Err(TransportError::Refused);
         };
@@ -181,15 +192,19 @@ impl Acceptor {
         if runtime.is_some() {
             socket = TcpStream::from_std(socket.into_std()?)?;
         }
-        let (receiver, sender) = start_connection(socket, tls.into(), Some(permit), self.options);
+        let (receiver, sender) = start_connection(socket, tls.into(), admission, self.options);
         Ok(AcceptedConnection { peer_key, peer_address, receiver, sender })
     }
 
-    fn acquire_permit(&self, peer_key: Option<PublicKey>) -> Option<OwnedSemaphorePermit> {
+    async fn acquire_admission(
+        &self,
+        peer_key: Option<PublicKey>,
+        peer_address: SocketAddr,
+    ) -> Option<Admission> {
         let reserved_permits = peer_key.and_then(|key| self.reserved_permits.get(&key));
-        reserved_permits
-            .into_iter()
-            .chain([&self.shared_permits])
-            .find_map(|permits| permits.clone().try_acquire_owned().ok())
+        match reserved_permits.and_then(|permits| permits.clone().try_acquire_owned().ok()) {
+            Some(permit) => Some(Admission::Listed { _permit: permit }),
+            None => self.pool.admit_connection(peer_address.ip()).await.map(Admission::Pooled),
+        }
     }
 }

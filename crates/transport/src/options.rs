@@ -4,7 +4,7 @@ use std::{collections::HashMap, time::Duration};
 
 use tokio::runtime::Handle;
 
-use crate::PublicKey;
+use crate::{DEFAULT_MAX_BUFFERED_BYTES, PublicKey};
 
 /// The settings of one end of a connection.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +25,8 @@ pub struct ConnectionOptions {
     /// The connection is closed when the socket accepts no byte for this long. It also bounds the
     /// flush after a local close.
     pub send_timeout: Duration,
+    /// The connection is closed when one frame takes this long to arrive, or to leave.
+    pub frame_timeout: Duration,
 }
 
 impl ConnectionOptions {
@@ -42,6 +44,8 @@ impl ConnectionOptions {
             receive_timeout: Duration::from_millis(6500),
             // Longer than `receive_timeout`, because a live peer stops reading as backpressure.
             send_timeout: Duration::from_secs(10),
+            // The longest frame, of 6 MiB, takes 50 s at 1 Mbit/s.
+            frame_timeout: Duration::from_secs(60),
         }
     }
 }
@@ -51,15 +55,18 @@ impl ConnectionOptions {
 pub struct ListenerOptions {
     /// The settings of each accepted connection.
     pub connection: ConnectionOptions,
-    /// The limit on open connections, not counting those reserved for `listed_keys`.
+    /// The limit on open connections, not counting those reserved for `listed_keys`. At the limit, one
+    /// that has sent no frame for `keepalive_interval` counts as idle.
     pub max_connections: usize,
-    /// Clients that are admitted even when `max_connections` is reached.
+    /// The limit on the receive buffers and send queues of those connections together.
+    pub max_buffered_bytes: usize,
+    /// Clients whose reserved connections are outside both limits, and are never evicted.
     pub listed_keys: Vec<PublicKey>,
     /// The runtimes that serve the connections of these clients, in place of the listener's own.
     pub runtimes: HashMap<PublicKey, Handle>,
     /// The number of connections reserved for each listed key.
     pub connections_per_listed_key: usize,
-    /// The limit on concurrent handshakes. At the limit, the oldest one is evicted.
+    /// The limit on concurrent handshakes. At the limit, a stalled one is evicted.
     pub max_pending_handshakes: usize,
 }
 
@@ -70,6 +77,7 @@ impl ListenerOptions {
             connection,
             // A gateway's 25,000 clients, with headroom.
             max_connections: 32_768,
+            max_buffered_bytes: DEFAULT_MAX_BUFFERED_BYTES,
             listed_keys: Vec::new(),
             runtimes: HashMap::new(),
             // Covers replicas that share a key, and half-open connections that await their timeout.
@@ -77,5 +85,18 @@ impl ListenerOptions {
             // At most 64 KiB of handshake messages each: 256 MiB.
             max_pending_handshakes: 4096,
         }
+    }
+
+    /// Lowers the limits to `descriptor_count` sockets in all, of which handshakes get at most a sixteenth
+    /// and `listed_keys` at most a quarter. No limit falls below 1.
+    #[must_use]
+    pub fn fit_descriptors(mut self, descriptor_count: usize) -> Self {
+        let lower = |limit: &mut usize, bound: usize| *limit = bound.max(1).min(*limit);
+        let key_count = self.listed_keys.len();
+        lower(&mut self.max_pending_handshakes, descriptor_count.div_ceil(16));
+        lower(&mut self.connections_per_listed_key, descriptor_count / 4 / key_count.max(1));
+        let reserved = self.max_pending_handshakes + self.connections_per_listed_key * key_count;
+        lower(&mut self.max_connections, descriptor_count.saturating_sub(reserved));
+        self
     }
 }

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    ConnectionOptions, TransportError,
+    Buffer, ConnectionOptions, TransportError,
     connection::{MAX_IO_LENGTH, TlsSession},
     frame::FrameDecoder,
     sender::SendQueue,
@@ -37,7 +37,10 @@ pub struct FrameReceiver {
     queue: Arc<SendQueue>,
     decoder: FrameDecoder,
     receive_timeout: Duration,
+    frame_timeout: Duration,
     last_read_time: Instant,
+    /// When the wait for the remainder of the current frame began.
+    frame_start_time: Option<Instant>,
 }
 
 impl FrameReceiver {
@@ -52,12 +55,20 @@ impl FrameReceiver {
         if let Err(error) = session.decrypt(&[], decoder.get_input_buffer()) {
             queue.close(error);
         }
-        let receive_timeout = options.receive_timeout;
-        Self { socket, session, queue, decoder, receive_timeout, last_read_time: Instant::now() }
+        Self {
+            socket,
+            session,
+            queue,
+            decoder,
+            receive_timeout: options.receive_timeout,
+            frame_timeout: options.frame_timeout,
+            last_read_time: Instant::now(),
+            frame_start_time: None,
+        }
     }
 
     /// Returns the next frame, which is never empty. Cancel-safe: cancellation loses no frame and
-    /// does not restart the receive timeout.
+    /// restarts no timeout.
     ///
     /// # Errors
     ///
@@ -68,6 +79,10 @@ impl FrameReceiver {
         loop {
             let frame = self.decoder.decode_frame();
             if let Some(frame) = frame.inspect_err(|error| self.queue.close(error.clone()))? {
+                self.frame_start_time = None;
+                if let Some(meter) = self.queue.get_meter() {
+                    meter.record_request();
+                }
                 return Ok(frame);
             }
             if let Some(reason) = self.queue.get_close_reason() {
@@ -80,7 +95,11 @@ impl FrameReceiver {
     }
 
     async fn read_socket(&mut self) -> Result<(), TransportError> {
-        let deadline = self.last_read_time + self.receive_timeout;
+        self.report_buffer()?;
+        if let Some(meter) = self.queue.get_meter() {
+            meter.wait_for_memory().await;
+        }
+        let (deadline, timeout_error) = self.update_deadline();
         let Self { socket, session, decoder, queue, .. } = self;
         let read = poll_fn(|context| poll_plaintext(context, socket, session, decoder));
         // The socket is polled before the deadline, so a pause of the caller is not mistaken for
@@ -89,10 +108,32 @@ impl FrameReceiver {
             biased;
             result = timeout_at(deadline, read) => {
                 self.last_read_time = Instant::now();
-                result.map_err(|_| TransportError::ReceiveTimeout(self.receive_timeout))?
+                result.map_err(|_| timeout_error)??;
             }
-            _ = queue.wait_for_close() => Ok(()),
+            _ = queue.wait_for_close() => {}
         }
+        // The frames of this read stay charged until the caller has taken and handled them all.
+        self.report_buffer()
+    }
+
+    /// Returns the deadline of the next read, and the error if it passes.
+    fn update_deadline(&mut self) -> (Instant, TransportError) {
+        let is_inside_frame = self.decoder.get_capacity() > 0;
+        self.frame_start_time =
+            is_inside_frame.then(|| self.frame_start_time.unwrap_or_else(Instant::now));
+        let read_deadline = self.last_read_time + self.receive_timeout;
+        match self.frame_start_time.map(|start_time| start_time + self.frame_timeout) {
+            Some(frame_deadline) if frame_deadline < read_deadline => {
+                (frame_deadline, TransportError::FrameTimeout(self.frame_timeout))
+            }
+            _ => (read_deadline, TransportError::ReceiveTimeout(self.receive_timeout)),
+        }
+    }
+
+    /// Charges the receive buffer to the connection's pool, if it has one.
+    fn report_buffer(&self) -> Result<(), TransportError> {
+        self.queue.update_meter(Buffer::Receive, |_| self.decoder.get_capacity());
+        if self.queue.is_evicted() { Err(TransportError::Evicted) } else { Ok(()) }
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
-use crate::{SendError, TransportError};
+use crate::{Buffer, Meter, SendError, TransportError};
 
 /// Charged for each queued frame in addition to its payload: its `Bytes` handle and the allocator's
 /// bookkeeping. Without it, tiny frames could occupy many times the queue's bound.
@@ -62,7 +62,7 @@ impl FrameSender {
 
     /// Returns whether the connection has stopped accepting frames.
     pub fn is_closed(&self) -> bool {
-        self.queue.state.lock().is_closed
+        self.queue.state.lock().is_closed || self.queue.is_evicted()
     }
 }
 
@@ -71,6 +71,8 @@ impl FrameSender {
 pub(crate) struct SendQueue {
     state: Mutex<QueueState>,
     max_queued_bytes: usize,
+    /// Set if the connection belongs to a pool.
+    meter: Option<Arc<Meter>>,
     frame_queued: Notify,
     capacity_released: Notify,
     close_reason: SetOnce<TransportError>,
@@ -85,21 +87,37 @@ struct QueueState {
 }
 
 impl SendQueue {
-    pub(crate) fn new(max_queued_bytes: usize) -> Self {
-        Self { max_queued_bytes, ..Self::default() }
+    pub(crate) fn new(max_queued_bytes: usize, meter: Option<Arc<Meter>>) -> Self {
+        Self { max_queued_bytes, meter, ..Self::default() }
+    }
+
+    pub(crate) fn get_meter(&self) -> Option<&Meter> {
+        self.meter.as_deref()
+    }
+
+    pub(crate) fn update_meter(&self, buffer: Buffer, update: impl FnOnce(usize) -> usize) {
+        if let Some(meter) = &self.meter {
+            meter.update_bytes(buffer, update);
+        }
+    }
+
+    pub(crate) fn is_evicted(&self) -> bool {
+        self.get_meter().is_some_and(Meter::is_closed)
     }
 
     /// Admission ignores the length of `frame`, so short frames cannot starve a long one.
     fn try_push(&self, frame: Bytes) -> Result<(), SendError> {
         let mut state = self.state.lock();
-        if state.is_closed {
+        if state.is_closed || self.is_evicted() {
             return Err(SendError::Closed);
         }
         if state.queued_bytes >= self.max_queued_bytes {
             return Err(SendError::Full);
         }
         let was_empty = state.frames.is_empty();
-        state.queued_bytes += get_charged_bytes(&frame);
+        let charged_bytes = get_charged_bytes(&frame);
+        self.update_meter(Buffer::Send, |byte_count| byte_count + charged_bytes);
+        state.queued_bytes += charged_bytes;
         state.frames.push_back(frame);
         drop(state);
         if was_empty {
@@ -133,6 +151,7 @@ impl SendQueue {
     pub(crate) fn release_frames(&self, frames: impl Iterator<Item = Bytes>) {
         let released_bytes: usize = frames.map(|frame| get_charged_bytes(&frame)).sum();
         self.state.lock().queued_bytes -= released_bytes;
+        self.update_meter(Buffer::Send, |byte_count| byte_count - released_bytes);
         self.capacity_released.notify_waiters();
     }
 

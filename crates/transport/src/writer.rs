@@ -3,14 +3,15 @@
 use std::{collections::VecDeque, io::IoSlice, sync::Arc};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use tokio::{
     io::AsyncWriteExt,
     net::tcp::OwnedWriteHalf,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
-    ConnectionOptions, TransportError,
+    Buffer, ConnectionOptions, Meter, TransportError,
     connection::TlsSession,
     frame::{KEEPALIVE, encode_header},
     sender::SendQueue,
@@ -36,13 +37,15 @@ impl Writer {
                 sleep(flush_timeout).await;
             }
         };
+        let eviction = OptionFuture::from(queue.get_meter().map(Meter::wait_for_close));
         tokio::select! {
             biased;
+            Some(()) = eviction => queue.close(TransportError::Evicted),
             () = abort => {}
             result = self.write_until_closed() => {
                 // After a socket error the receiver continues: it delivers the frames that the
                 // peer sent before it closed, and then meets the end of the stream itself.
-                if let Err(error @ TransportError::SendTimeout(_)) = result {
+                if let Err(error @ (TransportError::SendTimeout(_) | TransportError::FrameTimeout(_))) = result {
                     queue.close(error);
                 }
             }
@@ -71,9 +74,18 @@ impl Writer {
             .flat_map(|(header, frame)| [IoSlice::new(header), IoSlice::new(frame)])
             .collect();
         let mut plaintext = slices.as_mut_slice();
+        let frame_timeout = self.options.frame_timeout;
+        let mut deadline = Instant::now() + frame_timeout;
         while !plaintext.is_empty() {
+            let frame_count = plaintext.len().div_ceil(2);
             let records = self.session.encrypt(&mut plaintext)?;
-            self.write_records(&records).await?;
+            self.queue.update_meter(Buffer::Send, |byte_count| byte_count + records.capacity());
+            let write = timeout_at(deadline, self.write_records(&records));
+            write.await.map_err(|_| TransportError::FrameTimeout(frame_timeout))??;
+            self.queue.update_meter(Buffer::Send, |byte_count| byte_count - records.capacity());
+            if (1..frame_count).contains(&plaintext.len().div_ceil(2)) {
+                deadline = Instant::now() + frame_timeout;
+            }
         }
         self.queue.release_frames(frames.into_iter());
         Ok(())

@@ -4,6 +4,7 @@ mod audit;
 mod bench;
 mod byzantine;
 mod devnet;
+mod exhaustion;
 mod genesis;
 mod guides;
 mod history;

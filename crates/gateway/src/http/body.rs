@@ -1,35 +1,25 @@
 //! Reads JSON request bodies within bounds on size, time and total memory.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use axum::{
-    Json,
-    body::{Body, HttpBody},
-    extract::Request,
-    http::header::CONTENT_TYPE,
-};
+use axum::{Json, body::HttpBody, extract::Request, http::header::CONTENT_TYPE};
 use http_body_util::BodyExt;
+use quorumpay_transport::{Buffer, Meter};
 use serde::de::DeserializeOwned;
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::time::timeout;
 
 use super::problem::{Problem, ProblemCode};
 
 /// Twice the largest transfer: 4,096 outputs of up to 280 bytes of JSON each, with indentation.
 const MAX_BODY_BYTES: usize = 2 << 20;
-/// This much of each body needs no budget, so that slow uploads cannot exclude ordinary payments.
-const UNBUDGETED_BYTES: usize = 8 << 10;
-/// The memory for the rest of all bodies that are being received: 128 of the largest.
-const BUDGET_BYTES: usize = 256 << 20;
 
 pub struct BodyReader {
     timeout: Duration,
-    /// One permit for each byte.
-    budget: Semaphore,
 }
 
 impl BodyReader {
     pub fn new(timeout: Duration) -> Self {
-        Self { timeout, budget: Semaphore::new(BUDGET_BYTES) }
+        Self { timeout }
     }
 
     pub async fn read_json<T: DeserializeOwned>(&self, request: Request) -> Result<T, Problem> {
@@ -40,7 +30,7 @@ impl BodyReader {
             let detail = format!("Content-Type is {media_type:?}, expected \"application/json\"");
             return Err(Problem::new(ProblemCode::UnsupportedMediaType, detail));
         }
-        let bytes = timeout(self.timeout, self.read_bytes(request.into_body())).await;
+        let bytes = timeout(self.timeout, self.read_bytes(request)).await;
         let bytes = bytes.map_err(|_| {
             let detail = format!("the body did not arrive within {:?}", self.timeout);
             Problem::new(ProblemCode::RequestTimeout, detail)
@@ -50,10 +40,11 @@ impl BodyReader {
         Ok(value)
     }
 
-    /// Charges bytes to the budget as they arrive, so that a declared length reserves nothing.
-    async fn read_bytes(&self, mut body: Body) -> Result<Vec<u8>, Problem> {
+    /// Allocates for bytes as they arrive, so that a declared length reserves nothing.
+    async fn read_bytes(&self, request: Request) -> Result<Vec<u8>, Problem> {
+        let (head, mut body) = request.into_parts();
+        let meter: &Arc<Meter> = head.extensions.get().expect("the listener attaches a meter");
         let mut bytes = Vec::new();
-        let mut permit = self.budget.try_acquire_many(0).expect("the semaphore is never closed");
         loop {
             if body.size_hint().lower().saturating_add(bytes.len() as u64) > MAX_BODY_BYTES as u64 {
                 let detail = format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes");
@@ -62,10 +53,8 @@ impl BodyReader {
             let Some(frame) = body.frame().await else { return Ok(bytes) };
             let frame = frame.map_err(|error| Problem::new(ProblemCode::InvalidRequest, error))?;
             bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
-            let charge = bytes.len().saturating_sub(UNBUDGETED_BYTES + permit.num_permits());
-            permit.merge(self.budget.try_acquire_many(charge as u32).map_err(|_| {
-                Problem::new(ProblemCode::Overloaded, "too many large bodies are being received")
-            })?);
+            meter.update_bytes(Buffer::Receive, |_| bytes.capacity());
+            meter.wait_for_memory().await;
         }
     }
 }

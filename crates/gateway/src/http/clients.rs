@@ -1,16 +1,11 @@
 //! Limits for each client: its connections, its rate, and its share of the admission window.
 
-use std::{
-    collections::HashMap,
-    net::{IpAddr, Ipv6Addr},
-    num::NonZeroU32,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, net::IpAddr, num::NonZeroU32, sync::Arc, time::Duration};
 
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use quorumpay_client::{Operation, Reply};
 use quorumpay_protocol::Network;
+use quorumpay_transport::identify_source;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
@@ -21,8 +16,6 @@ use crate::GatewayHandle;
 
 /// The time in which a client's burst refills, and the interval of [`Clients::remove_idle`].
 pub const REFILL_TIME: Duration = Duration::from_secs(1);
-/// One subscriber normally controls all IPv6 addresses that share their first 64 bits.
-const IPV6_PREFIX_MASK: u128 = u128::MAX << 64;
 
 /// What the connections from one address share. The listener attaches it to each request.
 pub struct Client<H = GatewayHandle> {
@@ -89,7 +82,7 @@ impl<H> Clients<H> {
         &mut self,
         address: IpAddr,
     ) -> Option<(Arc<Client<H>>, OwnedSemaphorePermit)> {
-        let (client, is_idle) = self.clients.entry(identify_client(address)).or_insert_with(|| {
+        let (client, is_idle) = self.clients.entry(identify_source(address)).or_insert_with(|| {
             let client = Client {
                 handle: (self.create_handle)(),
                 max_rate: self.max_rate,
@@ -107,26 +100,5 @@ impl<H> Clients<H> {
         self.clients.retain(|_, (client, is_idle)| {
             !std::mem::replace(is_idle, Arc::strong_count(client) == 1)
         });
-    }
-}
-
-fn identify_client(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & IPV6_PREFIX_MASK).into(),
-        address => address,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn client_is_an_ipv4_address_or_an_ipv6_prefix() {
-        let identify = |text: &str| identify_client(text.parse().unwrap());
-        assert_eq!(identify("2001:db8:0:1::5"), identify("2001:db8:0:1:ffff::6"));
-        assert_ne!(identify("2001:db8:0:1::5"), identify("2001:db8:0:2::5"));
-        assert_eq!(identify("::ffff:192.0.2.1"), identify("192.0.2.1"));
-        assert_ne!(identify("::ffff:192.0.2.1"), identify("::ffff:192.0.2.2"));
     }
 }

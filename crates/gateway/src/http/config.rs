@@ -4,10 +4,12 @@ use std::{
     net::SocketAddr,
     num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use quorumpay_service::resolve_path;
+use quorumpay_transport::{ConnectionPool, DEFAULT_MAX_BUFFERED_BYTES, PoolLimits};
 use serde::{Deserialize, Serialize};
 
 /// As many as the binary interface admits. An idle connection takes about 25 KB.
@@ -18,6 +20,8 @@ const DEFAULT_MAX_CLIENT_CONNECTIONS: usize = 1024;
 const DEFAULT_MAX_CLIENT_RATE: NonZeroU32 = NonZeroU32::new(2000).unwrap();
 /// Long enough for the largest body at 0.6 Mbit/s.
 const DEFAULT_TIMEOUT_MS: u32 = 30_000;
+/// Longer than the 2 s for which a submission waits, so that its connection never counts as idle.
+const MIN_IDLE_TIME: Duration = Duration::from_secs(3);
 
 /// A client is one IPv4 address or one IPv6 /64 prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +75,16 @@ impl HttpConfig {
         Self { tls, ..self }
     }
 
-    pub(super) fn get_max_connections(&self) -> usize {
+    /// Returns a pool of `max_connections` connections, or of `descriptor_count` if that is less.
+    pub(super) fn create_pool(&self, descriptor_count: usize) -> Arc<ConnectionPool> {
+        ConnectionPool::new(PoolLimits {
+            max_connections: self.get_max_connections().min(descriptor_count),
+            max_buffered_bytes: DEFAULT_MAX_BUFFERED_BYTES,
+            min_idle_time: MIN_IDLE_TIME,
+        })
+    }
+
+    pub fn get_max_connections(&self) -> usize {
         self.max_connections.map_or(DEFAULT_MAX_CONNECTIONS, NonZeroUsize::get)
     }
 

@@ -7,8 +7,8 @@ use axum::Router;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use metrics::{counter, gauge};
-use quorumpay_service::read_file;
-use quorumpay_transport::{ACCEPT_ERROR_BACKOFF, bind_socket};
+use quorumpay_service::{count_client_descriptors, raise_open_file_limit, read_file};
+use quorumpay_transport::{ConnectionPool, Meter, accept_socket, bind_socket};
 use rustls::{
     ServerConfig,
     crypto::aws_lc_rs,
@@ -18,16 +18,16 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     task::JoinSet,
-    time::{MissedTickBehavior, interval, sleep, timeout},
+    time::{MissedTickBehavior, interval, timeout},
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
-use tower::ServiceExt;
 
 use super::{
     HttpConfig, TlsConfig,
     clients::{Client, Clients, REFILL_TIME},
+    metering::serve_metered_request,
 };
 
 /// A connection's read buffer, and so the limit on a request's headers.
@@ -39,7 +39,7 @@ const MAX_PEM_BYTES: usize = 1 << 20;
 pub struct HttpListener<H> {
     socket: TcpListener,
     address: SocketAddr,
-    max_connections: usize,
+    pool: Arc<ConnectionPool>,
     clients: Clients<H>,
     server: Arc<Server>,
 }
@@ -62,9 +62,16 @@ impl<H: Send + Sync + 'static> HttpListener<H> {
         let server = Server { router, tls, timeout: config.get_timeout() };
         let (socket, address) = bind_socket(config.listen)
             .with_context(|| format!("cannot listen on {} (`http.listen`)", config.listen))?;
-        let (clients, max_connections) =
-            (Clients::new(config, create_handle), config.get_max_connections());
-        Ok(Self { socket, address, max_connections, clients, server: server.into() })
+        let open_file_limit =
+            raise_open_file_limit().context("cannot raise the open file limit")?;
+        let pool = config.create_pool(count_client_descriptors(open_file_limit));
+        let clients = Clients::new(config, create_handle);
+        Ok(Self { socket, address, pool, clients, server: server.into() })
+    }
+
+    /// Admits connections to the `pool` of another port, in place of its own.
+    pub fn share_pool(&mut self, pool: Arc<ConnectionPool>) {
+        self.pool = pool;
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -79,18 +86,15 @@ impl<H: Send + Sync + 'static> HttpListener<H> {
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                // Finished connections come first, so that they never count against the limit.
                 biased;
                 () = draining.cancelled() => break,
                 _ = sweeps.tick() => self.clients.remove_idle(),
                 Some(_) = connections.join_next() => {}
-                accepted = self.socket.accept() => match accepted {
-                    Ok((socket, peer)) => self.start_connection(socket, peer, &mut connections),
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept an HTTP connection");
-                        sleep(ACCEPT_ERROR_BACKOFF).await;
+                (socket, peer) = accept_socket(&self.socket) => {
+                    if self.start_connection(socket, peer, &mut connections).await.is_none() {
+                        counter!("quorumpay_http_refused_connections_total").increment(1);
                     }
-                },
+                }
             }
             open_gauge.set(connections.len() as f64);
         }
@@ -98,20 +102,25 @@ impl<H: Send + Sync + 'static> HttpListener<H> {
         while connections.join_next().await.is_some() {}
     }
 
-    /// Closes a connection beyond the limits at once: answering it would cost a handshake.
-    fn start_connection(&mut self, socket: TcpStream, peer: SocketAddr, tasks: &mut JoinSet<()>) {
-        let has_capacity = tasks.len() < self.max_connections;
-        let admission = has_capacity.then(|| self.clients.admit_connection(peer.ip())).flatten();
-        let Some((client, permit)) = admission else {
-            return counter!("quorumpay_http_refused_connections_total").increment(1);
-        };
-        let server = self.server.clone();
+    /// Closes a connection that is not admitted at once, since answering it would cost a handshake, and
+    /// then returns `None`.
+    async fn start_connection(
+        &mut self,
+        socket: TcpStream,
+        peer: SocketAddr,
+        tasks: &mut JoinSet<()>,
+    ) -> Option<()> {
+        let (client, permit) = self.clients.admit_connection(peer.ip())?;
+        let lease = self.pool.admit_connection(peer.ip()).await?;
+        let (server, meter) = (self.server.clone(), lease.get_meter().clone());
         tasks.spawn(async move {
-            if let Err(error) = server.serve_socket(socket, client).await {
+            let connection = Box::pin(server.serve_socket(socket, client, meter));
+            if let Some(Err(error)) = lease.run_until_evicted(connection).await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
             }
             drop(permit);
         });
+        Some(())
     }
 }
 
@@ -120,6 +129,7 @@ impl Server {
         &self,
         socket: TcpStream,
         client: Arc<Client<H>>,
+        meter: Arc<Meter>,
     ) -> anyhow::Result<()> {
         socket.set_nodelay(true)?;
         let mut socket = TimeoutWriter::new(socket);
@@ -128,9 +138,9 @@ impl Server {
         match &self.tls {
             Some(tls) => {
                 let stream = timeout(self.timeout, tls.accept(socket)).await??;
-                self.serve_requests(stream, client).await
+                self.serve_requests(stream, client, meter).await
             }
-            None => self.serve_requests(socket, client).await,
+            None => self.serve_requests(socket, client, meter).await,
         }
     }
 
@@ -138,14 +148,16 @@ impl Server {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
         client: Arc<Client<H>>,
+        meter: Arc<Meter>,
     ) -> anyhow::Result<()> {
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(client.clone());
-            self.router.clone().oneshot(request)
+            serve_metered_request(self.router.clone(), request, meter.clone())
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(self.timeout);
-        builder.max_buf_size(MAX_BUFFER_BYTES);
+        // Without `writev`, hyper may copy a response into a buffer that no meter counts.
+        builder.max_buf_size(MAX_BUFFER_BYTES).writev(true);
         Ok(builder.serve_connection(TokioIo::new(stream), service).await?)
     }
 }

@@ -11,6 +11,7 @@ mod clients;
 mod config;
 mod escape;
 mod listener;
+mod metering;
 mod problem;
 mod reads;
 mod routes;

@@ -55,6 +55,8 @@ async fn another_protocol_version_is_a_named_error() {
     let options = ConnectionOptions { protocol: "test/2", ..OPTIONS };
     let result = connect_client(&listener, None, options).await;
     assert!(matches!(result, Err(TransportError::ProtocolMismatch { expected: "test/2" })));
+    let message = result.err().unwrap().to_string();
+    assert!(message.starts_with("this side speaks test/2 and the peer does not"), "{message}");
 }
 
 #[tokio::test]

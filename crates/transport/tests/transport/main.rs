@@ -2,6 +2,7 @@
 
 mod frames;
 mod handshake;
+mod limits;
 mod links;
 mod timeouts;
 
@@ -23,6 +24,7 @@ const OPTIONS: ConnectionOptions = ConnectionOptions {
     keepalive_interval: Duration::from_secs(600),
     receive_timeout: Duration::from_secs(600),
     send_timeout: Duration::from_secs(600),
+    frame_timeout: Duration::from_secs(600),
     ..ConnectionOptions::new("test/1", 4 << 20)
 };
 

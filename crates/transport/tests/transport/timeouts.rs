@@ -1,7 +1,11 @@
 //! Detection of silent peers and stalled readers.
 
-use quorumpay_transport::SendError;
-use tokio::time::{sleep, timeout};
+use quorumpay_transport::{SendError, accept_socket, bind_socket};
+use tokio::{
+    io::{AsyncReadExt, copy},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use super::*;
 
@@ -57,4 +61,56 @@ async fn stalled_reader_is_closed_and_its_queue_is_dropped() {
     assert_eq!(sender.get_queued_bytes(), 0);
     let result = expect_completion(receiver.receive()).await;
     assert!(matches!(result, Err(TransportError::SendTimeout(SHORT_TIMEOUT))));
+}
+
+/// Returns a client whose bytes reach the server at 200 KB/s, and the server's end.
+async fn connect_slow_pair(
+    client_options: ConnectionOptions,
+    server_options: ConnectionOptions,
+) -> (FrameReceiver, FrameSender, AcceptedConnection) {
+    let mut listener = bind_listener(ListenerOptions::new(server_options));
+    let (proxy, proxy_address) = bind_socket(([127, 0, 0, 1], 0).into()).unwrap();
+    let server = TcpStream::connect(listener.local_address()).await.unwrap();
+    tokio::spawn(async move {
+        let (mut requests, mut client) = accept_socket(&proxy).await.0.into_split();
+        let (mut replies, mut server) = server.into_split();
+        tokio::spawn(async move { copy(&mut replies, &mut client).await });
+        while let Ok(1..) = copy(&mut (&mut requests).take(1000), &mut server).await {
+            sleep(Duration::from_millis(5)).await;
+        }
+    });
+    let endpoint = proxy_address.to_string();
+    let (receiver, sender) =
+        connect(&endpoint, get_server_key(), None, client_options).await.unwrap();
+    (receiver, sender, listener.accept().await)
+}
+
+#[tokio::test]
+async fn frame_that_keeps_arriving_times_out() {
+    let options = ConnectionOptions { frame_timeout: SHORT_TIMEOUT, ..OPTIONS };
+    let (_receiver, sender, mut server) = connect_slow_pair(OPTIONS, options).await;
+    sender.try_send(create_frame(0, 4 << 20)).unwrap();
+    let result = expect_completion(server.receiver.receive()).await;
+    assert!(matches!(result, Err(TransportError::FrameTimeout(SHORT_TIMEOUT))));
+}
+
+#[tokio::test]
+async fn frame_that_keeps_leaving_times_out() {
+    let options = ConnectionOptions { frame_timeout: SHORT_TIMEOUT, ..OPTIONS };
+    let (mut receiver, sender, _server) = connect_slow_pair(options, OPTIONS).await;
+    sender.try_send(vec![0; 64 << 20].into()).unwrap();
+    let result = expect_completion(receiver.receive()).await;
+    assert!(matches!(result, Err(TransportError::FrameTimeout(SHORT_TIMEOUT))));
+}
+
+#[tokio::test]
+async fn each_frame_of_a_slow_stream_has_its_own_timeout() {
+    let options = ConnectionOptions { frame_timeout: Duration::from_secs(3), ..OPTIONS };
+    let (_receiver, sender, mut server) = connect_slow_pair(OPTIONS, options).await;
+    // They take at least 5 s together.
+    let frames = Vec::from_iter((0..100).map(|index| create_frame(index, 10_000)));
+    frames.iter().for_each(|frame| sender.try_send(frame.clone()).unwrap());
+    for frame in frames {
+        assert_eq!(expect_completion(server.receiver.receive()).await.unwrap(), frame);
+    }
 }

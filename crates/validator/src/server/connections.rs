@@ -8,6 +8,7 @@ use quorumpay_protocol::{
     limits::MAX_FRAME_BYTES,
     message::{Envelope, Request, VALIDATOR_PROTOCOL},
 };
+use quorumpay_service::{count_client_descriptors, raise_open_file_limit};
 use quorumpay_transport::{
     AcceptedConnection, ConnectionOptions, FrameReceiver, Listener, ListenerOptions,
 };
@@ -45,6 +46,10 @@ impl Connections {
             config.gateway_keys.iter().chain([&config.relay_key]).map(|key| key.0).collect();
         let gateway_keys = config.gateway_keys.iter().filter(|key| **key != config.relay_key);
         options.runtimes = gateway_keys.map(|key| (key.0, gateway_runtime.clone())).collect();
+        let open_file_limit =
+            raise_open_file_limit().context("cannot raise the open file limit")?;
+        let options = options.fit_descriptors(count_client_descriptors(open_file_limit));
+        tracing::info!(open_file_limit, options.max_connections, "set the connection limit");
         let mut listener =
             Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
         tracing::info!(address = %listener.local_address(), "listening");

@@ -21,8 +21,8 @@ use std::{fs::File, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
 use quorumpay_service::{
-    AdminServer, Readiness, init_logging, lower_thread_priority, raise_open_file_limit,
-    start_runtime, wait_for_shutdown,
+    AdminServer, Readiness, abort_on_panic, init_logging, lower_thread_priority, start_runtime,
+    wait_for_shutdown,
 };
 use tokio::runtime::Builder;
 
@@ -39,7 +39,7 @@ const WORKERS_PER_GATEWAY_THREAD: usize = 4;
 /// Runs the validator until SIGINT or SIGTERM.
 pub fn run(config: &Config) -> Result<()> {
     init_logging(&config.log)?;
-    raise_open_file_limit()?;
+    abort_on_panic();
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let (network, key) = config.load_identity()?;
     let config = &config.add_network_gateways(&network);

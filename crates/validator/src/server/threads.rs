@@ -1,7 +1,6 @@
 //! The threads that carry out the state machine's effects.
 
 use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -95,8 +94,8 @@ impl Threads {
         Ok((threads, StateTask { validator, inputs, commits, chunks, router, readiness }))
     }
 
-    /// Starts a thread whose error or panic ends the process: after a failed sync or a violated
-    /// invariant, only a restart from the disk is safe.
+    /// Starts a thread whose error ends the process: after a failed sync, only a restart from the disk
+    /// is safe.
     fn spawn(
         &mut self,
         name: &str,
@@ -104,12 +103,10 @@ impl Threads {
     ) -> Result<()> {
         let inbox = self.inbox.clone();
         self.handles.push(thread::Builder::new().name(name.into()).spawn(move || {
-            match catch_unwind(AssertUnwindSafe(|| body(&inbox))) {
-                Ok(Ok(())) => return,
-                Ok(Err(error)) => tracing::error!("aborting: {error:#}"),
-                Err(_) => tracing::error!("aborting after a panic"),
+            if let Err(error) = body(&inbox) {
+                tracing::error!("aborting: {error:#}");
+                std::process::abort()
             }
-            std::process::abort()
         })?);
         Ok(())
     }

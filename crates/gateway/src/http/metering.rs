@@ -1,0 +1,55 @@
+//! Charges requests and responses to their connection's share of the memory budget.
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    body::{Body, Bytes, to_bytes},
+    response::Response,
+};
+use hyper::{Request, body::Incoming};
+use quorumpay_transport::{Buffer, Meter};
+use tower::ServiceExt;
+
+/// Routes `request`, with `meter` as an extension for the reader of its body. That body stays charged
+/// until the handler returns, which holds its parsed form, and the response until it is written.
+pub async fn serve_metered_request(
+    router: Router,
+    mut request: Request<Incoming>,
+    meter: Arc<Meter>,
+) -> Result<Response, axum::Error> {
+    meter.record_request();
+    meter.wait_for_memory().await;
+    request.extensions_mut().insert(meter.clone());
+    let Ok(response) = router.oneshot(request).await;
+    meter.update_bytes(Buffer::Receive, |_| 0);
+    // Every route returns its body as one buffer, so nothing is copied.
+    let (head, body) = response.into_parts();
+    let body = ChargedBytes::new(to_bytes(body, usize::MAX).await?, meter);
+    Ok(Response::from_parts(head, Body::from(Bytes::from_owner(body))))
+}
+
+/// A response's body, which is charged until it is dropped.
+struct ChargedBytes {
+    bytes: Bytes,
+    meter: Arc<Meter>,
+}
+
+impl ChargedBytes {
+    fn new(bytes: Bytes, meter: Arc<Meter>) -> Self {
+        meter.update_bytes(Buffer::Send, |byte_count| byte_count + bytes.len());
+        Self { bytes, meter }
+    }
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for ChargedBytes {
+    fn drop(&mut self) {
+        self.meter.update_bytes(Buffer::Send, |byte_count| byte_count - self.bytes.len());
+    }
+}

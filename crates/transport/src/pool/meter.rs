@@ -1,0 +1,129 @@
+//! What one connection of a pool holds, and since when.
+
+use std::{
+    net::IpAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use parking_lot::Mutex;
+use tokio::{sync::SetOnce, time::Instant};
+
+use super::ConnectionPool;
+
+/// The buffers of a connection that count against the memory budget.
+#[derive(Clone, Copy, Debug)]
+pub enum Buffer {
+    Receive,
+    Send,
+}
+
+/// Reports a connection's requests and buffers to its pool. It is closed by an eviction or with its
+/// [`Lease`](super::Lease), and counts nothing afterwards.
+pub struct Meter {
+    pub(super) pool: Arc<ConnectionPool>,
+    pub(super) source: IpAddr,
+    usage: Mutex<Usage>,
+    /// Set under the lock of `usage`.
+    closed: SetOnce<()>,
+}
+
+struct Usage {
+    request_time: Instant,
+    /// By [`Buffer`].
+    buffers: [BufferUsage; 2],
+}
+
+impl Usage {
+    fn count_bytes(&self) -> usize {
+        self.buffers.iter().map(|buffer| buffer.byte_count).sum()
+    }
+}
+
+#[derive(Clone, Copy)]
+struct BufferUsage {
+    byte_count: usize,
+    /// When the buffer was last empty, or shrank.
+    progress_time: Instant,
+}
+
+impl Meter {
+    pub(super) fn new(pool: Arc<ConnectionPool>, source: IpAddr) -> Self {
+        let now = Instant::now();
+        let buffers = [BufferUsage { byte_count: 0, progress_time: now }; 2];
+        let usage = Mutex::new(Usage { request_time: now, buffers });
+        Self { pool, source, usage, closed: SetOnce::new() }
+    }
+
+    /// Restarts the connection's idle time.
+    pub fn record_request(&self) {
+        self.usage.lock().request_time = Instant::now();
+    }
+
+    /// Maps the byte count of `buffer` through `update`. An increase may evict any connection of the
+    /// pool, including this one.
+    pub fn update_bytes(&self, buffer: Buffer, update: impl FnOnce(usize) -> usize) {
+        let mut usage = self.usage.lock();
+        if self.is_closed() {
+            return;
+        }
+        let buffer = &mut usage.buffers[buffer as usize];
+        let (old_count, new_count) = (buffer.byte_count, update(buffer.byte_count));
+        if new_count == old_count {
+            return;
+        }
+        if old_count == 0 || new_count < old_count {
+            buffer.progress_time = Instant::now();
+        }
+        buffer.byte_count = new_count;
+        self.pool.buffered_bytes.fetch_add(new_count.wrapping_sub(old_count), Relaxed);
+        drop(usage);
+        self.pool.enforce_memory_budget();
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.closed.initialized()
+    }
+
+    pub(crate) async fn wait_for_close(&self) {
+        self.closed.wait().await;
+    }
+
+    /// Must precede each read. Otherwise all connections that are ready would fill their buffers before
+    /// those that they evict have freed theirs. It also returns if this connection is evicted.
+    pub async fn wait_for_memory(&self) {
+        tokio::select! {
+            biased;
+            () = self.pool.wait_for_memory() => {}
+            () = self.wait_for_close() => {}
+        }
+    }
+
+    /// Takes the bytes out of the budget at once, so that no other connection is evicted for them.
+    pub(super) fn close(&self) {
+        let usage = self.usage.lock();
+        if self.closed.set(()).is_ok() {
+            self.pool.evicted_bytes.fetch_add(usage.count_bytes(), Relaxed);
+            self.pool.buffered_bytes.fetch_sub(usage.count_bytes(), Relaxed);
+        }
+    }
+
+    /// Records that the connection's buffers are freed.
+    pub(super) fn release_bytes(&self) {
+        self.close();
+        self.pool.evicted_bytes.fetch_sub(self.usage.lock().count_bytes(), Relaxed);
+        self.pool.evicted_bytes_freed.notify_waiters();
+    }
+
+    pub(super) fn get_request_time(&self) -> Instant {
+        self.usage.lock().request_time
+    }
+
+    /// Returns the buffered bytes, and their product with the nanoseconds without progress.
+    pub(super) fn measure_buffers(&self, now: Instant) -> (usize, u128) {
+        let usage = self.usage.lock();
+        let get_staleness = |buffer: &BufferUsage| {
+            buffer.byte_count as u128 * now.duration_since(buffer.progress_time).as_nanos()
+        };
+        (usage.count_bytes(), usage.buffers.iter().map(get_staleness).sum())
+    }
+}

@@ -1,0 +1,125 @@
+use futures::poll;
+use tokio::time::advance;
+
+use super::*;
+
+const LIMITS: PoolLimits = PoolLimits {
+    max_connections: 4,
+    max_buffered_bytes: 800,
+    min_idle_time: Duration::from_secs(10),
+};
+
+/// Opens a connection from 192.0.2.`host` that ends only by eviction, and lets a second pass.
+async fn open_connection(pool: &Arc<ConnectionPool>, host: u8) -> Option<Arc<Meter>> {
+    let lease = pool.admit_connection([192, 0, 2, host].into()).await?;
+    let meter = lease.get_meter().clone();
+    tokio::spawn(lease.run_until_evicted(std::future::pending::<()>()));
+    advance(Duration::from_secs(1)).await;
+    Some(meter)
+}
+
+async fn fill_pool(hosts: [u8; 4]) -> (Arc<ConnectionPool>, Vec<Arc<Meter>>) {
+    let (pool, mut meters) = (ConnectionPool::new(LIMITS), Vec::new());
+    for host in hosts {
+        meters.push(open_connection(&pool, host).await.unwrap());
+    }
+    (pool, meters)
+}
+
+fn list_evicted(meters: &[Arc<Meter>]) -> Vec<usize> {
+    (0..meters.len()).filter(|index| meters[*index].is_closed()).collect()
+}
+
+async fn set_bytes(meter: &Meter, buffer: Buffer, byte_count: usize) {
+    meter.update_bytes(buffer, |_| byte_count);
+    advance(Duration::from_secs(1)).await;
+}
+
+#[test]
+fn source_is_an_ipv4_address_or_an_ipv6_prefix() {
+    let identify = |text: &str| identify_source(text.parse().unwrap());
+    assert_eq!(identify("2001:db8:0:1::5"), identify("2001:db8:0:1:ffff::6"));
+    assert_ne!(identify("2001:db8:0:1::5"), identify("2001:db8:0:2::5"));
+    assert_eq!(identify("::ffff:192.0.2.1"), identify("192.0.2.1"));
+    assert_ne!(identify("::ffff:192.0.2.1"), identify("::ffff:192.0.2.2"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_source_yields_connections_until_the_shares_are_equal() {
+    let (pool, meters) = fill_pool([1; 4]).await;
+    meters[0].record_request();
+    assert!(open_connection(&pool, 1).await.is_none());
+    for is_admitted in [true, true, false] {
+        assert_eq!(open_connection(&pool, 2).await.is_some(), is_admitted);
+    }
+    assert_eq!(list_evicted(&meters), [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn largest_source_replaces_only_its_own_idle_connections() {
+    let (pool, meters) = fill_pool([2, 1, 1, 1]).await;
+    advance(LIMITS.min_idle_time).await;
+    for is_admitted in [true, true, true, false] {
+        assert_eq!(open_connection(&pool, 1).await.is_some(), is_admitted);
+    }
+    assert_eq!(list_evicted(&meters), [1, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn newcomer_replaces_the_longest_idle_of_equal_sources() {
+    let (pool, meters) = fill_pool([1, 2, 3, 4]).await;
+    assert!(open_connection(&pool, 5).await.is_none());
+    advance(LIMITS.min_idle_time).await;
+    meters[0].record_request();
+    assert!(open_connection(&pool, 5).await.is_some());
+    assert_eq!(list_evicted(&meters), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn largest_and_oldest_buffer_survives_a_source_that_holds_more() {
+    let (_pool, meters) = fill_pool([2, 1, 1, 1]).await;
+    for (meter, byte_count) in meters.iter().zip([300, 200, 200, 200]) {
+        set_bytes(meter, Buffer::Receive, byte_count).await;
+    }
+    assert_eq!(list_evicted(&meters), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_buffer_is_evicted_before_a_larger_one_that_progresses() {
+    let (_pool, meters) = fill_pool([1; 4]).await;
+    set_bytes(&meters[0], Buffer::Send, 500).await;
+    set_bytes(&meters[1], Buffer::Send, 250).await;
+    // Progress in one direction does not count for the other.
+    set_bytes(&meters[1], Buffer::Receive, 10).await;
+    set_bytes(&meters[1], Buffer::Receive, 0).await;
+    set_bytes(&meters[0], Buffer::Send, 400).await;
+    set_bytes(&meters[0], Buffer::Send, 600).await;
+    assert_eq!(list_evicted(&meters), [1]);
+}
+
+#[tokio::test]
+async fn closed_connection_holds_nothing_although_its_meter_is_still_used() {
+    let pool = ConnectionPool::new(LIMITS);
+    let lease = pool.admit_connection([192, 0, 2, 1].into()).await.unwrap();
+    let meter = lease.get_meter().clone();
+    meter.update_bytes(Buffer::Send, |_| 500);
+    drop(lease);
+    meter.update_bytes(Buffer::Send, |byte_count| byte_count - 100);
+    assert_eq!(pool.buffered_bytes.load(Relaxed), 0);
+    assert_eq!(pool.evicted_bytes.load(Relaxed), 0);
+    assert_eq!(pool.permits.available_permits(), LIMITS.max_connections);
+    assert!(pool.table.lock().sources.is_empty());
+}
+
+#[tokio::test]
+async fn reads_wait_until_an_evicted_connection_has_freed_its_buffer() {
+    let pool = ConnectionPool::new(LIMITS);
+    let evicted = pool.admit_connection([192, 0, 2, 1].into()).await.unwrap();
+    let reader = pool.admit_connection([192, 0, 2, 2].into()).await.unwrap();
+    evicted.get_meter().update_bytes(Buffer::Receive, |_| 801);
+    evicted.get_meter().wait_for_memory().await;
+    let mut memory = std::pin::pin!(reader.get_meter().wait_for_memory());
+    assert!(poll!(&mut memory).is_pending());
+    drop(evicted);
+    assert!(poll!(&mut memory).is_ready());
+}
