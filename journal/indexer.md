@@ -62,7 +62,58 @@ the host in the second version's first run, and under 3 s in the others. Both ve
 `indexer-history`, where the first version's page p50 was 1.7 ms, was not repeated, so the rate at which a client now catches
 up on its feed is unknown.
 
+## Pages of payroll credits
+
+A chunk held 32 whole transfers, so each credit of a payroll decoded 4,096 outputs and hashed them for the transfer id. A
+certificate decoded and hashed its whole record. Neither was charged to the client.
+
+| option | verdict |
+| --- | --- |
+| Store the id in the chunk | Not built. Each entry would still decode 139 KB, and up to 1.8 MB. |
+| Cache decoded transfers | Not built. A client chooses which pages it reads, so it can always miss. |
+| Charge each page for the bytes that it reads | Not built. An employee's honest statement would be slow. |
+| Values of bounded size | Chosen. A chunk keeps each transfer's first 4 outputs, its date, its id if it was cut, and the chunk's Merkle cover. Other outputs are in segments of 32. |
+
+The measurement used a store that release 0.1.0 had written: 300 payrolls of 4,096 outputs, 4 validators, 4,098 accounts. One
+client requested an employee's 300 credits 35 times a second for 4 s, and another 20 pages of 100 debits. Both binaries had the
+development profile, and ran alternately on 4 cores of a 32-core AMD EPYC virtual machine whose load average was 91 to 139, so only the
+ratios mean anything. Both returned the same entries, apart from the dates.
+
+| three runs each | before | after |
+| --- | --- | --- |
+| The employee's page alone, median | 282, 250, 249 ms | 6.5, 8.5, 6.5 ms |
+| The other client's page alone, median | 3.8, 4.1, 4.2 ms | 2.0, 2.3, 2.6 ms |
+| The same under the load, median | 3,050, 1,980, 4,380 ms | 5.6, 4.5, 4.9 ms |
+| The same, maximum | 7,195, 6,429, 8,277 ms | 11, 15, 17 ms |
+| CPU time to index the 1.2 million payments | 1.8, 1.4, 2.3 s | 1.4, 1.5, 2.0 s |
+
+By calculation, a single payment in a full batch takes 14 bytes more: 7 for its date and a tag, and 7 for its share of the
+cover. The feed lag at 200,000 transfers/s was not measured again.
+
+The date kept its name, `indexed_at`, because a better name would break every reader of the API and of the CSV file.
+
+## Knowing that a history is complete
+
+`wallet history --limit 50` cannot count an account's credits by listing them, and the store avoids a counter per account.
+So the `counts` route counts index entries on demand, 4,096 for each charge, and a cache in memory remembers how far it got.
+A stored count was rejected because it could outlive a restored log. A listing that reaches the end also counts its own rows.
+
+`is_current` first reused the times behind `/ready`. That was wrong twice. f + 1 sources can be f liars and one validator
+that lags, so pages need a quorum. And a source counted from the end of an attempt, although the list behind it could be
+minutes old; it now counts from the end of the previous attempt.
+
+## Access
+
+A signed query does not carry its address, so the routes by transfer id take `account`. The signature is checked before the
+store is read, and the credits index says which outputs that account may see. So a stranger's 404 has the same body and the
+same charge as that of an unknown id.
+
 ## Not done
+
+- A stranger's 404 for a stored transfer takes one chunk read longer than that for an unknown id. The difference was not
+  measured. Using it requires the transfer's id.
+- Output leaves are not salted, so the Merkle path of one output lets its holder test guesses of the neighboring one. A salt
+  would change the signed format.
 
 - Duplicate detection reads a filter in each sorted run. Beyond about a billion slots the filters outgrow the default
   cache, and it will read the disk. A table of each sender's highest sequence would answer almost every lookup from

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::store::Store;
 
-/// A source is current for this long after the store held every record that it had listed.
+/// A source is current for this long after it listed only records that the store now holds.
 const CURRENT_DURATION: Duration = Duration::from_secs(10);
 
 pub struct Sources {
@@ -24,7 +24,7 @@ pub struct Sources {
     required_count: usize,
     /// A quorum of sources includes an honest member of every other quorum.
     complete_count: usize,
-    current_times: Mutex<HashMap<ValidatorIndex, Instant>>,
+    list_times: Mutex<ListTimes>,
     readiness: Readiness,
 }
 
@@ -41,7 +41,7 @@ impl Sources {
             network,
             store,
             fetch_lock: Default::default(),
-            current_times: Mutex::default(),
+            list_times: ListTimes::new(Instant::now()).into(),
             readiness,
         }
     }
@@ -49,17 +49,14 @@ impl Sources {
     /// Returns whether the store has every transfer that a quorum had applied [`CURRENT_DURATION`]
     /// ago. With fewer sources than a quorum, it returns whether the store has all of theirs.
     pub fn is_current(&self) -> bool {
-        let times = self.current_times.lock();
-        times.values().filter(|time| time.elapsed() < CURRENT_DURATION).count()
-            >= self.complete_count
+        self.list_times.lock().count_current(Instant::now()) >= self.complete_count
     }
 
     /// Records the result of one attempt to reach the end of the archive of `source`.
     pub fn update_readiness(&self, source: ValidatorIndex, is_current: bool) {
-        let mut times = self.current_times.lock();
-        times.extend(is_current.then(|| (source, Instant::now())));
-        times.retain(|_, time| time.elapsed() < CURRENT_DURATION);
-        let (count, required_count) = (times.len(), self.required_count);
+        let (mut times, now) = (self.list_times.lock(), Instant::now());
+        times.record_attempt(now, source, is_current);
+        let (count, required_count) = (times.count_current(now), self.required_count);
         gauge!("quorumpay_indexer_current_sources").set(count as f64);
         if count >= required_count {
             self.readiness.set_ready();
@@ -67,5 +64,48 @@ impl Sources {
             let reason = format!("current with {count} sources, expected {required_count}");
             self.readiness.set_not_ready(reason);
         }
+    }
+}
+
+/// A lower bound of the time of each source's last complete list. Indexing the records of one list
+/// can take minutes, so an attempt counts from the end of the one before it, not from its own end.
+struct ListTimes {
+    start_time: Instant,
+    attempt_end_times: HashMap<ValidatorIndex, Instant>,
+    complete_list_times: HashMap<ValidatorIndex, Instant>,
+}
+
+impl ListTimes {
+    fn new(start_time: Instant) -> Self {
+        Self {
+            start_time,
+            attempt_end_times: HashMap::default(),
+            complete_list_times: HashMap::default(),
+        }
+    }
+
+    fn record_attempt(&mut self, now: Instant, source: ValidatorIndex, has_reached_end: bool) {
+        let list_time = self.attempt_end_times.insert(source, now).unwrap_or(self.start_time);
+        self.complete_list_times.extend(has_reached_end.then_some((source, list_time)));
+    }
+
+    fn count_current(&self, now: Instant) -> usize {
+        self.complete_list_times.values().filter(|time| now < **time + CURRENT_DURATION).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn end_of_an_old_list_is_not_current() {
+        let (start_time, source) = (Instant::now(), ValidatorIndex(0));
+        let (mut times, now) = (ListTimes::new(start_time), start_time + 6 * CURRENT_DURATION);
+        times.record_attempt(now, source, true);
+        assert_eq!(times.count_current(now), 0);
+        times.record_attempt(now, source, true);
+        assert_eq!(times.count_current(now), 1);
+        assert_eq!(times.count_current(now + CURRENT_DURATION), 0);
     }
 }

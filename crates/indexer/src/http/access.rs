@@ -1,6 +1,6 @@
 //! Who may read what: the credentials in the `Authorization` header, and their checks.
 
-use std::{fmt, fs, path::Path, str::FromStr};
+use std::{fmt, path::Path, str::FromStr, time::UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
@@ -11,6 +11,7 @@ use quorumpay_protocol::{
     access::{AccountQuery, QueryScope, SlotProof, TransferProof},
     codec,
 };
+use quorumpay_service::read_file;
 use subtle::ConstantTimeEq;
 
 use crate::Config;
@@ -19,6 +20,8 @@ const TOKEN_SCHEME: &str = "Bearer";
 const TRANSFER_SCHEME: &str = "QuorumPay-Transfer";
 /// 128 bits in hexadecimal.
 const MIN_TOKEN_LENGTH: usize = 32;
+/// Far above any token, and well within the limit of a request's headers.
+const MAX_TOKEN_FILE_BYTES: usize = 4096;
 
 /// The value of an `Authorization` header.
 #[derive(Clone)]
@@ -105,7 +108,7 @@ impl AccessPolicy {
             "it is required, because this indexer is not public; \
              `quorumpay wallet sign-query` prints a value for it",
         )?;
-        let (network_id, now) = (&self.network_id, std::time::UNIX_EPOCH.elapsed()?);
+        let (network_id, now) = (&self.network_id, UNIX_EPOCH.elapsed()?);
         match (header.to_str()?.parse()?, resource) {
             (Credential::Token(token), _) => {
                 let actual = sha256(&[token.as_bytes()]);
@@ -133,11 +136,11 @@ impl AccessPolicy {
 }
 
 fn read_token_hash(path: &Path) -> anyhow::Result<Hash> {
-    let text = fs::read_to_string(path)?;
-    let token = text.trim();
+    let bytes = read_file(path, MAX_TOKEN_FILE_BYTES)?;
+    let token = bytes.trim_ascii();
     ensure!(
-        token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic()),
+        token.len() >= MIN_TOKEN_LENGTH && token.iter().all(u8::is_ascii_graphic),
         "expected one word of at least {MIN_TOKEN_LENGTH} ASCII characters, as from `openssl rand -hex 32`"
     );
-    Ok(sha256(&[token.as_bytes()]))
+    Ok(sha256(&[token]))
 }
