@@ -3,14 +3,17 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Batch, Record, SignedTransfer, Slot,
-    message::{Request, Response, SlotStatus, Status},
+    AccountState, Batch, Record, SignedTransfer, Slot,
+    message::{Envelope, ReadRequest, Request, Response, SlotStatus, Status},
     recovery::Phase,
     testing::TestNetwork,
 };
 use quorumpay_validator::{Client, Reply, Role};
 
-use crate::node::Node;
+use crate::{
+    byzantine::{Mutation, ResponseMutator},
+    node::Node,
+};
 
 /// An arbitrary wall-clock time, on a whole second.
 const START_TIME: Duration = Duration::from_secs(1_800_000_000);
@@ -55,6 +58,12 @@ impl Cluster {
         self.nodes[index].get_status()
     }
 
+    /// Makes the node at `index` apply `mutation` to its responses, except those to its own relay.
+    pub fn set_mutation(&mut self, index: usize, mutation: impl Mutation + Send + 'static) {
+        let mutator = ResponseMutator::for_validator(&self.test, index);
+        self.nodes[index].interceptor = Some(mutator.into_interceptor(mutation));
+    }
+
     /// [`Node::exchange_requests`], after which [`Self::now`] includes the wait.
     pub fn exchange_requests(
         &mut self,
@@ -66,12 +75,29 @@ impl Cluster {
         replies
     }
 
+    /// [`Node::send_request`], after which [`Self::now`] includes the wait.
+    pub fn send_request(&mut self, index: usize, role: Role, request: Request) -> Response {
+        let response = self.get_node(index).send_request(role, request);
+        self.now = self.nodes[index].get_time();
+        response
+    }
+
+    /// Sends one request as a gateway, and returns what the node's interceptor makes of the response.
+    pub fn send_intercepted_request(&mut self, index: usize, body: Request) -> Option<Response> {
+        let node = self.get_node(index);
+        node.submit_request(
+            Client { connection: 0, role: Role::Gateway },
+            Envelope { id: 0, body },
+        );
+        Some(node.wait_for_replies().pop()?.response.body)
+    }
+
     /// Applies or defers `records` at `validators`, as a gateway.
     pub fn apply_records(&mut self, validators: Range<usize>, records: &[Record]) {
         for chunk in records.chunks(RECORDS_PER_REQUEST) {
             let request = Request::Apply(chunk.iter().map(Record::encode).collect());
             for index in validators.clone() {
-                let response = self.get_node(index).send_request(Role::Gateway, request.clone());
+                let response = self.send_request(index, Role::Gateway, request.clone());
                 assert!(
                     matches!(response, Response::Applied(_)),
                     "validator {index}: {response:?}"
@@ -84,15 +110,28 @@ impl Cluster {
     pub fn lock_transfers(&mut self, validators: Range<usize>, transfers: &[SignedTransfer]) {
         let request = build_vote_request(transfers.to_vec());
         for index in validators {
-            let response = self.get_node(index).send_request(Role::Gateway, request.clone());
+            let response = self.send_request(index, Role::Gateway, request.clone());
             let is_accepted =
                 matches!(&response, Response::Vote(reply) if reply.reasons.is_empty());
             assert!(is_accepted, "validator {index}: {response:?}");
         }
     }
 
+    /// Returns the state of the test account `account` at the validator `index`.
+    pub fn read_account(&mut self, index: usize, account: usize) -> AccountState {
+        let addresses = vec![TestNetwork::derive_address(account)];
+        match self.send_request(
+            index,
+            Role::Gateway,
+            Request::Read(ReadRequest { nonce: [0; 16], addresses }),
+        ) {
+            Response::Read(reply) => reply.body.accounts[0],
+            response => panic!("expected an account from validator {index}, got {response:?}"),
+        }
+    }
+
     pub fn get_slot_status(&mut self, index: usize, slot: &Slot) -> SlotStatus {
-        match self.get_node(index).send_request(Role::Relay, Request::QuerySlots(vec![*slot])) {
+        match self.send_request(index, Role::Relay, Request::QuerySlots(vec![*slot])) {
             Response::Slots(mut statuses) => statuses.remove(0),
             response => panic!("expected slot statuses from validator {index}, got {response:?}"),
         }

@@ -20,6 +20,20 @@ pub trait Mutation {
     fn apply_to(&self, response: &mut Response, context: &mut Context);
 }
 
+/// Applies each element, in order.
+impl<M: Mutation, const N: usize> Mutation for [M; N] {
+    fn apply_to(&self, response: &mut Response, context: &mut Context) {
+        self.iter().for_each(|mutation| mutation.apply_to(response, context));
+    }
+}
+
+impl<A: Mutation, B: Mutation> Mutation for (A, B) {
+    fn apply_to(&self, response: &mut Response, context: &mut Context) {
+        self.0.apply_to(response, context);
+        self.1.apply_to(response, context);
+    }
+}
+
 /// What a [`Mutation`] may use besides the response.
 pub struct Context<'a> {
     pub mutator: &'a ResponseMutator,

@@ -1,7 +1,7 @@
 //! False answers about the current state.
 
 use quorumpay_protocol::{
-    AccountState, Address, Amount, EquivocationProof, SignedTransfer, Transfer,
+    AccountState, Address, Amount, Certificate, EquivocationProof, SignedTransfer, Transfer,
     message::{Response, SlotStatus},
 };
 use rand::{Rng, RngCore};
@@ -12,10 +12,16 @@ use super::mutator::{Context, Mutation};
 pub enum ReadMutation {
     /// Reports this state for every account.
     ReplaceAccounts(AccountState),
+    /// Reports this balance for every account, with its true sequence.
+    ReplaceBalances(Amount),
+    /// Reports this next sequence for every account, with its true balance.
+    ReplaceSequences(u64),
     /// Reports this status for every slot.
     ReplaceSlots(SlotStatus),
-    /// Changes a recipient in a certificate, which invalidates it.
-    RedirectCertificate,
+    /// Shows this lock for every open slot.
+    ReplaceLocks(Box<SignedTransfer>),
+    /// Shows this certificate for every slot.
+    ReplaceCertificate(Box<Certificate>),
     /// Draws a false value for each account, slot, certificate, status and audit page.
     Randomize,
 }
@@ -26,11 +32,24 @@ impl Mutation for ReadMutation {
             (Self::ReplaceAccounts(state), Response::Read(reply)) => {
                 reply.body.accounts.fill(*state)
             }
+            (Self::ReplaceBalances(balance), Response::Read(reply)) => {
+                reply.body.accounts.iter_mut().for_each(|state| state.balance = *balance);
+            }
+            (Self::ReplaceSequences(sequence), Response::Read(reply)) => {
+                reply.body.accounts.iter_mut().for_each(|state| state.next_sequence = *sequence);
+            }
+            (Self::ReplaceCertificate(replacement), Response::Certificate(certificate)) => {
+                *certificate = Some(replacement.clone());
+            }
+            (Self::ReplaceLocks(transfer), Response::Slots(slots)) => {
+                for status in slots {
+                    if let SlotStatus::Open { lock, .. } = status {
+                        *lock = Some(transfer.clone());
+                    }
+                }
+            }
             (Self::ReplaceSlots(status), Response::Slots(slots)) => slots.fill(status.clone()),
-            (
-                Self::RedirectCertificate | Self::Randomize,
-                Response::Certificate(Some(certificate)),
-            ) => {
+            (Self::Randomize, Response::Certificate(Some(certificate))) => {
                 certificate.transfer = redirect_transfer(&certificate.transfer, random);
             }
             (Self::Randomize, Response::Read(reply)) => {

@@ -12,18 +12,19 @@ use crate::model::*;
 #[test]
 fn version_1_wallet_resumes_and_its_certificates_verify() {
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v1");
-    let (root, mut model) = (tempfile::tempdir().unwrap(), Model::new(100));
+    let (root, mut model) = (tempfile::tempdir().unwrap(), Model::with_balances(&[100]));
     for name in ["wallet.toml", "key.pem", "state.redb"] {
         fs::copy(fixtures.join(name), root.path().join(name)).unwrap();
         fs::set_permissions(root.path().join(name), fs::Permissions::from_mode(0o600)).unwrap();
     }
     let directory = WalletDirectory::open(root.path()).unwrap();
-    let mut machine = directory.open_machine(model.test.network.clone(), Some("fixture")).unwrap();
+    let mut machine =
+        directory.open_machine(model.cluster.test.network.clone(), Some("fixture")).unwrap();
     let status = machine.read_statuses(&[build_payment("a", 1)]).unwrap().remove(0);
     let PaymentStatus::Final(receipt) = status else { panic!("{status:?}") };
     for name in ["transfer.certificate", "payment.certificate"] {
         let file = CertificateFile::decode(&fs::read(fixtures.join(name)).unwrap()).unwrap();
-        assert_eq!(file.verify(&model.test.network), Ok(receipt.transfer_id));
+        assert_eq!(file.verify(&model.cluster.test.network), Ok(receipt.transfer_id));
     }
 
     model.certified.insert(0, (*receipt.certificate).clone());

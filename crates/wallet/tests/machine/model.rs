@@ -1,32 +1,28 @@
-//! Seven validators (f = 2, q = 5), reduced to their vote and apply rules for account 0.
+//! The wallet of account 0 against seven real validators (f = 2, q = 5). The test is its gateway.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use quorumpay_client::{Failure, Outcome, PendingReason};
 use quorumpay_protocol::{
-    AccountState, Amount, Certificate, Memo, Output, Signed, SignedTransfer, Transfer,
-    ValidatorIndex,
-    message::{ReadReply, SlotStatus},
+    Amount, Certificate, Memo, Output, SignedTransfer, Slot, Transfer, ValidatorIndex,
+    message::{Request, Response},
     testing::TestNetwork,
 };
+use quorumpay_testkit::{Cluster, build_vote_request};
 use quorumpay_wallet::*;
 
 pub const VALIDATOR_COUNT: usize = 7;
 const QUORUM: usize = 5;
+/// The last genesis account of [`Model::new`].
+const FUNDER: usize = 4;
+const FUNDER_BALANCE: u64 = 1000;
 
 pub type PaymentResults = Vec<(IdempotencyKey, Result<Receipt, WalletError>)>;
 
-#[derive(Clone, Default)]
-pub struct Validator {
-    pub account: AccountState,
-    pub lock: Option<SignedTransfer>,
-    pub last_certificate: Option<Certificate>,
-    pub is_down: bool,
-}
-
 pub struct Model {
-    pub test: TestNetwork,
-    pub validators: Vec<Validator>,
+    pub cluster: Cluster,
+    /// The validators that the wallet and its gateway can reach.
+    pub reachable: Range<usize>,
     /// Every transfer that a wallet has sent, by sequence.
     pub sent: BTreeMap<u64, Transfer>,
     pub certified: BTreeMap<u64, Certificate>,
@@ -49,10 +45,13 @@ pub fn create_store(origin: KeyOrigin) -> MemoryStore {
 
 impl Model {
     pub fn new(balance: u64) -> Self {
-        let account = AccountState { balance: Amount(balance), ..AccountState::default() };
+        Self::with_balances(&[balance, 0, 0, 0, FUNDER_BALANCE])
+    }
+
+    pub fn with_balances(balances: &[u64]) -> Self {
         Self {
-            test: TestNetwork::new(VALIDATOR_COUNT, &[balance]),
-            validators: vec![Validator { account, ..Validator::default() }; VALIDATOR_COUNT],
+            cluster: Cluster::start(TestNetwork::new(VALIDATOR_COUNT, balances)),
+            reachable: 0..VALIDATOR_COUNT,
             sent: BTreeMap::new(),
             certified: BTreeMap::new(),
             delivered: Vec::new(),
@@ -63,14 +62,19 @@ impl Model {
 
     pub fn open_machine<S: Store>(&self, store: S) -> Result<WalletMachine<S>, WalletError> {
         let key = TestNetwork::derive_account_key(0);
-        WalletMachine::open(self.test.network.clone(), key, store, [7; 32])
+        WalletMachine::open(self.cluster.test.network.clone(), key, store, [7; 32])
     }
 
     /// Makes the last `count` validators unreachable, and the others reachable.
     pub fn set_down_count(&mut self, count: usize) {
-        for (index, validator) in self.validators.iter_mut().rev().enumerate() {
-            validator.is_down = index < count;
-        }
+        self.reachable = 0..VALIDATOR_COUNT - count;
+    }
+
+    /// Pays `amount` to the wallet's account from the first slot of [`FUNDER`].
+    pub fn credit_wallet(&mut self, amount: u64) {
+        let transfer = self.cluster.test.sign_transfer(FUNDER, 0, &[(0, amount)]);
+        let record = self.cluster.test.certify_batch(&[transfer]);
+        self.cluster.apply_records(0..VALIDATOR_COUNT, &[record]);
     }
 
     /// Returns the memo of every certified output, in order.
@@ -116,22 +120,26 @@ impl Model {
     pub fn submit_transfer(&mut self, signed: SignedTransfer) -> Outcome {
         let (transfer, sequence) = (&signed.transfer, signed.transfer.get_slot().sequence);
         assert_eq!(self.sent.entry(sequence).or_insert(transfer.clone()), transfer);
-        let mut vote_count = 0;
-        for validator in self.validators.iter_mut().filter(|validator| !validator.is_down) {
-            match &validator.last_certificate {
-                Some(last) if last.transfer == *transfer => return Outcome::Final(last.clone()),
-                _ if validator.account.next_sequence != sequence => {}
-                _ if validator.account.balance < transfer.get_total() => {}
-                _ => {
-                    vote_count +=
-                        usize::from(*validator.lock.get_or_insert(signed.clone()) == signed)
-                }
+        let mut votes = Vec::new();
+        for index in self.reachable.clone() {
+            if let Some(applied) = self.fetch_certificate(index, *transfer.get_slot())
+                && applied.transfer == *transfer
+            {
+                return Outcome::Final(*applied);
+            }
+            let request = build_vote_request(vec![signed.clone()]);
+            if let Some(Response::Vote(reply)) =
+                self.cluster.send_intercepted_request(index, request)
+                && reply.reasons.is_empty()
+            {
+                votes.push(reply.vote);
             }
         }
-        if vote_count < QUORUM {
+        if votes.len() < QUORUM {
             return Outcome::Pending(PendingReason::NoQuorum);
         }
-        let certificate = self.test.certify_transfer(&signed);
+        let mut certificate = self.cluster.test.certify_transfer(&signed);
+        certificate.proof.votes = votes[..QUORUM].into();
         self.certified.insert(sequence, certificate.clone());
         if self.distributes_certificates {
             self.apply_certificates();
@@ -140,7 +148,7 @@ impl Model {
     }
 
     fn deliver_certificate(&mut self, certificate: Certificate) -> Result<(), Failure> {
-        if self.validators.iter().filter(|validator| !validator.is_down).count() < QUORUM {
+        if self.reachable.len() < QUORUM {
             return Err(Failure::NoQuorum);
         }
         self.delivered.push(certificate);
@@ -150,37 +158,36 @@ impl Model {
 
     /// Brings every reachable validator up to date.
     pub fn apply_certificates(&mut self) {
-        for validator in self.validators.iter_mut().filter(|validator| !validator.is_down) {
-            let account = &mut validator.account;
-            while let Some(certificate) = self.certified.get(&account.next_sequence) {
-                account.balance =
-                    account.balance.checked_sub(certificate.transfer.get_total()).unwrap();
-                account.next_sequence += 1;
-                (validator.lock, validator.last_certificate) = (None, Some(certificate.clone()));
-            }
+        for index in self.reachable.clone() {
+            let next_sequence = self.cluster.read_account(index, 0).next_sequence;
+            let missing = self.certified.range(next_sequence..);
+            let records = Vec::from_iter(missing.map(|(_, each)| each.to_record().unwrap()));
+            self.cluster.apply_records(index..index + 1, &records);
         }
     }
 
-    pub fn answer_survey(&self, survey: &Survey) -> BTreeMap<ValidatorIndex, SurveyReply> {
-        let committee = self.test.network.get_committee();
-        let validators = committee.iter_indexes().zip(&self.validators);
-        let replies =
-            validators.filter(|(_, validator)| !validator.is_down).map(|(index, validator)| {
-                let (key, hash) =
-                    (&self.test.validator_keys[usize::from(index)], survey.read.compute_hash());
-                let body = ReadReply { accounts: vec![validator.account] };
-                let status = match validator.account.next_sequence.cmp(&survey.slot.sequence) {
-                    std::cmp::Ordering::Less => SlotStatus::SequenceGap,
-                    std::cmp::Ordering::Equal => {
-                        SlotStatus::Open { lock: validator.lock.clone().map(Box::new), proof: None }
-                    }
-                    std::cmp::Ordering::Greater => SlotStatus::Applied,
-                };
-                let certificate =
-                    survey.get_certificate_slot(&body).and(validator.last_certificate.clone());
-                let read = Signed::sign(committee, index, key, &hash, body);
-                (index, SurveyReply { read, status, certificate: certificate.map(Box::new) })
-            });
-        replies.collect()
+    pub fn answer_survey(&mut self, survey: &Survey) -> BTreeMap<ValidatorIndex, SurveyReply> {
+        let indexes = self.reachable.clone();
+        indexes
+            .map(|index| (ValidatorIndex(index as u8), self.query_validator(index, survey)))
+            .collect()
+    }
+
+    fn query_validator(&mut self, index: usize, survey: &Survey) -> SurveyReply {
+        let requests = [Request::Read(survey.read.clone()), Request::QuerySlots(vec![survey.slot])];
+        let responses = requests.map(|each| self.cluster.send_intercepted_request(index, each));
+        let [Some(Response::Read(read)), Some(Response::Slots(mut statuses))] = responses else {
+            panic!("validator {index} did not answer the survey: {responses:?}");
+        };
+        let slot = survey.get_certificate_slot(&read.body);
+        let certificate = slot.and_then(|slot| self.fetch_certificate(index, slot));
+        SurveyReply { read, status: statuses.remove(0), certificate }
+    }
+
+    fn fetch_certificate(&mut self, index: usize, slot: Slot) -> Option<Box<Certificate>> {
+        match self.cluster.send_intercepted_request(index, Request::GetCertificate(slot)) {
+            Some(Response::Certificate(certificate)) => certificate,
+            response => panic!("expected a certificate from validator {index}, got {response:?}"),
+        }
     }
 }

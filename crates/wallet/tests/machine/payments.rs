@@ -1,7 +1,13 @@
 //! Queueing, idempotency, the proof of funds and the delivery of certificates.
 
 use quorumpay_client::{Outcome, PendingReason};
-use quorumpay_protocol::{Amount, ValidatorIndex, limits::MAX_OUTPUTS, testing::TestNetwork};
+use quorumpay_protocol::{
+    Amount, ValidatorIndex,
+    limits::MAX_OUTPUTS,
+    message::{RefusalReason, SlotStatus},
+    testing::TestNetwork,
+};
+use quorumpay_testkit::byzantine::{ReadMutation, VoteMutation};
 use quorumpay_wallet::*;
 
 use crate::model::*;
@@ -62,7 +68,7 @@ fn unknown_outcome_is_not_a_receipt() {
     machine.enqueue(&[build_payment("unpaid", 10)]).unwrap();
     assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Submit(_))));
     for sequence in 0..2 {
-        model.submit_transfer(model.test.sign_transfer(0, sequence, &[(2, 1)]));
+        model.submit_transfer(model.cluster.test.sign_transfer(0, sequence, &[(2, 1)]));
     }
     let outcome = Outcome::Pending(PendingReason::OutcomeUnknown);
     machine.handle_result(model.now, ActionResult::Submit(outcome));
@@ -73,7 +79,9 @@ fn unknown_outcome_is_not_a_receipt() {
 #[test]
 fn liars_cannot_make_the_wallet_sign_an_unfunded_transfer() {
     let (mut model, _, mut machine) = open_wallet(100);
-    model.validators[..2].iter_mut().for_each(|liar| liar.account.balance = Amount(u64::MAX));
+    for liar in 0..2 {
+        model.cluster.set_mutation(liar, ReadMutation::ReplaceBalances(Amount(u64::MAX)));
+    }
     machine.enqueue(&[build_payment("large", 101), build_payment("small", 100)]).unwrap();
     let results = model.run_machine(&mut machine);
     assert!(matches!(
@@ -82,7 +90,7 @@ fn liars_cannot_make_the_wallet_sign_an_unfunded_transfer() {
     ));
     assert_eq!(model.get_paid_memos(), ["small"]);
 
-    model.validators[2..].iter_mut().for_each(|honest| honest.account.balance = Amount(101));
+    model.credit_wallet(101);
     assert_eq!(machine.enqueue(&[build_payment("large", 101)]).unwrap(), [PaymentStatus::Absent]);
     model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["small", "large"]);
@@ -93,8 +101,11 @@ fn liars_cannot_stop_a_funded_payment() {
     let (mut model, _, mut machine) = open_wallet(100);
     model.distributes_certificates = false;
     machine.enqueue(&[build_payment("a", 100)]).unwrap();
-    model.validators[0].account.balance = Amount::ZERO;
-    model.validators[1].account.next_sequence = 9;
+    let refusal = VoteMutation::RefuseAll(RefusalReason::InsufficientFunds);
+    model.cluster.set_mutation(0, (refusal.clone(), ReadMutation::ReplaceBalances(Amount::ZERO)));
+    let false_reads =
+        [ReadMutation::ReplaceSequences(9), ReadMutation::ReplaceSlots(SlotStatus::Applied)];
+    model.cluster.set_mutation(1, (refusal, false_reads));
     model.run_actions(&mut machine, 2).unwrap();
     assert_eq!(model.get_paid_memos(), ["a"]);
 }
@@ -145,7 +156,7 @@ fn payment_is_not_refused_by_a_survey_that_preceded_it() {
     let (mut model, _, mut machine) = open_wallet(1);
     let survey = machine.poll(model.now).unwrap().action.unwrap();
     let stale_result = model.perform_action(survey);
-    model.validators.iter_mut().for_each(|validator| validator.account.balance = Amount(50));
+    model.credit_wallet(49);
     machine.enqueue(&[build_payment("a", 50)]).unwrap();
     machine.handle_result(model.now, stale_result);
     assert!(model.run_machine(&mut machine)[0].1.is_ok());
@@ -158,9 +169,10 @@ fn gateway_cannot_end_a_transfer_without_its_certificate() {
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
     let submission = machine.poll(model.now).unwrap().action.unwrap();
     let Action::Submit(signed) = &submission else { panic!() };
-    let mut forged = model.test.certify_transfer(signed);
+    let mut forged = model.cluster.test.certify_transfer(signed);
     forged.proof.votes = forged.proof.votes[1..].into();
-    let other_slot = model.test.certify_transfer(&model.test.sign_transfer(0, 1, &[(1, 1)]));
+    let other_slot =
+        model.cluster.test.certify_transfer(&model.cluster.test.sign_transfer(0, 1, &[(1, 1)]));
 
     for outcome in [Outcome::Invalid, Outcome::Final(forged), Outcome::Superseded(other_slot)] {
         machine.handle_result(model.now, ActionResult::Submit(outcome));
@@ -175,7 +187,8 @@ fn certificates_are_kept_until_a_quorum_acknowledges_them() {
     let (mut model, store, mut machine) = open_wallet(100);
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
     model.run_actions(&mut machine, 2).unwrap();
-    let incoming = model.test.certify_transfer(&model.test.sign_transfer(2, 0, &[(0, 5)]));
+    let incoming =
+        model.cluster.test.certify_transfer(&model.cluster.test.sign_transfer(2, 0, &[(0, 5)]));
     machine.receive_certificate(incoming.clone()).unwrap();
     model.set_down_count(3);
     model.run_machine(&mut machine);
@@ -191,7 +204,8 @@ fn certificates_are_kept_until_a_quorum_acknowledges_them() {
 #[test]
 fn foreign_certificates_and_networks_are_refused() {
     let (mut model, store, mut machine) = open_wallet(100);
-    let unrelated = model.test.certify_transfer(&model.test.sign_transfer(2, 0, &[(1, 5)]));
+    let unrelated =
+        model.cluster.test.certify_transfer(&model.cluster.test.sign_transfer(2, 0, &[(1, 5)]));
     assert!(matches!(machine.receive_certificate(unrelated), Err(WalletError::NotRecipient)));
     let other = TestNetwork::new(VALIDATOR_COUNT, &[1]);
     let foreign = other.certify_transfer(&other.sign_transfer(2, 0, &[(0, 5)]));

@@ -1,6 +1,7 @@
 //! Outdated copies of a wallet, and wallets that have only the key.
 
-use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_protocol::{message::SlotStatus, testing::TestNetwork};
+use quorumpay_testkit::byzantine::ReadMutation::*;
 use quorumpay_wallet::*;
 
 use crate::model::*;
@@ -17,7 +18,7 @@ fn leave_pending_transfer(model: &mut Model, store: MemoryStore, key: &str) {
     let mut machine = model.open_machine(store).unwrap();
     model.run_machine(&mut machine);
     machine.enqueue(&[build_payment(key, 1)]).unwrap();
-    model.validators[..VALIDATOR_COUNT - 1].iter_mut().for_each(|other| other.is_down = true);
+    model.reachable = VALIDATOR_COUNT - 1..VALIDATOR_COUNT;
     model.run_machine(&mut machine);
     model.set_down_count(0);
 }
@@ -34,15 +35,18 @@ fn outdated_copy_signs_nothing_until_it_is_restored() {
     pay_each(&mut model, &mut original, &["b", "c"]);
 
     // The two liars hide the later transfers, and two honest validators are unreachable.
-    let honest_validators = model.validators.clone();
-    model.validators[..2].iter_mut().for_each(|liar| liar.account.next_sequence = 1);
+    for liar in 0..2 {
+        let status = SlotStatus::Open { lock: None, proof: None };
+        model.cluster.set_mutation(liar, [ReplaceSequences(1), ReplaceSlots(status)]);
+    }
     model.set_down_count(2);
     let results = model.run_machine(&mut model.open_machine(backup.clone()).unwrap());
     assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]));
 
     let mut copy = model.open_machine(backup).unwrap();
     assert!(matches!(copy.enqueue(&[build_payment("d", 1)]), Err(WalletError::NeedsRestore)));
-    model.validators = honest_validators;
+    model.cluster.nodes.iter_mut().for_each(|node| node.interceptor = None);
+    model.set_down_count(0);
     copy.request_restore(RestorePolicy::AllValidators);
     model.run_machine(&mut copy);
     assert_eq!(copy.enqueue(&[build_payment("b", 1)]).unwrap(), [PaymentStatus::Indeterminate]);
@@ -90,12 +94,19 @@ fn liars_cannot_set_the_restored_sequence() {
     let other_network = TestNetwork::new(VALIDATOR_COUNT, &[1]);
     let false_certificates = [
         other_network.certify_transfer(&other_network.sign_transfer(0, 8, &[(1, 1)])),
-        model.test.certify_transfer(&model.test.sign_transfer(3, 8, &[(1, 1)])),
+        model.cluster.test.certify_transfer(&model.cluster.test.sign_transfer(3, 8, &[(1, 1)])),
     ];
-    for (liar, certificate) in model.validators.iter_mut().zip(false_certificates) {
-        (liar.account.next_sequence, liar.last_certificate) = (9, Some(certificate));
+    for (liar, certificate) in false_certificates.into_iter().enumerate() {
+        let mutations = [
+            ReplaceSequences(9),
+            ReplaceSlots(SlotStatus::Applied),
+            ReplaceCertificate(certificate.into()),
+        ];
+        model.cluster.set_mutation(liar, mutations);
     }
-    model.validators[2].lock = Some(other_network.sign_transfer(0, 2, &[(1, 1)]));
+    model
+        .cluster
+        .set_mutation(2, ReplaceLocks(other_network.sign_transfer(0, 2, &[(1, 1)]).into()));
 
     let mut machine = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
     machine.request_restore(RestorePolicy::Quorum);
