@@ -41,6 +41,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{Disk, FileLock, OsDisk, StorageError};
 use rayon::prelude::*;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::{
     counts::{CountCache, MAX_CACHED_COUNTS},
@@ -161,13 +162,14 @@ impl Store {
         &self.log
     }
 
-    /// Runs `operation` on a thread that may block.
+    /// Runs `operation` on a thread that may block. Dropping the future cancels an operation that has
+    /// not started, so a closed connection leaves no work in the queue.
     pub async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         operation: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let store = self.clone();
-        match tokio::task::spawn_blocking(move || operation(&store)).await {
+        match AbortOnDropHandle::new(tokio::task::spawn_blocking(move || operation(&store))).await {
             Ok(result) => result,
             Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
             // The runtime is shutting down, and is about to drop the caller.
@@ -279,4 +281,30 @@ fn read_value<T: BorshDeserialize>(
 
 fn read_required<T: BorshDeserialize>(keyspace: &Keyspace, key: [u8; 8]) -> Result<T> {
     read_value(keyspace, key)?.ok_or(StoreError::MissingPayment(Position(u64::from_be_bytes(key))))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::FutureExt;
+    use quorumpay_gateway::http::HttpConfig;
+    use tokio::runtime::Builder;
+
+    use super::*;
+
+    #[test]
+    fn queued_operation_of_a_dropped_request_never_runs() {
+        let directory = tempfile::tempdir().unwrap();
+        let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
+        let config = Config::new("".into(), directory.path().into(), http);
+        let store = Arc::new(Store::open(&config, NetworkId([0; 32])).unwrap());
+        let runtime = Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        let ((unblock, blocked), (run_sender, runs)) = (mpsc::channel::<()>(), mpsc::channel());
+        runtime.spawn_blocking(move || blocked.recv());
+        let _context = runtime.enter();
+        assert!(store.run_blocking(move |_| run_sender.send(())).now_or_never().is_none());
+        drop(unblock);
+        assert_eq!(runs.iter().count(), 0);
+    }
 }
