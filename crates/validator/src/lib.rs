@@ -2,10 +2,11 @@
 //!
 //! [`Validator`] is the logic, without I/O. [`Store`] makes its commits durable, and
 //! [`Maintenance`] does the slow disk work beside that. [`run`] gives each of them a thread;
-//! [`InlineValidator`] calls them in turn, for tests.
+//! `InlineValidator` calls them in turn, for tests.
 
 mod admin;
 mod config;
+#[cfg(feature = "testing")]
 mod inline;
 mod machine;
 mod maintenance;
@@ -14,6 +15,7 @@ mod store;
 
 pub use admin::{check_config, create_backup, initialize, restore_backup};
 pub use config::{Config, PublicKey, choose_worker_count};
+#[cfg(feature = "testing")]
 pub use inline::InlineValidator;
 pub use machine::{
     Class, Client, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, Output,
