@@ -19,6 +19,7 @@ mod client;
 mod connection;
 mod error;
 mod frame;
+#[cfg(feature = "testing")]
 pub mod fuzzing;
 mod links;
 mod listener;
