@@ -181,7 +181,15 @@ tests:
       - series: quorumpay_gateway_quorum_margin{instance="bad"}
         values: 0x10
       - series: quorumpay_relay_quorum_margin{instance="good"}
-        values: 0 13x10
+        values: 0 7x10
+      - series: quorumpay_relay_quorum_margin{instance="bad",job="quorumpay-relay"}
+        values: 6x10
+      - series: quorumpay_gateway_max_quorum_margin{instance="bad"}
+        values: 1x10
+      - series: quorumpay_relay_max_quorum_margin{instance="good"}
+        values: 13x11
+      - series: quorumpay_relay_max_quorum_margin{instance="bad",job="quorumpay-relay"}
+        values: 13x10
     alert_rule_test:
       - {alertname: QuorumPayQuorumMarginLow, eval_time: 1m}
       - alertname: QuorumPayQuorumMarginLow
@@ -189,7 +197,10 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
-              summary: One more validator failure stops or slows payments. Postpone maintenance.
+              summary: At least half of the tolerated validator failures have occurred. Postpone maintenance.
+          - exp_labels: {instance: bad, severity: warning, job: quorumpay-relay}
+            exp_annotations:
+              summary: At least half of the tolerated validator failures have occurred. Postpone maintenance.
 
   - interval: 1m
     input_series:
@@ -204,7 +215,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
-              summary: Fewer than a quorum of validators are reachable and healthy.
+              summary: Fewer than a quorum of validators are reachable and active.
 
   - interval: 1m
     input_series:

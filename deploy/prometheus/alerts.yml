@@ -77,18 +77,21 @@ groups:
           summary: The validator is over 10,000 records behind the other validators.
 
       - alert: QuorumPayQuorumMarginLow
-        expr: quorumpay_relay_quorum_margin == 0 or quorumpay_gateway_quorum_margin == 0
+        # With 40 validators the margin is at most 13, so this fires once 7 do not vote.
+        expr: >-
+          (quorumpay_relay_quorum_margin >= 0) <= quorumpay_relay_max_quorum_margin / 2
+          or (quorumpay_gateway_quorum_margin >= 0) <= quorumpay_gateway_max_quorum_margin / 2
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: One more validator failure stops or slows payments. Postpone maintenance.
+          summary: At least half of the tolerated validator failures have occurred. Postpone maintenance.
 
       - alert: QuorumPayQuorumLost
         expr: quorumpay_relay_quorum_margin < 0 or quorumpay_gateway_quorum_margin < 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Fewer than a quorum of validators are reachable and healthy.
+          summary: Fewer than a quorum of validators are reachable and active.
 
       - alert: QuorumPaySlowFinality
         expr: histogram_quantile(0.99, rate(quorumpay_gateway_finality_seconds_bucket[5m])) > 0.5

@@ -18,6 +18,9 @@ pub struct DriverConfig {
     /// transfer, which save each voter a third of its signature check. Turn it on where bytes
     /// cost less than CPU time (journal/signature-verification.md).
     pub coordinate_hints: bool,
+    /// Whether the driver requests each validator's status periodically, for
+    /// [`Driver::get_active`](crate::Driver::get_active). Servers turn it on; a wallet has no use for it.
+    pub monitors_activity: bool,
 }
 
 impl Default for DriverConfig {
@@ -29,6 +32,7 @@ impl Default for DriverConfig {
             timeout: Duration::from_secs(2),
             cached_outputs: 16_384,
             coordinate_hints: false,
+            monitors_activity: false,
         }
     }
 }

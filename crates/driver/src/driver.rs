@@ -9,6 +9,7 @@ use quorumpay_protocol::{
 
 use crate::{
     DriverConfig, Output, ValidatorSet, VerifiedOperation,
+    activity::Activity,
     delivery::Watchers,
     health::{Health, REJECTION_PENALTY},
     operation::Verified,
@@ -25,6 +26,7 @@ pub struct Driver<T> {
     transfers: Transfers<T>,
     reads: Reads<T>,
     queries: Queries<T>,
+    activity: Activity,
 }
 
 impl<T: Clone> Driver<T> {
@@ -33,6 +35,7 @@ impl<T: Clone> Driver<T> {
         let create_health = || Health::new(network.get_committee(), config.spare_votes, seed);
         Self {
             outbox: Outbox::new(),
+            activity: Activity::new(network.get_committee(), config.monitors_activity),
             transfers: Transfers::new(network.clone(), &config, create_health()),
             reads: Reads::new(&config, create_health()),
             queries: Queries::new(network.clone(), config.timeout, create_health()),
@@ -86,6 +89,7 @@ impl<T: Clone> Driver<T> {
             }
             Component::Lookups => self.transfers.lookups.handle_response(validator, id, body),
             Component::Reads => self.reads.handle_response(now, validator, id, body),
+            Component::Activity => self.activity.handle_response(now, validator, &body),
             Component::Queries => self.queries.handle_response(now, validator, id, body),
         }
     }
@@ -95,6 +99,7 @@ impl<T: Clone> Driver<T> {
         self.transfers.deliveries.handle_connected(now, validator);
         self.reads.health.handle_connected(validator);
         self.queries.health.handle_connected(validator);
+        self.activity.handle_connected(validator);
     }
 
     /// Requests that `validator` has not answered count as lost.
@@ -104,12 +109,14 @@ impl<T: Clone> Driver<T> {
         self.transfers.lookups.handle_disconnected(validator);
         self.reads.handle_disconnected(now, validator);
         self.queries.handle_disconnected(now, validator);
+        self.activity.handle_disconnected(validator);
     }
 
     pub fn poll(&mut self, now: Duration) -> Output<T> {
         self.transfers.poll(now, &mut self.outbox);
         self.reads.poll(now, &mut self.outbox);
         self.queries.poll(now, &mut self.outbox);
+        self.activity.poll(now, self.get_connected(), &mut self.outbox);
         std::mem::take(&mut self.outbox.output)
     }
 
@@ -119,6 +126,7 @@ impl<T: Clone> Driver<T> {
             self.transfers.get_next_timeout(),
             self.reads.get_next_timeout(),
             self.queries.get_next_timeout(),
+            self.activity.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -130,6 +138,12 @@ impl<T: Clone> Driver<T> {
 
     pub fn get_connected(&self) -> ValidatorSet {
         self.transfers.voting.health.get_connected()
+    }
+
+    /// Returns the validators whose recent status says that they vote. It is empty without
+    /// [`DriverConfig::monitors_activity`].
+    pub fn get_active(&self, now: Duration) -> ValidatorSet {
+        self.get_connected().iter().filter(|index| self.activity.is_active(now, *index)).collect()
     }
 
     /// Returns the connected validators that have recently been neither silent nor unhelpful.

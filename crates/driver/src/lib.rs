@@ -14,6 +14,7 @@
 //!     +---- retry, lookups <-+  uncertified, with hints
 //! ```
 
+mod activity;
 mod batcher;
 mod cache;
 mod config;

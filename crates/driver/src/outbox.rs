@@ -60,11 +60,12 @@ pub enum Component {
     Lookups,
     Reads,
     Queries,
+    Activity,
 }
 
 impl Component {
-    const ALL: [Self; 5] =
-        [Self::Voting, Self::Delivery, Self::Lookups, Self::Reads, Self::Queries];
+    const ALL: [Self; 6] =
+        [Self::Voting, Self::Delivery, Self::Lookups, Self::Reads, Self::Queries, Self::Activity];
 
     pub fn from_request_id(request_id: u64) -> Self {
         Self::ALL[(request_id % Self::ALL.len() as u64) as usize]

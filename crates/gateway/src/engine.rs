@@ -21,6 +21,7 @@ pub struct Engine {
     pub jobs: mpsc::UnboundedReceiver<VerifiedJob>,
     pub shared: Arc<Shared>,
     pub quorum: usize,
+    pub max_faulty: usize,
     pub readiness: Readiness,
     /// Cancelled when the gateway starts to shut down.
     pub draining: CancellationToken,
@@ -67,16 +68,17 @@ impl Engine {
         // overload. Half of it stays below the target for any round trip on Earth.
         let queueing_delay =
             local_delay + driver.estimate_queueing_delay(now).max(batch_duration / 2);
-        let (connected_count, quorum) = (driver.get_connected().len(), self.quorum);
+        let (active, quorum) = (driver.get_active(now), self.quorum);
         telemetry.window.set(admission.adjust_window(queueing_delay) as f64);
         telemetry.in_flight.set(admission.get_in_flight() as f64);
         telemetry.queueing_delay.set(queueing_delay);
-        telemetry.connected_validators.set(connected_count as f64);
-        telemetry.quorum_margin.set(driver.get_healthy(now).len() as f64 - quorum as f64);
+        telemetry.connected_validators.set(driver.get_connected().len() as f64);
+        telemetry.quorum_margin.set((active & driver.get_healthy(now)).len() as f64 - quorum as f64);
+        telemetry.max_quorum_margin.set(self.max_faulty as f64);
         if self.draining.is_cancelled() {
             self.readiness.set_not_ready("shutting down");
-        } else if connected_count < quorum {
-            let reason = format!("connected to {connected_count} validators, a quorum is {quorum}");
+        } else if active.len() < quorum {
+            let reason = format!("connected to {} validators that are active, a quorum is {quorum}", active.len());
             self.readiness.set_not_ready(reason);
         } else {
             self.readiness.set_ready();

@@ -96,6 +96,7 @@ impl Gateway {
             driver: ConnectedDriver::start(network.clone(), driver_config, Some(key)),
             jobs,
             shared: shared.clone(),
+            max_faulty: network.get_committee().get_max_faulty(),
             quorum: network.get_committee().get_quorum(),
             readiness,
             draining: draining.clone(),

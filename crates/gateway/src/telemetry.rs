@@ -38,8 +38,9 @@ pub struct Telemetry {
     pub connections: Gauge,
     pub slow_reader_disconnects: Counter,
     pub connected_validators: Gauge,
-    /// Healthy validators minus the quorum.
+    /// Validators that are active and healthy, minus the quorum.
     pub quorum_margin: Gauge,
+    pub max_quorum_margin: Gauge,
     pub queueing_delay: Gauge,
     pub window: Gauge,
     pub in_flight: Gauge,
@@ -58,6 +59,7 @@ impl Telemetry {
             slow_reader_disconnects: counter!("quorumpay_gateway_slow_reader_disconnects_total"),
             connected_validators: gauge!("quorumpay_gateway_connected_validators"),
             quorum_margin: gauge!("quorumpay_gateway_quorum_margin"),
+            max_quorum_margin: gauge!("quorumpay_gateway_max_quorum_margin"),
             queueing_delay: gauge!("quorumpay_gateway_queueing_delay_seconds"),
             window: gauge!("quorumpay_gateway_window"),
             in_flight: gauge!("quorumpay_gateway_in_flight"),

@@ -106,6 +106,11 @@ impl Relay {
         self.context.is_connected(self.context.own_validator) && self.recovery.is_validator_active()
     }
 
+    /// Returns the number of validators whose recent status says that they vote.
+    pub fn get_active_count(&self) -> usize {
+        self.resolver.driver.get_active(self.context.timer.now).len()
+    }
+
     /// Returns the cursors for a later [`Relay::new`]. They are consistent at any time.
     pub fn get_checkpoint(&self) -> Checkpoint {
         self.catch_up.get_checkpoint()

@@ -104,11 +104,11 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
         for frame in relay.poll(now) {
             send_frame(&links, config.validator, frame);
         }
-        update_readiness(&readiness, &relay, links.get_last_error(config.validator.into()));
+        update_readiness(&readiness, &relay, network.get_committee().get_quorum(), links.get_last_error(config.validator.into()));
         if now >= report_time {
             report_time = now + REPORT_INTERVAL;
             relay.get_statistics().export_metrics();
-            export_quorum_margin(&links, network.get_committee());
+            export_quorum_margin(&relay, network.get_committee());
         }
         if now >= checkpoint_time {
             checkpoint_time = now + CHECKPOINT_INTERVAL;
@@ -132,8 +132,12 @@ async fn save_checkpoints(disk: Arc<OsDisk>, mut checkpoints: watch::Receiver<Ch
 }
 
 /// `link_error` is why the own validator is unreachable. It is logged when it changes.
-fn update_readiness(readiness: &Readiness, relay: &Relay, link_error: Option<TransportError>) {
+fn update_readiness(readiness: &Readiness, relay: &Relay, quorum: usize, link_error: Option<TransportError>) {
+    let active_count = relay.get_active_count();
     match link_error {
+        _ if relay.is_validator_active() && active_count < quorum => readiness.set_not_ready(
+            format!("connected to {active_count} validators that are active, a quorum is {quorum}"),
+        ),
         _ if relay.is_validator_active() => readiness.set_ready(),
         None => readiness.set_not_ready("the validator is starting or recovering"),
         Some(error) => {
@@ -148,9 +152,9 @@ fn update_readiness(readiness: &Readiness, relay: &Relay, link_error: Option<Tra
     }
 }
 
-fn export_quorum_margin(links: &Links, committee: &Committee) {
-    let connected = committee.iter_indexes().filter_map(|index| links.get_sender(index.into()));
-    let margin = connected.count() as f64 - committee.get_quorum() as f64;
+fn export_quorum_margin(relay: &Relay, committee: &Committee) {
+    let margin = relay.get_active_count() as f64 - committee.get_quorum() as f64;
+    metrics::gauge!("quorumpay_relay_max_quorum_margin").set(committee.get_max_faulty() as f64);
     metrics::gauge!("quorumpay_relay_quorum_margin").set(margin);
 }
 

@@ -4,6 +4,7 @@ mod configuration;
 mod deployment;
 mod metrics;
 mod payments;
+mod readiness;
 mod runbook;
 
 fn read_repository_file(path: &str) -> String {

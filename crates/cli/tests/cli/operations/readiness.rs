@@ -1,0 +1,39 @@
+//! What an intact operator's processes report about the other validators, without any traffic.
+
+use super::deployment::Deployment;
+
+const ROLES: [&str; 2] = ["relay", "gateway"];
+
+/// Restarts the validator of `host` with `min_free_bytes`.
+fn restart_validator(deployment: &mut Deployment, host: usize, min_free_bytes: i64) {
+    deployment.stop_process(host, "validator");
+    deployment.set_config_value(host, "validator", "min_free_bytes", min_free_bytes);
+    deployment.start_process(host, "validator");
+}
+
+#[tokio::test]
+async fn connected_validators_that_do_not_vote_lower_the_margin_and_fail_readiness() {
+    let mut deployment = Deployment::install().start().await;
+    restart_validator(&mut deployment, 1, i64::MAX);
+    deployment.wait_for_reason(1, "validator", "min_free_bytes").await;
+    // Without its relay, the validator of host 2 cannot pass its start-up check.
+    deployment.stop_process(2, "relay");
+    restart_validator(&mut deployment, 2, 0);
+    deployment.wait_for_reason(2, "validator", "waiting for its relay").await;
+    deployment.wait_for_metric(0, "gateway", "connected_validators", |count| count == 4.0).await;
+    // A new relay connects to every validator at once.
+    deployment.stop_process(0, "relay");
+    deployment.start_process(0, "relay");
+    for role in ROLES {
+        deployment.wait_for_metric(0, role, "quorum_margin", |margin| margin == -1.0).await;
+        deployment.wait_for_metric(0, role, "max_quorum_margin", |margin| margin == 1.0).await;
+        deployment.wait_for_reason(0, role, "2 validators that are active, a quorum is 3").await;
+    }
+
+    restart_validator(&mut deployment, 1, 0);
+    deployment.start_process(2, "relay");
+    for role in ROLES {
+        deployment.wait_for_metric(0, role, "quorum_margin", |margin| margin == 1.0).await;
+        deployment.fetch_page(0, role, "/ready").await.unwrap();
+    }
+}
