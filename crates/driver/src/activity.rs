@@ -50,7 +50,12 @@ impl Activity {
         self.expiry_times[usize::from(validator)] = Duration::ZERO;
     }
 
-    pub fn handle_response(&mut self, now: Duration, validator: ValidatorIndex, response: &Response) {
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        validator: ValidatorIndex,
+        response: &Response,
+    ) {
         let expiry_time = &mut self.expiry_times[usize::from(validator)];
         let is_active = match response {
             Response::Status(status) => status.phase == Phase::Active && !status.is_disk_full,

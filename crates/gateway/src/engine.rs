@@ -73,12 +73,17 @@ impl Engine {
         telemetry.in_flight.set(admission.get_in_flight() as f64);
         telemetry.queueing_delay.set(queueing_delay);
         telemetry.connected_validators.set(driver.get_connected().len() as f64);
-        telemetry.quorum_margin.set((active & driver.get_healthy(now)).len() as f64 - quorum as f64);
+        telemetry
+            .quorum_margin
+            .set((active & driver.get_healthy(now)).len() as f64 - quorum as f64);
         telemetry.max_quorum_margin.set(self.max_faulty as f64);
         if self.draining.is_cancelled() {
             self.readiness.set_not_ready("shutting down");
         } else if active.len() < quorum {
-            let reason = format!("connected to {} validators that are active, a quorum is {quorum}", active.len());
+            let reason = format!(
+                "connected to {} validators that are active, a quorum is {quorum}",
+                active.len()
+            );
             self.readiness.set_not_ready(reason);
         } else {
             self.readiness.set_ready();

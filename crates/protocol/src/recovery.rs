@@ -37,6 +37,8 @@ pub enum Phase {
     /// It may have forgotten votes.
     Recovering,
     Active,
+    /// Files are missing or unusable, and it writes nothing until a quorum of others is active.
+    Standby,
 }
 
 /// A signed status: the latest signatures of the challenge's subject that the signer holds.

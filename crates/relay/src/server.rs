@@ -104,7 +104,12 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
         for frame in relay.poll(now) {
             send_frame(&links, config.validator, frame);
         }
-        update_readiness(&readiness, &relay, network.get_committee().get_quorum(), links.get_last_error(config.validator.into()));
+        update_readiness(
+            &readiness,
+            &relay,
+            network.get_committee().get_quorum(),
+            links.get_last_error(config.validator.into()),
+        );
         if now >= report_time {
             report_time = now + REPORT_INTERVAL;
             relay.get_statistics().export_metrics();
@@ -132,7 +137,12 @@ async fn save_checkpoints(disk: Arc<OsDisk>, mut checkpoints: watch::Receiver<Ch
 }
 
 /// `link_error` is why the own validator is unreachable. It is logged when it changes.
-fn update_readiness(readiness: &Readiness, relay: &Relay, quorum: usize, link_error: Option<TransportError>) {
+fn update_readiness(
+    readiness: &Readiness,
+    relay: &Relay,
+    quorum: usize,
+    link_error: Option<TransportError>,
+) {
     let active_count = relay.get_active_count();
     match link_error {
         _ if relay.is_validator_active() && active_count < quorum => readiness.set_not_ready(

@@ -28,6 +28,9 @@ pub enum Counter {
     CorruptedDisks,
     /// Disks that the operator replaced after a read of a corrupt archive entry.
     ReplacedArchives,
+    /// Standbys that ended with a quorum of active validators, and with a mount.
+    ConfirmedStandbys,
+    CorrectedStandbys,
     SnapshotsLoaded,
     RecoveriesCompleted,
     OverlappingRecoveries,

@@ -47,10 +47,12 @@ enum Kind {
     FailedSync,
     FullDisk,
     Damage,
+    /// Any number of validators restart while some of their disks are unmounted.
+    MissingFiles,
     RestartClient,
 }
 
-const KINDS: [Kind; 9] = [
+const KINDS: [Kind; 10] = [
     Kind::FrameFaults,
     Kind::Partition,
     Kind::Crash,
@@ -59,6 +61,7 @@ const KINDS: [Kind; 9] = [
     Kind::FailedSync,
     Kind::FullDisk,
     Kind::Damage,
+    Kind::MissingFiles,
     Kind::RestartClient,
 ];
 
@@ -151,6 +154,17 @@ fn draw_faults(
                 _ => {}
             }
             faults
+        }
+        Kind::MissingFiles => {
+            let list_steps = |validator| {
+                let (crash, downtime) = (Crash::Kill, Duration::ZERO);
+                [
+                    (start, Fault::Disk(validator, DiskFault::Unmount)),
+                    (start, Fault::Crash { validator, crash, downtime }),
+                    (end, Fault::Disk(validator, DiskFault::Mount)),
+                ]
+            };
+            random.draw_subset(&validators).into_iter().flat_map(list_steps).collect()
         }
         Kind::RestartClient => vec![(
             start,

@@ -11,7 +11,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{MemoryDisk, MemoryMachine};
 use quorumpay_validator::{
-    Client, Disks, Event, IncomingRequest, Opened, Reply, Role, Settings, Store,
+    Client, Disks, Event, IncomingRequest, MissingFiles, Opened, Reply, Role, Settings, Store,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -87,12 +87,19 @@ impl Node {
         }
     }
 
-    /// Opens whatever the disks hold. The validator then needs attestations to become active.
+    /// Opens whatever the disks hold, as a process does after any standby. The validator then needs
+    /// attestations to become active.
     pub fn start(&mut self) {
         let (network, settings, seed) =
             (self.network.clone(), self.settings.clone(), self.random.random());
-        let opened =
-            Store::open(network, || Ok(&self.genesis[..]), &self.get_disks(), settings, seed);
+        let opened = Store::open(
+            network,
+            || Ok(&self.genesis[..]),
+            &self.get_disks(),
+            settings,
+            MissingFiles::Replace,
+            seed,
+        );
         self.components = Some(opened.expect("a validator opens its own disks"));
     }
 

@@ -1,50 +1,48 @@
-//! Operations on a validator's directories: locking, checks, initialization, backup and restore.
+//! Operations on a validator's directories: checks, initialization, backup and restore.
 
-use std::{collections::BTreeSet, fs::File, path::Path, sync::Arc};
+use std::{fs::File, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorumpay_protocol::genesis::{GenesisError, read_genesis};
-use quorumpay_storage::{BackupSummary, Disk, FileLock, OsDisk};
+use quorumpay_storage::{BackupSummary, Disk, FileLock, Log, OsDisk, StorageError};
 
-use crate::{Config, Disks, Store};
+use crate::{Config, Disks, OpenError, Store, directories::Directories};
 
-/// The directories of one validator, closed to other processes for as long as this value lives.
-pub(crate) struct LockedDisks {
-    pub disks: Disks,
-    _locks: Vec<FileLock>,
+/// What the directories of a valid configuration hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StoredState {
+    /// Neither a log nor a watermark.
+    Absent,
+    Present,
 }
 
-impl LockedDisks {
-    pub fn open(config: &Config) -> Result<Self> {
-        let disks = open_disks(config)?;
-        let key = config.key.canonicalize()?;
-        let key_directory = key.parent().context("the key file has no directory")?;
-        let data = [&config.data_directory, config.get_archive_directory()];
-        let data = data.into_iter().map(Path::canonicalize).collect::<Result<BTreeSet<_>, _>>()?;
-        ensure!(
-            !data.iter().any(|directory| key.starts_with(directory)),
-            "configuration key `key`: {} must be outside `data_directory` and \
-             `archive_directory`, because the watermark beside it detects their rollback",
-            key.display()
-        );
-        let paths = data.iter().map(AsRef::as_ref).chain([key_directory]);
-        Ok(Self { disks, _locks: paths.map(FileLock::acquire).collect::<Result<_, _>>()? })
+/// Checks that the log, the archives and the watermark are where `config` says. It changes nothing, so
+/// the validator may be running.
+pub fn check_directories(config: &Config) -> Result<StoredState> {
+    let directories = Directories::new(config)?;
+    directories.list_existing()?;
+    let disks = directories.get_disks();
+    if let Err(StorageError::Missing(_)) = Log::check_header(&*disks.data)
+        && let Err(StorageError::Missing(_)) = Log::read_watermark(&*disks.watermark)
+    {
+        return Ok(StoredState::Absent);
+    }
+    match disks.check_files() {
+        Ok(()) => Ok(StoredState::Present),
+        Err(OpenError::Incomplete { directory, reason }) => bail!(
+            "{}: {reason}; correct the path or mount the volume, or else `validator run` starts a recovery",
+            directories.describe_directory(directory)
+        ),
+        Err(error) => Err(error.into()),
     }
 }
 
-fn open_disks(config: &Config) -> Result<Disks> {
-    let key = config.key.canonicalize();
-    let key = key.with_context(|| {
-        format!("configuration key `key`: cannot find {}", config.key.display())
-    })?;
-    let open_directory = |name: &str, path: &Path| {
-        OsDisk::open(path).map(Arc::new).with_context(|| format!("configuration key `{name}`"))
-    };
-    Ok(Disks {
-        data: open_directory("data_directory", &config.data_directory)?,
-        archive: open_directory("archive_directory", config.get_archive_directory())?,
-        watermark: open_directory("key", key.parent().context("the key file has no directory")?)?,
-    })
+/// Creates the directories, and closes them to other processes while the locks live.
+fn create_locked_disks(config: &Config) -> Result<(Disks, Vec<FileLock>)> {
+    let directories = Directories::new(config)?;
+    directories.create_missing()?;
+    Ok((directories.get_disks(), directories.lock_existing()?))
 }
 
 /// Checks that the network file, the key and the genesis file belong together. It changes nothing,
@@ -64,16 +62,16 @@ pub fn initialize(config: &Config, max_log_bytes: u64) -> Result<()> {
     let interval = config.build_settings(&network, key).snapshot_interval_bytes;
     // The log also grows while the snapshot that releases it is written.
     let log_bytes = interval.saturating_add(interval / 3).min(max_log_bytes);
-    Store::create_preallocated(&LockedDisks::open(config)?.disks, rand::random(), log_bytes)
-        .context(
-            "cannot initialize the validator; one that has run before needs only `validator run`, \
+    let (disks, _locks) = create_locked_disks(config)?;
+    Store::create_preallocated(&disks, rand::random(), log_bytes).context(
+        "cannot initialize the validator; one that has run before needs only `validator run`, \
          even with an empty data directory",
-        )
+    )
 }
 
 /// Copies the state of a validator, which may be running, into the empty directory `destination`.
 pub fn create_backup(config: &Config, destination: &Path) -> Result<BackupSummary> {
-    let disks = open_disks(config)?;
+    let disks = Directories::new(config)?.get_disks();
     let (data, path) = (config.data_directory.display(), destination.display());
     let destination = OsDisk::open(destination)?;
     ensure!(destination.list_files()?.is_empty(), "the destination {path} is not empty");
@@ -84,8 +82,8 @@ pub fn create_backup(config: &Config, destination: &Path) -> Result<BackupSummar
 /// Replaces the state of a stopped validator with a backup. Its next start is a recovery.
 pub fn restore_backup(config: &Config, backup: &Path) -> Result<BackupSummary> {
     ensure!(backup.is_dir(), "backup {} is not a directory", backup.display());
-    let locked = LockedDisks::open(config)?;
-    let (log_disks, archives) = (locked.disks.get_log_disks(), locked.disks.get_archives());
+    let (disks, _locks) = create_locked_disks(config)?;
+    let (log_disks, archives) = (disks.get_log_disks(), disks.get_archives());
     quorumpay_storage::restore_backup(&OsDisk::open(backup)?, &log_disks, &archives)
         .with_context(|| format!("cannot restore the backup {}", backup.display()))
 }

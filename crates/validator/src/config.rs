@@ -84,6 +84,14 @@ impl Config {
     /// Reads the network file and the key, which must be in its committee.
     pub(crate) fn load_identity(&self) -> anyhow::Result<(Network, SigningKey)> {
         let network = load_network(&self.network).context("configuration key `network`")?;
+        // Every validator signature covers the epoch, but the stored network id does not.
+        let epoch = network.get_file().epoch;
+        ensure!(
+            epoch == 0,
+            "configuration key `network`: {} has `epoch` {epoch}, expected 0, because a network keeps \
+             the committee of its genesis",
+            self.network.display()
+        );
         let key = load_key_file(&self.key).context("configuration key `key`")?;
         ensure!(
             network.get_committee().find_index(&key.public_key()).is_some(),
@@ -92,6 +100,15 @@ impl Config {
             self.key.display(),
             self.network.display()
         );
+        let gateway_keys = self.gateway_keys.iter().map(|key| ("gateway_keys", key));
+        for (name, PublicKey(listed)) in gateway_keys.chain([("relay_key", &self.relay_key)]) {
+            ensure!(
+                quorumpay_crypto::is_valid_public_key(listed),
+                "configuration key `{name}`: {} is a placeholder or no valid public key; expected the \
+                 key that `genesis keygen` prints",
+                hex::encode(listed)
+            );
+        }
         Ok((network, key))
     }
 

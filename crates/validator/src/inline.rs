@@ -10,15 +10,16 @@ use quorumpay_protocol::{
 use quorumpay_storage::StorageError;
 
 use crate::{
-    Client, Disks, Effect, Event, IncomingRequest, OpenError, Opened, Output, Reply, Settings,
-    Store,
+    Client, Disks, Effect, Event, IncomingRequest, MissingFiles, OpenError, Opened, Output, Reply,
+    Settings, Store,
 };
 
 /// The real validator and store without threads or sockets, for tests.
 pub struct InlineValidator(pub Opened);
 
 impl InlineValidator {
-    /// Opens disks that [`Store::create`] has initialized. `seed` is new for each call.
+    /// Opens disks that [`Store::create`] has initialized, as a host does after a [`crate::Standby`].
+    /// `seed` is new for each call.
     pub fn open(
         network: Arc<Network>,
         genesis: &[u8],
@@ -26,7 +27,7 @@ impl InlineValidator {
         settings: Settings,
         seed: [u8; 32],
     ) -> Result<Self, OpenError> {
-        Store::open(network, || Ok(genesis), disks, settings, seed).map(Self)
+        Store::open(network, || Ok(genesis), disks, settings, MissingFiles::Replace, seed).map(Self)
     }
 
     /// Queues a request for [`Self::run_until_idle`].

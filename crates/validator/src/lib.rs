@@ -6,14 +6,18 @@
 
 mod admin;
 mod config;
+mod directories;
 #[cfg(feature = "testing")]
 mod inline;
 mod machine;
 mod maintenance;
 mod server;
+mod standby;
 mod store;
 
-pub use admin::{check_config, create_backup, initialize, restore_backup};
+pub use admin::{
+    StoredState, check_config, check_directories, create_backup, initialize, restore_backup,
+};
 pub use config::{Config, PublicKey, choose_worker_count};
 #[cfg(feature = "testing")]
 pub use inline::InlineValidator;
@@ -23,4 +27,7 @@ pub use machine::{
 };
 pub use maintenance::Maintenance;
 pub use server::run;
-pub use store::{Committed, Disks, OpenError, Opened, SnapshotRequest, Store};
+pub use standby::Standby;
+pub use store::{
+    Committed, Directory, Disks, MissingFiles, OpenError, Opened, SnapshotRequest, Store,
+};

@@ -15,6 +15,14 @@ use crate::{Commit, Maintenance, Output, Settings, Validator, machine::Archives}
 const RECORD_ARCHIVE: &str = "records";
 const LOCK_ARCHIVE: &str = "locks";
 
+/// One of the [`Disks`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Directory {
+    Data,
+    Archive,
+    Watermark,
+}
+
 /// The directories of one validator. `archive` may be the same as `data`.
 #[derive(Clone, Debug)]
 pub struct Disks {
@@ -31,6 +39,34 @@ impl Disks {
     pub(crate) fn get_archives(&self) -> [(&dyn Disk, &'static str); 2] {
         [(&*self.archive, RECORD_ARCHIVE), (&*self.archive, LOCK_ARCHIVE)]
     }
+
+    /// Checks that each directory holds the file that identifies it. It modifies nothing, and the
+    /// validator may be running.
+    pub(crate) fn check_files(&self) -> Result<(), OpenError> {
+        Log::check_header(&*self.data)?;
+        let watermark = Log::read_watermark(&*self.watermark)
+            .map_err(|error| OpenError::from_storage(Directory::Watermark, error))?;
+        Log::check_segments(&*self.data, watermark)?;
+        // The first start creates the archives, before its first commit.
+        if watermark.get_commit_count() > 0 {
+            for (_, name) in self.get_archives() {
+                self.check_archive(name, ArchiveCursor::default())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that the archive `name` contains the `end` that the snapshot has recorded.
+    fn check_archive(&self, name: &str, end: ArchiveCursor) -> Result<(), OpenError> {
+        let directory = Directory::Archive;
+        match Archive::check_files(self.archive.clone(), name, end.record_count) {
+            Ok(Some(chain)) if chain != end.chain.0 => {
+                let reason = format!("archive {name} does not belong to the snapshot");
+                Err(OpenError::Incomplete { directory, reason })
+            }
+            result => result.map(drop).map_err(|error| OpenError::from_storage(directory, error)),
+        }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -40,22 +76,37 @@ pub enum OpenError {
     #[error("cannot open the genesis file: {0}")]
     Genesis(io::Error),
     #[error(transparent)]
-    Storage(#[from] StorageError),
+    Storage(StorageError),
     #[error(transparent)]
     Ledger(#[from] LoadError),
-    #[error("the archive {0:?} does not belong to the snapshot")]
-    ForeignArchive(&'static str),
+    /// A file is missing or unusable, which a wrong path or an unmounted volume also causes. Nothing
+    /// was modified. The host continues with a [`crate::Standby`].
+    #[error("{reason}")]
+    Incomplete { directory: Directory, reason: String },
 }
 
 impl OpenError {
-    /// Returns whether the stored state is provably unusable, so that it must be rebuilt.
-    fn is_data_loss(&self) -> bool {
-        match self {
-            Self::Storage(error) => error.is_data_loss(),
-            Self::ForeignArchive(_) => true,
-            _ => false,
+    fn from_storage(directory: Directory, error: StorageError) -> Self {
+        match error.is_data_loss() {
+            true => Self::Incomplete { directory, reason: error.to_string() },
+            false => Self::Storage(error),
         }
     }
+}
+
+impl From<StorageError> for OpenError {
+    fn from(error: StorageError) -> Self {
+        Self::from_storage(Directory::Data, error)
+    }
+}
+
+/// What [`Store::open`] does if a file is missing or unusable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MissingFiles {
+    /// Fails with [`OpenError::Incomplete`].
+    Refuse,
+    /// Replaces the files, which is irreversible: only a recovery can make the validator active again.
+    Replace,
 }
 
 /// The three parts of a running validator.
@@ -116,10 +167,14 @@ impl Store {
         open_genesis: impl Fn() -> io::Result<R>,
         disks: &Disks,
         settings: Settings,
+        missing_files: MissingFiles,
         seed: [u8; 32],
     ) -> Result<Opened, OpenError> {
         let index = network.get_committee().find_index(&settings.key.public_key());
         let index = index.ok_or(OpenError::UnknownKey)?;
+        if missing_files == MissingFiles::Refuse {
+            disks.check_files()?;
+        }
         let mut rng = ChaCha20Rng::from_seed(seed);
         if get_loader_count(network.get_file().genesis.account_count as usize) > 1 {
             // The disk is idle while the genesis loads. The real read reports any error.
@@ -131,7 +186,9 @@ impl Store {
         };
         let (ledger, store, log_bytes) =
             match Self::load(load_genesis()?, disks, settings.log, rng.random()) {
-                Err(error) if error.is_data_loss() => {
+                Err(error @ OpenError::Incomplete { .. })
+                    if missing_files == MissingFiles::Replace =>
+                {
                     tracing::warn!(%error, "the stored state is unusable; recovering from genesis");
                     Self::reset(load_genesis()?, disks, settings.log, rng.random())?
                 }
@@ -161,10 +218,17 @@ impl Store {
             loader.check_snapshot()?;
             tracing::info!("loaded the snapshot");
         }
-        let mut records =
-            open_archive(disks, RECORD_ARCHIVE, loader.get_log().get_archive_cursor())?;
-        let mut locks =
-            open_archive(disks, LOCK_ARCHIVE, loader.get_log().get_lock_archive_cursor())?;
+        let ends = [
+            (RECORD_ARCHIVE, loader.get_log().get_archive_cursor()),
+            (LOCK_ARCHIVE, loader.get_log().get_lock_archive_cursor()),
+        ];
+        // Opening an archive is the first modification, so both are checked before it.
+        for (name, end) in ends.into_iter().filter(|(_, end)| end.record_count > 0) {
+            disks.check_archive(name, end)?;
+        }
+        let [records, locks] =
+            ends.map(|(name, end)| Archive::open(disks.archive.clone(), name, end.record_count));
+        let (mut records, mut locks) = (records?, locks?);
         let mut log_bytes = 0;
         while let Some(payload) = replay.read_payload()? {
             log_bytes += payload.len() as u64;
@@ -207,20 +271,6 @@ impl Store {
             archives: [&self.records, &self.locks].map(|a| (a.get_reader(), a.get_length())),
         });
         Ok(Committed { outputs: durable.into_inner(), snapshot })
-    }
-}
-
-/// Opens the archive `name` at the `end` that the snapshot has recorded.
-fn open_archive(
-    disks: &Disks,
-    name: &'static str,
-    end: ArchiveCursor,
-) -> Result<Archive, OpenError> {
-    let archive = Archive::open(disks.archive.clone(), name, end.record_count)?;
-    let last = archive.get_reader().read_index(end.record_count.saturating_sub(1), 1)?;
-    match last.first() {
-        Some((_, chain)) if *chain != end.chain.0 => Err(OpenError::ForeignArchive(name)),
-        _ => Ok(archive),
     }
 }
 

@@ -49,6 +49,7 @@ fn format_table(status: &NetworkStatus) -> String {
                     Phase::Checking => "checking",
                     Phase::Recovering => "recovering",
                     Phase::Active => "active",
+                    Phase::Standby => "standby",
                 };
                 let cells = format_cells([
                     status.applied_count,

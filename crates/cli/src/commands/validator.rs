@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use quorumpay_storage::BackupSummary;
-use quorumpay_validator::Config;
+use quorumpay_validator::{Config, StoredState};
 use serde_json::json;
 
 use crate::{console::Console, error::CommandResult};
@@ -19,7 +19,8 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Check that the configuration, the network file, the key and the genesis file belong together.
+    /// Check that the configuration, the network file, the key and the genesis file belong together,
+    /// and that the directories hold the validator's files.
     Check,
     /// Create the log of a validator whose key has never voted. Never run it after a disk loss.
     Init,
@@ -41,8 +42,13 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     match arguments.command {
         Command::Check => {
             quorumpay_validator::check_config(&config)?;
-            let text = format!("{} is valid.", arguments.config.display());
-            Ok(console.print_result(&json!({ "config": arguments.config }), &text)?)
+            let state = quorumpay_validator::check_directories(&config)?;
+            let mut text = format!("{} is valid.", arguments.config.display());
+            if state == StoredState::Absent {
+                text += " Its directories hold no log and no watermark.";
+            }
+            Ok(console
+                .print_result(&json!({ "config": arguments.config, "state": state }), &text)?)
         }
         Command::Init => {
             quorumpay_validator::check_config(&config)?;

@@ -85,7 +85,7 @@ fn start_lone_validator(directory: &TempDir, ports: &mut Ports) -> (Background, 
         data_directory,
         archive_directory: None,
         listen,
-        relay_key: [0; 32],
+        relay_key: derive_key(1, "relay", 0).public_key(),
         gateway_keys: Vec::new(),
         colocated_count: 1,
     };

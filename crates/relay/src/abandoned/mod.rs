@@ -64,7 +64,8 @@ pub(crate) struct StaleLockResolver {
 
 impl StaleLockResolver {
     pub(crate) fn new(context: &mut Context<impl From<RequestKind>>) -> Self {
-        let config = DriverConfig { cached_outputs: 0, monitors_activity: true, ..DriverConfig::default() };
+        let config =
+            DriverConfig { cached_outputs: 0, monitors_activity: true, ..DriverConfig::default() };
         Self {
             driver: Driver::new(context.network.clone(), config, context.random.random()),
             completing: BTreeMap::new(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorumpay_storage::{Disk, DiskImage, MemoryDisk, MemoryMachine};
+use quorumpay_storage::{Disk, DiskImage, Log, MemoryDisk, MemoryMachine};
 use quorumpay_validator::{Disks, Store};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -22,6 +22,10 @@ pub enum DiskFault {
     FreeSpace,
     /// Saves the images for a later [`Damage::RollBack`].
     SaveImages,
+    /// Makes some of the disks look absent at each start, as a wrong path or an unmounted volume does.
+    Unmount,
+    /// Ends [`DiskFault::Unmount`], and restarts a validator that is in standby.
+    Mount,
 }
 
 /// A loss of synced data on a stopped machine.
@@ -42,6 +46,9 @@ pub struct SimulatedDisks {
     data: MemoryDisk,
     archive: MemoryDisk,
     watermark: MemoryDisk,
+    /// The indexes of the unmounted disks, each of which `empty` replaces.
+    unmounted: Vec<usize>,
+    empty: MemoryDisk,
     /// The data disk and the archive disk at earlier times.
     images: Vec<[DiskImage; 2]>,
     /// Whether the archive may hold a corrupt entry, which only a read of that entry detects.
@@ -52,12 +59,14 @@ impl SimulatedDisks {
     /// Creates the disks of an initialized validator.
     pub fn create(random: &mut Random) -> Self {
         let machine = MemoryMachine::new(random.random());
-        let [data, archive, watermark] = [(); 3].map(|()| machine.create_disk());
+        let [data, archive, watermark, empty] = [(); 4].map(|()| machine.create_disk());
         let mut disks = Self {
             machine,
             data,
             archive,
             watermark,
+            unmounted: Vec::new(),
+            empty,
             images: Vec::new(),
             has_corrupt_archive: false,
         };
@@ -67,9 +76,19 @@ impl SimulatedDisks {
     }
 
     pub fn get_disks(&self) -> Disks {
-        let [data, archive, watermark] =
-            self.clone_disks().map(|disk| Arc::new(disk) as Arc<dyn Disk>);
+        let mut disks = self.clone_disks();
+        self.unmounted.iter().for_each(|index| disks[*index] = self.empty.clone());
+        let [data, archive, watermark] = disks.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
         Disks { data, archive, watermark }
+    }
+
+    pub fn is_mounted(&self) -> bool {
+        self.unmounted.is_empty()
+    }
+
+    /// Returns the contents of every disk, and of the one that replaces an unmounted disk.
+    pub fn read_contents(&self) -> [DiskImage; 4] {
+        [&self.data, &self.archive, &self.watermark, &self.empty].map(MemoryDisk::save_image)
     }
 
     fn clone_disks(&self) -> [MemoryDisk; 3] {
@@ -107,6 +126,14 @@ impl SimulatedDisks {
             }
             DiskFault::FreeSpace => disks.iter().for_each(|disk| disk.set_capacity(None)),
             DiskFault::SaveImages => self.save_images(),
+            DiskFault::Unmount => {
+                // An empty archive directory is expected until the first commit.
+                let watermark = Log::read_watermark(&self.watermark);
+                let has_archive = watermark.is_ok_and(|position| position.get_commit_count() > 0);
+                let candidates: &[usize] = if has_archive { &[0, 1, 2] } else { &[0, 2] };
+                self.unmounted = scheduler.random.draw_subset(candidates);
+            }
+            DiskFault::Mount => self.unmounted.clear(),
         }
     }
 

@@ -48,19 +48,9 @@ impl Archive {
         let names = ArchiveNames::new(name);
         let index = match durable_count {
             0 => create_index(&*disk, &names)?,
-            _ => open_index(&*disk, &names, name, durable_count)?,
+            _ => open_index(&*disk, &names, name, durable_count, OpenMode::Write)?,
         };
-        let reader = ArchiveReader(Arc::new(Shared {
-            disk,
-            names,
-            index,
-            length: durable_count.into(),
-            file_count: 0.into(),
-            written_files: Mutex::default(),
-            last_read_file: Mutex::new(None),
-            unsynced_bytes: 0.into(),
-            synced_file_count: Mutex::new(Some(0)),
-        }));
+        let reader = create_reader(disk, names, index, durable_count);
         let mut archive = Self {
             reader,
             data_file_size: DEFAULT_DATA_FILE_SIZE,
@@ -71,6 +61,22 @@ impl Archive {
         };
         archive.truncate_files(durable_count)?;
         Ok(archive)
+    }
+
+    /// Makes the checks of [`Self::open`] without modifying anything, and returns the chain of entry
+    /// `durable_count` - 1. The archive must exist even if the count is 0.
+    pub fn check_files(
+        disk: Arc<dyn Disk>,
+        name: &str,
+        durable_count: u64,
+    ) -> Result<Option<[u8; 32]>> {
+        let names = ArchiveNames::new(name);
+        if durable_count == 0 {
+            return open_required(&*disk, &names.index, OpenMode::Read).map(|_| None);
+        }
+        let index = open_index(&*disk, &names, name, durable_count, OpenMode::Read)?;
+        let last = verify_last_entry(&create_reader(disk, names, index, durable_count))?;
+        Ok(last.map(|record| record.chain))
     }
 
     /// Renames the files of the archive `name` to `discarded.N.*`, and starts an empty one.
@@ -84,13 +90,9 @@ impl Archive {
         let Shared { disk, names, .. } = shared;
         let file_numbers = list_numbered_files(&**disk, &names.data_prefix)?;
         let mut file_count = 0;
-        if let Some(last) = self.reader.read_records(entry_count.saturating_sub(1), 1)?.pop() {
-            self.reader.read_payload(&last)?;
+        if let Some(last) = verify_last_entry(&self.reader)? {
             self.end = last.get_end();
             file_count = self.end.file_number.saturating_add(1);
-            if let Some(gap) = (0..file_count).find(|&n| !file_numbers.contains(&n.into())) {
-                return Err(StorageError::Missing(names.get_data_name(gap)));
-            }
             let file =
                 disk.open_file(&names.get_data_name(self.end.file_number), OpenMode::Write)?;
             file.set_length(self.end.offset)?;
@@ -173,10 +175,44 @@ impl Archive {
     }
 }
 
-/// The name becomes durable with the first data file's.
+fn create_reader(
+    disk: Arc<dyn Disk>,
+    names: ArchiveNames,
+    index: Box<dyn File>,
+    durable_count: u64,
+) -> ArchiveReader {
+    ArchiveReader(Arc::new(Shared {
+        disk,
+        names,
+        index,
+        length: durable_count.into(),
+        file_count: 0.into(),
+        written_files: Mutex::default(),
+        last_read_file: Mutex::new(None),
+        unsynced_bytes: 0.into(),
+        synced_file_count: Mutex::new(Some(0)),
+    }))
+}
+
+/// Returns the record of the last entry, if its payload is intact and every data file up to it exists.
+fn verify_last_entry(reader: &ArchiveReader) -> Result<Option<IndexRecord>> {
+    let Some(last) = reader.read_records(reader.get_length().saturating_sub(1), 1)?.pop() else {
+        return Ok(None);
+    };
+    reader.read_payload(&last)?;
+    let Shared { disk, names, .. } = &*reader.0;
+    let file_numbers = list_numbered_files(&**disk, &names.data_prefix)?;
+    match (0..=last.start.file_number).find(|&number| !file_numbers.contains(&number.into())) {
+        Some(gap) => Err(StorageError::Missing(names.get_data_name(gap))),
+        None => Ok(Some(last)),
+    }
+}
+
+/// The name is made durable, so that a missing index always means a missing directory or a loss.
 fn create_index(disk: &dyn Disk, names: &ArchiveNames) -> Result<Box<dyn File>> {
     let index = disk.open_file(&names.index, OpenMode::Create)?;
     index.write_all_at(&encode_envelope(MAGIC, &()), 0)?;
+    disk.sync_directory()?;
     Ok(index)
 }
 
@@ -185,8 +221,9 @@ fn open_index(
     names: &ArchiveNames,
     name: &str,
     expected_count: u64,
+    mode: OpenMode,
 ) -> Result<Box<dyn File>> {
-    let index = open_required(disk, &names.index, OpenMode::Write)?;
+    let index = open_required(disk, &names.index, mode)?;
     let actual_count = (index.get_length()? / RECORD_SIZE as u64).saturating_sub(1);
     if actual_count < expected_count {
         return Err(StorageError::ArchiveTooShort {

@@ -18,6 +18,11 @@ pub struct OsDisk {
 }
 
 impl OsDisk {
+    /// Refers to `directory` without creating it. While it is absent, each of its files is too.
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self { directory: directory.into() }
+    }
+
     /// Opens `directory`, durably creating it and its ancestors if necessary.
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
         let directory = directory.as_ref();

@@ -16,14 +16,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use durable::{Durable, Uncommitted};
 pub(crate) use frame::FrameReader;
 pub use replay::{Integrity, LossReason, Replay};
+use segments::SEGMENT_PREFIX;
 pub use segments::SegmentAllocator;
 pub(crate) use segments::get_segment_name;
 pub use watermark::WATERMARK_NAME;
 use watermark::{StoredWatermark, WatermarkWriter, read_watermark};
 
-use crate::disk::{AlignedBuffer, discard_files, open_if_present, read_required, replace_file};
+use crate::disk::{
+    AlignedBuffer, discard_files, list_numbered_files, open_if_present, open_required,
+    read_required, replace_file,
+};
 use crate::format::{Magic, decode_envelope, encode_envelope};
-use crate::snapshot::{SNAPSHOT_PREFIX, remove_obsolete_snapshots};
+use crate::snapshot::SNAPSHOT_PREFIX;
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, SnapshotReader, StorageError};
 
 /// The file that holds the log id. The other files of a log count only while it exists.
@@ -125,7 +129,8 @@ impl Log {
         Ok(log)
     }
 
-    /// Returns the newest snapshot, if there is one, and the replay of the commits after it.
+    /// Returns the newest snapshot, if there is one, and the replay of the commits after it. No file
+    /// is modified before [`Replay::finish`].
     ///
     /// If this call or a read of the snapshot fails with [`StorageError::is_data_loss`], nothing is
     /// usable and the caller continues with [`Self::reset`]. [`Replay`] tabulates all cases.
@@ -138,8 +143,32 @@ impl Log {
         disks.data.sync_directory()?;
         disks.watermark.sync_directory()?;
         let (snapshot, start) = open_start(&*disks.data)?;
-        remove_obsolete_snapshots(&*disks.data, start)?;
         Ok((snapshot, Replay::start(disks, config, nonce, start)?))
+    }
+
+    /// Checks that `disk` holds an intact log header. It modifies nothing.
+    pub fn check_header(disk: &dyn Disk) -> Result<()> {
+        read_log_id(disk).map(drop)
+    }
+
+    /// Returns the position in the watermark on `disk`. It modifies nothing.
+    pub fn read_watermark(disk: &dyn Disk) -> Result<LogPosition> {
+        open_required(disk, WATERMARK_NAME, OpenMode::Read)?;
+        let position = read_watermark(disk)?.map(|stored| stored.position);
+        position.ok_or_else(|| StorageError::new_corrupt(WATERMARK_NAME, 0))
+    }
+
+    /// Checks that the segments from the newest snapshot to `watermark` have no gap, which a missing
+    /// segment or snapshot leaves and an old copy of the directory does not. It modifies nothing.
+    pub fn check_segments(disk: &dyn Disk, watermark: LogPosition) -> Result<()> {
+        // Listed first, because a running validator recycles segments after each snapshot.
+        let numbers = list_numbered_files(disk, SEGMENT_PREFIX)?;
+        let end = numbers.last().map_or(0, |last| watermark.segment.min(*last));
+        let start = open_start(disk)?.1.move_to_next_segment().segment;
+        match (start..=end).find(|number| !numbers.contains(number)) {
+            Some(gap) => Err(StorageError::Missing(get_segment_name(gap))),
+            None => Ok(()),
+        }
     }
 
     /// Reads what [`Self::open`] would return, so that the page cache holds it. It modifies nothing,
@@ -238,9 +267,12 @@ impl Log {
 
 /// Returns the newest snapshot and the position at which replay starts. Modifies nothing.
 pub(crate) fn open_start(disk: &dyn Disk) -> Result<(Option<SnapshotReader>, LogPosition)> {
-    let header = read_required(disk, HEADER_NAME)?;
-    let initial = LogPosition::new_initial(decode_envelope(HEADER_MAGIC, HEADER_NAME, &header)?);
+    let initial = LogPosition::new_initial(read_log_id(disk)?);
     let snapshot = SnapshotReader::open_newest(disk)?;
     let start = snapshot.as_ref().map_or(initial, SnapshotReader::get_position);
     Ok((snapshot, start))
+}
+
+fn read_log_id(disk: &dyn Disk) -> Result<u64> {
+    decode_envelope(HEADER_MAGIC, HEADER_NAME, &read_required(disk, HEADER_NAME)?)
 }

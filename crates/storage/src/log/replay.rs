@@ -2,6 +2,7 @@
 
 use super::watermark::{StoredWatermark, read_watermark};
 use super::{FrameReader, Log, LogConfig, LogDisks, LogPosition, get_segment_name};
+use crate::snapshot::remove_obsolete_snapshots;
 use crate::{OpenMode, Result};
 
 /// Whether a log holds every commit that released an output.
@@ -104,6 +105,7 @@ impl Replay {
     /// Skips any unread payloads, makes the replayed state durable, and returns the log.
     pub fn finish(mut self) -> Result<(Log, Integrity)> {
         while self.read_payload()?.is_some() {}
+        remove_obsolete_snapshots(&*self.disks.data, self.start)?;
         let end = self.frames.get_position();
         if self.watermark.is_none_or(|stored| stored.position != end) {
             self.rewrite_last_frame(end)?;

@@ -55,4 +55,10 @@ impl IncomingRequest {
         };
         Self { client, id, charge, body }
     }
+
+    /// Returns the client and its request. The body is `None` if the request has become certificates.
+    pub(crate) fn into_parts(self) -> (Client, Envelope<Option<Request>>) {
+        let body = if let IncomingBody::Other(request) = self.body { Some(request) } else { None };
+        (self.client, Envelope { id: self.id, body })
+    }
 }

@@ -14,10 +14,11 @@
 mod connections;
 mod monitoring;
 mod senders;
+mod start_up;
 mod state;
 mod threads;
 
-use std::{fs::File, sync::Arc, time::Instant};
+use std::{pin::pin, sync::Arc};
 
 use anyhow::{Context, Result};
 use quorumpay_service::{
@@ -26,8 +27,8 @@ use quorumpay_service::{
 };
 use tokio::runtime::Builder;
 
-use self::{connections::Connections, state::Input, threads::Threads};
-use crate::{Config, Store, admin::LockedDisks};
+use self::{connections::Connections, start_up::StartUp, state::Input, threads::Threads};
+use crate::Config;
 
 /// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
 /// busy, and yield it to the traffic of listed gateways.
@@ -44,32 +45,21 @@ pub fn run(config: &Config) -> Result<()> {
     let (network, key) = config.load_identity()?;
     let config = &config.add_network_gateways(&network);
     let settings = config.build_settings(&network, key);
-    let locked = LockedDisks::open(config)?;
     let readiness = Readiness::new();
     let _admin = runtime.block_on(AdminServer::start(&config.admin, readiness.clone()))?;
     monitoring::register_counters();
 
-    let started_at = Instant::now();
-    let (disks, genesis, opened_settings) =
-        (locked.disks.clone(), config.genesis.clone(), settings.clone());
-    let open = move || {
-        lower_thread_priority(BACKGROUND_NICENESS);
-        Store::open(
-            Arc::new(network),
-            || File::open(&genesis),
-            &disks,
-            opened_settings,
-            rand::random(),
-        )
+    let start_up = Arc::new(StartUp {
+        config: config.clone(),
+        network: Arc::new(network),
+        settings: settings.clone(),
+        readiness: readiness.clone(),
+    });
+    // Signals keep their default action until the first poll, so they also end a long load.
+    let mut shutdown = pin!(async { wait_for_shutdown().await });
+    let Some((opened, _locks)) = start_up.load_state(&runtime, &mut shutdown)? else {
+        return Ok(());
     };
-    // The runtime answers health checks meanwhile.
-    let opened = runtime.block_on(runtime.spawn_blocking(open))?.with_context(|| {
-        let (data, genesis) = (config.data_directory.display(), config.genesis.display());
-        format!("cannot load the state from `genesis` {genesis} and `data_directory` {data}")
-    })?;
-    opened.maintenance.prepare_next_segment()?;
-    let status = opened.validator.get_status();
-    tracing::info!(?status, duration = ?started_at.elapsed(), "loaded the state");
 
     let connections =
         Arc::new(Connections::new(opened.validator.get_ledger().get_network().clone()));
@@ -87,7 +77,7 @@ pub fn run(config: &Config) -> Result<()> {
     let serve = async {
         tokio::select! {
             result = connections.serve(config, &settings.key, threads.get_inbox(), gateway_runtime.handle()) => result?,
-            () = wait_for_shutdown() => {}
+            () = shutdown => {}
         }
         // The connections stay open for the replies to admitted requests.
         threads.get_inbox().send(Input::Stop).await.ok();

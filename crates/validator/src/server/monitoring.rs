@@ -68,6 +68,7 @@ pub fn record_status(status: &Status, readiness: &Readiness) {
         }
         Phase::Checking => readiness.set_not_ready("waiting for its relay to fetch attestations"),
         Phase::Recovering => readiness.set_not_ready("recovering from an old or empty disk"),
+        Phase::Standby => readiness.set_not_ready("files are missing or unusable"),
         Phase::Active => readiness.set_ready(),
     }
     gauge!("quorumpay_validator_active").set(u8::from(status.phase == Phase::Active));

@@ -7,5 +7,6 @@ mod counterexamples;
 mod format;
 mod proofs;
 mod restart;
+mod standby;
 mod support;
 mod workers;

@@ -3,6 +3,7 @@
 mod configuration;
 mod deployment;
 mod metrics;
+mod missing_files;
 mod payments;
 mod readiness;
 mod runbook;

@@ -2,6 +2,7 @@
 //! so jobs, commits and snapshot steps finish in any order and a crash can fall between any two.
 
 mod replies;
+mod standby;
 
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{BLOCK_SIZE, LogConfig, StorageError};
 use quorumpay_validator::{
-    self as validator, Client, Commit, Completion, ConnectionId, Effect, Job, Opened, Output,
-    Settings, SnapshotRequest, Store, Validator,
+    self as validator, Client, Commit, Completion, ConnectionId, Effect, Job, MissingFiles,
+    OpenError, Opened, Output, Settings, SnapshotRequest, Standby, Store, Validator,
 };
 use rand::Rng;
 
@@ -64,6 +65,7 @@ pub struct Host {
     index: usize,
     disks: SimulatedDisks,
     process: Option<Process>,
+    standby: Option<Standby>,
     start_count: u64,
     job_delay: Duration,
     commit_delay: Duration,
@@ -80,6 +82,7 @@ impl Host {
             index,
             disks: SimulatedDisks::create(random),
             process: None,
+            standby: None,
             start_count: 0,
             job_delay: random.draw_ms(0..1),
             commit_delay: Duration::from_micros(random.draw_item(&[200, 1000, 5000])),
@@ -125,6 +128,7 @@ impl Host {
         let Environment { scheduler, links, .. } = environment;
         let crash = if self.disks.machine.is_powered() { crash } else { Crash::PowerLoss };
         trace!(scheduler, "validator {} crashes: {crash:?}", self.index);
+        self.standby = None;
         if let Some(process) = self.process.take() {
             let is_recovering = process.parts.validator.get_status().phase == Phase::Recovering;
             scheduler.coverage.add(Counter::CrashesInRecovery, is_recovering.into());
@@ -157,6 +161,10 @@ impl Host {
     }
 
     pub fn inject_disk_fault(&mut self, environment: &mut Environment, fault: DiskFault) {
+        if matches!(fault, DiskFault::Mount) && !self.disks.is_mounted() && self.standby.is_some() {
+            environment.scheduler.coverage.increment(Counter::CorrectedStandbys);
+            self.crash_process(environment, Crash::Kill, Duration::ZERO);
+        }
         self.disks.inject_fault(&mut environment.scheduler, fault);
     }
 
@@ -168,7 +176,11 @@ impl Host {
         environment.checker.record_disk_loss(self.index);
     }
 
-    fn start_process(&mut self, environment: &mut Environment) -> Checked {
+    fn start_process(
+        &mut self,
+        environment: &mut Environment,
+        missing_files: MissingFiles,
+    ) -> Checked {
         let Environment { scheduler, scenario, .. } = environment;
         let random = &mut scheduler.random;
         let settings = Settings {
@@ -183,14 +195,18 @@ impl Host {
             ..Settings::new(&scenario.network, scenario.validator_keys[self.index].clone())
         };
         let (network, genesis) = (scenario.network.clone(), &scenario.genesis[..]);
+        let contents =
+            (!self.disks.is_mounted() || self.is_impaired()).then(|| self.disks.read_contents());
         let parts = match Store::open(
             network,
             || Ok(genesis),
             &self.disks.get_disks(),
             settings,
+            missing_files,
             random.random(),
         ) {
             Ok(parts) => parts,
+            Err(OpenError::Incomplete { .. }) => return self.start_standby(environment, contents),
             Err(error) => {
                 scheduler.coverage.increment(Counter::CrashesInStartUp);
                 self.abort_process(environment, &error);
@@ -222,7 +238,9 @@ impl Host {
         client: Client,
         request: Envelope<Request>,
     ) -> Checked {
-        let Some(process) = &mut self.process else { return Ok(()) };
+        let Some(process) = &mut self.process else {
+            return self.serve_standby(environment, client, request);
+        };
         if matches!(
             request.body,
             Request::Vote(_)
@@ -246,7 +264,7 @@ impl Host {
     ) -> Checked {
         match event {
             _ if start_count != self.start_count => Ok(()),
-            HostEvent::Start => self.start_process(environment),
+            HostEvent::Start => self.start_process(environment, MissingFiles::Refuse),
             HostEvent::RunJob(job) => {
                 self.schedule_event(environment, self.job_delay, HostEvent::CompleteJob(job.run()));
                 Ok(())

@@ -1,0 +1,66 @@
+//! A validator that has started with missing or unusable files.
+
+use quorumpay_protocol::{
+    codec,
+    message::{Envelope, Request},
+    recovery::Challenge,
+};
+use quorumpay_storage::DiskImage;
+use quorumpay_validator::{Client, IncomingRequest, MissingFiles, Standby};
+use rand::Rng;
+
+use super::Host;
+use crate::{
+    Counter,
+    checker::{Checked, require},
+    environment::Environment,
+    scenario::to_validator_index,
+};
+
+impl Host {
+    /// `contents` is what the disks held before the start, if they were unmounted or damaged.
+    pub(super) fn start_standby(
+        &mut self,
+        environment: &mut Environment,
+        contents: Option<[DiskImage; 4]>,
+    ) -> Checked {
+        let index = self.index;
+        require!(contents.is_some(), Durability, "validator {index} misses a file of intact disks");
+        require!(
+            contents == Some(self.disks.read_contents()),
+            Durability,
+            "validator {index} modified a file before its standby"
+        );
+        let nonce = environment.scheduler.random.random();
+        let challenge = Challenge { subject: to_validator_index(index), nonce };
+        self.standby = Some(Standby::new(environment.scenario.network.clone(), challenge));
+        environment.links.start_listening(index);
+        Ok(())
+    }
+
+    pub(super) fn serve_standby(
+        &mut self,
+        environment: &mut Environment,
+        client: Client,
+        request: Envelope<Request>,
+    ) -> Checked {
+        let Some(standby) = &mut self.standby else { return Ok(()) };
+        let Environment { scheduler, scenario, links, .. } = environment;
+        let frame_bytes = codec::get_encoded_length(&request);
+        let reply = standby.handle_request(IncomingRequest::new(
+            &scenario.network,
+            client,
+            request,
+            frame_bytes,
+        ));
+        links.send_response(scheduler, reply.connection, &reply.response);
+        // The mount point of an unmounted disk is read-only, so the validator waits for the mount.
+        if !standby.has_quorum() || !self.disks.is_mounted() {
+            return Ok(());
+        }
+        scheduler.coverage.increment(Counter::ConfirmedStandbys);
+        links.stop_listening(scheduler, self.index, 10);
+        self.standby = None;
+        self.start_process(environment, MissingFiles::Replace)
+    }
+}

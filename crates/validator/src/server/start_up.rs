@@ -1,0 +1,123 @@
+//! Loads the validator's state, after a standby if files are missing.
+
+use std::{fs::File, sync::Arc, time::Instant};
+
+use anyhow::{Context, Result};
+use quorumpay_protocol::{Network, recovery::Challenge};
+use quorumpay_service::{Readiness, lower_thread_priority, start_runtime};
+use quorumpay_storage::FileLock;
+use tokio::{
+    runtime::{Handle, Runtime},
+    sync::mpsc,
+};
+
+use super::{BACKGROUND_NICENESS, connections::Connections, monitoring, state::Input};
+use crate::{
+    Config, Disks, Event, MissingFiles, OpenError, Opened, Settings, Standby, Store, check_config,
+    directories::Directories,
+};
+
+pub struct StartUp {
+    pub config: Config,
+    pub network: Arc<Network>,
+    pub settings: Settings,
+    pub readiness: Readiness,
+}
+
+impl StartUp {
+    /// Returns the validator and the locks on its directories, or `None` if `shutdown` ends a standby.
+    pub fn load_state(
+        self: &Arc<Self>,
+        runtime: &Runtime,
+        shutdown: impl Future<Output = ()>,
+    ) -> Result<Option<(Opened, Vec<FileLock>)>> {
+        let directories = Directories::new(&self.config)?;
+        // The runtime answers health checks meanwhile.
+        let open_store = |missing_files| {
+            let (start_up, disks) = (self.clone(), directories.get_disks());
+            runtime.block_on(
+                runtime.spawn_blocking(move || start_up.open_store(&disks, missing_files)),
+            )
+        };
+        let mut locks = directories.lock_existing()?;
+        let mut result = open_store(MissingFiles::Refuse)?;
+        if let Err(OpenError::Incomplete { directory, reason }) = &result {
+            check_config(&self.config)?;
+            let cause = format!("{}: {reason}", directories.describe_directory(*directory));
+            let standby_runtime = start_runtime("standby", 1)?;
+            let standby = standby_runtime.spawn(self.clone().run_standby(cause));
+            let wait_for_quorum = async {
+                tokio::select! { result = standby => Some(result), () = shutdown => None }
+            };
+            let Some(outcome) = runtime.block_on(wait_for_quorum) else { return Ok(None) };
+            outcome??;
+            // This closes the standby's listener and connections.
+            drop((standby_runtime, locks));
+            directories.create_missing()?;
+            locks = directories.lock_existing()?;
+            result = open_store(MissingFiles::Replace)?;
+        }
+        let opened = result.with_context(|| {
+            let (data, genesis) =
+                (self.config.data_directory.display(), self.config.genesis.display());
+            format!("cannot load the state from `genesis` {genesis} and `data_directory` {data}")
+        })?;
+        Ok(Some((opened, locks)))
+    }
+
+    fn open_store(&self, disks: &Disks, missing_files: MissingFiles) -> Result<Opened, OpenError> {
+        lower_thread_priority(BACKGROUND_NICENESS);
+        let started_at = Instant::now();
+        let opened = Store::open(
+            self.network.clone(),
+            || File::open(&self.config.genesis),
+            disks,
+            self.settings.clone(),
+            missing_files,
+            rand::random(),
+        )?;
+        opened.maintenance.prepare_next_segment()?;
+        let status = opened.validator.get_status();
+        tracing::info!(?status, duration = ?started_at.elapsed(), "loaded the state");
+        Ok(opened)
+    }
+
+    /// Serves a [`Standby`] until it has a quorum.
+    async fn run_standby(self: Arc<Self>, cause: String) -> Result<()> {
+        let (committee, key) = (self.network.get_committee(), &self.settings.key);
+        let subject = committee.find_index(&key.public_key()).ok_or(OpenError::UnknownKey)?;
+        let quorum = committee.get_quorum();
+        let report_progress = |active_count| {
+            let reason = format!(
+                "{cause}. If the path is wrong or a volume is not mounted, correct that and restart. \
+                 The validator writes nothing until {quorum} others attest that they are active \
+                 ({active_count} of {quorum} have), and then starts recovering"
+            );
+            if self.readiness.get_not_ready_reason().as_ref() != Some(&reason) {
+                tracing::error!("{reason}");
+                self.readiness.set_not_ready(reason);
+            }
+        };
+        monitoring::record_status(&Standby::STATUS, &self.readiness);
+        report_progress(0);
+
+        let mut standby =
+            Standby::new(self.network.clone(), Challenge { subject, nonce: rand::random() });
+        let connections = Arc::new(Connections::new(self.network.clone()));
+        let (inbox, mut inputs) = mpsc::channel(1);
+        let answer_requests = async {
+            while !standby.has_quorum()
+                && let Some(Input::Event(Event::Request(request))) = inputs.recv().await
+            {
+                connections.send_reply(&standby.handle_request(request));
+                report_progress(standby.get_active_count());
+            }
+            tracing::warn!("a quorum of others is active; replacing the missing files");
+        };
+        let runtime = Handle::current();
+        tokio::select! {
+            result = connections.serve(&self.config, key, &inbox, &runtime) => result,
+            () = answer_requests => Ok(()),
+        }
+    }
+}
