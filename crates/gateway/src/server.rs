@@ -7,6 +7,7 @@ use quorumpay_client::{
     ConnectedDriver,
     stream::{GATEWAY_OPTIONS, decode_frame},
 };
+use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::{
     AdminServer, Readiness, abort_on_panic, count_client_descriptors, init_logging, load_key_file,
@@ -24,7 +25,7 @@ use crate::{
     Config, GatewayHandle,
     admission::Admission,
     engine::Engine,
-    http::{HttpConfig, HttpListener, build_router},
+    http::{HttpConfig, build_router},
     session::{Shared, Sink},
     verifier::start_verifiers,
 };

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use quorumpay_gateway::http::HttpConfig;
+use quorumpay_http::HttpConfig;
 use quorumpay_protocol::{Committee, ValidatorIndex};
 use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use quorumpay_gateway::http::HttpListener;
+use quorumpay_http::HttpListener;
 use quorumpay_protocol::Network;
 use quorumpay_service::{
     AdminServer, Readiness, abort_on_panic, init_logging, load_network, raise_open_file_limit,

@@ -13,13 +13,13 @@ use axum::{
 };
 use hex::FromHex;
 use quorumpay_client::{Operation, Reply};
+use quorumpay_http::{Problem, ProblemCode};
 use quorumpay_protocol::{Address, Slot};
 use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
 
 use super::{
-    clients::Client,
-    problem::{Problem, ProblemCode},
+    client::{Client, execute_operation},
     schema::{
         Account, FieldError, Integer, NetworkDescription, SignedAccount, SignedAccounts,
         SignedTransfer, SlotReport,
@@ -73,10 +73,15 @@ pub async fn read_account(
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
     let (address, min_sequence) = (parse_address(&client, &address?)?, parameters?.min_sequence.0);
-    let account = client.execute(Operation::Read { address, min_sequence }, |reply| match reply {
-        Reply::Account(state) => Some(Account::from(state)),
-        _ => None,
-    });
+    let account =
+        execute_operation(
+            &client,
+            Operation::Read { address, min_sequence },
+            |reply| match reply {
+                Reply::Account(state) => Some(Account::from(state)),
+                _ => None,
+            },
+        );
     let account = account.await.map_err(|problem| match problem.get_code() {
         code @ ProblemCode::SequenceNotReached => Problem::new(
             code,
@@ -105,7 +110,7 @@ pub async fn read_signed_account(
     let address = parse_address(&client, &address?)?;
     let Query(SignedReadParameters { sequence: Integer(sequence), nonce }) = parameters?;
     let operation = Operation::ReadSigned { address, sequence, nonce };
-    let replies = client.execute(operation, |reply| match reply {
+    let replies = execute_operation(&client, operation, |reply| match reply {
         Reply::SignedAccounts(replies) => replies.into_iter().map(SignedAccount::new).collect(),
         _ => None,
     });
@@ -132,8 +137,8 @@ pub async fn query_slot(
     client.charge_operations(1)?;
     let Path((address, Integer(sequence))) = path?;
     let slot = Slot { sender: parse_address(&client, &address)?, sequence };
-    let convert_transfer = |signed| SignedTransfer::new(client.get_network(), &signed);
-    let report = client.execute(Operation::QuerySlot(slot), |reply| match reply {
+    let convert_transfer = |signed| SignedTransfer::new(client.handle.get_network(), &signed);
+    let report = execute_operation(&client, Operation::QuerySlot(slot), |reply| match reply {
         Reply::Slot(report) => Some(SlotReport {
             reply_count: report.reply_count,
             applied_count: report.applied_count,
@@ -155,9 +160,13 @@ pub async fn describe_network(
     Extension(client): Extension<Arc<Client>>,
 ) -> Result<Json<NetworkDescription>, Problem> {
     client.charge_operations(1)?;
-    Ok(Json(NetworkDescription::new(client.get_network())))
+    Ok(Json(NetworkDescription::new(client.handle.get_network())))
 }
 
 fn parse_address(client: &Client, text: &str) -> Result<Address, FieldError> {
-    client.get_network().parse_address(text).map_err(|error| FieldError::new("address", error))
+    client
+        .handle
+        .get_network()
+        .parse_address(text)
+        .map_err(|error| FieldError::new("address", error))
 }

@@ -1,37 +1,14 @@
 //! The router, and the OpenAPI document that is generated from the same list of routes.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use anyhow::Context;
-use axum::{
-    Router,
-    body::Bytes,
-    http::{
-        Method, Uri,
-        header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER},
-    },
-    middleware::map_response,
-    routing::get,
-};
+use axum::Router;
 use parking_lot::Mutex;
-use tower_http::cors::{AllowOrigin, CorsLayer};
-use utoipa::{
-    OpenApi,
-    openapi::{Content, Ref, ResponseBuilder},
-};
+use quorumpay_http::{BodyReader, HttpConfig, Problem, complete_router, render_openapi_document};
+use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{
-    HttpConfig,
-    body::BodyReader,
-    escape::escape_json_body,
-    problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode},
-    reads, transfers,
-    votes::VoteCache,
-};
-
-/// The longest time for which Chromium caches a preflight response.
-const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
+use super::{reads, transfers, votes::VoteCache};
 
 /// What all requests share.
 pub struct Api {
@@ -60,58 +37,7 @@ pub fn build_openapi_document() -> String {
     render_openapi_document(list_routes().into_openapi())
 }
 
-/// Returns `document` as JSON, with a [`Problem`] as the default response of every operation.
-pub fn render_openapi_document(mut document: utoipa::openapi::OpenApi) -> String {
-    let problem = ResponseBuilder::new()
-        .description("An error. The statuses 429 and 504 come with a `Retry-After` header")
-        .content(PROBLEM_CONTENT_TYPE, Content::new(Some(Ref::from_schema_name("Problem"))))
-        .build();
-    let items = document.paths.paths.values_mut();
-    for operation in items.flat_map(|item| [&mut item.get, &mut item.post]).flatten() {
-        operation.responses.responses.insert("default".into(), problem.clone().into());
-        operation.tags = None;
-    }
-    document.to_pretty_json().expect("the document has only string keys") + "\n"
-}
-
 pub fn build_router(config: &HttpConfig) -> anyhow::Result<Router> {
     let api = Api { bodies: BodyReader::new(config.get_timeout()), votes: Mutex::default() };
     complete_router(list_routes().with_state(Arc::new(api)), config)
-}
-
-/// Adds to `routes` their OpenAPI document, CORS, and problems for unknown paths and methods.
-pub fn complete_router(routes: OpenApiRouter, config: &HttpConfig) -> anyhow::Result<Router> {
-    let (router, document) = routes.split_for_parts();
-    let document = Bytes::from(render_openapi_document(document));
-    let document = ([(CONTENT_TYPE, "application/json")], document);
-    let router = router
-        .route("/v1/openapi.json", get(document))
-        .fallback(async |uri: Uri| {
-            let detail = format!("{} is not a route; /v1/openapi.json lists them", uri.path());
-            Problem::new(ProblemCode::NotFound, detail)
-        })
-        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
-            let detail = format!("{} does not accept the method {method}", uri.path());
-            Problem::new(ProblemCode::MethodNotAllowed, detail)
-        });
-    Ok(router.layer(map_response(escape_json_body)).layer(build_cors_layer(config)?))
-}
-
-/// The API has no cookies or other ambient credentials, so any origin is safe by default.
-fn build_cors_layer(config: &HttpConfig) -> anyhow::Result<CorsLayer> {
-    let origins = match &config.allowed_origins {
-        Some(origins) if origins.iter().all(|origin| origin != "*") => {
-            let origins = origins.iter().map(|origin| {
-                origin.parse().with_context(|| format!("`http.allowed_origins` has {origin:?}"))
-            });
-            AllowOrigin::list(origins.collect::<anyhow::Result<Vec<_>>>()?)
-        }
-        _ => AllowOrigin::any(),
-    };
-    Ok(CorsLayer::new()
-        .allow_origin(origins)
-        .allow_methods([Method::GET, Method::POST])
-        .allow_headers([AUTHORIZATION, CONTENT_TYPE])
-        .expose_headers([RETRY_AFTER])
-        .max_age(PREFLIGHT_MAX_AGE))
 }

@@ -15,13 +15,13 @@ use futures::future::join_all;
 use quorumpay_client::{
     CertifiedTransfer, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
 };
+use quorumpay_http::{Problem, ProblemCode};
 use quorumpay_protocol::Network;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    clients::Client,
-    problem::{Problem, ProblemCode},
+    client::{Client, execute_operation},
     routes::Api,
     schema::{
         BulkRequest, BulkResponse, Bytes32, Certificate, PendingCode, RefusalCode, SignedTransfer,
@@ -125,9 +125,10 @@ pub async fn submit_certificate(
 ) -> Result<StatusCode, Problem> {
     client.charge_operations(1)?;
     let certificate: Certificate = api.bodies.read_json(request).await?;
-    let operation = Operation::SubmitCertificate(certificate.parse(client.get_network())?.into());
+    let operation =
+        Operation::SubmitCertificate(certificate.parse(client.handle.get_network())?.into());
     let extract = |reply| matches!(reply, Reply::Acknowledged).then_some(StatusCode::NO_CONTENT);
-    client.execute(operation, extract).await
+    execute_operation(&client, operation, extract).await
 }
 
 /// Fetch a batch's votes
@@ -160,7 +161,7 @@ async fn execute_transfer(
     signed: &SignedTransfer,
     mode: VotesMode,
 ) -> TransferResult {
-    let network = client.get_network();
+    let network = client.handle.get_network();
     let operation = match signed.parse(network) {
         Ok(transfer) => Operation::Submit { transfer, notify_spendable: false },
         Err(error) => return TransferResult::Invalid { message: error.to_string() },

@@ -5,7 +5,7 @@ use std::{fmt, path::Path, str::FromStr, time::UNIX_EPOCH};
 use anyhow::{Context, bail, ensure};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use quorumpay_crypto::sha256;
-use quorumpay_gateway::http::{Problem, ProblemCode};
+use quorumpay_http::{Problem, ProblemCode};
 use quorumpay_protocol::{
     Address, Hash, NetworkId, Slot,
     access::{AccountQuery, QueryScope, SlotProof, TransferProof},

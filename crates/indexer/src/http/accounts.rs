@@ -10,7 +10,7 @@ use axum::{
     },
     http::HeaderMap,
 };
-use quorumpay_gateway::http::{
+use quorumpay_http::{
     Problem,
     schema::{FieldError, Integer},
 };

@@ -9,9 +9,8 @@ mod transfers;
 use std::sync::Arc;
 
 use axum::{Router, http::header::CACHE_CONTROL, middleware::map_response, response::Response};
-use quorumpay_gateway::http::{
-    self, HttpConfig, Problem, ProblemCode, complete_router, render_openapi_document,
-    schema::FieldError,
+use quorumpay_http::{
+    HttpConfig, Problem, ProblemCode, complete_router, render_openapi_document, schema::FieldError,
 };
 use quorumpay_protocol::{Address, Network};
 use tokio_util::sync::CancellationToken;
@@ -40,7 +39,7 @@ pub(crate) struct Api {
     pub draining: CancellationToken,
 }
 
-type Client = Arc<http::Client<Arc<Api>>>;
+type Client = Arc<quorumpay_http::Client<Arc<Api>>>;
 
 impl Api {
     fn parse_address(&self, text: &str) -> Result<Address, FieldError> {

@@ -1,7 +1,7 @@
 //! The JSON bodies of the API. The doc comments are the descriptions in the OpenAPI document.
 
 use jiff::Timestamp;
-use quorumpay_gateway::http::schema::{Amount, Bytes32, Certificate, Integer};
+use quorumpay_http::schema::{Amount, Bytes32, Certificate, Integer};
 use quorumpay_protocol::Network;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

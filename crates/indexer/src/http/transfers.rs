@@ -8,7 +8,7 @@ use axum::{
     },
     http::HeaderMap,
 };
-use quorumpay_gateway::http::{
+use quorumpay_http::{
     Problem, ProblemCode,
     schema::{self, Bytes32, FieldError, Integer},
 };

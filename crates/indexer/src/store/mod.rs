@@ -288,7 +288,7 @@ mod tests {
     use std::sync::mpsc;
 
     use futures::FutureExt;
-    use quorumpay_gateway::http::HttpConfig;
+    use quorumpay_http::HttpConfig;
     use tokio::runtime::Builder;
 
     use super::*;

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quorumpay_client::VALIDATOR_OPTIONS;
-use quorumpay_gateway::http::HttpConfig;
+use quorumpay_http::HttpConfig;
 use quorumpay_indexer::{Config, Indexer, IndexerClient, http::schema::FeedPage};
 use quorumpay_protocol::{
     EncodedRecord, Network, RecordId, SignedTransfer, codec,

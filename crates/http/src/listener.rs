@@ -24,7 +24,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::{
+use crate::{
     HttpConfig, TlsConfig,
     clients::{Client, Clients, REFILL_TIME},
     metering::serve_metered_request,

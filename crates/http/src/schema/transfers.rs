@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use quorumpay_client::{Outcome, PendingReason, Refusal};
+use quorumpay_driver::{Outcome, PendingReason, Refusal};
 use quorumpay_protocol::{self as protocol, FinalityProof, Memo, Network, Slot, codec};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -107,7 +107,7 @@ impl Certificate {
         Self { votes: Some(votes), ..Self::without_votes(network, certificate) }
     }
 
-    pub(crate) fn without_votes(network: &Network, certificate: &protocol::Certificate) -> Self {
+    pub fn without_votes(network: &Network, certificate: &protocol::Certificate) -> Self {
         let FinalityProof { leaf_count, index, ref path, .. } = certificate.proof;
         let transfer = Transfer::new(network, &certificate.transfer);
         let path = path.iter().copied().map(Bytes32).collect();

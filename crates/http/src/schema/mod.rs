@@ -78,7 +78,7 @@ pub struct Votes(pub Arc<str>);
 
 impl Votes {
     /// Wraps the binary encoding of a list of votes.
-    pub(super) fn new(bytes: &[u8]) -> Self {
+    pub fn new(bytes: &[u8]) -> Self {
         Self(BASE64_STANDARD.encode(bytes).into())
     }
 

@@ -8,7 +8,7 @@ use quorumpay_transport::{Buffer, Meter};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use super::problem::{Problem, ProblemCode};
+use crate::problem::{Problem, ProblemCode};
 
 /// Twice the largest transfer: 4,096 outputs of up to 280 bytes of JSON each, with indentation.
 const MAX_BODY_BYTES: usize = 2 << 20;

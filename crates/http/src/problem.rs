@@ -12,11 +12,11 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use metrics::counter;
-use quorumpay_client::Failure;
+use quorumpay_driver::Failure;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::schema::{FieldError, TransferResult};
+use crate::schema::{FieldError, TransferResult};
 
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 /// A rate limit's burst refills within a second, and the admission window adapts faster still.

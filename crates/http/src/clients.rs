@@ -3,22 +3,19 @@
 use std::{collections::HashMap, net::IpAddr, num::NonZeroU32, sync::Arc, time::Duration};
 
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
-use quorumpay_client::{Operation, Reply};
-use quorumpay_protocol::Network;
 use quorumpay_transport::identify_source;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{
+use crate::{
     HttpConfig,
     problem::{Problem, ProblemCode},
 };
-use crate::GatewayHandle;
 
 /// The time in which a client's burst refills, and the interval of [`Clients::remove_idle`].
 pub const REFILL_TIME: Duration = Duration::from_secs(1);
 
 /// What the connections from one address share. The listener attaches it to each request.
-pub struct Client<H = GatewayHandle> {
+pub struct Client<H> {
     /// The client's entry point into the process that serves the API.
     pub handle: H,
     max_rate: NonZeroU32,
@@ -37,24 +34,6 @@ impl<H> Client<H> {
         };
         let detail = format!("the client's limit is {} operations per second", self.max_rate);
         Err(Problem::new(code, detail))
-    }
-}
-
-impl Client {
-    pub fn get_network(&self) -> &Network {
-        self.handle.get_network()
-    }
-
-    /// Executes an operation other than a transfer, and returns what `extract` finds in its reply.
-    pub async fn execute<T>(
-        &self,
-        operation: Operation,
-        extract: impl FnOnce(Reply) -> Option<T>,
-    ) -> Result<T, Problem> {
-        match self.handle.execute(operation).await {
-            Reply::Failed(failure) => Err(failure.into()),
-            reply => Ok(extract(reply).expect("an operation gets its own kind of reply")),
-        }
     }
 }
 

@@ -76,7 +76,7 @@ impl HttpConfig {
     }
 
     /// Returns a pool of `max_connections` connections, or of `descriptor_count` if that is less.
-    pub(super) fn create_pool(&self, descriptor_count: usize) -> Arc<ConnectionPool> {
+    pub(crate) fn create_pool(&self, descriptor_count: usize) -> Arc<ConnectionPool> {
         ConnectionPool::new(PoolLimits {
             max_connections: self.get_max_connections().min(descriptor_count),
             max_buffered_bytes: DEFAULT_MAX_BUFFERED_BYTES,
@@ -88,15 +88,15 @@ impl HttpConfig {
         self.max_connections.map_or(DEFAULT_MAX_CONNECTIONS, NonZeroUsize::get)
     }
 
-    pub(super) fn get_max_client_connections(&self) -> usize {
+    pub(crate) fn get_max_client_connections(&self) -> usize {
         self.max_client_connections.map_or(DEFAULT_MAX_CLIENT_CONNECTIONS, NonZeroUsize::get)
     }
 
-    pub(super) fn get_max_client_rate(&self) -> NonZeroU32 {
+    pub(crate) fn get_max_client_rate(&self) -> NonZeroU32 {
         self.max_client_rate.unwrap_or(DEFAULT_MAX_CLIENT_RATE)
     }
 
-    pub(super) fn get_timeout(&self) -> Duration {
+    pub fn get_timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms.map_or(DEFAULT_TIMEOUT_MS, NonZeroU32::get).into())
     }
 }
