@@ -29,16 +29,16 @@ for a gateway's clients, which all have meters, was not measured by itself.
 
 The tests of `crates/cli/tests/cli/exhaustion`: 4 validators, a gateway, an indexer and one genesis account over loopback, with
 real signatures, TLS and fdatasync, on a 32-core machine under other load. The figure is the largest peak resident set of
-any process, in two runs after the change. The tests kill a process beyond 805 MB. The first two "before" figures are from
+any process, in three runs after the change. The tests kill a process beyond 805 MB. The first two "before" figures are from
 the release binary of 0.1.0 without that cap, and all others from test builds.
 
 | load | before | after |
 | --- | --- | --- |
-| 1,000 unfinished frames of 6 MiB at a validator | 8,203 MB | 515 MB (one run) |
-| 1,000 unfinished frames of 1 MiB at a gateway | 1,080 MB | 268 and 296 MB |
-| 1,000 unfinished HTTP bodies | the payroll never completes | 464 and 326 MB, and it completes |
-| 3,000 connections with unread feed pages | killed at the cap | 379 and 361 MB |
-| 1,000 connections that ask a gateway for 7.6 MB each and read nothing | not measured | 432 and 417 MB |
+| 1,000 unfinished frames of 6 MiB at a validator | 8,203 MB | killed at the cap, 515 and 506 MB |
+| 1,000 unfinished frames of 1 MiB at a gateway | 1,080 MB | 268, 296 and 308 MB |
+| 1,000 unfinished HTTP bodies | the payroll never completes | 464, 326 and 336 MB, and it completes |
+| 3,000 connections with unread feed pages | killed at the cap | 379, 361 and 350 MB |
+| 1,000 connections that ask a gateway for 7.6 MB each and read nothing | not measured | 432, 417 and 387 MB |
 | 1,024 idle or busy connections to a validator with 1,024 descriptors | it aborts | a gateway and a wallet connect and pay |
 | 1,024 idle connections to each port of a gateway or an indexer | the honest client times out | it completes |
 
@@ -47,7 +47,7 @@ the release binary of 0.1.0 without that cap, and all others from test builds.
 - **Eviction alone is no bound.** The first version removed an evicted connection's bytes from the sum at once, and the
   validator still reached the cap. The evicted task frees its buffer only when it runs, and every task that is ready before
   it can read 6 MiB. Now reads wait while evicted connections hold more than a quarter of the budget, which gave the 515 MB.
-  The first of each pair of figures above precedes that change.
+  The first of the three runs above precedes that change.
 - **Unread replies are mostly not in the process.** Two tests of unread replies passed without any fix, at 144 and 390 MB,
   because Linux queues up to 4 MiB for each socket. That memory is in no resident set, and its exhaustion affects listed
   peers too. `TCP_NOTSENT_LOWAT` limits the unsent part to 128 KiB, and unlike `SO_SNDBUF` does not limit the window. The
