@@ -184,7 +184,7 @@ class Client:
 
         def exchange_frames() -> bytes:
             endpoint = self.cluster.validator_endpoints[validator]
-            key, protocol = self.network.validator_keys[validator], b"quorumpay-validator/1"
+            key, protocol = self.network.validator_keys[validator], b"quorumpay-validator/2"
             deadline = monotonic() + VALIDATOR_TIMEOUT_S
             with open_connection(endpoint, key, protocol, VALIDATOR_TIMEOUT_S) as connection:
                 connection.receive_bytes(4)

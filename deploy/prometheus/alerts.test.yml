@@ -258,3 +258,16 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The gateway sheds over 1% of its operations.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_indexer_delegation_expiry_time_seconds{instance="bad"}
+        values: 1209900x30
+    alert_rule_test:
+      - {alertname: QuorumPayDelegationExpiring, eval_time: 4m}
+      - alertname: QuorumPayDelegationExpiring
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The indexer's delegation expires within two weeks.

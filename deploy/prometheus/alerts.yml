@@ -108,3 +108,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The gateway sheds over 1% of its operations.
+
+      - alert: QuorumPayDelegationExpiring
+        expr: quorumpay_indexer_delegation_expiry_time_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The indexer's delegation expires within two weeks.

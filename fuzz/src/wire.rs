@@ -48,7 +48,7 @@ pub fn check_stream(input: &[u8]) {
     decode_canonical_frame::<GatewayMessage>(input);
     if let Some(operations) = decode_canonical_frame::<TaggedOperation>(input) {
         let operation_count = operations.len();
-        let (valid, invalid) = verify_operations(&TEST.network, operations);
+        let (valid, invalid) = verify_operations(&TEST.network, Default::default(), operations);
         assert_eq!(valid.len() + invalid.len(), operation_count);
     }
 }

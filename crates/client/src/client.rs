@@ -11,7 +11,7 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Certificate, Network, SignedTransfer, Slot,
+    AccountState, Address, Amount, Certificate, Network, SignedTransfer, Slot, access::SlotProof,
 };
 use tokio::{
     sync::oneshot,
@@ -110,8 +110,8 @@ impl Client {
     }
 
     /// Asks every validator about `slot`, and fails without a quorum of replies.
-    pub async fn query_slot(&self, slot: Slot) -> Result<SlotReport, Failure> {
-        match self.execute(Operation::QuerySlot(slot)).await {
+    pub async fn query_slot(&self, slot: Slot, proof: SlotProof) -> Result<SlotReport, Failure> {
+        match self.execute(Operation::QuerySlot { slot, proof }).await {
             Reply::Slot(report) => Ok(report),
             reply => Err(get_failure(&reply)),
         }

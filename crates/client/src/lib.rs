@@ -25,6 +25,7 @@
 
 mod client;
 mod connected_driver;
+mod credential;
 mod pipeline;
 mod route;
 pub mod stream;
@@ -32,6 +33,10 @@ mod validator_connection;
 
 pub use client::Client;
 pub use connected_driver::ConnectedDriver;
+pub use credential::{
+    CredentialError, DelegateCredential, get_delegation_path, sign_delegation,
+    write_delegation_file,
+};
 pub use pipeline::{ClientConfig, Pipeline, Route};
 pub use quorumpay_driver::{
     self as driver, CertifiedTransfer, Completion, Failure, Operation, Outcome, PendingReason,

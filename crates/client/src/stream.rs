@@ -18,7 +18,7 @@ use quorumpay_transport::ConnectionOptions;
 use crate::{Operation, Outcome, Reply};
 
 /// The protocol name and version that the TLS handshake negotiates.
-pub const GATEWAY_PROTOCOL: &str = "quorumpay-gateway/1";
+pub const GATEWAY_PROTOCOL: &str = "quorumpay-gateway/2";
 /// A frame ends with the first message that takes it past this size: about 430 payments.
 const TARGET_FRAME_BYTES: usize = 64 << 10;
 /// A client's frame: the target size plus the largest transfer (440 KB) and its votes.

@@ -13,12 +13,14 @@ use quorumpay_protocol::{
     Network, SigningKey, ValidatorIndex,
     codec::{self, DecodeError},
     limits::MAX_FRAME_BYTES,
-    message::{Envelope, Request, Response, VALIDATOR_PROTOCOL},
+    message::{Envelope, Rejection, Request, Response, VALIDATOR_PROTOCOL},
 };
 use quorumpay_sansio::RequestTable;
 use quorumpay_transport::{ConnectionOptions, FrameReceiver, FrameSender, TransportError};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::DelegateCredential;
 
 /// The client's end of a connection to a validator.
 pub const VALIDATOR_OPTIONS: ConnectionOptions =
@@ -32,6 +34,8 @@ pub enum ConnectionError {
     Transport(#[from] TransportError),
     #[error("invalid response: {0}")]
     Malformed(#[from] DecodeError),
+    #[error("the validator refuses the delegation, which expires at Unix time {expires_at}")]
+    DelegationRefused { expires_at: u64 },
 }
 
 type ResponseSender = oneshot::Sender<Result<Response, ConnectionError>>;
@@ -62,6 +66,22 @@ impl ValidatorConnection {
         let requests = Arc::new(Mutex::new(Ok(RequestTable::default())));
         let task = AbortOnDropHandle::new(tokio::spawn(run_receiver(receiver, requests.clone())));
         Ok(Self { sender, requests, next_id: AtomicU64::new(0), _receive_task: task })
+    }
+
+    /// Connects with access to the validator's archives, locks and accounts.
+    pub async fn connect_as_delegate(
+        network: &Network,
+        validator: ValidatorIndex,
+        DelegateCredential { key, delegation }: &DelegateCredential,
+    ) -> Result<Self, ConnectionError> {
+        let connection = Self::connect(network, validator, Some(key)).await?;
+        // A delegation takes effect before admission, and so also if the response is `Overloaded`.
+        match connection.send_request(Request::Authorize(delegation.clone())).await? {
+            Response::Rejected(Rejection::Unauthorized) => {
+                Err(ConnectionError::DelegationRefused { expires_at: delegation.body.expires_at })
+            }
+            _ => Ok(connection),
+        }
     }
 
     /// Returns the response to `request`. Calls may be concurrent, and have no timeout.

@@ -62,7 +62,7 @@ impl<T: Clone> Driver<T> {
             Verified::ReadSigned { request, sequence } => {
                 self.queries.submit_signed_read(now, tag, request, sequence, outbox);
             }
-            Verified::QuerySlot(slot) => self.queries.submit_slot_query(now, tag, slot, outbox),
+            Verified::QuerySlot(query) => self.queries.submit_slot_query(now, tag, query, outbox),
             Verified::SubmitCertificate(certified) => {
                 let watchers = Watchers { spendable: Vec::new(), acknowledged: Some(tag) };
                 self.transfers.deliveries.deliver_certificate(now, &certified, watchers, outbox);

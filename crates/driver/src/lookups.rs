@@ -9,6 +9,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Network, SignedTransfer, Slot, ValidatorIndex,
+    access::SlotQuery,
     message::{Request, Response, SlotStatus},
 };
 use quorumpay_sansio::RequestTable;
@@ -58,6 +59,10 @@ pub struct Lookup {
 impl Lookup {
     fn get_slot(&self) -> &Slot {
         self.candidate.transfer.transfer.get_slot()
+    }
+
+    fn build_query(&self) -> SlotQuery {
+        SlotQuery::from(&self.candidate.transfer)
     }
 }
 
@@ -210,7 +215,7 @@ impl Lookups {
         };
         let mut lookups = vec![first];
         let request = match lookups[0].kind {
-            LookupKind::Certificate => Request::GetCertificate(*lookups[0].get_slot()),
+            LookupKind::Certificate => Request::GetCertificate(lookups[0].build_query()),
             LookupKind::Conflict => {
                 for _ in 0..queue.len().min(MAX_SLOTS_PER_REQUEST - 1) {
                     match queue.pop_front_if(can_share) {
@@ -218,7 +223,7 @@ impl Lookups {
                         None => queue.rotate_left(1),
                     }
                 }
-                Request::QuerySlots(lookups.iter().map(|lookup| *lookup.get_slot()).collect())
+                Request::QuerySlots(lookups.iter().map(Lookup::build_query).collect())
             }
         };
         for lookup in &mut lookups {

@@ -3,10 +3,14 @@
 //! A validator refuses a whole batch for one forged signature, so the driver accepts only
 //! [`VerifiedOperation`]s.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
     Address, Certificate, CoordinateHint, MISSING_HINT, Network, SignedTransfer, Slot, TransferId,
-    compute_transfer_ids, message::ReadRequest,
+    access::{SlotProof, SlotQuery},
+    compute_transfer_ids,
+    message::ReadRequest,
 };
 
 use crate::{CertifiedTransfer, Completion, Failure, Outcome, Reply};
@@ -24,7 +28,7 @@ pub enum Operation {
     /// expected. The caller draws `nonce` at random. Answered by [`Reply::SignedAccounts`].
     ReadSigned { address: Address, sequence: u64, nonce: [u8; 16] },
     /// Asks every validator about a slot. Answered by [`Reply::Slot`].
-    QuerySlot(Slot),
+    QuerySlot { slot: Slot, proof: SlotProof },
     /// Hands a certificate to every validator. Answered by [`Reply::Acknowledged`].
     SubmitCertificate(Box<Certificate>),
 }
@@ -35,7 +39,7 @@ impl Operation {
         match self {
             Self::Submit { transfer, .. } => &transfer.transfer.get_slot().sender,
             Self::Read { address, .. } | Self::ReadSigned { address, .. } => address,
-            Self::QuerySlot(slot) => &slot.sender,
+            Self::QuerySlot { slot, .. } => &slot.sender,
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
         }
     }
@@ -80,14 +84,15 @@ pub(crate) enum Verified {
         request: ReadRequest,
         sequence: u64,
     },
-    QuerySlot(Slot),
+    QuerySlot(SlotQuery),
     SubmitCertificate(CertifiedTransfer),
 }
 
 /// Verifies all sender signatures in one batch. Returns the valid operations in order, and the
-/// replies to the others.
+/// replies to the others. `now` is the time since the Unix epoch.
 pub fn verify_operations<T>(
     network: &Network,
+    now: Duration,
     operations: Vec<(T, Operation)>,
 ) -> (Vec<(T, VerifiedOperation)>, Vec<Completion<T>>) {
     let transfers: Vec<&SignedTransfer> = (operations.iter())
@@ -114,7 +119,10 @@ pub fn verify_operations<T>(
             Operation::ReadSigned { address, sequence, nonce } => {
                 Ok(Verified::ReadSigned { request: build_read_request(address, nonce), sequence })
             }
-            Operation::QuerySlot(slot) => Ok(Verified::QuerySlot(slot)),
+            Operation::QuerySlot { slot, proof } => proof
+                .verify(network.get_id(), &slot, now)
+                .map(|()| Verified::QuerySlot(SlotQuery { slot, proof: Some(proof) }))
+                .map_err(|error| Reply::Failed(Failure::InvalidProof(error))),
             Operation::SubmitCertificate(certificate) => {
                 CertifiedTransfer::verify(network, &certificate)
                     .map(Verified::SubmitCertificate)

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Network, Signed, Slot, ValidatorIndex,
+    access::SlotQuery,
     message::{ReadReply, ReadRequest, Request, Response, SlotStatus},
 };
 
@@ -109,9 +110,15 @@ impl<T: Clone> Queries<T> {
         self.start_query(now, tag, Request::Read(request), answers, outbox);
     }
 
-    pub fn submit_slot_query(&mut self, now: Duration, tag: T, slot: Slot, outbox: &mut Outbox<T>) {
-        let answers = Answers::Slot { slot, report: SlotReport::default() };
-        self.start_query(now, tag, Request::QuerySlots(vec![slot]), answers, outbox);
+    pub fn submit_slot_query(
+        &mut self,
+        now: Duration,
+        tag: T,
+        query: SlotQuery,
+        outbox: &mut Outbox<T>,
+    ) {
+        let answers = Answers::Slot { slot: query.slot, report: SlotReport::default() };
+        self.start_query(now, tag, Request::QuerySlots(vec![query]), answers, outbox);
     }
 
     pub fn handle_response(

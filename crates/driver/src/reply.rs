@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
     AccountState, Certificate, CertificateError, HashedRecord, Network, Signed, SignedTransfer,
     Transfer, TransferId,
+    access::AccessError,
     codec::{read_list, read_validator_list},
     message::ReadReply,
 };
@@ -126,6 +127,8 @@ pub enum Failure {
     InvalidCertificate,
     #[error("no gateway answered before the deadline")]
     Unreachable,
+    #[error("the proof does not open the slot: {0}")]
+    InvalidProof(AccessError),
 }
 
 /// One slot at all validators that answered. The counts are unsigned, so a gateway can forge them.

@@ -88,7 +88,7 @@ impl Verifier {
                 // An honest gateway returns q replies, of which at most f are forged.
                 replies.len() > network.get_committee().get_max_faulty()
             }
-            (Operation::QuerySlot(slot), Reply::Slot(report)) => {
+            (Operation::QuerySlot { slot, .. }, Reply::Slot(report)) => {
                 let is_genuine = |signed: &SignedTransfer| {
                     signed.transfer.get_slot() == slot && signed.verify(network.get_id()).is_some()
                 };

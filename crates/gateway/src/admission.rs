@@ -31,7 +31,7 @@ pub fn get_weight(operation: &Operation) -> usize {
             1 + transfer.transfer.get_outputs().len() / OUTPUTS_PER_WEIGHT
         }
         Operation::Read { .. } => 1,
-        Operation::ReadSigned { .. } | Operation::QuerySlot(_) => UNBATCHED_WEIGHT,
+        Operation::ReadSigned { .. } | Operation::QuerySlot { .. } => UNBATCHED_WEIGHT,
         Operation::SubmitCertificate(certificate) => {
             UNBATCHED_WEIGHT + certificate.transfer.get_outputs().len() / OUTPUTS_PER_WEIGHT
         }

@@ -14,6 +14,7 @@ use flume::{Receiver, Sender};
 use parking_lot::Mutex;
 use quorumpay_client::{VerifiedOperation, verify_operations};
 use quorumpay_protocol::Network;
+use quorumpay_service::Clock;
 use tokio::sync::mpsc;
 
 use crate::session::{Job, Shared, Ticket};
@@ -73,7 +74,7 @@ pub fn start_verifiers(
                 let suspect = batch.extract_if(.., |(ticket, _)| ticket.session.has_forged());
                 let suspect = suspect.collect();
                 for job in [batch, suspect].into_iter().filter(|job: &Job| !job.is_empty()) {
-                    let (valid, invalid) = verify_operations(&network, job);
+                    let (valid, invalid) = verify_operations(&network, Clock::new().now(), job);
                     // The engine is gone only after a shutdown.
                     output.send(valid).ok();
                     invalid.iter().for_each(|completion| completion.tag.session.record_forgery());

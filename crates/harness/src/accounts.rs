@@ -105,6 +105,11 @@ impl Accounts {
         DisposableKey::new(secret, self.get_address(index))
     }
 
+    /// Derives the key with its public key, which costs as much as a signature.
+    pub fn derive_signing_key(&self, index: u32) -> SigningKey {
+        derive_key(self.seed, "account", index.into())
+    }
+
     /// Returns the address and the genesis balance of an account.
     pub fn get_entry(&self, index: u32) -> (Address, u64) {
         let entry = &self.file[HEADER.len()..].as_chunks::<ACCOUNT_BYTES>().0[index as usize];

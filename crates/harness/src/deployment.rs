@@ -7,14 +7,19 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf, absolute},
     thread::available_parallelism,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
+use quorumpay_client::{
+    DelegateCredential, get_delegation_path, sign_delegation, write_delegation_file,
+};
 use quorumpay_gateway::http::HttpConfig;
 use quorumpay_protocol::{
-    AddressPrefix, GatewayEntry, NetworkFile, SigningKey, ValidatorEntry, genesis::GenesisSummary,
+    AddressPrefix, GatewayEntry, Network, NetworkFile, SigningKey, ValidatorEntry,
+    genesis::GenesisSummary,
 };
-use quorumpay_service::{generate_key_file, load_key_file, write_key_file};
+use quorumpay_service::{load_key_file, load_or_generate_key_file, write_key_file};
 use toml::{Table, Value, toml};
 
 use crate::{
@@ -25,6 +30,8 @@ use crate::{
 const CONFIG_NAME: &str = "config.toml";
 const KEY_DIRECTORY_NAME: &str = "key";
 const KEY_NAME: &str = "key.toml";
+/// Each start of a test network renews its delegations.
+const DELEGATION_LIFETIME: Duration = Duration::from_hours(365 * 24);
 
 /// Where the keys of validators, relays and gateways come from.
 #[derive(Clone, Copy, Debug)]
@@ -45,8 +52,7 @@ impl KeySource {
         create_directory(key_directory)?;
         let path = key_directory.join(KEY_NAME);
         match self {
-            Self::Random if path.exists() => Ok(load_key_file(&path)?),
-            Self::Random => Ok(generate_key_file(&path)?),
+            Self::Random => Ok(load_or_generate_key_file(&path)?),
             Self::Seed(seed) => {
                 let secret = derive_secret(seed, process.get_role_name(), process.index as u64);
                 if !path.exists() {
@@ -64,6 +70,44 @@ impl KeySource {
 /// Returns the public key that [`KeySource::Seed`] gives to `process`.
 pub fn derive_public_key(seed: u64, process: ProcessId) -> [u8; 32] {
     derive_key(seed, process.get_role_name(), process.index as u64).public_key()
+}
+
+/// Returns an auditor's credential for a network whose keys come from [`KeySource::Seed`].
+pub fn derive_credential(network: &Network, seed: u64) -> Result<DelegateCredential> {
+    delegate_to_key(network, &derive_validator_key(seed), derive_key(seed, "auditor", 0))
+}
+
+/// Returns the key that [`KeySource::Seed`] gives to the first validator.
+pub fn derive_validator_key(seed: u64) -> SigningKey {
+    derive_key(seed, ProcessId::validator(0).get_role_name(), 0)
+}
+
+/// Creates the key file at `key_path` unless it exists, and writes a new delegation beside it.
+pub fn write_credential(
+    network: &Network,
+    validator_key: &SigningKey,
+    key_path: &Path,
+) -> Result<()> {
+    let credential = delegate_to_key(network, validator_key, load_or_generate_key_file(key_path)?)?;
+    let path = get_delegation_path(key_path);
+    write_delegation_file(&path, &credential.delegation)
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn delegate_to_key(
+    network: &Network,
+    validator_key: &SigningKey,
+    key: SigningKey,
+) -> Result<DelegateCredential> {
+    let delegation = sign_delegation(
+        network.get_committee(),
+        validator_key,
+        key.public_key(),
+        DELEGATION_LIFETIME,
+    );
+    let delegation =
+        delegation.context("the validators' keys are not those of this test network")?;
+    Ok(DelegateCredential { key, delegation })
 }
 
 /// Builds the network file of a test network from each process's public key and `host:port`.
@@ -123,6 +167,10 @@ impl ProcessSetup {
         Self { key_directory: directory.join(KEY_DIRECTORY_NAME), directory, network, admin }
     }
 
+    pub fn get_key_path(&self) -> PathBuf {
+        self.key_directory.join(KEY_NAME)
+    }
+
     pub fn get_config_path(&self) -> PathBuf {
         self.directory.join(CONFIG_NAME)
     }
@@ -179,7 +227,7 @@ impl ProcessSetup {
     }
 
     pub fn write_indexer_config(&self, http: HttpConfig) -> Result<()> {
-        self.write_keyless_config(toml! {
+        self.write_config(toml! {
             data_directory = "data"
             public = true
             http = (Value::try_from(http)?)
@@ -187,12 +235,8 @@ impl ProcessSetup {
     }
 
     fn write_config(&self, mut config: Table) -> Result<()> {
-        config.insert("key".into(), encode_path(&self.key_directory.join(KEY_NAME))?);
-        self.write_keyless_config(config)
-    }
-
-    fn write_keyless_config(&self, mut config: Table) -> Result<()> {
         config.extend(toml! {
+            key = (encode_path(&self.get_key_path())?)
             network = (encode_path(&self.network)?)
             admin.listen = (self.admin.to_string())
         });

@@ -128,6 +128,7 @@ impl From<Failure> for Problem {
             Failure::NoQuorum | Failure::Unreachable => ProblemCode::NoQuorum,
             Failure::SequenceNotReached => ProblemCode::SequenceNotReached,
             Failure::InvalidCertificate => ProblemCode::InvalidCertificate,
+            Failure::InvalidProof(_) => ProblemCode::Unauthorized,
         };
         Self::new(code, failure)
     }

@@ -22,6 +22,8 @@ const DEFAULT_CACHE_MIB: u32 = 1024;
 pub struct Config {
     /// The network file.
     pub network: PathBuf,
+    /// The key file, with a validator's delegation beside it.
+    pub key: PathBuf,
     /// Holds the history. An indexer rebuilds a lost one, but the old cursors are then invalid.
     pub data_directory: PathBuf,
     /// Whether anyone may read every payment, as on a test network: false.
@@ -44,9 +46,10 @@ pub struct Config {
 
 impl Config {
     /// Returns a configuration in which every optional key has its default.
-    pub fn new(network: PathBuf, data_directory: PathBuf, http: HttpConfig) -> Self {
+    pub fn new(network: PathBuf, key: PathBuf, data_directory: PathBuf, http: HttpConfig) -> Self {
         Self {
             network,
+            key,
             data_directory,
             public: false,
             token_file: None,
@@ -64,6 +67,7 @@ impl Config {
         let config: Self = load_config(path)?;
         Ok(Self {
             network: resolve_path(path, &config.network),
+            key: resolve_path(path, &config.key),
             data_directory: resolve_path(path, &config.data_directory),
             token_file: config.token_file.map(|file| resolve_path(path, &file)),
             http: config.http.resolve_paths(path),

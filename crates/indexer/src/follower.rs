@@ -95,7 +95,11 @@ impl Follower {
         let error_counter =
             counter!("quorumpay_indexer_source_errors_total", "source" => source.to_string());
         loop {
-            let connect = ValidatorConnection::connect(&self.sources.network, source, None);
+            let connect = ValidatorConnection::connect_as_delegate(
+                &self.sources.network,
+                source,
+                &self.sources.credential,
+            );
             let Ok(Ok(connection)) = timeout(REQUEST_TIMEOUT, connect).await else {
                 self.sources.update_readiness(source, false);
                 sleep(RECONNECT_DELAY).await;

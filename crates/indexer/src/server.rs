@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use quorumpay_client::DelegateCredential;
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::Network;
 use quorumpay_service::{
@@ -65,14 +66,23 @@ impl Indexer {
         network: Arc<Network>,
         readiness: Readiness,
     ) -> anyhow::Result<Self> {
+        let credential = DelegateCredential::load(&config.key, network.get_committee())
+            .context("configuration key `key`")?;
+        metrics::gauge!("quorumpay_indexer_delegation_expiry_time_seconds")
+            .set(credential.delegation.body.expires_at as f64);
         let validators = config.list_sources(network.get_committee())?;
         let access = AccessPolicy::load(config, *network.get_id())?;
         let store = Store::open(config, *network.get_id()).with_context(|| {
             format!("cannot open {} (`data_directory`)", config.data_directory.display())
         })?;
         let (store, draining) = (Arc::new(store), CancellationToken::new());
-        let sources =
-            Arc::new(Sources::new(network.clone(), store.clone(), validators.len(), readiness));
+        let sources = Arc::new(Sources::new(
+            network.clone(),
+            store.clone(),
+            credential,
+            validators.len(),
+            readiness,
+        ));
         let api =
             Api { network, store, sources: sources.clone(), access, draining: draining.clone() };
         let (router, api) = (build_router(&config.http)?, Arc::new(api));

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use foldhash::HashMap;
 use metrics::gauge;
 use parking_lot::Mutex;
+use quorumpay_client::DelegateCredential;
 use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::Readiness;
 use tokio::time::Instant;
@@ -17,6 +18,7 @@ const CURRENT_DURATION: Duration = Duration::from_secs(10);
 pub struct Sources {
     pub network: Arc<Network>,
     pub store: Arc<Store>,
+    pub credential: DelegateCredential,
     /// Held from the choice of missing records to their commit, so that a record is fetched once
     /// however many sources list it. The lock is first in, first out, so no source starves.
     pub fetch_lock: tokio::sync::Mutex<()>,
@@ -32,6 +34,7 @@ impl Sources {
     pub fn new(
         network: Arc<Network>,
         store: Arc<Store>,
+        credential: DelegateCredential,
         source_count: usize,
         readiness: Readiness,
     ) -> Self {
@@ -40,6 +43,7 @@ impl Sources {
             complete_count: source_count.min(network.get_committee().get_quorum()),
             network,
             store,
+            credential,
             fetch_lock: Default::default(),
             list_times: ListTimes::new(Instant::now()).into(),
             readiness,

@@ -29,6 +29,18 @@ pub enum AccessError {
     LifetimeTooLong { expires_at: u64, now: u64 },
 }
 
+impl AccessError {
+    /// Returns the time for which a signer with a wrong clock can sign again.
+    pub fn get_verifier_time(self) -> Option<Duration> {
+        match self {
+            Self::InvalidSignature => None,
+            Self::Expired { now, .. } | Self::LifetimeTooLong { now, .. } => {
+                Some(Duration::from_secs(now))
+            }
+        }
+    }
+}
+
 fn check_expiry(expires_at: u64, now: Duration) -> Result<(), AccessError> {
     let now = now.as_secs();
     (now < expires_at).then_some(()).ok_or(AccessError::Expired { expires_at, now })
@@ -73,7 +85,7 @@ impl AccountQuery {
         scope: QueryScope,
         now: Duration,
     ) -> Self {
-        let expires_at = (now + Self::DEFAULT_LIFETIME).as_secs();
+        let expires_at = now.saturating_add(Self::DEFAULT_LIFETIME).as_secs();
         let digest = Self::compute_digest(network_id, &Address::from(key), scope, expires_at);
         Self { expires_at, signature: key.sign(&digest) }
     }
@@ -166,6 +178,11 @@ pub enum SlotProof {
 }
 
 impl SlotProof {
+    /// Signs a query for slot `sequence` of `key`'s account.
+    pub fn sign(network_id: &NetworkId, key: &SigningKey, sequence: u64, now: Duration) -> Self {
+        Self::Query(AccountQuery::sign(network_id, key, QueryScope::Slot(sequence), now))
+    }
+
     pub fn verify(
         &self,
         network_id: &NetworkId,
@@ -218,9 +235,8 @@ pub struct SlotQuery {
 impl SlotQuery {
     /// Returns the query of `key`'s account for its own slot `sequence`.
     pub fn sign(network_id: &NetworkId, key: &SigningKey, sequence: u64, now: Duration) -> Self {
-        let query = AccountQuery::sign(network_id, key, QueryScope::Slot(sequence), now);
         let slot = Slot { sender: Address::from(key), sequence };
-        Self { slot, proof: Some(SlotProof::Query(query)) }
+        Self { slot, proof: Some(SlotProof::sign(network_id, key, sequence, now)) }
     }
 }
 

@@ -12,6 +12,7 @@ use crate::{
     AccountState, Address, Amount, Announcement, Batch, BatchCertificate, Certificate, Domain,
     EncodedRecord, EquivocationProof, Hash, HintedBatch, Incarnation, RecordId, Signed,
     SignedTransfer, Slot, Statement, Vote,
+    access::{AccessError, Delegation, SlotQuery},
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
     recovery::{
@@ -20,7 +21,7 @@ use crate::{
 };
 
 /// The protocol name and version that the TLS handshake negotiates.
-pub const VALIDATOR_PROTOCOL: &str = "quorumpay-validator/1";
+pub const VALIDATOR_PROTOCOL: &str = "quorumpay-validator/2";
 
 /// A message with the id that the client chose for the request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,10 +42,10 @@ pub enum Request {
     /// Answered by [`Response::Read`].
     Read(ReadRequest),
     /// Answered by [`Response::Slots`].
-    QuerySlots(#[borsh(deserialize_with = "read_list")] Vec<Slot>),
+    QuerySlots(#[borsh(deserialize_with = "read_list")] Vec<SlotQuery>),
     /// Answered by [`Response::Certificate`], which is `None` unless the slot is in the sender's
     /// last applied record.
-    GetCertificate(Slot),
+    GetCertificate(SlotQuery),
     /// Stores the proofs that are valid and for an open slot. Answered by [`Response::Done`].
     SubmitProofs(#[borsh(deserialize_with = "read_list")] Vec<EquivocationProof>),
     /// Lists up to `limit` record ids from position `start`. Answered by [`Response::RecordIds`].
@@ -80,6 +81,11 @@ pub enum Request {
     /// [`Request::Apply`] in the compact form, accepted from the validator's own relay only. A record
     /// whose id differs from the one beside it is invalid.
     ApplyCompact(#[borsh(deserialize_with = "read_list")] Vec<(RecordId, CompactRecord)>),
+    /// Makes the connection that of a delegate, from the next request until the delegation expires.
+    /// Answered by [`Response::Done`].
+    Authorize(Delegation),
+    /// Accepted from the validator's own relay only. Answered by [`Response::Delegation`].
+    GetDelegation { public_key: [u8; 32] },
 }
 
 /// A list of variable-size items may answer only a prefix of the request, but at least one item.
@@ -101,6 +107,8 @@ pub enum Response {
         /// The cursor of the next request. It equals the request's at the end of the list, and is 0
         /// if the request's was beyond the end.
         cursor: u64,
+        /// Whether the list continues at `cursor`.
+        has_more: bool,
     },
     Attestation(Box<Signed<Attestation>>),
     Report(Signed<ReportPage>),
@@ -109,6 +117,7 @@ pub enum Response {
     Audit(AuditPage),
     /// Ends like [`Response::Records`].
     CompactRecords(#[borsh(deserialize_with = "read_list")] Vec<CompactRecord>),
+    Delegation(Delegation),
 }
 
 /// Why a validator did not serve a request.
@@ -124,10 +133,12 @@ pub enum Rejection {
     InvalidSignature,
     #[error("the validator does not hold the batch; send the record")]
     UnknownBatch,
-    #[error("only the validator's own relay may send this request")]
+    #[error("the connection's key, its delegation or the slot's proof does not permit the request")]
     Unauthorized,
     #[error("the validator cannot read the requested data from its disk")]
     Unreadable,
+    #[error("the proof does not open the slot: {0}")]
+    InvalidProof(AccessError),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -14,6 +14,7 @@ mod catch_up;
 mod checkpoint;
 mod config;
 mod context;
+mod delegation;
 mod recovery;
 mod relay;
 mod server;

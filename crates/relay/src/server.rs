@@ -5,7 +5,7 @@ use std::{io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 use quorumpay_protocol::{
     Committee, Network, RecordId, ValidatorIndex, codec,
     limits::{MAX_FRAME_BYTES, MAX_LIST_LENGTH},
-    message::VALIDATOR_PROTOCOL,
+    message::{Envelope, VALIDATOR_PROTOCOL},
 };
 use quorumpay_service::{
     AdminError, AdminServer, Clock, KeyFileError, LogError, NetworkFileError, Readiness,
@@ -16,7 +16,10 @@ use quorumpay_storage::OsDisk;
 use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer, TransportError};
 use tokio::sync::watch;
 
-use crate::{Checkpoint, Config, Frame, Options, Relay};
+use crate::{
+    Checkpoint, Config, Frame, Options, Relay,
+    delegation::{DELEGATION_REQUEST_ID, DelegationClient, DelegationEffect},
+};
 
 /// Events between two polls. It bounds how long a flooding peer can delay a poll.
 const MAX_EVENTS_PER_POLL: usize = 64;
@@ -85,6 +88,7 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
         Relay::new(network.clone(), Options::new(config.validator, rand::random()), &checkpoint);
     let (checkpoint_sender, checkpoints) = watch::channel(checkpoint);
     let checkpoint_task = tokio::spawn(save_checkpoints(Arc::new(disk), checkpoints));
+    let mut delegations = DelegationClient::new(config.validator, key.public_key());
     let clock = Clock::new();
     let (mut report_time, mut checkpoint_time) = (clock.now(), clock.now() + CHECKPOINT_INTERVAL);
     let mut shutdown = pin!(shutdown);
@@ -98,9 +102,18 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
         };
         let queued_events = std::iter::from_fn(|| events.try_receive());
         for event in first_event.into_iter().chain(queued_events).take(MAX_EVENTS_PER_POLL) {
-            handle_event(&mut relay, &links, clock.now(), event);
+            handle_event(&mut relay, &mut delegations, &links, clock.now(), event);
         }
         let now = clock.now();
+        for effect in delegations.poll(now) {
+            match effect {
+                DelegationEffect::Send(validator, request) => {
+                    let frame = Frame { validator, bytes: codec::encode(&request).into() };
+                    send_frame(&links, config.validator, frame);
+                }
+                DelegationEffect::Authorized(validator) => relay.handle_connected(now, validator),
+            }
+        }
         for frame in relay.poll(now) {
             send_frame(&links, config.validator, frame);
         }
@@ -183,13 +196,25 @@ fn list_peers(network: &Network, config: &Config) -> Result<Vec<Peer>, ServerErr
     Ok(peers)
 }
 
-fn handle_event(relay: &mut Relay, links: &Links, now: Duration, event: LinkEvent) {
+fn handle_event(
+    relay: &mut Relay,
+    delegations: &mut DelegationClient,
+    links: &Links,
+    now: Duration,
+    event: LinkEvent,
+) {
     match event {
-        LinkEvent::Connected(index) => relay.handle_connected(now, ValidatorIndex(index as u8)),
+        LinkEvent::Connected(index) => delegations.handle_connected(ValidatorIndex(index as u8)),
         LinkEvent::Disconnected(index) => {
-            relay.handle_disconnected(now, ValidatorIndex(index as u8));
+            let validator = ValidatorIndex(index as u8);
+            if delegations.handle_disconnected(validator) {
+                relay.handle_disconnected(now, validator);
+            }
         }
         LinkEvent::Frame(index, bytes) => match codec::decode(&bytes) {
+            Ok(Envelope { id: DELEGATION_REQUEST_ID, body }) => {
+                delegations.handle_response(now, ValidatorIndex(index as u8), body)
+            }
             Ok(response) => relay.handle_response(now, ValidatorIndex(index as u8), response),
             Err(error) => {
                 tracing::debug!(validator = index, %error, "closing the link");

@@ -71,6 +71,14 @@ pub fn generate_key_file(path: &Path) -> Result<SigningKey, KeyFileError> {
     Ok(SigningKey::from_seed(&seed))
 }
 
+/// Reads the key at `path`, which it generates first unless the file exists.
+pub fn load_or_generate_key_file(path: &Path) -> Result<SigningKey, KeyFileError> {
+    match generate_key_file(path) {
+        Err(KeyFileError::AlreadyExists { .. }) => load_key_file(path),
+        result => result,
+    }
+}
+
 /// Durably creates `path` with mode 0600. It fails if `path` exists, and a crash leaves either the
 /// whole file or none.
 pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> Result<(), KeyFileError> {

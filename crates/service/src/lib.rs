@@ -20,7 +20,8 @@ pub use config::{
 };
 pub use input::{read_file, read_to_limit};
 pub use key_file::{
-    KeyFileError, create_private_file, generate_key_file, load_key_file, write_key_file,
+    KeyFileError, create_private_file, generate_key_file, load_key_file, load_or_generate_key_file,
+    write_key_file,
 };
 pub use logging::{LogConfig, LogError, LogFormat, init_logging};
 pub use process::{

@@ -131,7 +131,7 @@ impl Cluster {
     }
 
     pub fn get_slot_status(&mut self, index: usize, slot: &Slot) -> SlotStatus {
-        match self.send_request(index, Role::Relay, Request::QuerySlots(vec![*slot])) {
+        match self.send_request(index, Role::Relay, Request::QuerySlots(vec![(*slot).into()])) {
             Response::Slots(mut statuses) => statuses.remove(0),
             response => panic!("expected slot statuses from validator {index}, got {response:?}"),
         }

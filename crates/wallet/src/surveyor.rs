@@ -5,9 +5,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use quorumpay_client::ValidatorConnection;
 use quorumpay_protocol::{
-    Network, ValidatorIndex,
-    message::{Request, Response},
+    Network, SigningKey, ValidatorIndex,
+    access::SlotQuery,
+    message::{Rejection, Request, Response},
 };
+use quorumpay_service::Clock;
 use tokio::time::{Instant, timeout_at};
 
 use crate::{Survey, SurveyReply};
@@ -20,11 +22,14 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Surveys are rare, so each opens its own connections, and an idle wallet holds none.
 pub(crate) async fn collect_replies(
     network: Arc<Network>,
+    key: SigningKey,
     survey: Survey,
 ) -> BTreeMap<ValidatorIndex, SurveyReply> {
     let committee = network.get_committee();
-    let mut queries: FuturesUnordered<_> =
-        committee.iter_indexes().map(|index| query_validator(&network, index, &survey)).collect();
+    let mut queries: FuturesUnordered<_> = committee
+        .iter_indexes()
+        .map(|index| query_validator(&network, &key, index, &survey))
+        .collect();
     let mut replies = BTreeMap::new();
     let mut deadline = Instant::now() + SURVEY_TIMEOUT;
     while let Ok(Some(reply)) = timeout_at(deadline, queries.next()).await {
@@ -38,20 +43,39 @@ pub(crate) async fn collect_replies(
 
 async fn query_validator(
     network: &Network,
+    key: &SigningKey,
     validator: ValidatorIndex,
     survey: &Survey,
 ) -> Option<(ValidatorIndex, SurveyReply)> {
     let connection = ValidatorConnection::connect(network, validator, None).await.ok()?;
+    let query_slot = async |sequence, build_request: fn(SlotQuery) -> Request| {
+        let send_at = |time| {
+            connection.send_request(build_request(SlotQuery::sign(
+                network.get_id(),
+                key,
+                sequence,
+                time,
+            )))
+        };
+        let response = send_at(Clock::new().now()).await?;
+        // A device with a wrong clock must still pay.
+        if let Response::Rejected(Rejection::InvalidProof(error)) = response
+            && let Some(time) = error.get_verifier_time()
+        {
+            return send_at(time).await;
+        }
+        Ok(response)
+    };
     let responses = tokio::try_join!(
         connection.send_request(Request::Read(survey.read.clone())),
-        connection.send_request(Request::QuerySlots(vec![survey.slot])),
+        query_slot(survey.slot.sequence, |query| Request::QuerySlots(vec![query])),
     );
     let (Response::Read(read), Response::Slots(mut statuses)) = responses.ok()? else {
         return None;
     };
     let mut certificate = None;
     if let Some(slot) = survey.get_certificate_slot(&read.body) {
-        let response = connection.send_request(Request::GetCertificate(slot)).await.ok()?;
+        let response = query_slot(slot.sequence, Request::GetCertificate).await.ok()?;
         let Response::Certificate(Some(last)) = response else { return None };
         certificate = Some(last);
     }

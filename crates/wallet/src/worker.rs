@@ -7,7 +7,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::future::{Fuse, FutureExt, join_all};
 use quorumpay_client::Client;
-use quorumpay_protocol::{Certificate, Network};
+use quorumpay_protocol::{Certificate, Network, SigningKey};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::Instant,
@@ -70,7 +70,9 @@ impl<S: Store> Worker<S> {
             self = worker;
             if let Some(action) = action {
                 let network = self.machine.get_network().clone();
-                in_flight.set(perform_action(network, &client, action).fuse());
+                in_flight.set(
+                    perform_action(network, self.machine.get_key().clone(), &client, action).fuse(),
+                );
             }
         }
     }
@@ -137,10 +139,15 @@ impl<S: Store> Worker<S> {
     }
 }
 
-async fn perform_action(network: Arc<Network>, client: &Client, action: Action) -> ActionResult {
+async fn perform_action(
+    network: Arc<Network>,
+    key: SigningKey,
+    client: &Client,
+    action: Action,
+) -> ActionResult {
     match action {
         Action::Submit(transfer) => ActionResult::Submit(client.submit(transfer).await),
-        Action::Survey(survey) => ActionResult::Survey(collect_replies(network, survey).await),
+        Action::Survey(survey) => ActionResult::Survey(collect_replies(network, key, survey).await),
         Action::Deliver(certificates) => {
             let deliveries = certificates.into_iter().map(|proof| client.submit_certificate(proof));
             ActionResult::Deliver(join_all(deliveries).await)

@@ -145,7 +145,7 @@ pub fn check_driver(input: &[u8]) {
         let operations = (0..cluster.generator.choose_index(3)).filter_map(|_| {
             tags.next().zip(transmit_message(cluster.generator.generate_operation()))
         });
-        for (tag, operation) in verify_operations(&TEST.network, operations.collect()).0 {
+        for (tag, operation) in verify_operations(&TEST.network, now, operations.collect()).0 {
             unanswered.insert(tag);
             driver.submit(now, tag, operation);
         }
@@ -209,7 +209,7 @@ pub fn run_relay(input: &[u8], checkpoint: &Checkpoint) {
         }
         for frame in relay.poll(now) {
             let is_own = frame.validator == options.own_validator;
-            let role = if is_own { Role::Relay } else { Role::Public };
+            let role = if is_own { Role::Relay } else { Role::Delegate };
             cluster.send_frame(frame.validator, role, &frame.bytes);
         }
         relay.get_statistics();

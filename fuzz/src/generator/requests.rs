@@ -2,7 +2,8 @@
 
 use quorumpay_client::Operation;
 use quorumpay_protocol::{
-    Announcement, BatchCertificate, HintedBatch, Signed, ValidatorIndex,
+    Announcement, BatchCertificate, HintedBatch, Signed, Slot, ValidatorIndex,
+    access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
     recovery::{Attestation, Challenge, Phase, RecoveryInput, ReportPage},
@@ -12,7 +13,7 @@ use super::Generator;
 
 impl Generator<'_> {
     pub fn generate_request(&mut self) -> Request {
-        match self.choose_index(27) {
+        match self.choose_index(29) {
             0..2 => Request::Vote(self.generate_batch()),
             2 => {
                 let batch = self.generate_batch();
@@ -29,8 +30,8 @@ impl Generator<'_> {
                 let addresses = self.generate_long_list(Self::generate_address);
                 Request::Read(ReadRequest { nonce: [0; 16], addresses })
             }
-            9 => Request::QuerySlots(self.generate_long_list(Self::generate_slot)),
-            10 => Request::GetCertificate(self.generate_slot()),
+            9 => Request::QuerySlots(self.generate_long_list(Self::generate_slot_query)),
+            10 => Request::GetCertificate(self.generate_slot_query()),
             11 => Request::SubmitProofs(self.generate_list(|this| {
                 let slot = this.generate_slot();
                 this.generate_proof(slot)
@@ -56,6 +57,16 @@ impl Generator<'_> {
             },
             20 => Request::FetchCompactRecords(self.generate_long_list(Self::generate_integer)),
             21 | 22 => Request::ApplyCompact(self.generate_list(Self::generate_compact_record)),
+            23 => Request::GetDelegation { public_key: self.generate_address().0 },
+            24 => {
+                let Signed { signer, signature, .. } = self.generate_announcement();
+                let (public_key, expires_at) = (self.generate_address().0, self.generate_integer());
+                Request::Authorize(Signed {
+                    signer,
+                    body: DelegationBody { public_key, expires_at },
+                    signature,
+                })
+            }
             _ => Request::Recover(self.generate_recovery_input()),
         }
     }
@@ -70,8 +81,28 @@ impl Generator<'_> {
             }
             4 => Operation::Read { address, min_sequence: sequence },
             5 => Operation::ReadSigned { address, sequence, nonce: [0; 16] },
-            6 => Operation::QuerySlot(slot),
+            6 => Operation::QuerySlot { slot, proof: self.generate_slot_proof(slot) },
             _ => Operation::SubmitCertificate(self.generate_certificate(slot)),
+        }
+    }
+
+    fn generate_slot_query(&mut self) -> SlotQuery {
+        let slot = self.generate_slot();
+        SlotQuery { slot, proof: self.generate_option(|this| this.generate_slot_proof(slot)) }
+    }
+
+    fn generate_slot_proof(&mut self, slot: Slot) -> SlotProof {
+        let proof = TransferProof::from(&self.generate_transfer_for(slot));
+        match self.choose_index(4) {
+            0 => SlotProof::Query(AccountQuery {
+                expires_at: self.generate_integer(),
+                signature: proof.signature,
+            }),
+            1 => SlotProof::Transfer(TransferProof {
+                output_count: self.generate_integer() as u16,
+                ..proof
+            }),
+            _ => SlotProof::Transfer(proof),
         }
     }
 

@@ -36,15 +36,15 @@ impl Generator<'_> {
                 Response::Read(Self::sign_statement(signer, &read.compute_hash(), reply))
             }
             Request::QuerySlots(slots) => {
-                let mut slots = slots.iter().copied();
+                let mut slots = slots.iter().map(|query| query.slot);
                 Response::Slots(self.generate_list(|this| {
                     let slot = slots.next().unwrap_or_else(|| this.generate_slot());
                     this.generate_slot_status(slot)
                 }))
             }
-            Request::GetCertificate(slot) => {
-                Response::Certificate(self.generate_option(|this| this.generate_certificate(*slot)))
-            }
+            Request::GetCertificate(query) => Response::Certificate(
+                self.generate_option(|this| this.generate_certificate(query.slot)),
+            ),
             Request::ListRecords { start, .. } => {
                 let mut cursor = self.generate_cursor();
                 if !self.choose_rarely(4) {
@@ -66,6 +66,7 @@ impl Generator<'_> {
             Request::ListLocks { .. } => Response::Locks {
                 slots: self.generate_list(Self::generate_slot),
                 cursor: self.generate_integer(),
+                has_more: self.choose_rarely(2),
             },
             Request::Attest(challenge) => {
                 Response::Attestation(self.generate_attestation(signer, challenge))
@@ -75,7 +76,10 @@ impl Generator<'_> {
             }
             Request::Recover(_) => Response::Task(self.generate_task()),
             Request::SubmitProofs(_) | Request::Announce(_) => Response::Done,
-            Request::GetStatus | Request::Audit { .. } => self.generate_rejection(),
+            Request::GetStatus
+            | Request::Audit { .. }
+            | Request::Authorize(_)
+            | Request::GetDelegation { .. } => self.generate_rejection(),
         }
     }
 

@@ -2,7 +2,8 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use quorumpay_monitor::audit::{AuditReport, Verdict, audit_network};
+use quorumpay_client::DelegateCredential;
+use quorumpay_monitor::audit::{AUDITOR_KEY_NAME, AuditReport, Verdict, audit_network};
 use quorumpay_service::load_network;
 use serde::Serialize;
 use tokio::runtime::Runtime;
@@ -17,6 +18,9 @@ pub struct Arguments {
     /// The network file.
     #[arg(long, value_name = "FILE", env = "QUORUMPAY_NETWORK")]
     network: PathBuf,
+    /// The auditor's key file, with its delegation beside it [default: auditor.key beside the network file].
+    #[arg(long, value_name = "FILE", env = "QUORUMPAY_AUDITOR_KEY")]
+    key: Option<PathBuf>,
     /// How long to wait for the validators to converge.
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     timeout: u32,
@@ -32,9 +36,14 @@ struct Document<'a> {
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let network = load_network(&arguments.network)?;
+    let key_path =
+        arguments.key.unwrap_or_else(|| arguments.network.with_file_name(AUDITOR_KEY_NAME));
+    let credential = DelegateCredential::load(&key_path, network.get_committee())
+        .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;
     let validators: Vec<_> = network.get_committee().iter_indexes().collect();
     let timeout = Duration::from_secs(arguments.timeout.into());
-    let report = Runtime::new()?.block_on(audit_network(&network, &validators, timeout));
+    let report =
+        Runtime::new()?.block_on(audit_network(&network, &credential, &validators, timeout));
 
     let (matching_count, quorum) = (report.matching.len(), network.get_committee().get_quorum());
     let (summary, error_kind) = match report.verdict {

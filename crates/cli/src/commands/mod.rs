@@ -5,6 +5,7 @@ mod bench;
 mod byzantine;
 mod certificate;
 mod completions;
+mod delegation;
 mod demo;
 mod devnet;
 mod gateway;
@@ -38,6 +39,9 @@ pub enum Command {
     /// Create a network from its operators' descriptors and the initial balances.
     #[command(subcommand)]
     Genesis(genesis::Arguments),
+    /// Give an indexer or an auditor access to the validators' transfers and accounts.
+    #[command(subcommand)]
+    Delegation(delegation::Arguments),
     /// Run a local network with a funded treasury wallet, until Ctrl-C.
     Devnet(devnet::Arguments),
     /// Show each validator's state and lag, and how many more failures the network can take.
@@ -62,6 +66,7 @@ impl Command {
             Self::Wallet(arguments) => wallet::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),
+            Self::Delegation(arguments) => delegation::run(arguments, console),
             Self::Demo(arguments) => demo::run(arguments, console),
             Self::Devnet(arguments) => devnet::run(arguments, console),
             Self::Status(arguments) => status::run(arguments, console),

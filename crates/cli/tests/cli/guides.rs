@@ -13,6 +13,11 @@ use std::{
 use crate::shell::{EXECUTABLE, Shell};
 
 #[test]
+fn access_page_runs() {
+    run_page("access.md", &Shell::start_devnet());
+}
+
+#[test]
 fn cli_reference_runs() {
     run_page("cli.md", &Shell::start_devnet());
 }

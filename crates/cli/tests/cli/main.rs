@@ -1,5 +1,6 @@
 //! Tests of the `quorumpay` binary, with real processes, sockets and files.
 
+mod access;
 mod audit;
 mod bench;
 mod byzantine;

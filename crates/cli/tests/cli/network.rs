@@ -173,7 +173,8 @@ impl TestCluster {
         })
         .await;
         let validators: Vec<_> = network.get_committee().iter_indexes().collect();
-        let report = audit_network(network, &validators, TIMEOUT).await;
+        let credential = self.cluster.load_auditor_credential().unwrap();
+        let report = audit_network(network, &credential, &validators, TIMEOUT).await;
         let result = (report.verdict, &report.matching, report.applied_count);
         assert_eq!(result, (Verdict::Passed, &validators, applied_count), "{report:?}");
         self.cluster.check_processes().unwrap();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use quorumpay_driver::{DriverConfig, build_read_request, remove_forged_reads};
 use quorumpay_protocol::{Hash, Network};
+use quorumpay_service::Clock;
 
 use super::Backend;
 use crate::{
@@ -58,7 +59,8 @@ impl Backend for DirectBackend {
         let mut completions = Vec::new();
         if !self.unverified.is_empty() {
             let valid;
-            (valid, completions) = verify_operations(&self.network, self.unverified.split_off(0));
+            (valid, completions) =
+                verify_operations(&self.network, Clock::new().now(), self.unverified.split_off(0));
             self.driver.submit_operations(valid);
         }
         completions.append(&mut self.driver.poll().completions);

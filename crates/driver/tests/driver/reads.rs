@@ -1,7 +1,9 @@
 //! Quorum reads and wallet queries.
 
 use quorumpay_driver::{Failure, Operation, Reply, SlotReport};
-use quorumpay_protocol::{AccountState, Amount, message::Request, testing::TestNetwork};
+use quorumpay_protocol::{
+    AccountState, Amount, access::SlotProof, message::Request, testing::TestNetwork,
+};
 
 use crate::{scripted::Behavior, simulation::Simulation};
 
@@ -74,7 +76,8 @@ fn slot_query_counts_replies_and_returns_only_genuine_transfers() {
     simulation.set_behavior(1..2, Behavior::Silent);
     simulation.lock_transfer(5..7, &locked);
     simulation.set_round_trip(5..7, 400);
-    let tag = simulation.submit_operation(Operation::QuerySlot(*locked.transfer.get_slot()));
+    let (slot, proof) = (*locked.transfer.get_slot(), SlotProof::Transfer((&locked).into()));
+    let tag = simulation.submit_operation(Operation::QuerySlot { slot, proof });
     simulation.run_until_idle();
     let expected = SlotReport { reply_count: 6, transfers: vec![locked], ..SlotReport::default() };
     assert_eq!(simulation.get_reply(tag), Reply::Slot(expected));

@@ -117,12 +117,14 @@ impl ScriptedValidator {
                     (ValidatorIndex(self.index as u8), &test.validator_keys[self.index]);
                 Response::Read(Signed::sign(committee, signer, key, &request.compute_hash(), body))
             }
-            (_, Request::QuerySlots(slots)) => {
-                Response::Slots(slots.iter().map(|slot| self.get_slot_status(slot)).collect())
-            }
-            (_, Request::GetCertificate(slot)) => {
+            (_, Request::QuerySlots(slots)) => Response::Slots(
+                slots.iter().map(|query| self.get_slot_status(&query.slot)).collect(),
+            ),
+            (_, Request::GetCertificate(query)) => {
                 // It is the driver's job to notice a certificate for another sequence.
-                Response::Certificate(self.certificates.get(&slot.sender).cloned().map(Box::new))
+                Response::Certificate(
+                    self.certificates.get(&query.slot.sender).cloned().map(Box::new),
+                )
             }
             (_, Request::Announce(_)) => Response::Done,
             (_, request) => panic!("the driver sent {request:?}"),

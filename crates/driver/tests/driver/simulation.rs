@@ -95,7 +95,8 @@ impl Simulation {
     pub fn submit_operation(&mut self, operation: Operation) -> usize {
         let tag = self.operations.len();
         self.operations.push((self.now, Vec::new()));
-        let (mut valid, _) = verify_operations(&self.test.network, vec![(tag, operation)]);
+        let (mut valid, _) =
+            verify_operations(&self.test.network, self.now, vec![(tag, operation)]);
         self.driver.submit(self.now, tag, valid.pop().expect("the operation is valid").1);
         tag
     }

@@ -8,13 +8,19 @@ use axum::{
         Path, Query,
         rejection::{PathRejection, QueryRejection},
     },
-    http::{HeaderName, header::CACHE_CONTROL},
+    http::{
+        HeaderMap, HeaderName,
+        header::{AUTHORIZATION, CACHE_CONTROL},
+    },
     response::IntoResponse,
 };
 use hex::FromHex;
 use quorumpay_client::{Operation, Reply};
 use quorumpay_http::{Problem, ProblemCode};
-use quorumpay_protocol::{Address, Slot};
+use quorumpay_protocol::{
+    Address, Slot,
+    access::{AccountQuery, SlotProof},
+};
 use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
 
@@ -127,26 +133,30 @@ pub async fn read_signed_account(
     params(
         ("address" = String, Path, description = "A bech32m address"),
         ("sequence" = Integer, Path, description = "The sequence of a transfer"),
+        ("Authorization" = String, Header, description = "The account's signed query for this slot"),
     ),
     responses((status = OK, description = "The slot", body = SlotReport)),
 )]
 pub async fn query_slot(
     Extension(client): Extension<Arc<Client>>,
     path: Result<Path<(String, Integer)>, PathRejection>,
+    headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
     let Path((address, Integer(sequence))) = path?;
     let slot = Slot { sender: parse_address(&client, &address)?, sequence };
+    let proof = SlotProof::Query(parse_account_query(&headers)?);
     let convert_transfer = |signed| SignedTransfer::new(client.handle.get_network(), &signed);
-    let report = execute_operation(&client, Operation::QuerySlot(slot), |reply| match reply {
-        Reply::Slot(report) => Some(SlotReport {
-            reply_count: report.reply_count,
-            applied_count: report.applied_count,
-            gap_count: report.gap_count,
-            transfers: report.transfers.into_iter().map(convert_transfer).collect(),
-        }),
-        _ => None,
-    });
+    let report =
+        execute_operation(&client, Operation::QuerySlot { slot, proof }, |reply| match reply {
+            Reply::Slot(report) => Some(SlotReport {
+                reply_count: report.reply_count,
+                applied_count: report.applied_count,
+                gap_count: report.gap_count,
+                transfers: report.transfers.into_iter().map(convert_transfer).collect(),
+            }),
+            _ => None,
+        });
     Ok((NO_STORE, Json(report.await?)))
 }
 
@@ -161,6 +171,14 @@ pub async fn describe_network(
 ) -> Result<Json<NetworkDescription>, Problem> {
     client.charge_operations(1)?;
     Ok(Json(NetworkDescription::new(client.handle.get_network())))
+}
+
+fn parse_account_query(headers: &HeaderMap) -> Result<AccountQuery, Problem> {
+    let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let header = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(AccountQuery::SCHEME));
+    let detail = "expected the header `Authorization: QuorumPay EXPIRES_AT.SIGNATURE`";
+    let query = header.and_then(|(_, text)| text.parse().ok());
+    query.ok_or_else(|| Problem::new(ProblemCode::Unauthorized, detail))
 }
 
 fn parse_address(client: &Client, text: &str) -> Result<Address, FieldError> {

@@ -6,7 +6,13 @@ use quorumpay_gateway::{
     Gateway,
     http::{HttpConfig, build_openapi_document, schema},
 };
-use quorumpay_protocol::{Batch, SignedTransfer, message::Request, testing::TestNetwork};
+use quorumpay_protocol::{
+    Batch, SignedTransfer,
+    access::{AccountQuery, QueryScope},
+    message::Request,
+    testing::TestNetwork,
+};
+use quorumpay_service::Clock;
 use reqwest::{Client, RequestBuilder, header::CONTENT_TYPE};
 use serde_json::{Value, json};
 
@@ -34,6 +40,18 @@ impl Api {
 
     pub async fn get_json(&self, path: &str) -> (u16, Value) {
         send_until_answered(self.client.get(self.build_url(path))).await
+    }
+
+    /// Queries the first slot of account 0 with the signature of the account `signer`.
+    async fn query_first_slot(&self, signer: usize) -> (u16, Value) {
+        let (network_id, key) =
+            (self.cluster.test.network.get_id(), TestNetwork::derive_account_key(signer));
+        let query = AccountQuery::sign(network_id, &key, QueryScope::Slot(0), Clock::new().now());
+        let url = self.build_url(&format!("{}/slots/0", self.build_account_path(0)));
+        send_until_answered(
+            self.client.get(url).header("authorization", format!("QuorumPay {query}")),
+        )
+        .await
     }
 
     pub async fn post_json(&self, path: &str, body: &Value) -> (u16, Value) {
@@ -107,7 +125,9 @@ async fn final_transfer_is_readable_and_its_resubmission_needs_no_validator() {
     assert_eq!(api.get_json(&format!("{path}?min_sequence=1")).await, (200, account.clone()));
     let (_, signed) = api.get_json(&format!("{path}/signed?sequence=1&nonce={:032}", 0)).await;
     assert!(signed["replies"].as_array().unwrap().iter().any(|reply| reply["account"] == account));
-    let (_, slot) = api.get_json(&format!("{path}/slots/0")).await;
+    assert_eq!(api.get_json(&format!("{path}/slots/0")).await.0, 401);
+    assert_eq!(api.query_first_slot(9).await.0, 401, "the recipient's key does not open it");
+    let (_, slot) = api.query_first_slot(0).await;
     assert!(slot["applied_count"].as_u64().unwrap() >= 2, "{slot}");
     let (status, problem) = api.get_json(&format!("{path}?min_sequence=2")).await;
     assert_eq!((status, &problem["code"]), (409, &json!("sequence_not_reached")));
@@ -157,7 +177,7 @@ async fn equivocation_is_refused_with_the_locked_transfer() {
         let batch = Batch { transfers: vec![locked.clone()] };
         connection.send_request(Request::Vote(batch.into())).await.unwrap();
     }
-    let (_, slot) = api.get_json(&format!("{}/slots/0", api.build_account_path(0))).await;
+    let (_, slot) = api.query_first_slot(0).await;
     assert_eq!(slot["transfers"], json!([api.encode_transfer(&locked)]));
     let (status, problem) = api.post_json("transfers", &api.build_transfer(0, 0, 2)).await;
     assert_eq!((status, &problem["reason"]), (409, &json!("equivocation")));

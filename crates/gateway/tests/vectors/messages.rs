@@ -11,6 +11,7 @@ use quorumpay_protocol::{
     AccountState, Amount, Batch, BatchCertificate, BatchId, Certificate, EquivocationProof,
     HintedBatch, Incarnation, IndexSet, RecordId, Signed, SignedTransfer, TransferId,
     ValidatorIndex,
+    access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::{AccountIndex, CompactRecord},
     message::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
@@ -28,6 +29,8 @@ use crate::{check_file, create_network, encode_hex};
 const ID: u64 = 7;
 const SIGNER: ValidatorIndex = ValidatorIndex(2);
 const CHALLENGE: Challenge = Challenge { subject: SIGNER, nonce: [3; 16] };
+const QUERY: SlotProof = SlotProof::Query(AccountQuery { expires_at: 8, signature: [9; 64] });
+const DELEGATION: DelegationBody = DelegationBody { public_key: [6; 32], expires_at: 8 };
 const STATE: AccountState =
     AccountState { balance: Amount(300), next_sequence: 1, credit_count: 2 };
 
@@ -61,8 +64,8 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::Certify(BatchCertificate { batch_id: BatchId([4; 32]), votes }),
         Request::Apply(vec![certificate.to_record().unwrap().encode()]),
         Request::Read(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
-        Request::QuerySlots(vec![slot]),
-        Request::GetCertificate(slot),
+        Request::QuerySlots(vec![slot.into(), signed.into()]),
+        Request::GetCertificate(SlotQuery { slot, proof: Some(QUERY) }),
         Request::SubmitProofs(vec![EquivocationProof([signed.clone(), signed.clone()])]),
         Request::ListRecords { start: 1, limit: 2 },
         Request::FetchRecords(vec![1, 2]),
@@ -80,6 +83,8 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         }),
         Request::FetchCompactRecords(vec![1, 2]),
         Request::ApplyCompact(vec![(RecordId([5; 32]), encode_compact(certificate))]),
+        Request::Authorize(wrap_statement(DELEGATION)),
+        Request::GetDelegation { public_key: DELEGATION.public_key },
     ]
 }
 
@@ -101,8 +106,17 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
     let page = ReportPage { start: 1, next: Some(2), announcements: vec![], locks, archive };
     let chain_step = ReportStep::Chain { start: 1, end: 2, missing: IndexSet::from_iter([0]) };
     let steps = vec![(ValidatorIndex(0), ReportStep::Page { start: 1 }), (SIGNER, chain_step)];
-    let rejections =
-        [Overloaded, NotActive, DiskFull, InvalidSignature, UnknownBatch, Unauthorized, Unreadable];
+    let rejections = [
+        Overloaded,
+        NotActive,
+        DiskFull,
+        InvalidSignature,
+        UnknownBatch,
+        Unauthorized,
+        Unreadable,
+        InvalidProof(AccessError::InvalidSignature),
+        InvalidProof(AccessError::LifetimeTooLong { expires_at: 4000, now: 1 }),
+    ];
     let others = [
         Response::Done,
         Response::Vote(VoteReply { vote, reasons, announcements: announcements.clone() }),
@@ -112,7 +126,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Certificate(Some(certificate.clone().into())),
         Response::RecordIds(RecordIds { start: archive, ids: vec![id], record_count: 2 }),
         Response::Records(vec![certificate.to_record().unwrap().encode()]),
-        Response::Locks { slots: vec![slot], cursor: 1 },
+        Response::Locks { slots: vec![slot], cursor: 1, has_more: true },
         Response::Attestation(wrap_statement(attestation).into()),
         Response::Report(wrap_statement(page)),
         Response::Task(RecoveryTask::Idle),
@@ -137,6 +151,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
             accounts: vec![(slot.sender, STATE)],
         }),
         Response::CompactRecords(vec![encode_compact(certificate)]),
+        Response::Delegation(wrap_statement(DELEGATION)),
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }
@@ -154,8 +169,14 @@ fn list_replies(
         Outcome::Overloaded,
     ];
     let pending = [NoQuorum, SequenceGap, OutcomeUnknown, Unreachable].map(Outcome::Pending);
-    let failures =
-        [F::Overloaded, F::NoQuorum, F::SequenceNotReached, F::InvalidCertificate, F::Unreachable];
+    let failures = [
+        F::Overloaded,
+        F::NoQuorum,
+        F::SequenceNotReached,
+        F::InvalidCertificate,
+        F::Unreachable,
+        F::InvalidProof(AccessError::Expired { expires_at: 1, now: 2 }),
+    ];
     let transfers = vec![signed.clone()];
     let others = [
         Reply::Spendable,
@@ -177,7 +198,7 @@ fn message_vectors_are_unchanged() {
         Operation::Submit { transfer: signed.clone(), notify_spendable: true },
         Operation::Read { address: slot.sender, min_sequence: 1 },
         Operation::ReadSigned { address: slot.sender, sequence: 1, nonce: [3; 16] },
-        Operation::QuerySlot(slot),
+        Operation::QuerySlot { slot, proof: QUERY },
         Operation::SubmitCertificate(certificate.clone().into()),
     ];
     let finals = GatewayMessage::Final(FinalTransfers {

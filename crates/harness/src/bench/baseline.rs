@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use quorumpay_client::{Client, ClientConfig, Route, ValidatorConnection};
+use quorumpay_client::{Client, ClientConfig, DelegateCredential, Route, ValidatorConnection};
 use quorumpay_monitor::{
     audit::fetch_summary,
     expectation::LedgerSummary,
@@ -13,13 +13,16 @@ use quorumpay_monitor::{
 };
 use quorumpay_protocol::{
     AccountState, Address, Network, Slot, ValidatorIndex,
+    access::SlotProof,
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request, Response},
 };
+use quorumpay_service::Clock;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     accounts::Accounts,
+    deployment::derive_credential,
     generator::Partition,
     workload::{TrafficKind, Workload},
 };
@@ -52,7 +55,10 @@ impl Baseline {
         let (applied_count, current) = wait_until_at_rest(network).await?;
         let ledger = match (shard.index, applied_count) {
             (0, 0) => Some(accounts.summarize_genesis_ledger(audit_seed)),
-            (0, _) => Some(fetch_ledger(network, &current, audit_seed).await?),
+            (0, _) => {
+                let credential = derive_credential(network, workload.seed)?;
+                Some(fetch_ledger(network, &credential, &current, audit_seed).await?)
+            }
             _ => None,
         };
         let (mut senders, mut used_sender_counts) = (None, HashMap::default());
@@ -99,11 +105,13 @@ async fn wait_until_at_rest(network: &Network) -> Result<(u64, Vec<ValidatorInde
 /// Returns the state that more than f of `validators` report.
 async fn fetch_ledger(
     network: &Network,
+    credential: &DelegateCredential,
     validators: &[ValidatorIndex],
     seed: u64,
 ) -> Result<LedgerSummary> {
     let summaries =
-        join_all(validators.iter().map(|each| fetch_summary(network, *each, seed))).await;
+        join_all(validators.iter().map(|each| fetch_summary(network, credential, *each, seed)))
+            .await;
     let summaries = Vec::from_iter(summaries.into_iter().flatten());
     let count_equal = |summary| summaries.iter().filter(|other| *other == summary).count();
     let agreed =
@@ -167,8 +175,10 @@ async fn count_used_senders(
 ) -> Result<u32> {
     let client = Client::connect(network.clone(), ClientConfig::new(Route::Direct));
     let is_used = async |account| {
-        let report =
-            client.query_slot(Slot { sender: accounts.get_address(account), sequence: 0 }).await?;
+        let slot = Slot { sender: accounts.get_address(account), sequence: 0 };
+        let key = accounts.derive_signing_key(account);
+        let proof = SlotProof::sign(network.get_id(), &key, slot.sequence, Clock::new().now());
+        let report = client.query_slot(slot, proof).await?;
         let is_applied =
             usize::from(report.applied_count) > network.get_committee().get_max_faulty();
         anyhow::Ok(is_applied || !report.transfers.is_empty())

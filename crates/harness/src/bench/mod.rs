@@ -24,6 +24,7 @@ pub use shard::ShardResult;
 use self::baseline::Baseline;
 use crate::{
     accounts::Accounts,
+    deployment::derive_credential,
     generator::{AccountBook, Partition, Plan, generate_load},
     history::{Event, HistoryWriter},
     report::{Machines, Measurements, Report, RunDescription},
@@ -198,8 +199,9 @@ impl Run<'_> {
         if let Some(history) = &self.plan.history {
             let others =
                 network.get_committee().iter_indexes().filter(|index| !honest.contains(index));
+            let credential = derive_credential(network, self.plan.workload.seed)?;
             let fetch_state = async |&validator: &ValidatorIndex| {
-                let summary = fetch_summary(network, validator, seed).await;
+                let summary = fetch_summary(network, &credential, validator, seed).await;
                 summary.map(|summary| Event::FinalState { validator, summary })
             };
             // The report already names each validator that does not answer.
@@ -221,7 +223,9 @@ impl ShardResult {
         ensure!(self.run.network_id == *network.get_id(), "the results are of another network");
         let mut expected = self.initial_ledger.context("the results lack the initial ledger")?;
         expected.add_change(&self.measurements.ledger);
-        let violations = audit_validators(network, validators, &expected, timeout).await;
+        let credential = derive_credential(network, self.run.seed)?;
+        let violations =
+            audit_validators(network, &credential, validators, &expected, timeout).await;
         let report =
             Report::new(self.run, self.machines, self.measurements, (validators.len(), violations));
         Ok(Report { validator_lag: self.lag, ..report })

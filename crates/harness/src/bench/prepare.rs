@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use quorumpay_monitor::audit::AUDITOR_KEY_NAME;
 use quorumpay_protocol::Network;
 
 use super::GENESIS_FILE_NAME;
@@ -19,7 +20,7 @@ use crate::{
     cluster::NETWORK_FILE_NAME,
     deployment::{
         KeySource, ProcessSetup, ValidatorSetup, build_network_file, create_directory,
-        derive_public_key, write_file,
+        derive_public_key, derive_validator_key, write_credential, write_file,
     },
     process_id::ProcessId,
     workload::Workload,
@@ -112,6 +113,8 @@ pub fn prepare_host(
     let gateways = list_members(&options.gateways, ProcessId::gateway);
     let network = Network::new(build_network_file(genesis, validators, gateways))?;
     write_file(&options.directory.join(NETWORK_FILE_NAME), &network.get_file().to_toml())?;
+    let validator_key = derive_validator_key(workload.seed);
+    write_credential(&network, &validator_key, &options.directory.join(AUDITOR_KEY_NAME))?;
 
     let mut host = Host {
         options,

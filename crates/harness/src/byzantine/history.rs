@@ -40,7 +40,7 @@ impl Liar {
             (_, Response::RecordIds(list)) => falsify_ids(tactic, list),
             (_, Response::Records(records)) => self.falsify_records(tactic, records),
             (_, Response::CompactRecords(records)) => falsify_compact_records(tactic, records),
-            (_, Response::Locks { slots, cursor }) => falsify_locks(tactic, slots, cursor),
+            (_, Response::Locks { slots, cursor, .. }) => falsify_locks(tactic, slots, cursor),
             (Subject::Challenge(challenge), Response::Attestation(signed)) => {
                 **signed =
                     self.sign_statement(challenge, self.invent_attestation(tactic, challenge));

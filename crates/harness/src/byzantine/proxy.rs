@@ -57,8 +57,10 @@ impl Proxy {
         let is_own_relay = peer_key == Some(self.config.relay_key);
         let identity = match peer_key {
             _ if is_own_relay => Some(&self.relay_identity),
-            Some(key) if self.config.gateway_keys.contains(&key) => Some(&self.gateway_identity),
-            _ => None,
+            // A delegation names the client's key, which the proxy cannot prove upstream. A gateway
+            // may read as much as a delegate.
+            Some(_) => Some(&self.gateway_identity),
+            None => None,
         };
         let key = self.liar.get_key().public_key();
         let (responses, upstream) =

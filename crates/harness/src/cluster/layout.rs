@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use quorumpay_gateway::http::HttpConfig;
+use quorumpay_monitor::audit::AUDITOR_KEY_NAME;
 use quorumpay_protocol::{
     Network, NetworkError, NetworkFile, SigningKey,
     limits::{MAX_VALIDATORS, MIN_VALIDATORS},
@@ -16,7 +17,7 @@ use rayon::prelude::*;
 
 use super::{ClusterOptions, NETWORK_FILE_NAME, Process, links::Links, ports::Ports};
 use crate::{
-    deployment::{ProcessSetup, ValidatorSetup, build_network_file, write_file},
+    deployment::{ProcessSetup, ValidatorSetup, build_network_file, write_credential, write_file},
     faults::is_possible_target,
     http_identity::HttpIdentity,
     process_id::ProcessId,
@@ -38,8 +39,8 @@ pub(super) struct Layout<'a> {
     /// The address of each gateway's HTTP API.
     http_addresses: Vec<SocketAddr>,
     relays: Vec<Member>,
-    /// Each with the address of its HTTP API. An indexer has no key.
-    indexers: Vec<(ProcessSetup, SocketAddr)>,
+    /// Each with the address of its HTTP API.
+    indexers: Vec<(Member, SocketAddr)>,
 }
 
 impl<'a> Layout<'a> {
@@ -54,13 +55,10 @@ impl<'a> Layout<'a> {
         let gateway_addresses = reserve_addresses(gateway_count)?;
         let http_addresses = reserve_addresses(gateway_count)?;
         let indexer_addresses = reserve_addresses(options.indexer_count)?;
-        let indexer_admin_addresses = reserve_addresses(options.indexer_count)?;
         let create_setup = |id: ProcessId, admin| {
             let network = options.directory.join(NETWORK_FILE_NAME);
             ProcessSetup::new(options.directory.join(id.to_string()), network, admin)
         };
-        let indexers = (indexer_admin_addresses.into_iter().enumerate())
-            .map(|(index, admin)| create_setup(ProcessId::indexer(index), admin));
         let mut create_members = |create_id: fn(usize) -> ProcessId, count| {
             let admin_addresses = reserve_addresses(count)?.into_par_iter().enumerate();
             let members = admin_addresses.map(|(index, admin)| {
@@ -71,6 +69,7 @@ impl<'a> Layout<'a> {
             });
             members.collect::<Result<Vec<_>>>()
         };
+        let indexers = create_members(ProcessId::indexer, options.indexer_count)?;
         let validators = create_members(ProcessId::validator, validator_count)?;
         let gateways = create_members(ProcessId::gateway, gateway_count)?;
         Ok(Self {
@@ -78,7 +77,7 @@ impl<'a> Layout<'a> {
             validators: validators.into_iter().zip(validator_addresses).collect(),
             gateways: gateways.into_iter().zip(gateway_addresses).collect(),
             http_addresses,
-            indexers: indexers.zip(indexer_addresses).collect(),
+            indexers: indexers.into_iter().zip(indexer_addresses).collect(),
             relays: create_members(ProcessId::relay, validator_count)?,
         })
     }
@@ -119,19 +118,21 @@ impl<'a> Layout<'a> {
                 router.route(Some(relay.id), ProcessId::validator(index), addresses[index])?;
             relay.setup.write_relay_config(index, own)?;
         }
-        for (setup, listen) in &self.indexers {
-            setup.write_indexer_config(build_http_config(*listen))?;
+        let validator_key = &self.validators[0].0.key;
+        for (indexer, listen) in &self.indexers {
+            write_credential(&network, validator_key, &indexer.setup.get_key_path())?;
+            indexer.setup.write_indexer_config(build_http_config(*listen))?;
         }
+        write_credential(&network, validator_key, &self.options.directory.join(AUDITOR_KEY_NAME))?;
         Ok(network)
     }
 
     pub fn into_processes(self) -> Result<Vec<Process>> {
         let ClusterOptions { executable, faults, .. } = self.options;
         let servers = self.validators.into_iter().chain(self.gateways).map(|(member, _)| member);
-        let members = servers.chain(self.relays).map(|member| (member.id, member.setup));
-        let indexers = (0..).map(ProcessId::indexer).zip(self.indexers);
+        let indexers = self.indexers.into_iter().map(|(member, _)| member);
         let processes =
-            members.chain(indexers.map(|(id, (setup, _))| (id, setup))).map(|(id, setup)| {
+            servers.chain(self.relays).chain(indexers).map(|Member { id, setup, .. }| {
                 let is_byzantine = |kind| matches!(kind, FaultKind::Byzantine { .. });
                 let process = Process::new(
                     id,

@@ -20,6 +20,8 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
+use quorumpay_client::DelegateCredential;
+use quorumpay_monitor::audit::AUDITOR_KEY_NAME;
 use quorumpay_protocol::{Network, ValidatorIndex, genesis::GenesisSummary};
 use quorumpay_storage::FileLock;
 use rand::SeedableRng;
@@ -167,6 +169,11 @@ impl LocalCluster {
     }
 
     /// Returns the options, in which some faults have had their targets drawn.
+    pub fn load_auditor_credential(&self) -> Result<DelegateCredential> {
+        let key_path = self.options.directory.join(AUDITOR_KEY_NAME);
+        Ok(DelegateCredential::load(&key_path, self.get_network().get_committee())?)
+    }
+
     pub fn get_options(&self) -> &ClusterOptions {
         &self.options
     }

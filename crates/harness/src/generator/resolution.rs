@@ -10,7 +10,8 @@ use anyhow::{Result, bail};
 use futures::future::join_all;
 use quorumpay_client::{Operation, Outcome, Reply, Route, ValidatorConnection};
 use quorumpay_protocol::{
-    EquivocationProof, Slot,
+    EquivocationProof,
+    access::SlotQuery,
     message::{Request, Response, SlotStatus},
 };
 use tokio::time::{sleep, timeout};
@@ -69,15 +70,14 @@ async fn inspect_and_freeze(plan: &Plan, slots: &mut [&mut AttackedSlot]) {
     let connections = join_all(plan.network.get_committee().iter_indexes().map(connect)).await;
     let mut connections: Vec<_> = connections.into_iter().flatten().flatten().collect();
     for chunk in slots.chunks_mut(SLOTS_PER_REQUEST) {
-        let queried =
-            Vec::from_iter(chunk.iter().map(|slot| plan.get_attacked_slot(slot.arrival.sender)));
         let proofs = Vec::from_iter(chunk.iter().map(|slot| {
             let conflicts = sign_conflicts(plan, &slot.arrival);
             EquivocationProof([0, 1].map(|position| conflicts[position].0.clone()))
         }));
+        let queries = Vec::from_iter(proofs.iter().map(|proof| SlotQuery::from(&proof.0[0])));
         let visits = connections.drain(..).map(async |connection| {
             let statuses =
-                timeout(REQUEST_TIMEOUT, visit_validator(&connection, &queried, &proofs));
+                timeout(REQUEST_TIMEOUT, visit_validator(&connection, &queries, &proofs));
             Some((statuses.await.ok()??, connection))
         });
         let (replies, answered): (Vec<_>, _) = join_all(visits).await.into_iter().flatten().unzip();
@@ -95,7 +95,7 @@ async fn inspect_and_freeze(plan: &Plan, slots: &mut [&mut AttackedSlot]) {
 /// Returns the status of every slot at one validator, after submitting the proofs that it lacks.
 async fn visit_validator(
     connection: &ValidatorConnection,
-    slots: &[Slot],
+    queries: &[SlotQuery],
     proofs: &[EquivocationProof],
 ) -> Option<Vec<SlotStatus>> {
     let send_until_served = async |request: Request| loop {
@@ -105,8 +105,8 @@ async fn visit_validator(
         }
     };
     let mut statuses = Vec::new();
-    while statuses.len() < slots.len() {
-        match send_until_served(Request::QuerySlots(slots[statuses.len()..].into())).await? {
+    while statuses.len() < queries.len() {
+        match send_until_served(Request::QuerySlots(queries[statuses.len()..].into())).await? {
             Response::Slots(prefix) if !prefix.is_empty() => statuses.extend(prefix),
             _ => return None,
         }

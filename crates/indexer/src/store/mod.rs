@@ -297,7 +297,7 @@ mod tests {
     fn queued_operation_of_a_dropped_request_never_runs() {
         let directory = tempfile::tempdir().unwrap();
         let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
-        let config = Config::new("".into(), directory.path().into(), http);
+        let config = Config::new("".into(), "".into(), directory.path().into(), http);
         let store = Arc::new(Store::open(&config, NetworkId([0; 32])).unwrap());
         let runtime = Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
         let ((unblock, blocked), (run_sender, runs)) = (mpsc::channel::<()>(), mpsc::channel());

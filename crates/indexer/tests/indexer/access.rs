@@ -34,11 +34,11 @@ impl Payroll {
         let signed = fixture.keys.sign_transfer(EMPLOYER, 0, &outputs);
         fixture.publish_entries(0, [fixture.certify_batch(std::slice::from_ref(&signed))]).await;
         fixture.stop_indexer().await;
-        let Config { network, data_directory, http, .. } = fixture.config.clone();
+        let Config { network, key, data_directory, http, .. } = fixture.config.clone();
         let token_file = data_directory.join("token");
         fs::write(&token_file, format!("{TOKEN}\r\n")).unwrap();
         fixture.config.token_file = Some(token_file);
-        fixture.config.public = Config::new(network, data_directory, http).public;
+        fixture.config.public = Config::new(network, key, data_directory, http).public;
         fixture.restart_indexer();
         let id = signed.transfer.compute_id(fixture.keys.network.get_id());
         Self { fixture, signed, id }

@@ -3,7 +3,9 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use quorumpay_client::VALIDATOR_OPTIONS;
+use quorumpay_client::{
+    VALIDATOR_OPTIONS, get_delegation_path, sign_delegation, write_delegation_file,
+};
 use quorumpay_http::HttpConfig;
 use quorumpay_indexer::{Config, Indexer, IndexerClient, http::schema::FeedPage};
 use quorumpay_protocol::{
@@ -12,7 +14,7 @@ use quorumpay_protocol::{
     recovery::ArchiveCursor,
     testing::TestNetwork,
 };
-use quorumpay_service::Readiness;
+use quorumpay_service::{Readiness, generate_key_file};
 use quorumpay_transport::{Listener, ListenerOptions};
 use tempfile::TempDir;
 use tokio::{
@@ -56,6 +58,7 @@ impl Archive {
                 let records = entries.map(|(_, record)| record.clone()).collect();
                 (!self.is_withholding).then_some(Response::Records(records))
             }
+            Request::Authorize(_) => Some(Response::Done),
             request => panic!("an indexer does not send {request:?}"),
         }
     }
@@ -86,7 +89,14 @@ impl Fixture {
         });
         let archives = archives.collect();
         keys.network = Arc::new(Network::new(file).unwrap());
-        let mut config = Config::new("".into(), directory.path().into(), HttpConfig::new(loopback));
+        let key_path = directory.path().join("indexer.key");
+        let (committee, public_key) =
+            (keys.network.get_committee(), generate_key_file(&key_path).unwrap().public_key());
+        let delegation =
+            sign_delegation(committee, &keys.validator_keys[0], public_key, 10 * TIMEOUT).unwrap();
+        write_delegation_file(&get_delegation_path(&key_path), &delegation).unwrap();
+        let mut config =
+            Config::new("".into(), key_path, directory.path().into(), HttpConfig::new(loopback));
         // Most queries then span the buffers and several runs on disk.
         config.buffered_payments = 16.try_into().ok();
         config.public = true;

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use futures::future::join_all;
+use quorumpay_client::DelegateCredential;
 use quorumpay_protocol::{AccountState, Network, ValidatorIndex};
 use serde::Serialize;
 
@@ -41,6 +42,7 @@ impl fmt::Display for AccountDifference {
 /// Returns a bounded sample of the accounts in which each of `others` differs from `reference`.
 pub(super) async fn find_differences(
     network: &Network,
+    credential: &DelegateCredential,
     reference: &(ValidatorIndex, LedgerSummary),
     others: &[&(ValidatorIndex, LedgerSummary)],
 ) -> Vec<AccountDifference> {
@@ -50,7 +52,7 @@ pub(super) async fn find_differences(
         let buckets: Vec<u8> = buckets.map(|(bucket, _)| bucket).collect();
         let mut differences = Vec::new();
         for bucket in buckets.into_iter().take(MAX_BUCKETS_PER_VALIDATOR) {
-            let listed = compare_bucket(network, reference.0, *validator, bucket).await;
+            let listed = compare_bucket(network, credential, reference.0, *validator, bucket).await;
             differences.extend(listed.into_iter().flatten());
         }
         differences
@@ -61,11 +63,12 @@ pub(super) async fn find_differences(
 /// Returns `None` if either validator cannot list the bucket. The violation is reported regardless.
 async fn compare_bucket(
     network: &Network,
+    credential: &DelegateCredential,
     reference: ValidatorIndex,
     validator: ValidatorIndex,
     bucket: u8,
 ) -> Option<Vec<AccountDifference>> {
-    let scan = |validator| scan_validator(network, validator, 0, Some(bucket));
+    let scan = |validator| scan_validator(network, credential, validator, 0, Some(bucket));
     let (expected, actual) = tokio::try_join!(scan(reference), scan(validator)).ok()?;
     let (expected, actual) = (expected?.accounts, actual?.accounts);
     let addresses: BTreeSet<_> = expected.keys().chain(actual.keys()).collect();

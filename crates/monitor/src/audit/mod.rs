@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
+use quorumpay_client::DelegateCredential;
 use quorumpay_protocol::{Amount, Network, ValidatorIndex};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -23,6 +24,8 @@ use crate::{
     status::{fetch_status, find_honest_maximum},
 };
 
+/// The auditor's key file, beside the network file, unless another is named.
+pub const AUDITOR_KEY_NAME: &str = "auditor.key";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The network is at rest when no validator has applied a transfer for this long.
 const REST_DURATION: Duration = Duration::from_secs(2);
@@ -57,10 +60,11 @@ pub struct AuditReport {
 /// Returns the state of a validator that is at rest.
 pub async fn fetch_summary(
     network: &Network,
+    credential: &DelegateCredential,
     validator: ValidatorIndex,
     seed: u64,
 ) -> Result<LedgerSummary> {
-    let scan = scan_validator(network, validator, seed, None).await;
+    let scan = scan_validator(network, credential, validator, seed, None).await;
     let scan = scan.and_then(|scan| scan.context("it applied a transfer during the audit"));
     Ok(scan.with_context(|| format!("cannot audit validator {validator}"))?.summary)
 }
@@ -68,21 +72,24 @@ pub async fn fetch_summary(
 /// Audits those of `validators` that answer, after waiting up to `timeout` for them to converge.
 pub async fn audit_network(
     network: &Network,
+    credential: &DelegateCredential,
     validators: &[ValidatorIndex],
     timeout: Duration,
 ) -> AuditReport {
-    Audit { network, validators, expected: None }.run(timeout).await
+    Audit { network, credential, validators, expected: None }.run(timeout).await
 }
 
 /// Waits up to `timeout` until all of `validators` have the `expected` state. Returns a description
 /// of each violation; a validator that does not answer is one.
 pub async fn audit_validators(
     network: &Network,
+    credential: &DelegateCredential,
     validators: &[ValidatorIndex],
     expected: &LedgerSummary,
     timeout: Duration,
 ) -> Vec<String> {
-    let report = Audit { network, validators, expected: Some(expected) }.run(timeout).await;
+    let report =
+        Audit { network, credential, validators, expected: Some(expected) }.run(timeout).await;
     let mut violations = report.violations;
     if report.verdict == Verdict::Moving {
         violations.push(format!("validators are still applying transfers after {timeout:?}"));
@@ -95,6 +102,7 @@ pub async fn audit_validators(
 
 struct Audit<'a> {
     network: &'a Network,
+    credential: &'a DelegateCredential,
     validators: &'a [ValidatorIndex],
     expected: Option<&'a LedgerSummary>,
 }
@@ -155,8 +163,9 @@ impl Audit<'_> {
     /// Scans all validators. The report has only the violations that hold in a moving network too.
     async fn compare_validators(&self) -> (AuditReport, Vec<(ValidatorIndex, LedgerSummary)>) {
         let seed = self.expected.map_or_else(rand::random, |expected| expected.seed);
-        let scan =
-            |validator: &ValidatorIndex| scan_validator(self.network, *validator, seed, None);
+        let scan = |validator: &ValidatorIndex| {
+            scan_validator(self.network, self.credential, *validator, seed, None)
+        };
         let scans = join_all(self.validators.iter().map(scan)).await;
         let (mut summaries, mut unreachable) = (Vec::new(), Vec::new());
         for (&validator, scan) in self.validators.iter().zip(scans) {
@@ -222,7 +231,8 @@ impl Audit<'_> {
             |validator| format!("validator {validator} changes while the others are at rest");
         report.violations.extend(unstable.map(describe));
         if let Some(reference) = matching.first() {
-            report.differences = find_differences(self.network, reference, &differing).await;
+            report.differences =
+                find_differences(self.network, self.credential, reference, &differing).await;
         }
         report
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
-use quorumpay_client::ValidatorConnection;
+use quorumpay_client::{DelegateCredential, ValidatorConnection};
 use quorumpay_protocol::{
     AccountState, Address, Network, ValidatorIndex,
     message::{AuditPage, Request, Response},
@@ -33,11 +33,13 @@ pub(super) struct Scan {
 /// Returns `None` if the validator applied a transfer meanwhile, so that the pages do not add up.
 pub(super) async fn scan_validator(
     network: &Network,
+    credential: &DelegateCredential,
     validator: ValidatorIndex,
     seed: u64,
     bucket: Option<u8>,
 ) -> Result<Option<Scan>> {
-    let connection = &ValidatorConnection::connect(network, validator, None).await?;
+    let connection =
+        &ValidatorConnection::connect_as_delegate(network, validator, credential).await?;
     let account_count = request_status(connection).await?.account_count;
     let mut scan = Scan { summary: LedgerSummary::new(seed), accounts: BTreeMap::new() };
     let fetch_page = |start| async move {

@@ -113,7 +113,7 @@ impl StaleLockResolver {
             self.query_time = None;
             let count = self.due_slots.len().min(get_max_query_slots(context));
             let due: Vec<_> = self.due_slots.drain(..count).collect();
-            let request = Request::QuerySlots(due.iter().map(|due| due.slot).collect());
+            let request = build_slot_request(due.iter().map(|due| due.slot));
             context.send_own_request(&request, RequestKind::QueryOwn(due));
         }
     }
@@ -143,7 +143,8 @@ impl StaleLockResolver {
             (output_count <= MAX_COMPLETING_OUTPUTS)
                 .then_some((tag, Operation::Submit { transfer, notify_spendable: false }))
         });
-        let (valid, _) = verify_operations(&context.network, operations.collect());
+        let (valid, _) =
+            verify_operations(&context.network, context.timer.now, operations.collect());
         for ((slot, output_count), operation) in valid {
             if self.completing.insert(slot, output_count).is_none() {
                 self.driver.submit(context.timer.now, slot, operation);
@@ -201,7 +202,7 @@ impl StaleLockResolver {
     ) {
         let slots = query.get_slots(0);
         if !slots.is_empty() {
-            let (query_id, request) = (self.next_query_id, Request::QuerySlots(slots));
+            let (query_id, request) = (self.next_query_id, build_slot_request(slots));
             self.next_query_id += 1;
             self.queries.insert(query_id, query);
             for peer in peers {
@@ -239,7 +240,7 @@ impl StaleLockResolver {
             query.finish_peer(true);
         } else {
             let kind = RequestKind::QueryPeer { query_id, offset: end };
-            context.send_request(reply.validator, &Request::QuerySlots(remaining), kind);
+            context.send_request(reply.validator, &build_slot_request(remaining), kind);
         }
     }
 }
@@ -263,4 +264,8 @@ fn submit_proofs(context: &mut Context<impl From<RequestKind>>, proofs: Vec<Equi
             context.send_request(validator, &request, RequestKind::SubmitProofs);
         }
     }
+}
+
+fn build_slot_request(slots: impl IntoIterator<Item = Slot>) -> Request {
+    Request::QuerySlots(slots.into_iter().map(Into::into).collect())
 }

@@ -17,8 +17,6 @@ use quorumpay_sansio::Timer;
 const LIST_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval between pages of the scan that starts over at the end, for slots that failed.
 const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
-/// A cursor that advances this far suggests that the validator truncated the list.
-const MIN_BACKLOG_ENTRIES: u64 = 1024;
 /// The interval while there is a backlog: ten times the rate of 5,000 equivocations/s.
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(20);
 /// Covers the first relay's list interval, its query and the delivery of its result.
@@ -123,11 +121,10 @@ impl Schedule {
     ) -> Vec<DueSlot> {
         let scan = &mut self.scans[usize::from(is_rescan)];
         scan.list_time = Some(now + if is_rescan { RESCAN_INTERVAL } else { LIST_INTERVAL });
-        let Some(Response::Locks { slots, cursor }) = response else { return Vec::new() };
+        let Some(Response::Locks { slots, cursor, has_more }) = response else { return Vec::new() };
         let page = Page { cursor: scan.cursor, slots, round: 0 };
-        let has_backlog = cursor.saturating_sub(scan.cursor) >= MIN_BACKLOG_ENTRIES;
-        scan.cursor = if is_rescan && !has_backlog { 0 } else { cursor };
-        if has_backlog && !is_rescan {
+        scan.cursor = if is_rescan && !has_more { 0 } else { cursor };
+        if has_more && !is_rescan {
             scan.list_time = Some(now + BACKLOG_INTERVAL);
         }
         self.run_round(page, now)

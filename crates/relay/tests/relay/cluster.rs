@@ -199,7 +199,7 @@ impl Cluster {
             node.requests.insert((index, envelope.id), envelope.body.clone());
             let request = envelope.body.clone();
             self.requests.push(SentRequest { relay: index, validator: target, request });
-            let role = if target == index { Role::Relay } else { Role::Public };
+            let role = if target == index { Role::Relay } else { Role::Delegate };
             let client = Client { connection: index as u64, role };
             validator.submit_request(self.now, client, envelope);
         }
@@ -251,7 +251,7 @@ impl Cluster {
     }
 
     pub fn get_slot_status(&mut self, index: usize, slot: &Slot) -> SlotStatus {
-        match self.send_request(index, Request::QuerySlots(vec![*slot])) {
+        match self.send_request(index, Request::QuerySlots(vec![(*slot).into()])) {
             Response::Slots(mut statuses) => statuses.remove(0),
             response => panic!("unexpected {response:?}"),
         }

@@ -92,7 +92,7 @@ impl Attack {
     pub fn new(environment: &mut Environment, index: usize, script: Script) -> Self {
         let Environment { scheduler, links, .. } = environment;
         let (client, role) =
-            (ClientId::Attack(index), scheduler.random.draw_item(&[Role::Gateway, Role::Public]));
+            (ClientId::Attack(index), scheduler.random.draw_item(&[Role::Gateway, Role::Delegate]));
         links.add_client(scheduler, client, role);
         scheduler.set_timer(Timer::Client(client), Duration::ZERO);
         Self {

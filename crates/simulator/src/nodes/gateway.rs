@@ -69,11 +69,12 @@ impl GatewayNode {
         tag: Tag,
         operation: Operation,
     ) -> Checked {
+        let now = self.clock.get_time(&environment.scheduler);
         let (valid, invalid) =
-            verify_operations(&environment.scenario.network, vec![(tag, operation)]);
+            verify_operations(&environment.scenario.network, now, vec![(tag, operation)]);
         require!(invalid.is_empty(), Liveness, "a valid operation was answered with {invalid:?}");
         for (tag, operation) in valid {
-            self.driver.submit(self.clock.get_time(&environment.scheduler), tag, operation);
+            self.driver.submit(now, tag, operation);
         }
         self.poll_driver(environment)
     }

@@ -34,7 +34,7 @@ impl RelayNode {
         environment.links.add_client(
             &mut environment.scheduler,
             ClientId::Relay(validator),
-            Role::Public,
+            Role::Delegate,
         );
         let (relay, clock) = start_relay(environment, validator, &Checkpoint::default());
         let is_dishonest =

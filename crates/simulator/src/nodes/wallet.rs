@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, io, time::Duration};
 use quorumpay_client::{Failure, Operation, Outcome, PendingReason, Reply};
 use quorumpay_protocol::{
     Certificate, Signed, ValidatorIndex,
-    message::{Envelope, ReadReply, Request, Response, SlotStatus},
+    access::SlotQuery,
+    message::{Envelope, ReadReply, Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_validator::Role;
 use quorumpay_wallet::{
@@ -53,6 +54,8 @@ impl Store for FailingStore {
 /// The responses of one validator to a survey, so far.
 #[derive(Default)]
 struct PartialReply {
+    /// The validator's clock, if it has rejected a query for its expiry time.
+    validator_time: Option<Duration>,
     read: Option<Signed<ReadReply>>,
     status: Option<SlotStatus>,
     certificate: Option<Box<Certificate>>,
@@ -276,15 +279,34 @@ impl WalletNode {
     }
 
     fn start_survey(&mut self, environment: &mut Environment, survey: Survey) {
+        let query = self.sign_query(environment, survey.slot.sequence, None);
         for validator in environment.scenario.list_validators() {
             self.send_request(environment, validator, Request::Read(survey.read.clone()));
-            self.send_request(environment, validator, Request::QuerySlots(vec![survey.slot]));
+            self.send_request(environment, validator, Request::QuerySlots(vec![query]));
         }
         self.action = Some(OpenAction {
             result: ActionResult::Survey(BTreeMap::new()),
             deadline: environment.scheduler.now + SURVEY_TIMEOUT,
             survey: Some((survey, BTreeMap::new())),
         });
+    }
+
+    fn sign_query(
+        &self,
+        environment: &Environment,
+        sequence: u64,
+        validator_time: Option<Duration>,
+    ) -> SlotQuery {
+        let (scenario, now) = (
+            &environment.scenario,
+            validator_time.unwrap_or(self.clock.get_time(&environment.scheduler)),
+        );
+        SlotQuery::sign(
+            scenario.network.get_id(),
+            &scenario.account_keys[self.index],
+            sequence,
+            now,
+        )
     }
 
     fn send_request(&self, environment: &mut Environment, validator: usize, body: Request) {
@@ -311,15 +333,19 @@ impl WalletNode {
         };
         let partial = partials.entry(to_validator_index(validator)).or_default();
         let is_read = matches!(body, Response::Read(_));
+        let was_clock_wrong = partial.validator_time.is_some();
         match body {
             Response::Read(read) => partial.read = Some(read),
             Response::Slots(mut statuses) => partial.status = statuses.pop(),
             Response::Certificate(certificate) => partial.certificate = certificate,
+            Response::Rejected(Rejection::InvalidProof(error)) => {
+                partial.validator_time = error.get_verifier_time()
+            }
             _ => {}
         }
         let last_slot =
             partial.read.as_ref().and_then(|read| survey.get_certificate_slot(&read.body));
-        if let PartialReply { read: Some(read), status: Some(status), certificate } = partial
+        if let PartialReply { read: Some(read), status: Some(status), certificate, .. } = partial
             && last_slot.is_some() == certificate.is_some()
         {
             let reply = SurveyReply {
@@ -335,8 +361,17 @@ impl WalletNode {
             } else if replies.len() >= committee.get_quorum() {
                 *deadline = now.saturating_add(survey.grace_period).min(*deadline);
             }
-        } else if let Some(slot) = last_slot.filter(|_| is_read) {
-            self.send_request(environment, validator, Request::GetCertificate(slot));
+        } else {
+            let (time, sequence) = (partial.validator_time, survey.slot.sequence);
+            let needs_new_queries = time.is_some() && !was_clock_wrong;
+            if needs_new_queries {
+                let query = self.sign_query(environment, sequence, time);
+                self.send_request(environment, validator, Request::QuerySlots(vec![query]));
+            }
+            if let Some(slot) = last_slot.filter(|_| is_read || needs_new_queries) {
+                let query = self.sign_query(environment, slot.sequence, time);
+                self.send_request(environment, validator, Request::GetCertificate(query));
+            }
         }
         self.poll_machine(environment)
     }

@@ -64,12 +64,14 @@ impl ArchiveReader {
         Ok(Some(ArchiveEntry { id: record.id, chain: record.chain, payload }))
     }
 
-    /// Calls `visit` with the payloads of up to `limit` entries, beginning with entry `start`.
+    /// Calls `visit` with the payloads of up to `limit` entries, beginning with entry `start`, and
+    /// ending with the first that takes their total size to `target_bytes`.
     /// Payloads that start in the same MiB of a data file share one read.
     pub fn visit_payloads<E: From<StorageError>>(
         &self,
         start: u64,
         limit: usize,
+        target_bytes: usize,
         mut visit: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let get_block =
@@ -78,7 +80,15 @@ impl ArchiveReader {
             get_block(left) == get_block(right)
                 && left.start.offset + u64::from(left.payload_length) == right.start.offset
         };
-        for records in self.read_records(start, limit)?.chunk_by(is_adjacent) {
+        let mut records = self.read_records(start, limit)?;
+        let mut total_sizes = records.iter().scan(0, |total, record| {
+            *total += record.payload_length as usize;
+            Some(*total)
+        });
+        if let Some(last_index) = total_sizes.position(|total| total >= target_bytes) {
+            records.truncate(last_index + 1);
+        }
+        for records in records.chunk_by(is_adjacent) {
             let bytes = self.read_adjacent_payloads(records)?;
             split_payloads(records, &bytes).try_for_each(|(_, payload)| visit(payload))?;
         }

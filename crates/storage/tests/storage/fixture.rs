@@ -98,7 +98,7 @@ pub fn append_payloads(archive: &mut Archive, payloads: &[Vec<u8>]) -> Result<()
 
 pub fn read_archive(reader: &ArchiveReader) -> Result<Payloads> {
     let mut payloads = Vec::new();
-    reader.visit_payloads(0, usize::MAX, |payload| {
+    reader.visit_payloads(0, usize::MAX, usize::MAX, |payload| {
         payloads.push(payload.to_vec());
         Ok::<_, StorageError>(())
     })?;

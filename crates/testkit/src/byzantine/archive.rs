@@ -184,7 +184,7 @@ pub enum LockListMutation {
 
 impl Mutation for LockListMutation {
     fn apply_to(&self, response: &mut Response, Context { random, .. }: &mut Context) {
-        let Response::Locks { slots, cursor } = response else { return };
+        let Response::Locks { slots, cursor, .. } = response else { return };
         match self {
             Self::OmitAll => slots.clear(),
             Self::Flood => {

@@ -13,6 +13,9 @@ use quorumpay_protocol::{
 
 /// The fixed cost of a request, mostly its signature, in frame bytes that cost as much CPU time.
 const REQUEST_COST: usize = 2 << 10;
+/// The cost of public queries that a connection may always have open: those of a wallet that opens.
+/// Connections are limited, so these are too.
+const RESERVED_QUERY_COST: usize = 4 * REQUEST_COST;
 /// How long a connection is refused after it has sent an invalid signature.
 const PENALTY_DURATION: Duration = Duration::from_secs(1);
 
@@ -26,6 +29,8 @@ pub enum Role {
     Gateway,
     /// This validator's own relay.
     Relay,
+    /// Another relay, an indexer or an auditor, while its delegation is valid.
+    Delegate,
     Public,
 }
 
@@ -44,13 +49,16 @@ pub enum Class {
     Public,
     /// Everything from the validator's own relay.
     Relay,
-    /// Lookups, archive reads, reports and audits for anyone else.
+    /// Lookups, archive reads, reports and audits for listed gateways and delegates.
     Query,
+    /// Lookups, attestations and equivocation proofs for anyone else.
+    PublicQuery,
 }
 
 impl Class {
-    pub const COUNT: usize = 4;
-    pub const ALL: [Self; Self::COUNT] = [Self::Gateway, Self::Public, Self::Relay, Self::Query];
+    pub const COUNT: usize = 5;
+    pub const ALL: [Self; Self::COUNT] =
+        [Self::Gateway, Self::Public, Self::Relay, Self::Query, Self::PublicQuery];
 
     /// Returns the bound on the cost of unanswered requests, which is about their frame bytes.
     fn get_budget(self) -> usize {
@@ -59,7 +67,7 @@ impl Class {
             // Rejections must not come first, because a gateway answers them by asking more validators.
             Self::Gateway => 64 << 20,
             // 4,000 single transfers: about 100 ms of one worker.
-            Self::Public => 8 << 20,
+            Self::Public | Self::PublicQuery => 8 << 20,
             // A pipeline of full record lists for each worker, or for each lagging peer.
             Self::Relay | Self::Query => 64 << 20,
         }
@@ -123,6 +131,7 @@ impl Admission {
         // A refused certificate puts the validator behind, so batches must not crowd those out.
         let has_room = match class {
             Class::Gateway if is_certificate => usage.total < 2 * budget,
+            Class::PublicQuery if own_cost + cost <= RESERVED_QUERY_COST => true,
             _ => usage.total < budget && is_fair,
         };
         if !has_room || is_penalized {
@@ -151,25 +160,46 @@ impl Admission {
         self.penalties.retain(|_, end| now < *end);
     }
 
+    pub fn has_tickets(&self, class: Class, connection: ConnectionId) -> bool {
+        self.usage[class as usize].by_connection.contains_key(&connection)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.usage.iter().all(|usage| usage.total == 0)
     }
 }
 
 fn classify_request(role: Role, request: &Request) -> Result<Class, Rejection> {
-    use Request::{Apply, ApplyCompact, Certify, GetStatus, HintedVote, Read, Recover, Vote};
-    match (role, request) {
-        (Role::Relay, _) => Ok(Class::Relay),
-        (_, Recover(_) | ApplyCompact(_)) => Err(Rejection::Unauthorized),
-        (Role::Gateway, Vote(_) | HintedVote(_) | Certify(_) | Apply(_) | Read(_)) => {
-            Ok(Class::Gateway)
+    let query_class = if role == Role::Public { Class::PublicQuery } else { Class::Query };
+    let require_access = |has_proofs: bool| {
+        (has_proofs || role != Role::Public).then_some(query_class).ok_or(Rejection::Unauthorized)
+    };
+    match request {
+        _ if role == Role::Relay => Ok(Class::Relay),
+        Request::Recover(_) | Request::ApplyCompact(_) | Request::GetDelegation { .. } => {
+            Err(Rejection::Unauthorized)
         }
-        (Role::Public, Vote(_) | HintedVote(_) | Certify(_) | Apply(_) | Read(_)) => {
-            Ok(Class::Public)
+        Request::Vote(_)
+        | Request::HintedVote(_)
+        | Request::Certify(_)
+        | Request::Apply(_)
+        | Request::Read(_) => {
+            Ok(if role == Role::Gateway { Class::Gateway } else { Class::Public })
         }
         // Monitoring must not wait behind archive reads.
-        (_, GetStatus) => Ok(Class::Public),
-        _ => Ok(Class::Query),
+        Request::GetStatus => Ok(Class::Public),
+        Request::SubmitProofs(_) | Request::Announce(_) | Request::Attest(_) => Ok(query_class),
+        Request::QuerySlots(queries) => {
+            require_access(queries.iter().all(|query| query.proof.is_some()))
+        }
+        Request::GetCertificate(query) => require_access(query.proof.is_some()),
+        Request::ListRecords { .. }
+        | Request::FetchRecords(_)
+        | Request::FetchCompactRecords(_)
+        | Request::ListLocks { .. }
+        | Request::Report { .. }
+        | Request::Audit { .. }
+        | Request::Authorize(_) => require_access(false),
     }
 }
 
@@ -192,9 +222,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         }
         Request::QuerySlots(slots) => slots.len() * 256,
         Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
-        Request::GetCertificate(_) | Request::Audit { .. } | Request::ListLocks { .. } => {
-            RECORD_BYTES
-        }
+        Request::Audit { .. } | Request::ListLocks { .. } => RECORD_BYTES,
         Request::Report { .. } | Request::Recover(RecoveryInput::Page(_)) => 4 * RECORD_BYTES,
         _ => 0,
     }

@@ -17,6 +17,8 @@ use super::{
 
 pub enum Event {
     Request(IncomingRequest),
+    /// The connection is closed, and sends no further request.
+    Disconnected(ConnectionId),
     /// The result of [`Job::run`].
     Completed(Completion),
     /// The last [`Commit`] is durable.
@@ -86,6 +88,8 @@ pub(super) enum JobResult {
     /// The ids in the validator's own archive.
     RecordIds(Vec<RecordId>),
     Resume(Task),
+    /// The result of a job of the query queue, its connection, and the bytes that it has read.
+    Query(Box<JobResult>, ConnectionId, usize),
     /// Votes whose locks are durable.
     SignedVotes(Vec<(UnsignedVote, Response)>),
     /// A response that leaves at once. The job has read only the archives, or has followed the commit

@@ -12,6 +12,7 @@ mod incoming;
 mod lag;
 mod outbox;
 mod queries;
+mod query_queue;
 mod recovery;
 mod reports;
 mod scheduler;
@@ -24,6 +25,7 @@ use std::{sync::Arc, time::Duration};
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
     Network, ValidatorIndex,
+    access::DelegationBody,
     message::{Rejection, Request, Response, Status},
     recovery::{Phase, RecoveryInput},
 };
@@ -33,9 +35,11 @@ use rand_chacha::ChaCha20Rng;
 use self::{
     admission::{Admission, Ticket},
     effect::JobResult,
+    history::QueryJob,
     incoming::IncomingBody,
     lag::LagDetector,
     outbox::{Outbox, draw_head_start},
+    query_queue::QueryQueue,
     recovery::Recovery,
     scheduler::{Scheduler, Task},
     signer::Signer,
@@ -50,6 +54,9 @@ pub use self::{
 
 /// How often old locks move to disk and expired batches are dropped.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A relay renews its delegation every hour, so this tolerates a clock that is set to a wrong time zone.
+const RELAY_DELEGATION_LIFETIME: Duration = Duration::from_hours(24);
 
 /// Readers for jobs. They see an entry once the commit that holds it is durable.
 #[derive(Clone)]
@@ -68,6 +75,7 @@ pub struct Validator {
     admission: Admission,
     scheduler: Scheduler,
     pipelines: [VotePipeline; Class::COUNT],
+    query_queues: [QueryQueue<QueryJob>; Class::COUNT],
     recovery: Recovery,
     lag: LagDetector,
     outbox: Outbox,
@@ -97,6 +105,7 @@ impl Validator {
             admission: Admission::default(),
             scheduler: Scheduler::default(),
             pipelines: Default::default(),
+            query_queues: Default::default(),
             recovery: Recovery::default(),
             lag: LagDetector::default(),
             outbox: Outbox::new(log_bytes + draw_head_start(&settings, &mut rng)),
@@ -114,18 +123,41 @@ impl Validator {
         self.now = now;
         match event {
             Event::Request(request) => self.admit_request(request),
-            Event::Completed(Completion(class, result)) => match result {
-                JobResult::Votes(serial, batches) => self.finish_votes(class, serial, batches),
-                JobResult::Records(serial, records) => {
-                    self.scheduler.fill_records(class, serial, records)
-                }
-                JobResult::RecordIds(ids) => self.load_settled_records(ids),
-                JobResult::Resume(task) => self.scheduler.push_back(class, task),
-                JobResult::SignedVotes(votes) => self.release_votes(votes),
-                JobResult::Durable(ticket, response) => self.release_response(ticket, response),
-            },
-            Event::Committed => self.outbox.finish_commit(),
+            Event::Disconnected(connection) => self.drop_queries(connection),
+            Event::Completed(Completion(class, result)) => self.handle_result(class, result),
+            Event::Committed => {
+                let commit_number = self.outbox.finish_commit();
+                self.query_queues.iter_mut().for_each(|queue| queue.handle_commit(commit_number));
+            }
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
+        }
+    }
+
+    fn handle_result(&mut self, class: Class, result: JobResult) {
+        match result {
+            JobResult::Votes(serial, batches) => self.finish_votes(class, serial, batches),
+            JobResult::Records(serial, records) => {
+                self.scheduler.fill_records(class, serial, records)
+            }
+            JobResult::RecordIds(ids) => self.load_settled_records(ids),
+            JobResult::Resume(task) => self.scheduler.push_back(class, task),
+            JobResult::Query(result, connection, read_bytes) => {
+                self.query_queues[class as usize].finish_job(connection, read_bytes);
+                self.handle_result(class, *result);
+            }
+            JobResult::SignedVotes(votes) => self.release_votes(votes),
+            JobResult::Durable(ticket, response) => self.release_response(ticket, response),
+        }
+    }
+
+    /// Drops the queries of a closed connection. Its batches and certificates still take effect.
+    fn drop_queries(&mut self, connection: ConnectionId) {
+        for class in [Class::Relay, Class::Query, Class::PublicQuery] {
+            let mut tickets = self.query_queues[class as usize].remove_connection(connection);
+            if self.admission.has_tickets(class, connection) {
+                tickets.extend(self.scheduler.remove_requests(class, connection));
+            }
+            tickets.iter().for_each(|ticket| self.admission.release(ticket));
         }
     }
 
@@ -164,6 +196,9 @@ impl Validator {
         if Class::ALL.into_iter().any(|class| self.dispatch_votes(class)) {
             return true;
         }
+        if self.dispatch_queries() {
+            return true;
+        }
         if now >= self.next_housekeeping {
             self.run_housekeeping();
             return true;
@@ -191,8 +226,8 @@ impl Validator {
                 unreachable!("admit_request queues certificates and records as tasks of their own")
             }
             Request::Read(request) => self.read_accounts(ticket, &request),
-            Request::QuerySlots(slots) => self.query_slots(ticket, &slots),
-            Request::GetCertificate(slot) => self.find_certificate(ticket, slot),
+            Request::QuerySlots(queries) => self.query_slots(ticket, queries),
+            Request::GetCertificate(query) => self.find_certificate(ticket, query),
             Request::SubmitProofs(proofs) => self.verify_proofs(ticket, proofs),
             Request::ListRecords { start, limit } => self.list_records(ticket, start, limit),
             Request::FetchRecords(positions) => self.fetch_records(ticket, positions),
@@ -209,6 +244,13 @@ impl Validator {
                 self.start_report(ticket, challenge, announcements, start);
             }
             Request::Recover(input) => self.handle_recovery_input(ticket, input),
+            // The client's role shows that the server has accepted the delegation.
+            Request::Authorize(_) => self.respond_now(ticket, Response::Done),
+            Request::GetDelegation { public_key } => {
+                let expires_at = (self.now + RELAY_DELEGATION_LIFETIME).as_secs();
+                let body = DelegationBody { public_key, expires_at };
+                self.respond(ticket, Response::Delegation(self.signer.sign_statement(&(), body)));
+            }
             Request::GetStatus => self.respond(ticket, Response::Status(self.get_status())),
             Request::Audit { start, seed, bucket } => {
                 let page = self.ledger.get_accounts().compute_audit_page(start, seed, bucket);

@@ -35,6 +35,7 @@ pub(super) struct Outbox {
     /// When the oldest withheld vote for a listed gateway was signed.
     first_vote_time: Option<Duration>,
     is_commit_running: bool,
+    finished_commit_count: u64,
     last_sync: Option<Duration>,
     /// Log bytes since the start of the last snapshot.
     log_bytes: u64,
@@ -49,6 +50,7 @@ impl Outbox {
             withheld_cost: 0,
             first_vote_time: None,
             is_commit_running: false,
+            finished_commit_count: 0,
             last_sync: None,
             log_bytes,
             is_snapshot_running: false,
@@ -65,13 +67,22 @@ impl Outbox {
         self.immediate.push_back(Output::Job(job));
     }
 
-    /// Runs `job` once the archives hold every entry that the ledger refers to now.
+    /// Runs `job` once everything that the ledger holds now is durable.
     pub fn push_job_after_commit(&mut self, job: Job) {
         self.withheld.push(Output::Job(job));
     }
 
-    pub fn finish_commit(&mut self) {
+    /// Returns the number of the commit that has finished. The first is 1.
+    pub fn finish_commit(&mut self) -> u64 {
         self.is_commit_running = false;
+        self.finished_commit_count += 1;
+        self.finished_commit_count
+    }
+
+    /// Returns the number of the commit that makes the present state durable, unless it is durable.
+    pub fn find_covering_commit(&self, has_changes: bool) -> Option<u64> {
+        let pending_count = u64::from(self.is_commit_running) + u64::from(has_changes);
+        (pending_count > 0).then_some(self.finished_commit_count + pending_count)
     }
 
     pub fn is_empty(&self) -> bool {

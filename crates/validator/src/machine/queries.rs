@@ -1,36 +1,25 @@
 //! Serves account reads, slot queries, the list of old locks and equivocation proofs.
 
 use quorumpay_crypto::SignedDigest;
-use quorumpay_ledger::{SlotLocation, TransferLocation, decode_lock_entry};
+use quorumpay_ledger::SlotLocation;
 use quorumpay_protocol::{
     EquivocationProof, NetworkId, SignedTransfer, Slot, TransferId,
+    access::SlotQuery,
     codec::get_encoded_length,
     limits::TARGET_LIST_BYTES,
     message::{ReadReply, ReadRequest, Rejection, Response, SlotStatus},
 };
 
 use super::{
-    Archives, Job, Validator, admission::Ticket, effect::JobResult, history::read_payload,
+    Validator,
+    admission::Ticket,
+    effect::JobResult,
+    history::{MeteredArchives, create_query_job},
     scheduler::Task,
 };
 
-/// Entries of the lock archive that one `ListLocks` reads: a few milliseconds of a worker.
-const MAX_LISTED_ENTRIES: usize = 2048;
-
-impl Archives {
-    pub(super) fn read_transfer(
-        &self,
-        location: TransferLocation,
-    ) -> anyhow::Result<SignedTransfer> {
-        match location {
-            TransferLocation::Memory(lock) => Ok(lock.get_transfer().clone()),
-            TransferLocation::Archive(entry) => {
-                Ok(decode_lock_entry(&read_payload(&self.locks, entry)?)?)
-            }
-        }
-    }
-
-    fn read_slot(&self, location: SlotLocation) -> anyhow::Result<SlotStatus> {
+impl MeteredArchives {
+    fn read_slot(&mut self, location: SlotLocation) -> anyhow::Result<SlotStatus> {
         Ok(match location {
             SlotLocation::Applied => SlotStatus::Applied,
             SlotLocation::SequenceGap => SlotStatus::SequenceGap,
@@ -64,9 +53,12 @@ impl Validator {
         );
     }
 
-    pub(super) fn query_slots(&mut self, ticket: Ticket, slots: &[Slot]) {
-        let locations = self.ledger.get_locks().locate_slots(slots);
-        let read = move |archives: &Archives| {
+    pub(super) fn query_slots(&mut self, ticket: Ticket, queries: Vec<SlotQuery>) {
+        let slots: Vec<Slot> = queries.iter().map(|query| query.slot).collect();
+        let locations = self.ledger.get_locks().locate_slots(&slots);
+        let check_proofs = self.create_proof_check(ticket.class, queries);
+        let read = move |archives: &mut MeteredArchives| {
+            check_proofs()?;
             let (mut statuses, mut byte_count) = (Vec::new(), 0);
             for location in locations {
                 let status = archives.read_slot(location)?;
@@ -78,41 +70,38 @@ impl Validator {
             }
             Ok(Response::Slots(statuses))
         };
-        let job = self.create_read_job(ticket, read, JobResult::Durable);
-        self.outbox.push_job_after_commit(job);
+        self.queue_query_after_commit(ticket, create_query_job(read, JobResult::Durable));
     }
 
     pub(super) fn list_locks(&mut self, ticket: Ticket, cursor: u64) {
         let length = self.archives.locks.get_length();
         if cursor >= length {
             let cursor = if cursor == length { cursor } else { 0 };
-            return self.respond(ticket, Response::Locks { slots: Vec::new(), cursor });
+            return self
+                .respond(ticket, Response::Locks { slots: Vec::new(), cursor, has_more: false });
         }
-        let read = move |archives: &Archives| {
-            let mut slots = Vec::new();
-            archives.locks.visit_payloads(cursor, MAX_LISTED_ENTRIES, |payload| {
-                slots.push(*decode_lock_entry(payload)?.transfer.get_slot());
-                anyhow::Ok(())
-            })?;
-            Ok(slots)
-        };
+        let read = move |archives: &mut MeteredArchives| archives.read_locked_slots(cursor);
         let resume =
             move |ticket, slots| JobResult::Resume(Task::FilterLocks(ticket, cursor, slots));
-        self.outbox.push_job(self.create_read_job(ticket, read, resume));
+        self.queue_query(ticket, create_query_job(read, resume));
     }
 
     pub(super) fn filter_locks(&mut self, ticket: Ticket, start: u64, slots: Vec<Slot>) {
         let cursor = start + slots.len() as u64;
         let slots = self.ledger.get_locks().filter_pending_locks(start, &slots);
-        self.respond(ticket, Response::Locks { slots, cursor });
+        let has_more = cursor < self.archives.locks.get_length();
+        self.respond(ticket, Response::Locks { slots, cursor, has_more });
     }
 
     pub(super) fn verify_proofs(&mut self, ticket: Ticket, proofs: Vec<EquivocationProof>) {
         let (proofs, network_id) =
             (self.ledger.get_locks().select_new_proofs(proofs), *self.network.get_id());
-        self.outbox.push_job(Job::new(ticket.class, move || {
-            JobResult::Resume(Task::StoreProofs(ticket, verify_proofs(&network_id, proofs)))
-        }));
+        self.queue_query(
+            ticket,
+            Box::new(move |ticket, _| {
+                JobResult::Resume(Task::StoreProofs(ticket, verify_proofs(&network_id, proofs)))
+            }),
+        );
     }
 
     pub(super) fn store_proofs(&mut self, ticket: Ticket, proofs: Vec<Vec<SignedTransfer>>) {

@@ -17,7 +17,11 @@ use quorumpay_protocol::{
 };
 
 use super::{
-    Archives, ConnectionId, Job, Validator, admission::Ticket, effect::JobResult, recovery::Stage,
+    ConnectionId, Job, Validator,
+    admission::Ticket,
+    effect::JobResult,
+    history::{MeteredArchives, create_query_job},
+    recovery::Stage,
     scheduler::Task,
 };
 
@@ -117,7 +121,7 @@ impl Validator {
             archive: self.ledger.get_log().get_archive_cursor(),
         };
         let signer = self.signer.clone();
-        let read = move |archives: &Archives| {
+        let read = move |archives: &mut MeteredArchives| {
             let mut byte_count = 0;
             for (account, locations) in accounts {
                 let lock_count = page.locks.len() + locations.len();
@@ -133,11 +137,10 @@ impl Validator {
             }
             Ok(Response::Report(signer.sign_statement(&challenge, page)))
         };
-        let job = self.create_read_job(ticket, read, JobResult::Durable);
-        self.outbox.push_job_after_commit(job);
+        self.queue_query_after_commit(ticket, create_query_job(read, JobResult::Durable));
     }
 
-    /// Returns the log position of the [`Cutoff`] for `challenge`. The validator is active. Anyone may
+    /// Returns the log position of the [`Cutoff`] for `challenge`. The validator is active. Any delegate may
     /// request a report, so each connection has its own cutoff, which no other can move.
     fn choose_cutoff(&mut self, connection: ConnectionId, challenge: Challenge) -> u64 {
         let incarnation = self.ledger.get_incarnations().get_incarnation(challenge.subject);

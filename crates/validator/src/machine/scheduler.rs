@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use quorumpay_protocol::{SignedTransfer, Slot, message::Request};
 
 use super::{
-    Class,
+    Class, ConnectionId,
     admission::Ticket,
     applying::{ApplyTask, PendingCertificate, VerifiedRecord},
     reports::VerifiedPage,
@@ -51,7 +51,7 @@ fn get_stride(class: Class) -> u64 {
     match class {
         Class::Gateway => 1,
         Class::Public | Class::Relay => 8,
-        Class::Query => 16,
+        Class::Query | Class::PublicQuery => 16,
     }
 }
 
@@ -71,6 +71,18 @@ impl Scheduler {
 
     pub fn push_front(&mut self, class: Class, task: Task) {
         self.queues[class as usize].push_front(task);
+    }
+
+    /// Drops the requests of `connection` that have not started, and returns their tickets.
+    pub fn remove_requests(&mut self, class: Class, connection: ConnectionId) -> Vec<Ticket> {
+        let (queue, mut tickets) = (&mut self.queues[class as usize], Vec::new());
+        for task in std::mem::take(queue) {
+            match task {
+                Task::Request(ticket, _) if ticket.connection == connection => tickets.push(ticket),
+                task => queue.push_back(task),
+            }
+        }
+        tickets
     }
 
     pub fn has_ready_task(&self, class: Class) -> bool {

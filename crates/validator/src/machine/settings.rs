@@ -43,7 +43,9 @@ impl Settings {
         match class {
             Class::Gateway => self.worker_count,
             Class::Relay => self.worker_count.max(1),
-            Class::Public | Class::Query => self.worker_count.div_ceil(4).max(1),
+            Class::Public | Class::Query | Class::PublicQuery => {
+                self.worker_count.div_ceil(4).max(1)
+            }
         }
     }
 }

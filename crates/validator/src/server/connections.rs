@@ -8,13 +8,13 @@ use quorumpay_protocol::{
     limits::MAX_FRAME_BYTES,
     message::{Envelope, Request, VALIDATOR_PROTOCOL},
 };
-use quorumpay_service::{count_client_descriptors, raise_open_file_limit};
+use quorumpay_service::{Clock, count_client_descriptors, raise_open_file_limit};
 use quorumpay_transport::{
     AcceptedConnection, ConnectionOptions, FrameReceiver, Listener, ListenerOptions,
 };
 use tokio::runtime::Handle;
 
-use super::{monitoring, senders::Senders, state::Input, threads::Inbox};
+use super::{monitoring, senders::Senders, session::Session, state::Input, threads::Inbox};
 use crate::{Client, Config, Event, IncomingRequest, PublicKey, Reply, Role};
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
@@ -66,9 +66,12 @@ impl Connections {
             let (connections, inbox) = (self.clone(), inbox.clone());
             let runtime = if role == Role::Gateway { gateway_runtime } else { &Handle::current() };
             runtime.spawn(async move {
-                let Err(reason) = connections.read_requests(client, &mut receiver, &inbox).await;
+                let Err(reason) = connections
+                    .read_requests(Session::new(client, peer_key), &mut receiver, &inbox)
+                    .await;
                 tracing::debug!(%peer_address, ?role, %reason, "closed a connection");
                 connections.senders.remove_sender(connection);
+                inbox.send(Input::Event(Event::Disconnected(connection))).await.ok();
             });
         }
         Ok(())
@@ -76,15 +79,18 @@ impl Connections {
 
     async fn read_requests(
         &self,
-        client: Client,
+        mut session: Session,
         receiver: &mut FrameReceiver,
         inbox: &Inbox,
     ) -> Result<std::convert::Infallible> {
         let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
+        let clock = Clock::new();
         loop {
             let frame = receiver.receive().await?;
             received_bytes.increment(frame.len() as u64);
             let request: Envelope<Request> = codec::decode(&frame)?;
+            let client =
+                session.identify_client(self.network.get_committee(), clock.now(), &request.body);
             let event =
                 Event::Request(IncomingRequest::new(&self.network, client, request, frame.len()));
             inbox.send(Input::Event(event)).await.ok().context("the validator has stopped")?;

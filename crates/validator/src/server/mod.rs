@@ -14,6 +14,7 @@
 mod connections;
 mod monitoring;
 mod senders;
+mod session;
 mod start_up;
 mod state;
 mod threads;

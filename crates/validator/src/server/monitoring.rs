@@ -31,7 +31,7 @@ fn get_rejection_counter(rejection: Rejection) -> Counter {
         Rejection::DiskFull => "disk_full",
         Rejection::InvalidSignature => "invalid_signature",
         Rejection::UnknownBatch => "unknown_batch",
-        Rejection::Unauthorized => "unauthorized",
+        Rejection::Unauthorized | Rejection::InvalidProof(_) => "unauthorized",
         Rejection::Unreadable => "unreadable",
     };
     counter!("quorumpay_validator_rejected_requests_total", "reason" => reason)

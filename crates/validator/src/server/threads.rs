@@ -160,7 +160,7 @@ fn get_niceness(class: Class) -> i32 {
     match class {
         Class::Gateway => 0,
         Class::Public => 5,
-        Class::Relay | Class::Query => 10,
+        Class::Relay | Class::Query | Class::PublicQuery => 10,
     }
 }
 

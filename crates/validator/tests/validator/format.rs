@@ -117,7 +117,7 @@ fn directories_of_format_version_1_open_with_their_whole_state() {
             SlotStatus::Open { lock: None, proof: Some(proof.clone().into()) },
         ];
         assert_eq!(
-            cluster.send_request(0, Request::QuerySlots(slots.into())),
+            cluster.send_request(0, Request::QuerySlots(slots.map(Into::into).into())),
             Response::Slots(expected)
         );
         cluster.send_request(0, Request::Apply(vec![predecessor.encode()]));

@@ -6,6 +6,7 @@ mod certificates;
 mod counterexamples;
 mod format;
 mod proofs;
+mod queries;
 mod restart;
 mod standby;
 mod support;

@@ -14,7 +14,7 @@ fn corrupt_signature(signed: &SignedTransfer) -> SignedTransfer {
 }
 
 fn query_proof(cluster: &mut Cluster, signed: &SignedTransfer) -> Option<EquivocationProof> {
-    let request = Request::QuerySlots(vec![*signed.transfer.get_slot()]);
+    let request = Request::QuerySlots(vec![signed.into()]);
     match cluster.send_request(0, request) {
         Response::Slots(mut statuses) => match statuses.remove(0) {
             SlotStatus::Open { proof, .. } => proof.map(|proof| *proof),

@@ -8,7 +8,7 @@ use quorumpay_validator::{Client, Effect, Event, Opened, Output, Role};
 
 use crate::support::{Cluster, build_vote_request};
 
-const CLIENT: Client = Client { connection: 1, role: Role::Public };
+const CLIENT: Client = Client { connection: 1, role: Role::Delegate };
 
 /// Runs `request` at validator 1 up to its commit, and `intervening` before the job of that commit
 /// completes. Returns the response to `request`.

@@ -108,6 +108,11 @@ impl<S: Store> WalletMachine<S> {
         })
     }
 
+    /// Returns the key for signing a survey's queries.
+    pub(crate) fn get_key(&self) -> &SigningKey {
+        &self.key
+    }
+
     pub fn get_network(&self) -> &Arc<Network> {
         &self.network
     }
@@ -260,7 +265,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Signs the longest prefix of the queue that the proven balance covers, unless it is empty.
-    /// This is the only use of the key.
+    /// No other function signs a transfer.
     fn sign_funded_payments(&mut self) {
         let mut balance = self.state.header.proven_balance;
         let outputs: Outputs = (self.iter_unfinished().take(MAX_OUTPUTS))

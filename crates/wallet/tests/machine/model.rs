@@ -174,7 +174,8 @@ impl Model {
     }
 
     fn query_validator(&mut self, index: usize, survey: &Survey) -> SurveyReply {
-        let requests = [Request::Read(survey.read.clone()), Request::QuerySlots(vec![survey.slot])];
+        let requests =
+            [Request::Read(survey.read.clone()), Request::QuerySlots(vec![survey.slot.into()])];
         let responses = requests.map(|each| self.cluster.send_intercepted_request(index, each));
         let [Some(Response::Read(read)), Some(Response::Slots(mut statuses))] = responses else {
             panic!("validator {index} did not answer the survey: {responses:?}");
@@ -185,7 +186,7 @@ impl Model {
     }
 
     fn fetch_certificate(&mut self, index: usize, slot: Slot) -> Option<Box<Certificate>> {
-        match self.cluster.send_intercepted_request(index, Request::GetCertificate(slot)) {
+        match self.cluster.send_intercepted_request(index, Request::GetCertificate(slot.into())) {
             Some(Response::Certificate(certificate)) => certificate,
             response => panic!("expected a certificate from validator {index}, got {response:?}"),
         }

@@ -204,7 +204,9 @@ impl Scenario<'_> {
             self.narrator.add_line(name, self.client.read_account(address, 0).await?.balance)?;
         }
         let validators: Vec<_> = self.network.get_committee().iter_indexes().collect();
-        let report = audit_network(self.network, &validators, CONVERGENCE_TIMEOUT).await;
+        let credential = self.cluster.load_auditor_credential()?;
+        let report =
+            audit_network(self.network, &credential, &validators, CONVERGENCE_TIMEOUT).await;
         let is_passed = report.verdict == Verdict::Passed && report.matching == validators;
         ensure!(is_passed, "the audit failed: {report:?}");
         let (validator_count, count) = (report.matching.len(), report.applied_count);

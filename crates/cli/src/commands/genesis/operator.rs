@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Context;
 use quorumpay_protocol::{GatewayEntry, ValidatorEntry};
-use quorumpay_service::{KeyFileError, generate_key_file, load_key_file};
+use quorumpay_service::{load_key_file, load_or_generate_key_file};
 use serde_json::json;
 
 use super::descriptor::Descriptor;
@@ -60,11 +60,7 @@ pub fn generate_keys(arguments: KeygenArguments, console: Console) -> CommandRes
     let (mut document, mut lines) = (json!({}), Vec::new());
     for role in ["validator", "relay", "gateway"] {
         let path = get_key_path(directory, role);
-        let key = match generate_key_file(&path) {
-            Err(KeyFileError::AlreadyExists { .. }) => load_key_file(&path),
-            result => result,
-        };
-        let public_key = hex::encode(key?.public_key());
+        let public_key = hex::encode(load_or_generate_key_file(&path)?.public_key());
         lines.push(format!("{role:<9}  {public_key}  {}", path.display()));
         document[format!("{role}_key")] = public_key.into();
     }

@@ -63,10 +63,9 @@ fn each_configuration_error_names_its_key_and_its_cause() {
             .chain(validator)
             .for_each(|case| assert_error("validator", command, case));
     }
-    for role in ["relay", "gateway"] {
+    for role in ["relay", "gateway", "indexer"] {
         common.into_iter().for_each(|case| assert_error(role, role, case));
     }
-    common[..3].iter().for_each(|case| assert_error("indexer", "indexer", *case));
     assert_error("relay", "relay", ("state_directory", "network.toml", "cannot create directory"));
 
     // No failed command has left a log behind.

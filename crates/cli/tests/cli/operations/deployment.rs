@@ -54,7 +54,22 @@ impl Deployment {
         deployment.network_id =
             deployment.build_network("public")["network_id"].as_str().unwrap().into();
         (0..HOST_COUNT).for_each(|host| deployment.join_network(host));
+        deployment.create_delegate(&deployment.get_configured_path(0, "indexer", "key"));
+        deployment.create_delegate(&deployment.shell.get_path("public/auditor.key"));
         deployment
+    }
+
+    /// Creates a key, and has the operator of host 0 sign a delegation for it.
+    fn create_delegate(&self, key_path: &std::path::Path) {
+        fs::create_dir_all(key_path.parent().unwrap()).unwrap();
+        let key =
+            self.shell.run_command(&format!("delegation keygen --key {}", key_path.display()));
+        self.shell.run_command(&format!(
+            "delegation sign {NETWORK} --validator-key {} --public-key {} --output {}",
+            self.get_configured_path(0, "validator", "key").display(),
+            key["public_key"].as_str().unwrap(),
+            key_path.with_extension("delegation").display()
+        ));
     }
 
     /// Initializes and starts the installed hosts, and waits until every validator votes.

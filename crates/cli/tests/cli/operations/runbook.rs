@@ -12,7 +12,7 @@ use quorumpay_protocol::{
     ValidatorIndex,
     message::{Rejection, Request, Response},
 };
-use quorumpay_service::load_network;
+use quorumpay_service::{load_key_file, load_network};
 
 use super::{
     deployment::{Deployment, HOST_COUNT, NETWORK, PAYERS, format_validator_command},
@@ -237,7 +237,8 @@ async fn archives_move_to_a_second_directory_without_a_recovery() {
 async fn send_request(deployment: &Deployment, request: Request) -> Response {
     let network = load_network(&deployment.shell.get_path("public/network.toml")).unwrap();
     let index = ValidatorIndex(deployment.get_validator_index(0) as u8);
-    let connection = ValidatorConnection::connect(&network, index, None).await.unwrap();
+    let key = load_key_file(&deployment.get_configured_path(0, "relay", "key")).unwrap();
+    let connection = ValidatorConnection::connect(&network, index, Some(&key)).await.unwrap();
     connection.send_request(request).await.unwrap()
 }
 

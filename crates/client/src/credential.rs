@@ -1,0 +1,95 @@
+//! The TLS key and the delegation with which an indexer or an auditor reads validators' private data.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use quorumpay_protocol::{
+    Committee, Signature, SigningKey, ValidatorIndex,
+    access::{AccessError, Delegation, DelegationBody},
+};
+use quorumpay_service::{Clock, ConfigError, KeyFileError, load_key_file, load_toml};
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialError {
+    #[error("{0}; `quorumpay delegation keygen` creates a key")]
+    Key(KeyFileError),
+    #[error("{0}; a validator's operator creates a delegation with `quorumpay delegation sign`")]
+    Unreadable(ConfigError),
+    #[error("delegation file {path} has format version {version}, expected {FORMAT_VERSION}")]
+    UnsupportedVersion { path: PathBuf, version: u32 },
+    #[error("delegation file {path} grants no access: {error}")]
+    Invalid { path: PathBuf, error: AccessError },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DelegationFile {
+    version: u32,
+    validator: ValidatorIndex,
+    #[serde(with = "hex")]
+    public_key: [u8; 32],
+    expires_at: u64,
+    #[serde(with = "hex")]
+    signature: Signature,
+}
+
+#[derive(Clone, Debug)]
+pub struct DelegateCredential {
+    pub key: SigningKey,
+    pub delegation: Delegation,
+}
+
+impl DelegateCredential {
+    /// Reads the key file and the delegation beside it, which must be valid now.
+    pub fn load(key_path: &Path, committee: &Committee) -> Result<Self, CredentialError> {
+        let key = load_key_file(key_path).map_err(CredentialError::Key)?;
+        let path = get_delegation_path(key_path);
+        let DelegationFile { version, validator, public_key, expires_at, signature } =
+            load_toml("delegation file", &path).map_err(CredentialError::Unreadable)?;
+        if version != FORMAT_VERSION {
+            return Err(CredentialError::UnsupportedVersion { path, version });
+        }
+        let body = DelegationBody { public_key, expires_at };
+        let delegation = Delegation { signer: validator, body, signature };
+        match delegation.check_access(committee, &key.public_key(), Clock::new().now()) {
+            Ok(()) => Ok(Self { key, delegation }),
+            Err(error) => Err(CredentialError::Invalid { path, error }),
+        }
+    }
+}
+
+/// Returns where [`DelegateCredential::load`] looks for the delegation of a key file.
+pub fn get_delegation_path(key_path: &Path) -> PathBuf {
+    key_path.with_extension("delegation")
+}
+
+/// Signs a delegation that expires after `lifetime`, if `validator_key` is in the committee.
+pub fn sign_delegation(
+    committee: &Committee,
+    validator_key: &SigningKey,
+    public_key: [u8; 32],
+    lifetime: Duration,
+) -> Option<Delegation> {
+    let signer = committee.find_index(&validator_key.public_key())?;
+    let body = DelegationBody { public_key, expires_at: (Clock::new().now() + lifetime).as_secs() };
+    Some(Delegation::sign(committee, signer, validator_key, &(), body))
+}
+
+pub fn write_delegation_file(path: &Path, delegation: &Delegation) -> io::Result<()> {
+    let Delegation { signer, body: DelegationBody { public_key, expires_at }, signature } =
+        *delegation;
+    let file = DelegationFile {
+        version: FORMAT_VERSION,
+        validator: signer,
+        public_key,
+        expires_at,
+        signature,
+    };
+    fs::write(path, toml::to_string(&file).map_err(io::Error::other)?)
+}

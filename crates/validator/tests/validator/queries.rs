@@ -1,0 +1,88 @@
+//! The work of queries: bounded in bytes, charged to their connection, and dropped with it.
+
+use quorumpay_protocol::{
+    Amount, Memo, Output, SignedTransfer, Slot, Transfer,
+    codec::get_encoded_length,
+    limits::{MAX_MEMO_BYTES, TARGET_LIST_BYTES},
+    message::{Envelope, Request, Response},
+    testing::TestNetwork,
+};
+use quorumpay_validator::{Client, Event, Role};
+
+use crate::support::{BALANCE, Cluster, build_vote_request};
+
+const FLOODER: Client = Client { connection: 1, role: Role::Public };
+const WALLET: Client = Client { connection: 2, role: Role::Public };
+
+/// Locks the largest transfer that `account` can fund at validator 0.
+fn lock_large_transfer(cluster: &mut Cluster, account: usize) -> SignedTransfer {
+    let sender = TestNetwork::derive_address(account);
+    let memo = Memo::new(&[0; MAX_MEMO_BYTES]).unwrap();
+    let outputs = vec![Output { recipient: sender, amount: Amount(1), memo }; BALANCE as usize];
+    let transfer = Transfer::new(Slot { sender, sequence: 0 }, outputs).unwrap();
+    let signed =
+        transfer.sign(cluster.test.network.get_id(), &TestNetwork::derive_account_key(account));
+    cluster.send_request(0, build_vote_request(vec![signed.clone()]));
+    signed
+}
+
+#[test]
+fn lock_list_is_paged_by_bytes() {
+    let mut cluster = Cluster::start(4, 150);
+    let locks = Vec::from_iter((0..150).map(|account| lock_large_transfer(&mut cluster, account)));
+    cluster.send_request(0, Request::GetStatus);
+
+    let page_length = TARGET_LIST_BYTES.div_ceil(get_encoded_length(&locks[0]));
+    for (range, has_more) in [(0..page_length, true), (page_length..150, false)] {
+        let response = cluster.send_request(0, Request::ListLocks { cursor: range.start as u64 });
+        let cursor = range.end as u64;
+        let slots = locks[range].iter().map(|lock| *lock.transfer.get_slot()).collect();
+        assert_eq!(response, Response::Locks { slots, cursor, has_more });
+    }
+}
+
+#[test]
+fn connections_share_query_work_by_the_bytes_that_it_reads() {
+    let mut cluster = Cluster::start(4, 2);
+    let [large, small] = [lock_large_transfer(&mut cluster, 0), cluster.sign_transfer(1, 1)]
+        .map(|signed| Request::QuerySlots(vec![(&signed).into()]));
+    let requests = [vec![(FLOODER, large); 600], vec![(WALLET, small); 600]].concat();
+    let replies = cluster.exchange_requests(0, requests);
+
+    assert!(replies.iter().all(|reply| matches!(reply.response.body, Response::Slots(_))));
+    let last_index = replies.iter().rposition(|reply| reply.connection == WALLET.connection);
+    // Equal turns would serve about 600 of the flooder's requests first, like a single queue.
+    assert!(last_index.unwrap() < 600 + 200, "{last_index:?}");
+}
+
+#[test]
+fn wallet_is_admitted_while_other_connections_fill_the_budget_of_public_queries() {
+    let mut cluster = Cluster::start(4, 1);
+    let request = Request::GetCertificate((&cluster.sign_transfer(0, 1)).into());
+    let flooders = (0..10_000).map(|index| Client { connection: 10 + index / 2, ..FLOODER });
+    let requests = flooders.chain([WALLET]).map(|client| (client, request.clone()));
+    let replies = cluster.exchange_requests(0, requests.collect());
+
+    let reply = replies.iter().find(|reply| reply.connection == WALLET.connection);
+    assert_eq!(reply.unwrap().response.body, Response::Certificate(None));
+}
+
+#[test]
+fn closed_connection_loses_its_queries_and_keeps_its_certificate() {
+    let mut cluster = Cluster::start(4, 1);
+    let signed = cluster.sign_transfer(0, 1);
+    let mut requests = vec![Request::QuerySlots(vec![(&signed).into()]); 100];
+    requests.push(Request::Apply(vec![cluster.test.certify_batch(&[signed]).encode()]));
+    let node = &mut cluster.nodes[0];
+    let now = node.get_time();
+    for (id, body) in (0..).zip(requests) {
+        node.submit_request(FLOODER, Envelope { id, body });
+    }
+    node.get_components().validator.handle_event(now, Event::Disconnected(FLOODER.connection));
+
+    node.advance_clock_to(now + node.poll_interval);
+    let replies = node.poll_replies();
+    assert_eq!(Vec::from_iter(replies.iter().map(|reply| reply.response.id)), [100]);
+    assert_eq!(node.get_status().applied_count, 1);
+    assert!(node.get_components().validator.is_idle());
+}
