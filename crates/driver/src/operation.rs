@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, Certificate, CoordinateHint, MISSING_HINT, Network, SignedTransfer, Slot, TransferId,
+    Address, Certificate, CoordinateHint, MISSING_HINT, Network, SenderSignatures, SignedTransfer,
+    Slot, TransferId,
     access::{SlotProof, SlotQuery},
     compute_transfer_ids,
     message::ReadRequest,
@@ -144,10 +145,9 @@ pub(crate) fn verify_transfers(
 ) -> Vec<Option<(TransferId, CoordinateHint)>> {
     let ids =
         compute_transfer_ids(network.get_id(), transfers.iter().map(|signed| &signed.transfer));
-    let digests: Vec<_> =
-        transfers.iter().zip(&ids).map(|(signed, id)| signed.to_signed_digest(id)).collect();
-    let mut hints = vec![MISSING_HINT; digests.len()];
-    let invalid_indices = quorumpay_crypto::find_invalid_with_hints(&digests, &mut hints);
+    let signatures = SenderSignatures::from_iter(transfers.iter().copied().zip(&ids));
+    let mut hints = vec![MISSING_HINT; ids.len()];
+    let invalid_indices = signatures.find_invalid(&mut hints);
     let mut results: Vec<_> = ids.into_iter().zip(hints).map(Some).collect();
     for index in invalid_indices {
         results[index] = None;

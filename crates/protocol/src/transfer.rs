@@ -271,12 +271,6 @@ pub struct SignedTransfer {
 }
 
 impl SignedTransfer {
-    /// Returns the input of batch verification. `id` is the id of this transfer.
-    pub fn to_signed_digest(&self, id: &TransferId) -> SignedDigest {
-        let public_key = self.transfer.slot.sender.0;
-        SignedDigest { public_key, digest: id.0, signature: self.signature }
-    }
-
     /// Returns the transfer id if the signature is valid.
     pub fn verify(&self, network_id: &NetworkId) -> Option<TransferId> {
         let id = self.transfer.compute_id(network_id);
@@ -335,15 +329,15 @@ impl EquivocationProof {
         self.0[0].transfer.get_slot()
     }
 
-    /// Returns the two signatures that remain to be verified, if the transfers conflict.
-    pub fn to_signed_digests(&self, network_id: &NetworkId) -> Option<[SignedDigest; 2]> {
+    /// Returns the ids of the two transfers if they conflict. It does not verify their signatures.
+    pub fn compute_conflicting_ids(&self, network_id: &NetworkId) -> Option<[TransferId; 2]> {
         let [first, second] = &self.0;
         let ids = compute_transfer_ids(network_id, [&first.transfer, &second.transfer]);
-        (first.transfer.slot == second.transfer.slot && ids[0] != ids[1])
-            .then(|| [first.to_signed_digest(&ids[0]), second.to_signed_digest(&ids[1])])
+        (first.transfer.slot == second.transfer.slot && ids[0] != ids[1]).then(|| [ids[0], ids[1]])
     }
 
     pub fn verify(&self, network_id: &NetworkId) -> bool {
-        self.to_signed_digests(network_id).is_some_and(|pair| quorumpay_crypto::verify_batch(&pair))
+        self.compute_conflicting_ids(network_id)
+            .is_some_and(|ids| SenderSignatures::from_iter(self.0.iter().zip(&ids)).verify_all())
     }
 }

@@ -8,6 +8,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use quorumpay_protocol::{Address, Certificate, Network, Transfer};
+use quorumpay_sansio::Backoff;
 use quorumpay_service::Clock;
 use quorumpay_transport::LinkEvent;
 
@@ -23,13 +24,14 @@ use crate::{
     stream::{FinalTransfers, GatewayMessage, TaggedOperation, decode_frame},
 };
 
-/// One timer serves all operations. It is also the first backoff, which doubles up to 16 times that.
+/// One timer serves all operations.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_BACKOFF_DOUBLINGS: u32 = 4;
+const RESEND_BACKOFF: Backoff = Backoff::new(SWEEP_INTERVAL, Duration::from_millis(320));
 /// The first wait for a silent gateway: above any wide-area payment, and low enough that a failover finishes
-/// within a second. It doubles until it exceeds a gateway's own deadline.
+/// within a second.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
-const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// The longest wait exceeds a gateway's own deadline of 2 s.
+const REPLY_BACKOFF: Backoff = Backoff::new(REPLY_TIMEOUT, Duration::from_secs(4));
 /// The wait while the gateway answers other operations: beyond its own deadline. An earlier resend
 /// would add load exactly when there is too much.
 const BUSY_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -62,7 +64,7 @@ impl OpenOperation {
         };
         gateways.queue_operation(index, tag, &self.operation);
         self.assignment = Some((index, now));
-        self.resend_time = now + REPLY_TIMEOUT * (1 << self.retry_count.min(MAX_TIMEOUT_DOUBLINGS));
+        self.resend_time = now + REPLY_BACKOFF.get_delay(self.retry_count);
     }
 
     /// Sends the operation to its next gateway, unless the assigned one is only busy.
@@ -89,7 +91,7 @@ impl OpenOperation {
     }
 
     fn schedule_resend(&mut self, now: Duration) {
-        let backoff = SWEEP_INTERVAL * (1 << self.retry_count.min(MAX_BACKOFF_DOUBLINGS));
+        let backoff = RESEND_BACKOFF.get_delay(self.retry_count);
         self.resend_time = now + backoff.mul_f32(rand::random_range(0.5..1.0));
         self.assignment = None;
         self.retry_count += 1;

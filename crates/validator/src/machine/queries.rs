@@ -1,9 +1,8 @@
 //! Serves account reads, slot queries, the list of old locks and equivocation proofs.
 
-use quorumpay_crypto::SignedDigest;
 use quorumpay_ledger::SlotLocation;
 use quorumpay_protocol::{
-    EquivocationProof, NetworkId, SignedTransfer, Slot, TransferId,
+    EquivocationProof, NetworkId, SenderSignatures, SignedTransfer, Slot, TransferId,
     access::SlotQuery,
     codec::get_encoded_length,
     limits::TARGET_LIST_BYTES,
@@ -116,17 +115,19 @@ fn verify_proofs(
     network_id: &NetworkId,
     proofs: Vec<(EquivocationProof, Option<TransferId>)>,
 ) -> Vec<Vec<SignedTransfer>> {
-    let (mut conflicts, mut signatures, mut owners) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut conflicts, mut owners) = (Vec::new(), Vec::new());
+    let mut signatures = SenderSignatures::default();
     for (proof, locked_id) in proofs {
-        let Some(pair) = proof.to_signed_digests(network_id) else { continue };
-        let is_new = |digest: &SignedDigest| Some(TransferId(digest.digest)) != locked_id;
-        let (transfers, digests): (Vec<_>, Vec<_>) =
-            proof.0.into_iter().zip(pair).filter(|(_, digest)| is_new(digest)).unzip();
-        signatures.extend(digests);
-        owners.resize(signatures.len(), conflicts.len());
+        let Some(ids) = proof.compute_conflicting_ids(network_id) else { continue };
+        let mut transfers = Vec::new();
+        for (signed, id) in proof.0.into_iter().zip(ids).filter(|(_, id)| Some(*id) != locked_id) {
+            signatures.push_transfer(&signed, &id);
+            owners.push(conflicts.len());
+            transfers.push(signed);
+        }
         conflicts.push(Some(transfers));
     }
-    for invalid in quorumpay_crypto::find_invalid(&signatures) {
+    for invalid in signatures.find_invalid(&mut []) {
         conflicts[owners[invalid]] = None;
     }
     conflicts.into_iter().flatten().collect()

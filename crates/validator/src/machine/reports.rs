@@ -8,8 +8,8 @@ use std::{mem, sync::Arc, time::Duration};
 
 use quorumpay_ledger::{AccountIndex, HashedBatch};
 use quorumpay_protocol::{
-    Announcement, Batch, Incarnation, IndexSet, Network, RecordId, Signed, SignedTransfer,
-    ValidatorIndex, View,
+    Announcement, Batch, Incarnation, IndexSet, Network, RecordId, SenderSignatures, Signed,
+    SignedTransfer, ValidatorIndex, View,
     codec::get_encoded_length,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     message::{Rejection, Response},
@@ -282,6 +282,5 @@ fn verify_page(
 }
 
 fn verify_locks(HashedBatch { batch, ids }: &HashedBatch) -> bool {
-    let digests = batch.transfers.iter().zip(ids).map(|(lock, id)| lock.to_signed_digest(id));
-    quorumpay_crypto::verify_batch(&digests.collect::<Vec<_>>())
+    SenderSignatures::from_iter(batch.transfers.iter().zip(ids)).verify_all()
 }

@@ -24,6 +24,7 @@ use quorumpay_protocol::{
     Address, Amount, Certificate, Network, Outputs, SigningKey, Slot, Transfer,
     limits::MAX_OUTPUTS, message::ReadRequest,
 };
+use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use state::State;
@@ -38,7 +39,7 @@ pub const MAX_QUEUED_PAYMENTS: usize = 1_000_000;
 pub(crate) const MAX_RECEIVED_CERTIFICATES: usize = 64;
 /// The first grace period of a survey. It doubles after each failure, so that fast liars cannot
 /// keep slow honest validators from being heard.
-const MIN_GRACE_PERIOD: Duration = Duration::from_millis(100);
+const GRACE_PERIOD: Backoff = Backoff::new(Duration::from_millis(100), Duration::MAX);
 
 /// The action that awaits its result.
 enum InFlight {
@@ -285,7 +286,7 @@ impl<S: Store> WalletMachine<S> {
     fn start_survey(&mut self) -> Action {
         let grace_period = match self.restore {
             RestoreState::Running(_) => Duration::MAX,
-            _ => MIN_GRACE_PERIOD.saturating_mul(2u32.saturating_pow(self.failure_count)),
+            _ => GRACE_PERIOD.get_delay(self.failure_count),
         };
         let slot = self.get_next_slot();
         let read =
