@@ -1,21 +1,23 @@
-//! The courier of the own validator's start-up check and recovery.
+//! Forwards the messages of the own validator's start-up check and recovery.
 //!
-//! The validator verifies and decides everything. The courier runs one job for each peer that the
+//! The validator verifies and decides everything. The client runs one job for each peer that the
 //! current [`RecoveryTask`] names. A job has one request in flight and backs off when it makes no
 //! progress, so a faulty peer delays only its own job, and any quorum of jobs suffices.
+//!
+//! The validator also checks each reporter's record ids, and names those that it lacks. They go to
+//! an [`ArchiveFollower`] apart from that of catch-up, whose cursors may be past them already.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::time::Duration;
 
+use foldhash::HashSet;
+use quorumpay_follower::{ApplyBatch, ArchiveFollower, Chunk, Effect, FollowerConfig};
 use quorumpay_protocol::{
-    RecordId, ValidatorIndex,
+    ValidatorIndex,
     limits::MAX_LIST_LENGTH,
-    message::{Rejection, Request, Response},
-    recovery::{RecoveryInput, RecoveryTask, ReportStep},
+    message::{ApplyResult, RecordIds, Rejection, Request, Response},
+    recovery::{ArchiveCursor, RecoveryInput, RecoveryTask, ReportStep},
 };
-use quorumpay_service::Backoff;
+use quorumpay_sansio::{Backoff, BackoffTimer};
 
 use crate::context::{Context, Reply};
 
@@ -24,29 +26,19 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Each submission also returns the task, so this matters only while no peer answers.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const JOB_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
-/// Records of one fetch. The peer answers a prefix if they exceed 1 MiB.
-const MAX_FETCH_RECORDS: usize = 256;
-/// How long a job waits for a record that another job is fetching, before it fetches the record too.
-const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
-const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// Sixteen lists of ids. Forgetting a delivery costs at most a repeated fetch.
-const MAX_DELIVERIES: usize = 16 * MAX_LIST_LENGTH;
 
 pub(crate) enum RequestKind {
     Poll,
     /// An attestation, a report page or chain ids, from a peer.
     FetchInput(Step),
-    /// The same, to the own validator. `ids` are the chain ids, if any.
+    /// The same input, to the own validator. `list` holds the chain ids, if any.
     SubmitInput {
         peer: ValidatorIndex,
         step: Step,
-        ids: Vec<RecordId>,
+        list: Option<RecordIds>,
     },
-    FetchRecords(Vec<RecordId>),
-    ApplyRecords {
-        peer: ValidatorIndex,
-        record_count: usize,
-    },
+    FetchRecords(Chunk),
+    ApplyRecords(ApplyBatch),
 }
 
 /// What a task needs next from one peer. A job has made progress when its step changes.
@@ -59,26 +51,11 @@ pub(crate) enum Step {
 
 struct Job {
     is_busy: bool,
-    backoff: Backoff,
-    /// Positions and ids of the peer's records that the validator lacked at `report_time`.
-    missing: VecDeque<(u64, RecordId)>,
-    report_time: Duration,
+    backoff: BackoffTimer,
 }
 
 impl Job {
-    const IDLE: Self = Self {
-        is_busy: false,
-        backoff: JOB_BACKOFF,
-        missing: VecDeque::new(),
-        report_time: Duration::ZERO,
-    };
-}
-
-/// The latest attempt to hand over a record. Reporters mostly lack the same records.
-#[derive(Clone, Copy)]
-enum Delivery {
-    Started(Duration),
-    Applied(Duration),
+    const IDLE: Self = Self { is_busy: false, backoff: BackoffTimer::new(JOB_BACKOFF) };
 }
 
 pub(crate) struct RecoveryClient {
@@ -87,16 +64,18 @@ pub(crate) struct RecoveryClient {
     /// `None` while a poll is in flight.
     poll_time: Option<Duration>,
     jobs: Vec<Job>,
-    deliveries: BTreeMap<RecordId, Delivery>,
+    follower: ArchiveFollower,
 }
 
 impl RecoveryClient {
     pub(crate) fn new<K>(context: &Context<K>) -> Self {
+        let (committee, now) = (context.network.get_committee(), context.timer.now);
+        let sources = committee.iter_indexes().map(|index| (index, ArchiveCursor::default()));
         Self {
             task: None,
             poll_time: Some(Duration::ZERO),
-            jobs: context.network.get_committee().iter_indexes().map(|_| Job::IDLE).collect(),
-            deliveries: BTreeMap::new(),
+            jobs: committee.iter_indexes().map(|_| Job::IDLE).collect(),
+            follower: ArchiveFollower::new(now, FollowerConfig::default(), committee, sources),
         }
     }
 
@@ -105,7 +84,7 @@ impl RecoveryClient {
     }
 
     /// Sends the requests that are due. `is_catching_up(peer, position)` tells whether catch-up is
-    /// still handing over the peer's records below `position`, which it does much faster.
+    /// still fetching the peer's records below `position`, which must not be fetched twice.
     pub(crate) fn poll(
         &mut self,
         context: &mut Context<impl From<RequestKind>>,
@@ -115,22 +94,33 @@ impl RecoveryClient {
             self.poll_time = None;
             context.send_own_request(&Request::Recover(RecoveryInput::Poll), RequestKind::Poll);
         }
+        if self.is_validator_active() && self.follower.get_missing_count() == 0 {
+            return;
+        }
+        let mut steps = Vec::new();
         for peer in context.network.get_committee().iter_indexes() {
-            let job = &self.jobs[usize::from(peer)];
-            let Some(step) = self.find_step(peer) else { continue };
-            if job.is_busy
-                || !context.is_connected(peer)
-                || !context.timer.poll_deadline(job.backoff.get_end_time())
-            {
-                continue;
-            }
-            if let Step::Chain { start, end } = step {
-                let list_end = start + u64::from(get_list_limit(start, end));
-                if is_catching_up(peer, list_end) || self.fetch_missing_records(context, peer) {
-                    continue;
+            self.follower.set_connected(peer, context.is_connected(peer));
+            let is_ready = |step: &Step| match *step {
+                Step::Chain { start, end } => {
+                    !is_catching_up(peer, start + u64::from(get_list_limit(start, end)))
                 }
+                Step::Attestation | Step::Page { .. } => true,
+            };
+            match self.find_step(peer).filter(is_ready) {
+                Some(step) => steps.push((peer, step)),
+                None => self.discard_queue(peer),
             }
-            if let Some(request) = self.build_request(step) {
+        }
+        self.follower.poll_records(&mut context.timer);
+        self.execute_effects(context);
+        for (peer, step) in steps {
+            let job = &self.jobs[usize::from(peer)];
+            if !job.is_busy
+                && context.is_connected(peer)
+                && !self.follower.get_listing(peer).has_queued_records()
+                && context.timer.poll_deadline(job.backoff.get_end_time())
+                && let Some(request) = self.build_request(step)
+            {
                 self.jobs[usize::from(peer)].is_busy = true;
                 context.send_request(peer, &request, RequestKind::FetchInput(step));
             }
@@ -169,36 +159,25 @@ impl RecoveryClient {
         })
     }
 
-    /// Fetches the job's next missing records, or waits for the job that is fetching them. Returns
-    /// false if none is left.
-    fn fetch_missing_records(
-        &mut self,
-        context: &mut Context<impl From<RequestKind>>,
-        peer: ValidatorIndex,
-    ) -> bool {
-        let job = &mut self.jobs[usize::from(peer)];
-        job.missing.retain(|(_, id)| match self.deliveries.get(id) {
-            Some(Delivery::Applied(time)) => *time < job.report_time,
-            _ => true,
-        });
-        let (mut positions, mut ids) = (Vec::new(), Vec::new());
-        for (position, id) in job.missing.iter().take(MAX_FETCH_RECORDS) {
-            if let Some(Delivery::Started(time)) = self.deliveries.get(id)
-                && context.timer.now < *time + CLAIM_TIMEOUT
-            {
-                context.timer.arm_timeout(context.timer.now + CLAIM_POLL_INTERVAL);
-                break;
+    fn execute_effects(&mut self, context: &mut Context<impl From<RequestKind>>) {
+        for effect in self.follower.take_effects() {
+            match effect {
+                Effect::Fetch { source, request, chunk } => {
+                    context.send_request(source, &request, RequestKind::FetchRecords(chunk));
+                }
+                Effect::Apply { records, batch } => {
+                    context.send_records(records, RequestKind::ApplyRecords(batch));
+                }
+                // The job lists the ids again, because the peer may have rebuilt its archive.
+                Effect::Fault { source, .. } => {
+                    self.discard_queue(source);
+                    self.jobs[usize::from(source)].backoff.record_failure(context.timer.now);
+                }
+                Effect::List { .. }
+                | Effect::Fetched { .. }
+                | Effect::DuplicateLimitReached { .. } => {}
             }
-            self.deliveries.insert(*id, Delivery::Started(context.timer.now));
-            positions.push(*position);
-            ids.push(*id);
         }
-        if !positions.is_empty() {
-            job.is_busy = true;
-            let kind = RequestKind::FetchRecords(ids);
-            context.send_request(peer, &Request::FetchCompactRecords(positions), kind);
-        }
-        !job.missing.is_empty()
     }
 
     pub(crate) fn handle_reply(
@@ -207,7 +186,7 @@ impl RecoveryClient {
         kind: RequestKind,
         reply: Reply,
     ) {
-        let peer = reply.validator;
+        let (peer, now) = (reply.validator, context.timer.now);
         match (kind, reply.response) {
             (RequestKind::Poll, response) => {
                 self.handle_task(response);
@@ -216,62 +195,55 @@ impl RecoveryClient {
                 self.poll_time = Some(context.timer.now + interval);
             }
             (RequestKind::FetchInput(step), response) => {
+                let list = match &response {
+                    Some(Response::RecordIds(list)) => Some(list.clone()),
+                    _ => None,
+                };
                 let Some(input) = response.and_then(|body| build_input(peer, step, body)) else {
-                    return self.finish_step(context, peer, false);
+                    return self.finish_step(now, peer, false);
                 };
-                let ids = match &input {
-                    RecoveryInput::Chain { ids, .. } => ids.clone(),
-                    _ => Vec::new(),
-                };
-                let kind = RequestKind::SubmitInput { peer, step, ids };
+                let kind = RequestKind::SubmitInput { peer, step, list };
                 context.send_own_request(&Request::Recover(input), kind);
             }
-            (RequestKind::SubmitInput { peer, step, ids }, response) => {
+            (RequestKind::SubmitInput { peer, step, list }, response) => {
                 self.handle_task(response);
                 let has_progress = self.find_step(peer) != Some(step);
-                self.finish_step(context, peer, has_progress);
-                if !has_progress {
-                    self.queue_missing_records(peer, &ids, reply.send_time);
+                self.finish_step(now, peer, has_progress);
+                if !has_progress && let Some(list) = list {
+                    self.queue_missing_records(now, peer, &list);
                 }
             }
-            (RequestKind::FetchRecords(ids), Some(Response::CompactRecords(records)))
-                if (1..=ids.len()).contains(&records.len()) =>
-            {
-                let kind = RequestKind::ApplyRecords { peer, record_count: ids.len() };
-                let request = Request::ApplyCompact(ids.into_iter().zip(records).collect());
-                context.send_own_request(&request, kind);
+            (RequestKind::FetchRecords(chunk), response) => {
+                self.follower.handle_records(now, chunk, response);
             }
-            (
-                RequestKind::ApplyRecords { peer, record_count },
-                Some(Response::Applied(results)),
-            ) => {
-                let job = &mut self.jobs[usize::from(peer)];
-                for (_, id) in job.missing.iter().take(record_count) {
-                    self.deliveries.remove(id);
-                }
-                for result in results {
-                    match job.missing.pop_front() {
-                        Some((_, id)) if result.get_applied_id() == Some(id) => {
-                            self.deliveries.insert(id, Delivery::Applied(context.timer.now));
-                        }
-                        _ => return self.finish_step(context, peer, false),
-                    }
-                }
-                job.is_busy = false;
+            (RequestKind::ApplyRecords(batch), response) => {
+                self.handle_apply_results(now, batch, response);
             }
-            (RequestKind::FetchRecords(_), _) => self.finish_step(context, peer, false),
-            (RequestKind::ApplyRecords { peer, .. }, _) => self.finish_step(context, peer, false),
+        }
+        self.execute_effects(context);
+    }
+
+    fn handle_apply_results(
+        &mut self,
+        now: Duration,
+        batch: ApplyBatch,
+        response: Option<Response>,
+    ) {
+        // The validator has asked for each record, so a duplicate must not rate limit its source.
+        let count_as_applied =
+            |result: ApplyResult| result.get_applied_id().map_or(result, ApplyResult::Applied);
+        let results = match response {
+            Some(Response::Applied(results)) => results.into_iter().map(count_as_applied).collect(),
+            _ => Vec::new(),
+        };
+        for id in self.follower.handle_apply_results(now, batch, &results) {
+            self.follower.mark_stored(&id);
         }
     }
 
     fn handle_task(&mut self, response: Option<Response>) {
         match response {
-            Some(Response::Task(task)) => {
-                if task == RecoveryTask::Idle || self.deliveries.len() > MAX_DELIVERIES {
-                    self.deliveries.clear();
-                }
-                self.task = Some(task);
-            }
+            Some(Response::Task(task)) => self.task = Some(task),
             Some(Response::Rejected(Rejection::Unauthorized)) => {
                 tracing::error!("the validator's `relay_key` is not the public key of this relay");
             }
@@ -279,25 +251,27 @@ impl RecoveryClient {
         }
     }
 
-    fn finish_step<K>(&mut self, context: &Context<K>, peer: ValidatorIndex, has_progress: bool) {
+    fn finish_step(&mut self, now: Duration, peer: ValidatorIndex, has_progress: bool) {
         let job = &mut self.jobs[usize::from(peer)];
-        let mut backoff = job.backoff;
-        *job = Job::IDLE;
-        if !has_progress {
-            backoff.record_failure(context.timer.now);
-            job.backoff = backoff;
+        if has_progress {
+            *job = Job::IDLE;
+        } else {
+            job.is_busy = false;
+            job.backoff.record_failure(now);
         }
     }
 
-    fn queue_missing_records(&mut self, peer: ValidatorIndex, ids: &[RecordId], time: Duration) {
-        if let Some(ReportStep::Chain { start, missing, .. }) = self.find_report_step(peer) {
-            let records = missing.iter().map_while(|offset| {
-                ids.get(offset).map(|id| (start.saturating_add(offset as u64), *id))
-            });
-            let missing = records.collect();
-            let job = &mut self.jobs[usize::from(peer)];
-            (job.missing, job.report_time) = (missing, time);
-        }
+    /// Queues the records of `list` that the validator has reported as missing.
+    fn queue_missing_records(&mut self, now: Duration, peer: ValidatorIndex, list: &RecordIds) {
+        let Some(ReportStep::Chain { missing, .. }) = self.find_report_step(peer) else { return };
+        let missing_ids: HashSet<_> =
+            missing.iter().map_while(|offset| list.ids.get(offset)).collect();
+        self.follower.reset_cursor(peer, list.start);
+        self.follower.handle_list(now, peer, Some(list), |id| !missing_ids.contains(id));
+    }
+
+    fn discard_queue(&mut self, peer: ValidatorIndex) {
+        self.follower.reset_cursor(peer, ArchiveCursor::default());
     }
 }
 

@@ -61,7 +61,7 @@ fn wiped_validator_recovers_records_and_locks_with_one_fetch_of_each_record() {
 }
 
 #[test]
-fn courier_fetches_each_record_once_when_catch_up_is_stuck() {
+fn recovery_fetches_each_record_once_when_catch_up_is_stuck() {
     let mut cluster = Cluster::start(7);
     cluster.apply_records(0..7, &cluster.build_records(1, 0..600, 1));
     cluster.nodes[0].own_behavior = Some(Box::new(|request, response| {
@@ -95,6 +95,29 @@ fn recovery_completes_despite_stalling_and_lying_reporters() {
     wipe_validator(&mut cluster, 0);
     wait_until_active(&mut cluster, 3 * SECOND, 0);
     assert_eq!(cluster.get_status(0).applied_count, 100);
+}
+
+#[test]
+fn recovery_without_catch_up_completes_despite_withheld_and_corrupt_records() {
+    let mut cluster = Cluster::start(13);
+    cluster.apply_records(0..13, &cluster.build_records(1, 0..600, 1));
+    cluster.nodes[0].own_behavior = Some(Box::new(|request, response| {
+        (!matches!(request, Request::ListRecords { .. })).then_some(response)
+    }));
+    cluster.nodes[1].behavior = Some(Box::new(|request, response| {
+        (!matches!(request, Request::FetchCompactRecords(_))).then_some(response)
+    }));
+    for index in [2, 3] {
+        cluster.nodes[index].behavior = Some(Box::new(|_, mut response| {
+            if let Response::CompactRecords(records) = &mut response {
+                records.iter_mut().for_each(|record| record.0.truncate(9));
+            }
+            Some(response)
+        }));
+    }
+    wipe_validator(&mut cluster, 0);
+    wait_until_active(&mut cluster, 3 * SECOND, 0);
+    assert_eq!(cluster.get_status(0).applied_count, 600);
 }
 
 #[test]
