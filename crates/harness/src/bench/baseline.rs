@@ -45,7 +45,7 @@ pub struct Baseline {
 }
 
 impl Baseline {
-    pub async fn fetch(
+    pub async fn fetch_from_network(
         workload: &Workload,
         network: &Arc<Network>,
         accounts: &Accounts,

@@ -14,7 +14,7 @@ use crate::{
 pub struct Costs([Vec<(ProcessId, Usage)>; 2]);
 
 impl Costs {
-    pub async fn measure(cluster: &LocalCluster, start: Instant, end: Instant) -> Self {
+    pub async fn measure_interval(cluster: &LocalCluster, start: Instant, end: Instant) -> Self {
         sleep_until(start).await;
         let first = cluster.sample_usage().await;
         sleep_until(end).await;

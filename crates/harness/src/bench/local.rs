@@ -56,7 +56,7 @@ async fn measure_run(run: &Run<'_>, cluster: &LocalCluster) -> Result<Report> {
     let (result, faults, costs) = tokio::try_join!(
         run.generate_and_monitor(cluster.get_direct_network()),
         run_faults(cluster, origin, get_instant(run.plan.get_drain_end())),
-        Costs::measure(cluster, origin, get_instant(run.plan.get_arrivals_end())).map(Ok),
+        Costs::measure_interval(cluster, origin, get_instant(run.plan.get_arrivals_end())).map(Ok),
     )?;
     let mut report = run.audit(result, &faults.honest_validators).await?;
     costs.add_to_report(&cluster.sample_usage().await, &faults.honest_validators, &mut report);

@@ -25,7 +25,7 @@ use self::baseline::Baseline;
 use crate::{
     accounts::Accounts,
     deployment::derive_credential,
-    generator::{AccountBook, Partition, Plan, generate_load},
+    generator::{Partition, Plan, SenderStates, generate_load},
     history::{Event, HistoryWriter},
     report::{Machines, Measurements, Report, RunDescription},
     workload::Workload,
@@ -99,7 +99,8 @@ impl<'a> Bench<'a> {
         let history = self.history_path.as_deref().map(HistoryWriter::create).transpose()?;
         // Shards need one audit seed without talking to each other.
         let audit_seed = self.start_time.map_or_else(rand::random, get_unix_ms);
-        let baseline = Baseline::fetch(&workload, &network, &accounts, shard, audit_seed).await?;
+        let baseline =
+            Baseline::fetch_from_network(&workload, &network, &accounts, shard, audit_seed).await?;
         if let Some(history) = &history {
             let network_file = network.get_file().to_toml();
             let start =
@@ -110,7 +111,7 @@ impl<'a> Bench<'a> {
                     .chain(baseline.ledger.clone().map(Event::Baseline)),
             )?;
         }
-        let book = AccountBook::new(&workload, accounts.clone(), shard, baseline.senders);
+        let sender_states = SenderStates::new(&workload, accounts.clone(), shard, baseline.senders);
         let start_time = self.start_time.unwrap_or(SystemTime::now() + CONNECT_TIME);
         let delay = start_time.duration_since(SystemTime::now()).map_err(|error| {
             let cause = match baseline.applied_count {
@@ -155,7 +156,7 @@ impl<'a> Bench<'a> {
             traffic_seed: workload.seed ^ baseline.applied_count.rotate_left(32),
             start: Instant::now() + delay,
             used_sender_counts: baseline.used_sender_counts,
-            book,
+            sender_states,
             progress: Default::default(),
             workload,
             network,

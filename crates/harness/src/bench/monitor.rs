@@ -58,7 +58,7 @@ pub async fn sample_lag(
     samples: &mut Vec<LagSample>,
 ) -> Infallible {
     let committee = network.get_committee();
-    let mut probes = Vec::from_iter(committee.iter_indexes().map(|validator| Probe {
+    let mut probes = Vec::from_iter(committee.iter_indexes().map(|validator| StatusProbe {
         validator,
         connection: None,
         applied_count: None,
@@ -69,7 +69,7 @@ pub async fn sample_lag(
         join_all(probes.iter_mut().map(|probe| probe.connect(network))).await;
         ticker.tick().await;
         let time_s = get_time_s(plan);
-        let statuses = join_all(probes.iter_mut().map(Probe::fetch_status)).await;
+        let statuses = join_all(probes.iter_mut().map(StatusProbe::fetch_status)).await;
         let mut counts = Vec::from_iter(probes.iter().filter_map(|probe| probe.applied_count));
         counts.sort_unstable();
         let maximum = find_honest_maximum(counts.clone(), committee.get_max_faulty());
@@ -86,14 +86,14 @@ pub async fn sample_lag(
     }
 }
 
-struct Probe {
+struct StatusProbe {
     validator: ValidatorIndex,
     connection: Option<ValidatorConnection>,
     /// From the last status that the validator sent.
     applied_count: Option<u64>,
 }
 
-impl Probe {
+impl StatusProbe {
     async fn connect(&mut self, network: &Network) {
         if self.connection.is_none() {
             let connection = ValidatorConnection::connect(network, self.validator, None);

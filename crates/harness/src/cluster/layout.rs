@@ -91,8 +91,8 @@ impl<'a> Layout<'a> {
     /// network as a client sees it.
     pub fn write_files(&mut self, links: &mut Links) -> Result<Network> {
         let mut router = Router { faults: &self.options.faults, links };
-        let file =
-            self.build_network_file(|target, address| router.route(None, target, address))?;
+        let file = self
+            .build_network_file(|target, address| router.resolve_endpoint(None, target, address))?;
         let network = Network::new(file)?;
         let network_path = self.options.directory.join(NETWORK_FILE_NAME);
         let is_new = !network_path.exists();
@@ -114,8 +114,11 @@ impl<'a> Layout<'a> {
         }
         for (index, relay) in self.relays.iter_mut().enumerate() {
             router.reroute_member(relay, &network, &addresses)?;
-            let own =
-                router.route(Some(relay.id), ProcessId::validator(index), addresses[index])?;
+            let own = router.resolve_endpoint(
+                Some(relay.id),
+                ProcessId::validator(index),
+                addresses[index],
+            )?;
             relay.setup.write_relay_config(index, own)?;
         }
         let validator_key = &self.validators[0].0.key;
@@ -164,13 +167,13 @@ impl<'a> Layout<'a> {
         })
     }
 
-    /// `route` turns the address on which a process listens into its endpoint.
+    /// `resolve_endpoint` turns the address on which a process listens into its endpoint.
     fn build_network_file(
         &self,
-        mut route: impl FnMut(ProcessId, SocketAddr) -> Result<SocketAddr>,
+        mut resolve_endpoint: impl FnMut(ProcessId, SocketAddr) -> Result<SocketAddr>,
     ) -> Result<NetworkFile> {
         let mut describe = |(member, listen): &(Member, SocketAddr)| {
-            Ok((member.key.public_key(), route(member.id, *listen)?.to_string()))
+            Ok((member.key.public_key(), resolve_endpoint(member.id, *listen)?.to_string()))
         };
         let validators: Vec<_> =
             self.validators.iter().map(&mut describe).collect::<Result<_>>()?;
@@ -180,8 +183,10 @@ impl<'a> Layout<'a> {
         for (index, (entry, address)) in
             file.gateways.iter_mut().zip(&self.http_addresses).enumerate()
         {
-            entry.http_url =
-                Some(format!("{scheme}://{}", route(ProcessId::gateway(index), *address)?));
+            entry.http_url = Some(format!(
+                "{scheme}://{}",
+                resolve_endpoint(ProcessId::gateway(index), *address)?
+            ));
         }
         file.indexers =
             self.indexers.iter().map(|(_, listen)| format!("http://{listen}")).collect();
@@ -197,7 +202,7 @@ struct Router<'a> {
 
 impl Router<'_> {
     /// Returns the endpoint at which `source`, or any client, reaches `target` at `address`.
-    fn route(
+    fn resolve_endpoint(
         &mut self,
         source: Option<ProcessId>,
         target: ProcessId,
@@ -206,7 +211,8 @@ impl Router<'_> {
         let ends = match source {
             // A validator and its relay are one host, whose own traffic crosses no network.
             Some(relay) if relay == ProcessId::relay(target.index) => vec![relay],
-            _ => [source.map(list_host_ends).unwrap_or_default(), vec![target]].concat(),
+            _ => [source.map(list_outbound_impairment_targets).unwrap_or_default(), vec![target]]
+                .concat(),
         };
         let ends = ends.into_iter().filter(|end| self.is_impairable(*end)).collect();
         self.links.create_link(address, ends)
@@ -220,12 +226,16 @@ impl Router<'_> {
         network: &Network,
         addresses: &[SocketAddr],
     ) -> Result<()> {
-        if !list_host_ends(member.id).into_iter().any(|end| self.is_impairable(end)) {
+        if !list_outbound_impairment_targets(member.id)
+            .into_iter()
+            .any(|end| self.is_impairable(end))
+        {
             return Ok(());
         }
         let mut file = network.get_file().clone();
         for (index, (entry, address)) in file.validators.iter_mut().zip(addresses).enumerate() {
-            let endpoint = self.route(Some(member.id), ProcessId::validator(index), *address)?;
+            let endpoint =
+                self.resolve_endpoint(Some(member.id), ProcessId::validator(index), *address)?;
             entry.endpoint = endpoint.to_string();
         }
         member.setup.network = member.setup.directory.join(NETWORK_FILE_NAME);
@@ -240,7 +250,7 @@ impl Router<'_> {
 }
 
 /// Returns the processes whose impairment affects the outbound connections of `source`.
-fn list_host_ends(source: ProcessId) -> Vec<ProcessId> {
+fn list_outbound_impairment_targets(source: ProcessId) -> Vec<ProcessId> {
     match source.role {
         Role::Relay => vec![source, ProcessId::validator(source.index)],
         _ => vec![source],

@@ -100,7 +100,7 @@ impl Link {
     }
 
     async fn forward_connection(self: Arc<Self>, mut client: TcpStream) -> io::Result<()> {
-        self.wait_for_passage().await;
+        self.wait_until_reachable().await;
         let mut server = TcpStream::connect(self.target).await?;
         client.set_nodelay(true)?;
         server.set_nodelay(true)?;
@@ -114,7 +114,7 @@ impl Link {
         let (queue, mut chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
         let read = async move {
             while let Some(chunk) = read_chunk(&source).await {
-                let delay = self.wait_for_passage().await;
+                let delay = self.wait_until_reachable().await;
                 let due_time = (!delay.is_zero()).then(|| Instant::now() + delay);
                 queue.send((due_time, chunk)).await.map_err(io::Error::other)?;
             }
@@ -127,14 +127,14 @@ impl Link {
                 }
                 sink.write_all(&chunk).await?;
             }
-            self.wait_for_passage().await;
+            self.wait_until_reachable().await;
             sink.shutdown().await
         };
         tokio::try_join!(read, write).map(drop)
     }
 
     /// Waits while an end is partitioned, and returns the link's delay.
-    async fn wait_for_passage(&self) -> Duration {
+    async fn wait_until_reachable(&self) -> Duration {
         let get_delay = |all: &Impairments| -> Option<Duration> {
             let impairments = self.ends.iter().filter_map(|end| all.get(end));
             impairments.map(|end| (!end.is_partitioned).then_some(end.delay)).sum()

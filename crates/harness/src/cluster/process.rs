@@ -35,11 +35,11 @@ pub struct Process {
     setup: ProcessSetup,
     /// Set if the process is a validator that can be told to lie.
     behavior_path: Option<PathBuf>,
-    state: Mutex<State>,
+    state: Mutex<ProcessState>,
 }
 
 #[derive(Default)]
-struct State {
+struct ProcessState {
     /// Reaped only under the lock, so its process id never names another process.
     child: Option<Child>,
     is_exit_expected: bool,
@@ -49,7 +49,7 @@ struct State {
     earlier_usage: Usage,
 }
 
-impl State {
+impl ProcessState {
     fn update_usage(&mut self) {
         if let Some(child) = &self.child {
             // The counters of a process that is exiting are unreadable; the last values stay.
@@ -114,8 +114,8 @@ impl Process {
         let child = spawn_child(&mut command).with_context(|| {
             format!("cannot start {} from {}", self.id, self.executable.display())
         })?;
-        let earlier_usage = state.earlier_usage.combine(state.current_usage);
-        *state = State { child: Some(child), earlier_usage, ..State::default() };
+        let earlier_usage = state.earlier_usage.add_usage(state.current_usage);
+        *state = ProcessState { child: Some(child), earlier_usage, ..ProcessState::default() };
         Ok(())
     }
 
@@ -174,7 +174,7 @@ impl Process {
     pub fn measure_peak_rss_bytes(&self) -> u64 {
         let mut state = self.state.lock();
         state.update_usage();
-        state.earlier_usage.combine(state.current_usage).peak_rss_bytes
+        state.earlier_usage.add_usage(state.current_usage).peak_rss_bytes
     }
 
     /// Fails with the process's own reason unless it is ready for traffic.
@@ -206,7 +206,7 @@ impl Process {
             self.state.lock().current_usage.network_bytes = byte_count as u64;
         }
         let state = self.state.lock();
-        state.earlier_usage.combine(state.current_usage)
+        state.earlier_usage.add_usage(state.current_usage)
     }
 
     /// Returns the path and the last lines of the log, for an error message.

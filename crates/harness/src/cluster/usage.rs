@@ -18,7 +18,7 @@ pub struct Usage {
 
 impl Usage {
     /// Returns the usage of this run of a process together with that of another run.
-    pub(super) fn combine(self, other: Self) -> Self {
+    pub(super) fn add_usage(self, other: Self) -> Self {
         Self {
             cpu_time: self.cpu_time + other.cpu_time,
             disk_bytes: self.disk_bytes + other.disk_bytes,

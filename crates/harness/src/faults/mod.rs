@@ -22,7 +22,7 @@ use self::{
     disk::DataCopy,
     monitor::Monitor,
     plan::{collect_named_targets, draw_indexes},
-    target::{Condition, Target},
+    target::{FaultState, Target},
 };
 use crate::{
     cluster::LocalCluster,
@@ -100,7 +100,7 @@ pub async fn run_faults(
     });
     try_join_all(runs).await?;
 
-    let honest = injector.list_indexes(Role::Validator, |condition| !condition.has_lied);
+    let honest = injector.list_indexes(Role::Validator, |fault_state| !fault_state.was_byzantine);
     let mut report = injector.report.into_inner();
     report.honest_validators =
         honest.into_iter().map(|index| ValidatorIndex(index as u8)).collect();
@@ -146,7 +146,8 @@ impl<'a> Injector<'a> {
         let indexes = match fault.targets {
             Targets::Indexes(ref indexes) => indexes.clone(),
             Targets::Count(count) => {
-                let healthy = self.list_indexes(fault.role, |condition| condition.claim_count == 0);
+                let healthy =
+                    self.list_indexes(fault.role, |fault_state| fault_state.claim_count == 0);
                 ensure!(
                     healthy.len() >= count,
                     "the {} fault needs {count} targets, but only {} are neither faulty nor recovering",
@@ -159,7 +160,7 @@ impl<'a> Injector<'a> {
         };
         let targets: Vec<_> =
             indexes.into_iter().map(|index| &self.targets[&get_id(index)]).collect();
-        targets.iter().for_each(|target| target.condition.lock().claim_count += 1);
+        targets.iter().for_each(|target| target.fault_state.lock().claim_count += 1);
         Ok(targets)
     }
 
@@ -196,7 +197,7 @@ impl<'a> Injector<'a> {
             let recovery = self.measure_recovery(target, kind, kept_count.unwrap_or(0)).await?;
             self.report.lock().recoveries.push(recovery);
         }
-        target.condition.lock().claim_count -= 1;
+        target.fault_state.lock().claim_count -= 1;
         Ok(())
     }
 
@@ -218,7 +219,7 @@ impl<'a> Injector<'a> {
             let is_current =
                 status.zip(reference).is_some_and(|(own, count)| own.applied_count >= count);
             // A validator under a later fault may look current, but it serves nobody.
-            let is_serving = target.condition.lock().fault_count == 0;
+            let is_serving = target.fault_state.lock().fault_count == 0;
             catch_up_s = (is_current && is_serving).then(|| start.elapsed().as_secs_f64());
         }
         let missed_transfers = missed_transfers.unwrap_or(0);
@@ -228,8 +229,10 @@ impl<'a> Injector<'a> {
     /// Returns the applied count of healthy validators or, without any, of those that are back. A
     /// Byzantine validator notices the end of its fault with a delay, so it is never a reference.
     async fn fetch_reference_count(&self) -> Option<u64> {
-        let is_back = |condition: Condition| condition.fault_count == 0 && !condition.has_lied;
-        let is_healthy = |condition: Condition| condition.claim_count == 0 && is_back(condition);
+        let is_back =
+            |fault_state: FaultState| fault_state.fault_count == 0 && !fault_state.was_byzantine;
+        let is_healthy =
+            |fault_state: FaultState| fault_state.claim_count == 0 && is_back(fault_state);
         let mut indexes = self.list_indexes(Role::Validator, is_healthy);
         indexes.truncate(REFERENCE_COUNT);
         if indexes.is_empty() {
@@ -238,10 +241,10 @@ impl<'a> Injector<'a> {
         self.monitor.fetch_applied_count(&indexes).await
     }
 
-    /// Returns the ascending indexes of the processes of `role` whose condition passes `filter`.
-    fn list_indexes(&self, role: Role, filter: impl Fn(Condition) -> bool) -> Vec<usize> {
+    /// Returns the ascending indexes of the processes of `role` whose fault state passes `filter`.
+    fn list_indexes(&self, role: Role, filter: impl Fn(FaultState) -> bool) -> Vec<usize> {
         let ids = self.cluster.get_processes().iter().map(|process| process.get_id());
-        let ids = ids.filter(|id| id.role == role && filter(*self.targets[id].condition.lock()));
+        let ids = ids.filter(|id| id.role == role && filter(*self.targets[id].fault_state.lock()));
         ids.map(|id| id.index).collect()
     }
 }

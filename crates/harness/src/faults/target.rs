@@ -9,35 +9,35 @@ use crate::{
     workload::{FaultKind, Role},
 };
 
-/// What a target is going through.
+/// The faults that affect one target.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Condition {
+pub(super) struct FaultState {
     /// Faults that have begun and not ended.
     pub fault_count: usize,
     /// Faults that have chosen the target, and from which it has not recovered.
     pub claim_count: usize,
-    pub has_lied: bool,
+    pub was_byzantine: bool,
 }
 
 pub(super) struct Target<'a> {
     cluster: &'a LocalCluster,
     pub process: &'a Process,
-    pub condition: Mutex<Condition>,
+    pub fault_state: Mutex<FaultState>,
     /// Locked for the whole of a change, because a kill and a disk fault take time.
     faults: tokio::sync::Mutex<Vec<FaultKind>>,
 }
 
 impl<'a> Target<'a> {
     pub fn new(cluster: &'a LocalCluster, process: &'a Process) -> Self {
-        Self { cluster, process, condition: Mutex::default(), faults: Default::default() }
+        Self { cluster, process, fault_state: Mutex::default(), faults: Default::default() }
     }
 
     /// Begins a fault. `copy` is the data that a rollback returns to.
     pub async fn begin_fault(&self, kind: FaultKind, copy: Option<DataCopy>) -> Result<()> {
         let mut faults = self.faults.lock().await;
         faults.push(kind);
-        self.condition.lock().fault_count = faults.len();
-        self.condition.lock().has_lied |= matches!(kind, FaultKind::Byzantine { .. });
+        self.fault_state.lock().fault_count = faults.len();
+        self.fault_state.lock().was_byzantine |= matches!(kind, FaultKind::Byzantine { .. });
         self.apply_faults(&faults).await?;
         match copy {
             Some(copy) => copy.restore().await,
@@ -50,7 +50,7 @@ impl<'a> Target<'a> {
         let mut faults = self.faults.lock().await;
         let position = faults.iter().position(|fault| *fault == kind);
         faults.remove(position.expect("the fault has begun"));
-        self.condition.lock().fault_count = faults.len();
+        self.fault_state.lock().fault_count = faults.len();
         self.apply_faults(&faults).await
     }
 

@@ -14,13 +14,13 @@ use super::{
 };
 
 /// Collects votes by the tags of jobs.
-pub struct Abandoner {
+pub struct AbandonedTransferGenerator {
     network: Arc<Network>,
     client: VoteClient,
     collections: HashMap<u64, (Transfer, Acceptances)>,
 }
 
-impl Abandoner {
+impl AbandonedTransferGenerator {
     pub fn connect(network: Arc<Network>) -> Self {
         Self {
             client: VoteClient::connect(network.clone()),
@@ -38,7 +38,7 @@ impl Abandoner {
         self.client.request_votes(tag, (id, signed), self.network.get_committee().iter_indexes());
     }
 
-    pub fn cancel(&mut self, tag: u64) {
+    pub fn cancel_request(&mut self, tag: u64) {
         self.collections.remove(&tag);
         self.client.close_request(tag);
     }
@@ -57,7 +57,7 @@ impl Abandoner {
             let (indexes, transfers) = ([0].into_iter().collect(), vec![transfer.clone()]);
             let record = Record { leaf_count: 1, indexes, cover: Vec::new(), votes, transfers };
             let record = record.verify(&self.network).expect("the votes are valid and compatible");
-            self.cancel(result.request_id);
+            self.cancel_request(result.request_id);
             certified.push((result.request_id, record));
         }
         certified

@@ -14,13 +14,13 @@ use crate::{report::ConnectionCounts, workload::Interface};
 /// The HTTP connections of one thread: its highest rate at a latency of 80 ms.
 const DEFAULT_HTTP_CONNECTIONS: usize = 256;
 
-enum Sender {
+enum OperationSender {
     Pipeline(Pipeline),
     Http(HttpPool),
 }
 
 struct Connection {
-    sender: Sender,
+    sender: OperationSender,
     /// The operations of the next frame.
     queued: Vec<(u64, Operation)>,
 }
@@ -67,7 +67,7 @@ impl Connections {
             }
             Interface::Http => {
                 let (pool, replies) = HttpPool::connect(plan, numbers)?;
-                self.add_connection(Sender::Http(pool), replies);
+                self.add_connection(OperationSender::Http(pool), replies);
             }
         }
         Ok(first..self.connections.len())
@@ -78,10 +78,14 @@ impl Connections {
         let config =
             ClientConfig { home_gateway, resend_overloaded: false, ..ClientConfig::new(route) };
         let (pipeline, replies) = Pipeline::connect(plan.network.clone(), config);
-        self.add_connection(Sender::Pipeline(pipeline), replies);
+        self.add_connection(OperationSender::Pipeline(pipeline), replies);
     }
 
-    fn add_connection(&mut self, sender: Sender, replies: UnboundedReceiver<Vec<Completion>>) {
+    fn add_connection(
+        &mut self,
+        sender: OperationSender,
+        replies: UnboundedReceiver<Vec<Completion>>,
+    ) {
         self.replies.push(UnboundedReceiverStream::new(replies));
         self.connections.push(Connection { sender, queued: Vec::new() });
     }
@@ -90,7 +94,7 @@ impl Connections {
     pub fn count_connected(&self) -> ConnectionCounts {
         let mut counts = ConnectionCounts::default();
         for connection in &self.connections {
-            if let Sender::Pipeline(pipeline) = &connection.sender {
+            if let OperationSender::Pipeline(pipeline) = &connection.sender {
                 counts.clients += 1;
                 counts.min_open += u64::from(pipeline.is_connected());
             }
@@ -112,8 +116,8 @@ impl Connections {
             let Connection { sender, queued } = &mut self.connections[index];
             let operations = std::mem::replace(queued, Vec::with_capacity(queued.len()));
             match sender {
-                Sender::Pipeline(pipeline) => pipeline.send(operations),
-                Sender::Http(pool) => pool.send(operations),
+                OperationSender::Pipeline(pipeline) => pipeline.send(operations),
+                OperationSender::Http(pool) => pool.send(operations),
             }
         }
     }

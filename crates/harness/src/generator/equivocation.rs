@@ -168,7 +168,7 @@ impl<'a> Equivocator<'a> {
         };
         if let Some(history) = self.recorder.get_history() {
             let address = plan.accounts.get_address(arrival.sender);
-            history.record_account(address, plan.book.get_initial_state(arrival.sender));
+            history.record_account(address, plan.sender_states.get_initial_state(arrival.sender));
         }
         let validators = plan.network.get_committee().iter_indexes();
         let mut honest: Vec<_> = validators.filter(|index| !byzantine.contains(index)).collect();
@@ -180,7 +180,7 @@ impl<'a> Equivocator<'a> {
             sign_conflicts(plan, &arrival).into_iter().zip(split_groups(&honest, split));
         for (position, ((signed, recipient), group)) in conflicts.enumerate() {
             if let Some(account) = recipient {
-                self.plan.book.add_signed_credit(account, signed.transfer.get_total());
+                self.plan.sender_states.add_signed_credit(account, signed.transfer.get_total());
             }
             self.recorder.record_event(|| Event::Sent { signed: signed.clone(), is_honest: false });
             let id = signed.transfer.compute_id(plan.network.get_id());
@@ -287,7 +287,7 @@ impl Plan {
     pub(super) fn get_attacked_slot(&self, sender: u32) -> Slot {
         Slot {
             sender: self.accounts.get_address(sender),
-            sequence: self.book.get_initial_state(sender).1,
+            sequence: self.sender_states.get_initial_state(sender).1,
         }
     }
 }

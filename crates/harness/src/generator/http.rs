@@ -36,7 +36,7 @@ pub struct HttpPool {
     operations: mpsc::UnboundedSender<(u64, Operation)>,
 }
 
-struct Shared {
+struct PoolState {
     network: Arc<Network>,
     urls: Vec<Uri>,
     tls: TlsConnector,
@@ -61,10 +61,10 @@ impl HttpPool {
         let tls = HttpIdentity::derive(plan.workload.seed)?.build_connector()?;
         let network = plan.network.clone();
         let (verifier, queue) = (Verifier::new(network.clone()).into(), queue.into());
-        let shared =
-            Arc::new(Shared { network, urls, tls, verifier, operations: queue, completions });
+        let pool =
+            Arc::new(PoolState { network, urls, tls, verifier, operations: queue, completions });
         for number in numbers {
-            tokio::spawn(Connection { shared: shared.clone(), number, sender: None }.run());
+            tokio::spawn(Connection { pool: pool.clone(), number, sender: None }.run());
         }
         Ok((Self { operations }, receiver))
     }
@@ -77,31 +77,31 @@ impl HttpPool {
 }
 
 struct Connection {
-    shared: Arc<Shared>,
+    pool: Arc<PoolState>,
     number: usize,
     sender: Option<SendRequest<String>>,
 }
 
 impl Connection {
     async fn run(mut self) {
-        let shared = self.shared.clone();
-        let receive_operation = async || shared.operations.lock().await.recv().await;
-        let send_reply = |tag, reply| shared.completions.send(vec![Completion { tag, reply }]).ok();
+        let pool = self.pool.clone();
+        let receive_operation = async || pool.operations.lock().await.recv().await;
+        let send_reply = |tag, reply| pool.completions.send(vec![Completion { tag, reply }]).ok();
         self.sender = self.connect().await.ok();
         while let Some((tag, operation)) = receive_operation().await {
-            let reply = self.execute(&operation).await;
+            let reply = self.execute_operation(&operation).await;
             send_reply(tag, reply.clone());
             // Over HTTP, a payee learns that it can spend by submitting the certificate.
             if let Reply::Outcome(Outcome::Final(certified)) = reply
                 && operation.is_spendable_requested()
             {
                 let delivery = Operation::SubmitCertificate(certified.to_certificate().into());
-                send_reply(tag, self.execute(&delivery).await);
+                send_reply(tag, self.execute_operation(&delivery).await);
             }
         }
     }
 
-    async fn execute(&mut self, operation: &Operation) -> Reply {
+    async fn execute_operation(&mut self, operation: &Operation) -> Reply {
         let result = timeout(REQUEST_TIMEOUT, self.exchange_messages(operation)).await;
         result.unwrap_or_else(|elapsed| Err(elapsed.into())).unwrap_or_else(|error| {
             tracing::debug!(%error, "HTTP request failed");
@@ -116,19 +116,19 @@ impl Connection {
             None => self.connect().await?,
         };
         sender.ready().await?;
-        let response = sender.send_request(build_request(&self.shared.network, operation)?).await?;
+        let response = sender.send_request(build_request(&self.pool.network, operation)?).await?;
         let (status, body) = (response.status(), response.collect().await?.to_bytes());
         self.sender = Some(sender);
-        parse_reply(&self.shared, operation, status, &body)
+        parse_reply(&self.pool, operation, status, &body)
     }
 
     async fn connect(&self) -> Result<SendRequest<String>> {
-        let url = &self.shared.urls[self.number % self.shared.urls.len()];
+        let url = &self.pool.urls[self.number % self.pool.urls.len()];
         let socket = TcpStream::connect(url.authority().context("no host")?.as_str()).await?;
         socket.set_nodelay(true)?;
         match url.scheme_str() {
             Some("https") => {
-                start_http(self.shared.tls.connect(SERVER_NAME.try_into()?, socket).await?).await
+                start_http(self.pool.tls.connect(SERVER_NAME.try_into()?, socket).await?).await
             }
             _ => start_http(socket).await,
         }
@@ -167,7 +167,7 @@ fn build_request(network: &Network, operation: &Operation) -> Result<Request<Str
 
 /// Fails if the reply has a certificate that does not verify.
 fn parse_reply(
-    Shared { network, verifier, .. }: &Shared,
+    PoolState { network, verifier, .. }: &PoolState,
     operation: &Operation,
     status: StatusCode,
     body: &[u8],

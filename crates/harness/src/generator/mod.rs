@@ -5,7 +5,6 @@
 //! votes must not delay the honest traffic that the run measures.
 
 mod abandoned;
-mod book;
 mod connections;
 mod equivocation;
 mod http;
@@ -15,6 +14,7 @@ mod outputs;
 mod recorder;
 mod resolution;
 mod schedule;
+mod sender_states;
 mod timer;
 mod votes;
 mod worker;
@@ -27,12 +27,12 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-pub use book::AccountBook;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quorumpay_protocol::{Network, ValidatorIndex};
 pub use recorder::Progress;
 pub use schedule::Partition;
+pub use sender_states::SenderStates;
 pub(crate) use votes::Acceptances;
 
 use self::{equivocation::Equivocator, worker::Worker};
@@ -67,7 +67,7 @@ pub struct Plan {
     /// Seeds the traffic. It is equal in all shards.
     pub traffic_seed: u64,
     pub audit_seed: u64,
-    pub book: AccountBook,
+    pub sender_states: SenderStates,
     /// For each equivocation source, the number of senders that earlier runs have used.
     pub used_sender_counts: HashMap<usize, u32>,
     /// The start of the warm-up. Every time in the generator counts from it.

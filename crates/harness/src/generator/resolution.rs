@@ -39,11 +39,11 @@ pub async fn resolve_slots(
     slots: &mut [AttackedSlot],
 ) -> Result<()> {
     let quorum = plan.network.get_committee().get_quorum();
-    let mut doubtful: Vec<_> = (slots.iter_mut())
+    let mut unresolved: Vec<_> = (slots.iter_mut())
         .filter(|slot| !slot.is_conflict_visible || slot.locked_count < quorum)
         .collect();
-    if !doubtful.is_empty() {
-        inspect_and_freeze(plan, &mut doubtful).await;
+    if !unresolved.is_empty() {
+        count_locks_and_submit_proofs(plan, &mut unresolved).await;
         sleep(COMPLETION_TIME).await;
     }
     apply_completed(plan, recorder, slots).await?;
@@ -64,7 +64,7 @@ pub async fn resolve_slots(
 
 /// Counts the validators that have locked or applied each slot, and hands them its proof. A
 /// validator that fails to answer is not asked again.
-async fn inspect_and_freeze(plan: &Plan, slots: &mut [&mut AttackedSlot]) {
+async fn count_locks_and_submit_proofs(plan: &Plan, slots: &mut [&mut AttackedSlot]) {
     let connect =
         |index| timeout(REQUEST_TIMEOUT, ValidatorConnection::connect(&plan.network, index, None));
     let connections = join_all(plan.network.get_committee().iter_indexes().map(connect)).await;
@@ -76,8 +76,10 @@ async fn inspect_and_freeze(plan: &Plan, slots: &mut [&mut AttackedSlot]) {
         }));
         let queries = Vec::from_iter(proofs.iter().map(|proof| SlotQuery::from(&proof.0[0])));
         let visits = connections.drain(..).map(async |connection| {
-            let statuses =
-                timeout(REQUEST_TIMEOUT, visit_validator(&connection, &queries, &proofs));
+            let statuses = timeout(
+                REQUEST_TIMEOUT,
+                query_slots_and_submit_proofs(&connection, &queries, &proofs),
+            );
             Some((statuses.await.ok()??, connection))
         });
         let (replies, answered): (Vec<_>, _) = join_all(visits).await.into_iter().flatten().unzip();
@@ -93,7 +95,7 @@ async fn inspect_and_freeze(plan: &Plan, slots: &mut [&mut AttackedSlot]) {
 }
 
 /// Returns the status of every slot at one validator, after submitting the proofs that it lacks.
-async fn visit_validator(
+async fn query_slots_and_submit_proofs(
     connection: &ValidatorConnection,
     queries: &[SlotQuery],
     proofs: &[EquivocationProof],

@@ -99,7 +99,7 @@ pub struct Arrival {
 }
 
 /// The arrivals of one source.
-struct Stream<'a> {
+struct ArrivalProcess<'a> {
     source: usize,
     random: Random,
     rate: &'a Rate,
@@ -112,9 +112,9 @@ struct Stream<'a> {
     unused: Option<Range<u32>>,
 }
 
-impl Stream<'_> {
+impl ArrivalProcess<'_> {
     /// Moves to the next arrival, by thinning a Poisson process of the peak rate.
-    fn advance(&mut self, end_s: f64) {
+    fn draw_next_arrival(&mut self, end_s: f64) {
         loop {
             self.next_s += self.random.sample::<f64, _>(Exp1) / self.peak_rate;
             if self.peak_rate == 0.0 || self.next_s >= end_s {
@@ -139,7 +139,7 @@ impl Stream<'_> {
 
 /// The arrivals of some sources whose senders are in one partition, in the order of their times.
 pub struct Schedule<'a> {
-    streams: Vec<Stream<'a>>,
+    streams: Vec<ArrivalProcess<'a>>,
     partition: Partition,
     warmup_s: f64,
     duration_s: f64,
@@ -160,7 +160,7 @@ impl<'a> Schedule<'a> {
         let streams = sources.map(|(source, first_unused)| {
             let traffic = &workload.traffic[source];
             let unused = first_unused..traffic.senders.get_range().end;
-            let mut stream = Stream {
+            let mut stream = ArrivalProcess {
                 source,
                 random: create_random(seed, "arrivals", source as u64),
                 rate: &traffic.rate,
@@ -170,7 +170,7 @@ impl<'a> Schedule<'a> {
                 excluded: workload.get_excluded_senders(source),
                 unused: is_equivocation(traffic).then_some(unused),
             };
-            stream.advance(duration_s);
+            stream.draw_next_arrival(duration_s);
             stream
         });
         let streams = streams.collect();
@@ -197,7 +197,7 @@ impl<'a> Schedule<'a> {
                 self.exhausted_sources.push(stream.source);
                 continue;
             };
-            stream.advance(self.duration_s);
+            stream.draw_next_arrival(self.duration_s);
             if self.partition.contains(sender) {
                 let time = Duration::from_secs_f64(time_s + self.warmup_s);
                 return Some(Arrival { source: stream.source, time, sender });

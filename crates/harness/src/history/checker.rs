@@ -39,7 +39,7 @@ pub fn check_history(entries: &[Entry]) -> Result<Verdict> {
     });
     let mut checker = Checker {
         accounts: accounts.collect(),
-        sent: index_sent(entries, &network),
+        sent: index_sent_transfers(entries, &network),
         entries,
         network,
         certified: HashMap::default(),
@@ -76,7 +76,7 @@ fn find_start(entries: &[Entry]) -> Result<(Network, u32)> {
     Ok((Network::from_toml(network_file)?, shard_count))
 }
 
-fn index_sent(entries: &[Entry], network: &Network) -> HashMap<TransferId, SentTransfer> {
+fn index_sent_transfers(entries: &[Entry], network: &Network) -> HashMap<TransferId, SentTransfer> {
     let valid = entries.par_iter().filter_map(|&Entry { time_us, ref event }| {
         let &Event::Sent { ref signed, is_honest } = event else { return None };
         let slot = *signed.transfer.get_slot();
@@ -115,7 +115,7 @@ impl Checker<'_> {
         });
         for (record, ids) in records.collect::<Vec<_>>() {
             let describe = || format!("a client accepted a record that does not verify: {ids:?}");
-            self.verdict.test_item(Check::ValidCertificates, ids.is_ok(), describe);
+            self.verdict.record_check(Check::ValidCertificates, ids.is_ok(), describe);
             let leaves = record.indexes.iter().zip(&record.transfers);
             for (id, (index, transfer)) in ids.into_iter().flatten().zip(leaves) {
                 let accepting =
@@ -130,11 +130,11 @@ impl Checker<'_> {
     fn check_signatures_and_completion(&mut self) {
         for id in self.certified.keys() {
             let describe = || format!("transfer {id} is certified without its sender's signature");
-            self.verdict.test_item(Check::OwnerSignatures, self.sent.contains_key(id), describe);
+            self.verdict.record_check(Check::OwnerSignatures, self.sent.contains_key(id), describe);
         }
         for (id, _) in self.sent.iter().filter(|(_, sent)| sent.is_honest) {
             let describe = || format!("honest transfer {id} has no certificate");
-            self.verdict.test_item(
+            self.verdict.record_check(
                 Check::HonestCompletion,
                 self.certified.contains_key(id),
                 describe,
@@ -167,7 +167,7 @@ impl Checker<'_> {
         }
         for slot in self.certified.values().map(|transfer| transfer.get_slot()) {
             let describe = || format!("{slot:?} is certified, but follows a gap or is not funded");
-            self.verdict.test_item(Check::FundedDebits, !open.contains_key(slot), describe);
+            self.verdict.record_check(Check::FundedDebits, !open.contains_key(slot), describe);
         }
     }
 
@@ -184,7 +184,7 @@ impl Checker<'_> {
                 let describe = || {
                     format!("validator {validator} did not apply exactly the certified transfers")
                 };
-                self.verdict.test_item(
+                self.verdict.record_check(
                     Check::EqualFinalStates,
                     Some(summary) == expected.as_ref(),
                     describe,

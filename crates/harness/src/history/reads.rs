@@ -14,7 +14,7 @@ enum Step<'a> {
 }
 
 #[derive(Default)]
-struct Sums {
+struct AccountTotals {
     debit: u128,
     credit: u128,
     debit_count: u64,
@@ -37,7 +37,7 @@ pub fn check_reads<'a>(
     let transfers = certified.map(|(time_us, transfer)| (time_us, Step::Transfer(transfer)));
     let mut steps = Vec::from_iter(transfers.chain(reads));
     steps.sort_by_key(|step| step.0);
-    let mut sums: HashMap<Address, Sums> = HashMap::default();
+    let mut sums: HashMap<Address, AccountTotals> = HashMap::default();
     for (_, step) in steps {
         match step {
             Step::Transfer(transfer) => {
@@ -56,7 +56,7 @@ pub fn check_reads<'a>(
                     min_sequence.max(sequence)..=sequence.saturating_add(sums.debit_count);
                 let is_consistent = balances.contains(&state.balance.0.into())
                     && sequences.contains(&state.next_sequence);
-                verdict.test_item(Check::ConsistentReads, is_consistent, || {
+                verdict.record_check(Check::ConsistentReads, is_consistent, || {
                     format!(
                         "{address:?} was read as {state:?}, expected a balance in {balances:?} \
                          and a sequence in {sequences:?}"

@@ -26,7 +26,7 @@ impl SlotTable {
     pub fn add_certificate(&mut self, slot: Slot, id: TransferId, verdict: &mut Verdict) {
         let first = *self.certified.entry(slot).or_insert(id);
         let describe = || format!("{slot:?} is certified for both {first} and {id}");
-        verdict.test_item(Check::OneCertificatePerSlot, first == id, describe);
+        verdict.record_check(Check::OneCertificatePerSlot, first == id, describe);
     }
 
     pub fn add_acceptances<'a>(
@@ -41,7 +41,7 @@ impl SlotTable {
             let first = *accepted.entry((vote.signer, vote.get_incarnation())).or_insert(id);
             let describe =
                 || format!("validator {} accepted {first} and {id} for {slot:?}", vote.signer);
-            verdict.test_item(Check::OneVotePerSlot, first == id, describe);
+            verdict.record_check(Check::OneVotePerSlot, first == id, describe);
         }
     }
 }

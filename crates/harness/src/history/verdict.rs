@@ -47,7 +47,7 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub(super) fn test_item(
+    pub(super) fn record_check(
         &mut self,
         check: Check,
         is_valid: bool,

@@ -41,7 +41,7 @@ impl Report {
                     }
                     @for plot in self.draw_plots()? { (PreEscaped(plot.svg)) }
                     table {
-                        @for (label, text) in self.list_findings() {
+                        @for (label, text) in self.list_summary_lines() {
                             tr { th { (label) } td { (text) } }
                         }
                     }

@@ -65,25 +65,23 @@ impl Report {
     }
 
     /// Returns the `(label, text)` of every figure outside the table of sources.
-    pub(super) fn list_findings(&self) -> Vec<(&'static str, String)> {
-        let mut findings =
-            Vec::from_iter(self.warnings.iter().map(|text| ("warning", text.clone())));
+    pub(super) fn list_summary_lines(&self) -> Vec<(&'static str, String)> {
+        let mut lines = Vec::from_iter(self.warnings.iter().map(|text| ("warning", text.clone())));
         for fault in &self.faults {
             let text = format!("{:.1} to {:.1} s: {}", fault.start_s, fault.end_s, fault.label);
-            findings.push(("fault", text));
+            lines.push(("fault", text));
         }
         if !self.recoveries.is_empty() {
             let times = Vec::from_iter(self.recoveries.iter().filter_map(|each| each.catch_up_s));
             let slowest = format_figure(times.iter().copied().reduce(f64::max));
             let (count, total) = (times.len(), self.recoveries.len());
-            findings
-                .push(("recoveries", format!("{count} of {total}, the slowest in {slowest} s")));
+            lines.push(("recoveries", format!("{count} of {total}, the slowest in {slowest} s")));
         }
         for (name, source) in &self.sources {
             if let Some(Quantiles { count, p50, p99, .. }) = source.overload_refusal_ms {
                 let text =
                     format!("{name}: {count} arrivals, after p50 {p50:.2} ms, p99 {p99:.2} ms");
-                findings.push(("shed at first", text));
+                lines.push(("shed at first", text));
             }
         }
         let EquivocationCounts { slots, locked_at_quorum, certified_once, certified_twice } =
@@ -93,7 +91,7 @@ impl Report {
                 "{slots} slots, {locked_at_quorum} locked at a quorum, {certified_once} certified \
                  once, {certified_twice} certified twice"
             );
-            findings.push(("equivocation", text));
+            lines.push(("equivocation", text));
         }
         let check = self.lock_check;
         if check.offered > 0 {
@@ -107,11 +105,11 @@ impl Report {
                 check.refused_otherwise,
                 check.unanswered
             );
-            findings.push(("lock check", text));
+            lines.push(("lock check", text));
         }
-        findings.extend(self.audit.violations.iter().map(|text| ("VIOLATION", text.clone())));
-        findings.extend(self.list_key_figures());
-        findings
+        lines.extend(self.audit.violations.iter().map(|text| ("VIOLATION", text.clone())));
+        lines.extend(self.list_key_figures());
+        lines
     }
 
     fn list_key_figures(&self) -> Vec<(&'static str, String)> {
@@ -177,7 +175,7 @@ impl Display for Report {
             });
         }
         writeln!(formatter, "{}: {}\n\n{}", self.run.name, self.describe_run(), table.trim_fmt())?;
-        self.list_findings()
+        self.list_summary_lines()
             .iter()
             .try_for_each(|(label, text)| write!(formatter, "\n{label:<17}{text}"))
     }

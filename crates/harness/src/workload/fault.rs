@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use strum::{Display, EnumString};
 
-use super::{Scope, Workload, WorkloadError};
+use super::{KeyPath, Workload, WorkloadError};
 
 /// One fault, or one series of faults. Times count from the end of the warm-up.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,45 +99,46 @@ enum KindName {
 impl FaultTable {
     pub(super) fn validate(
         mut self,
-        scope: &Scope,
+        key_path: &KeyPath,
         workload: &Workload,
     ) -> Result<Fault, WorkloadError> {
-        let parse_length =
-            |key, value: Option<f64>| value.map(|value| scope.parse_length(key, value)).transpose();
+        let parse_length = |key, value: Option<f64>| {
+            value.map(|value| key_path.parse_length(key, value)).transpose()
+        };
         Ok(Fault {
-            kind: self.take_kind(scope)?,
-            at: scope.parse_time("at_s", self.at_s)?,
+            kind: self.take_kind(key_path)?,
+            at: key_path.parse_time("at_s", self.at_s)?,
             duration: parse_length("duration_s", self.duration_s)?,
             repeat_every: parse_length("repeat_every_s", self.repeat_every_s)?,
             role: self.role,
-            targets: self.take_targets(scope, workload)?,
+            targets: self.take_targets(key_path, workload)?,
         })
     }
 
-    fn take_kind(&mut self, scope: &Scope) -> Result<FaultKind, WorkloadError> {
+    fn take_kind(&mut self, key_path: &KeyPath) -> Result<FaultKind, WorkloadError> {
         let kind = match self.kind {
             KindName::Kill => FaultKind::Kill,
             KindName::Pause => FaultKind::Pause,
             KindName::Partition => FaultKind::Partition,
             KindName::Delay => {
-                let delay_ms = scope.require("delay_ms", &mut self.delay_ms)?;
-                FaultKind::Delay { delay: scope.parse_length("delay_ms", delay_ms)? / 1000 }
+                let delay_ms = key_path.take_required("delay_ms", &mut self.delay_ms)?;
+                FaultKind::Delay { delay: key_path.parse_length("delay_ms", delay_ms)? / 1000 }
             }
             KindName::Wipe => FaultKind::Wipe,
             KindName::Rollback => {
-                let age_s = scope.require("age_s", &mut self.age_s)?;
-                FaultKind::Rollback { age: scope.parse_length("age_s", age_s)? }
+                let age_s = key_path.take_required("age_s", &mut self.age_s)?;
+                FaultKind::Rollback { age: key_path.parse_length("age_s", age_s)? }
             }
-            KindName::Byzantine => {
-                FaultKind::Byzantine { behavior: scope.require("behavior", &mut self.behavior)? }
-            }
+            KindName::Byzantine => FaultKind::Byzantine {
+                behavior: key_path.take_required("behavior", &mut self.behavior)?,
+            },
         };
         let needs_validator =
             matches!(self.kind, KindName::Wipe | KindName::Rollback | KindName::Byzantine);
         if needs_validator && self.role != Role::Validator {
-            return Err(scope.reject("role", "must be \"validator\" for this kind"));
+            return Err(key_path.build_error("role", "must be \"validator\" for this kind"));
         }
-        scope.reject_unused(&[
+        key_path.reject_unused(&[
             ("delay_ms", self.delay_ms.is_some()),
             ("age_s", self.age_s.is_some()),
             ("behavior", self.behavior.is_some()),
@@ -145,7 +146,11 @@ impl FaultTable {
         Ok(kind)
     }
 
-    fn take_targets(self, scope: &Scope, workload: &Workload) -> Result<Targets, WorkloadError> {
+    fn take_targets(
+        self,
+        key_path: &KeyPath,
+        workload: &Workload,
+    ) -> Result<Targets, WorkloadError> {
         let process_count = match self.role {
             Role::Validator | Role::Relay => workload.validator_count,
             Role::Gateway => workload.gateway_count,
@@ -153,19 +158,22 @@ impl FaultTable {
         };
         match (self.count, self.indexes) {
             (Some(count), None) => {
-                scope.check_range("count", count, 1, process_count).map(Targets::Count)
+                key_path.check_range("count", count, 1, process_count).map(Targets::Count)
             }
             (None, Some(indexes)) if !indexes.is_empty() => {
                 for (position, index) in indexes.iter().enumerate() {
                     let key = format!("indexes[{position}]");
-                    scope.check_range(&key, *index, 0, process_count - 1)?;
+                    key_path.check_range(&key, *index, 0, process_count - 1)?;
                     if indexes[..position].contains(index) {
-                        return Err(scope.reject(&key, format!("repeats {index}")));
+                        return Err(key_path.build_error(&key, format!("repeats {index}")));
                     }
                 }
                 Ok(Targets::Indexes(indexes))
             }
-            _ => Err(scope.reject("count", "or a non-empty `indexes` is required, and not both")),
+            _ => {
+                Err(key_path
+                    .build_error("count", "or a non-empty `indexes` is required, and not both"))
+            }
         }
     }
 }

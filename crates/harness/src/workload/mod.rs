@@ -88,36 +88,36 @@ impl Workload {
     }
 
     fn from_table(table: WorkloadTable) -> Result<Self, WorkloadError> {
-        let scope = Scope::default();
+        let key_path = KeyPath::default();
         let validators = table.validators.unwrap_or(40);
         let mut workload = Self {
             name: table.name,
             seed: table.seed,
-            validator_count: scope.check_range(
+            validator_count: key_path.check_range(
                 "validators",
                 validators,
                 MIN_VALIDATORS,
                 MAX_VALIDATORS,
             )?,
-            gateway_count: scope.check_range("gateways", table.gateways.unwrap_or(2), 1, 256)?,
-            account_count: scope.check_range("accounts", table.accounts, 1, u32::MAX)?,
+            gateway_count: key_path.check_range("gateways", table.gateways.unwrap_or(2), 1, 256)?,
+            account_count: key_path.check_range("accounts", table.accounts, 1, u32::MAX)?,
             initial_balance: table.initial_balance.unwrap_or(100_000_000_000),
             balances: table.balances,
-            warmup: scope.parse_time("warmup_s", table.warmup_s.unwrap_or(5.0))?,
-            duration: scope.parse_length("duration_s", table.duration_s)?,
+            warmup: key_path.parse_time("warmup_s", table.warmup_s.unwrap_or(5.0))?,
+            duration: key_path.parse_length("duration_s", table.duration_s)?,
             traffic: Vec::new(),
             faults: Vec::new(),
         };
         for (index, range) in workload.balances.iter().enumerate() {
-            let scope = Scope(format!("balances[{index}]."));
-            scope.check_accounts(range.first, range.count, workload.account_count)?;
+            let key_path = KeyPath(format!("balances[{index}]."));
+            key_path.check_accounts(range.first, range.count, workload.account_count)?;
         }
         for (index, table) in table.traffic.into_iter().enumerate() {
-            let traffic = table.validate(&Scope(format!("traffic[{index}].")), &workload)?;
+            let traffic = table.validate(&KeyPath(format!("traffic[{index}].")), &workload)?;
             workload.traffic.push(traffic);
         }
         for (index, table) in table.faults.into_iter().enumerate() {
-            let fault = table.validate(&Scope(format!("faults[{index}].")), &workload)?;
+            let fault = table.validate(&KeyPath(format!("faults[{index}].")), &workload)?;
             workload.faults.push(fault);
         }
         workload.check_senders()?;
@@ -126,11 +126,11 @@ impl Workload {
 
     /// Multiplies every rate by `factor`.
     pub fn scale_rates(&mut self, factor: f64) -> Result<(), WorkloadError> {
-        let scope = Scope::default();
-        scope.check_range("--rate-scale", factor, 1e-9, 1e9)?;
+        let key_path = KeyPath::default();
+        key_path.check_range("--rate-scale", factor, 1e-9, 1e9)?;
         for traffic in &mut self.traffic {
             traffic.rate.scale(factor);
-            scope.check_range("rate", traffic.rate.get_peak(), 0.0, rate::MAX_RATE)?;
+            key_path.check_range("rate", traffic.rate.get_peak(), 0.0, rate::MAX_RATE)?;
         }
         self.check_senders()
     }
@@ -169,7 +169,7 @@ impl Workload {
             }
             if senders.is_empty() {
                 let reason = "has no account outside the senders of other dishonest sources";
-                return Err(Scope(format!("traffic[{index}].")).reject("senders", reason));
+                return Err(KeyPath(format!("traffic[{index}].")).build_error("senders", reason));
             }
         }
         Ok(())
@@ -178,10 +178,10 @@ impl Workload {
 
 /// The path of the table under validation, which prefixes the key in each error.
 #[derive(Default)]
-struct Scope(String);
+struct KeyPath(String);
 
-impl Scope {
-    fn reject(&self, key: &str, reason: impl Into<String>) -> WorkloadError {
+impl KeyPath {
+    fn build_error(&self, key: &str, reason: impl Into<String>) -> WorkloadError {
         WorkloadError::Invalid { key: format!("{}{key}", self.0), reason: reason.into() }
     }
 
@@ -195,7 +195,7 @@ impl Scope {
         if min <= value && value <= max {
             return Ok(value);
         }
-        Err(self.reject(key, format!("is {value}, expected {min} to {max}")))
+        Err(self.build_error(key, format!("is {value}, expected {min} to {max}")))
     }
 
     fn check_accounts(&self, first: u32, count: u32, total: u32) -> Result<(), WorkloadError> {
@@ -212,14 +212,14 @@ impl Scope {
     }
 
     /// Takes the value of a key that the table's kind requires.
-    fn require<T>(&self, key: &str, value: &mut Option<T>) -> Result<T, WorkloadError> {
-        value.take().ok_or_else(|| self.reject(key, "is required for this kind"))
+    fn take_required<T>(&self, key: &str, value: &mut Option<T>) -> Result<T, WorkloadError> {
+        value.take().ok_or_else(|| self.build_error(key, "is required for this kind"))
     }
 
     /// Rejects the first `(key, is_present)` that the table's kind did not take.
     fn reject_unused(&self, keys: &[(&str, bool)]) -> Result<(), WorkloadError> {
         match keys.iter().find(|(_, is_present)| *is_present) {
-            Some((key, _)) => Err(self.reject(key, "does not apply to this kind")),
+            Some((key, _)) => Err(self.build_error(key, "does not apply to this kind")),
             None => Ok(()),
         }
     }

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 
-use super::{MAX_SECONDS, Scope, WorkloadError};
+use super::{KeyPath, MAX_SECONDS, WorkloadError};
 
 /// Arrivals per second of one source: a hundred times the highest rate that the design aims at.
 pub(super) const MAX_RATE: f64 = 1e8;
@@ -22,13 +22,13 @@ pub(super) enum RateValue {
 }
 
 impl RateValue {
-    pub(super) fn validate(self, scope: &Scope) -> Result<Rate, WorkloadError> {
+    pub(super) fn validate(self, scope: &KeyPath) -> Result<Rate, WorkloadError> {
         let points = match self {
             Self::Constant(rate) => vec![(0.0, rate)],
             Self::Points(points) => points,
         };
         if points.is_empty() || !points.is_sorted_by(|left, right| left.0 <= right.0) {
-            return Err(scope.reject("rate", "needs at least one point, and ascending times"));
+            return Err(scope.build_error("rate", "needs at least one point, and ascending times"));
         }
         for (time_s, rate) in &points {
             scope.check_range("rate (time_s)", *time_s, 0.0, MAX_SECONDS)?;

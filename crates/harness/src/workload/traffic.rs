@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use quorumpay_protocol::limits::{MAX_MEMO_BYTES, MAX_OUTPUTS};
 use serde::Deserialize;
 
-use super::{Rate, Scope, Workload, WorkloadError, rate::RateValue};
+use super::{KeyPath, Rate, Workload, WorkloadError, rate::RateValue};
 
 /// Outputs of one payroll and hops of one chain: ten times the largest payroll in the targets.
 const MAX_ARRIVAL_SIZE: u32 = 1_000_000;
@@ -152,29 +152,32 @@ impl TrafficTable {
     /// Validates the table against `workload`, which holds the earlier sources.
     pub(super) fn validate(
         mut self,
-        scope: &Scope,
+        key_path: &KeyPath,
         workload: &Workload,
     ) -> Result<Traffic, WorkloadError> {
         if workload.traffic.iter().any(|traffic| traffic.name == self.name) {
-            return Err(scope.reject("name", format!("repeats {:?}", self.name)));
+            return Err(key_path.build_error("name", format!("repeats {:?}", self.name)));
         }
-        let kind = self.take_kind(scope, workload.validator_count)?;
-        let Recipients::Genesis(senders) = self.senders.validate(scope, "senders", workload)?
+        let kind = self.take_kind(key_path, workload.validator_count)?;
+        let Recipients::Genesis(senders) = self.senders.validate(key_path, "senders", workload)?
         else {
-            return Err(scope.reject("senders.distribution", "is \"new\", which has no funds"));
+            return Err(
+                key_path.build_error("senders.distribution", "is \"new\", which has no funds")
+            );
         };
         let (min, max) = self.amount.unwrap_or((10_000, 100_000_000));
-        scope.check_range("amount[0]", min, 1, MAX_AMOUNT)?;
-        scope.check_range("amount[1]", max, min, MAX_AMOUNT)?;
-        let check_connections = |count| scope.check_range("connections", count, 1, MAX_CONNECTIONS);
+        key_path.check_range("amount[0]", min, 1, MAX_AMOUNT)?;
+        key_path.check_range("amount[1]", max, min, MAX_AMOUNT)?;
+        let check_connections =
+            |count| key_path.check_range("connections", count, 1, MAX_CONNECTIONS);
         Ok(Traffic {
             name: self.name,
             kind,
-            rate: self.rate.validate(scope)?,
+            rate: self.rate.validate(key_path)?,
             senders,
-            recipients: self.recipients.validate(scope, "recipients", workload)?,
+            recipients: self.recipients.validate(key_path, "recipients", workload)?,
             amount: min..=max,
-            memo_bytes: scope.check_range("memo_bytes", self.memo_bytes, 0, MAX_MEMO_BYTES)?,
+            memo_bytes: key_path.check_range("memo_bytes", self.memo_bytes, 0, MAX_MEMO_BYTES)?,
             interface: self.interface,
             connections: self.connections.map(check_connections).transpose()?,
         })
@@ -182,11 +185,12 @@ impl TrafficTable {
 
     fn take_kind(
         &mut self,
-        scope: &Scope,
+        key_path: &KeyPath,
         validator_count: usize,
     ) -> Result<TrafficKind, WorkloadError> {
-        let take_size =
-            |key, value| scope.check_range(key, scope.require(key, value)?, 1, MAX_ARRIVAL_SIZE);
+        let take_size = |key, value| {
+            key_path.check_range(key, key_path.take_required(key, value)?, 1, MAX_ARRIVAL_SIZE)
+        };
         let kind = match self.kind {
             KindName::Payment => TrafficKind::Payment,
             KindName::Payroll => {
@@ -195,15 +199,15 @@ impl TrafficTable {
             KindName::Chain => TrafficKind::Chain { hops: take_size("hops", &mut self.hops)? },
             KindName::BalanceRead => TrafficKind::BalanceRead,
             KindName::Abandoned => {
-                let deliver_to = scope.require("deliver_to", &mut self.deliver_to)?;
-                scope.check_range("deliver_to", deliver_to, 0, validator_count)?;
+                let deliver_to = key_path.take_required("deliver_to", &mut self.deliver_to)?;
+                key_path.check_range("deliver_to", deliver_to, 0, validator_count)?;
                 TrafficKind::Abandoned { deliver_to }
             }
             KindName::Equivocation => {
                 let split = self.split.take().unwrap_or(vec![1, 1]);
                 if !(2..=validator_count).contains(&split.len()) || split.contains(&0) {
                     let reason = format!("needs 2 to {validator_count} positive group sizes");
-                    return Err(scope.reject("split", reason));
+                    return Err(key_path.build_error("split", reason));
                 }
                 let via_gateways = self.via_gateways.take().unwrap_or(false);
                 TrafficKind::Equivocation { split, via_gateways }
@@ -212,7 +216,7 @@ impl TrafficTable {
             KindName::Replay => TrafficKind::Replay,
             KindName::InvalidSignature => TrafficKind::InvalidSignature,
         };
-        scope.reject_unused(&[
+        key_path.reject_unused(&[
             ("outputs", self.outputs.is_some()),
             ("hops", self.hops.is_some()),
             ("deliver_to", self.deliver_to.is_some()),
@@ -226,14 +230,14 @@ impl TrafficTable {
 impl SelectorTable {
     fn validate(
         &self,
-        scope: &Scope,
+        key_path: &KeyPath,
         key: &str,
         workload: &Workload,
     ) -> Result<Recipients, WorkloadError> {
-        let scope = Scope(format!("{}{key}.", scope.0));
+        let key_path = KeyPath(format!("{}{key}.", key_path.0));
         let is_new = self.distribution == Distribution::New;
         let is_zipf = self.distribution == Distribution::Zipf;
-        scope.reject_unused(&[
+        key_path.reject_unused(&[
             ("exponent", !is_zipf && self.exponent.is_some()),
             ("first", is_new && self.first.is_some()),
             ("count", is_new && self.count.is_some()),
@@ -243,8 +247,8 @@ impl SelectorTable {
         }
         let first = self.first.unwrap_or(0);
         let count = self.count.unwrap_or(workload.account_count.saturating_sub(first));
-        scope.check_accounts(first, count, workload.account_count)?;
-        let exponent = scope.check_range("exponent", self.exponent.unwrap_or(1.0), 0.0, 10.0)?;
+        key_path.check_accounts(first, count, workload.account_count)?;
+        let exponent = key_path.check_range("exponent", self.exponent.unwrap_or(1.0), 0.0, 10.0)?;
         Ok(Recipients::Genesis(Selector {
             first,
             count,

@@ -1,7 +1,7 @@
 //! `quorumpay demo`. Every figure that it prints is a result of the run, and it fails if a promise
 //! does not hold.
 
-mod narrator;
+mod printer;
 mod scenario;
 
 use std::time::Instant;
@@ -12,7 +12,7 @@ use serde_json::json;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use self::{narrator::Narrator, scenario::run_scenario};
+use self::{printer::StepPrinter, scenario::run_scenario};
 use super::devnet::build_validator_count_parser;
 use crate::{console::Console, error::CommandResult};
 
@@ -26,12 +26,12 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let start = Instant::now();
     let directory = TempDir::with_prefix("quorumpay-demo-").context("cannot create a directory")?;
-    let mut narrator = Narrator::new(console);
+    let mut printer = StepPrinter::new(console);
     let run_until_signal = async {
         tokio::select! {
             biased;
             () = wait_for_shutdown() => bail!("the demo was interrupted"),
-            result = run_scenario(directory.path(), arguments.validators, &mut narrator) => result,
+            result = run_scenario(directory.path(), arguments.validators, &mut printer) => result,
         }
     };
     let result: Result<()> = Runtime::new()?.block_on(run_until_signal);
@@ -41,6 +41,6 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         "\nFinished in {duration_s:.1} s. For a network that keeps running: quorumpay devnet \
          --directory devnet"
     );
-    let document = json!({ "duration_s": duration_s, "steps": narrator.into_steps() });
+    let document = json!({ "duration_s": duration_s, "steps": printer.into_steps() });
     Ok(console.print_result(&document, text)?)
 }

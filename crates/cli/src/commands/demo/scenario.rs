@@ -25,7 +25,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_wallet::{IdempotencyKey, Payment, Receipt, Wallet, WalletDirectory, generate_key};
 
-use super::narrator::{Narrator, format_ranges};
+use super::printer::{StepPrinter, format_ranges};
 use crate::commands::{
     devnet::{TREASURY_PATH, prepare_network},
     status::summarize_status,
@@ -40,9 +40,9 @@ const STAKE: Amount = Amount(50_000_000);
 pub async fn run_scenario(
     directory: &Path,
     validator_count: usize,
-    narrator: &mut Narrator,
+    printer: &mut StepPrinter,
 ) -> Result<()> {
-    let cluster = start_network(directory, validator_count, narrator).await?;
+    let cluster = start_network(directory, validator_count, printer).await?;
     let network = cluster.get_network();
     let client = Client::connect(network.clone(), ClientConfig::new(Route::Gateways));
     let machine = WalletDirectory::open(directory.join(TREASURY_PATH))?
@@ -55,7 +55,7 @@ pub async fn run_scenario(
         alice: Address::from(&generate_key()?),
         bob: Address::from(&generate_key()?),
         mallory: generate_key()?,
-        narrator,
+        printer,
     };
     scenario.show_payment().await?;
     scenario.show_outage().await?;
@@ -69,20 +69,20 @@ pub async fn run_scenario(
 async fn start_network(
     directory: &Path,
     validator_count: usize,
-    narrator: &mut Narrator,
+    printer: &mut StepPrinter,
 ) -> Result<LocalCluster> {
-    narrator.begin_step(format_args!("Start {validator_count} validators"))?;
+    printer.begin_step(format_args!("Start {validator_count} validators"))?;
     let start = Instant::now();
     let cluster = LocalCluster::start(prepare_network(directory, Some(validator_count))?).await?;
     let (process_count, elapsed) = (cluster.get_processes().len(), start.elapsed());
     let gateway_count = cluster.get_options().gateway_count;
-    narrator.add_line(
+    printer.add_line(
         "processes",
         format_args!(
             "{process_count} ({validator_count} validators, their relays, {gateway_count} gateways), ready in {elapsed:.1?}"
         ),
     )?;
-    narrator
+    printer
         .add_line("status", summarize_status(&fetch_network_status(cluster.get_network()).await))?;
     Ok(cluster)
 }
@@ -96,19 +96,19 @@ struct Scenario<'a> {
     bob: Address,
     /// A bare key, because a wallet never signs two transfers for one sequence number.
     mallory: SigningKey,
-    narrator: &'a mut Narrator,
+    printer: &'a mut StepPrinter,
 }
 
 impl Scenario<'_> {
     async fn show_payment(&mut self) -> Result<()> {
-        self.narrator.begin_step(format_args!("Pay Alice {PRICE}"))?;
+        self.printer.begin_step(format_args!("Pay Alice {PRICE}"))?;
         let receipt = self.pay_from_treasury(self.alice, PRICE).await?;
         let Certificate { transfer, proof } = &*receipt.certificate;
         let byte_count = CertificateFile::Transfer((*receipt.certificate).clone()).encode().len();
-        self.narrator.add_line("transfer", receipt.transfer_id)?;
-        self.narrator.add_line("from", self.network.format_address(&transfer.get_slot().sender))?;
-        self.narrator.add_line("to", self.network.format_address(&self.alice))?;
-        self.narrator.add_line("size", format_args!("{byte_count} bytes"))?;
+        self.printer.add_line("transfer", receipt.transfer_id)?;
+        self.printer.add_line("from", self.network.format_address(&transfer.get_slot().sender))?;
+        self.printer.add_line("to", self.network.format_address(&self.alice))?;
+        self.printer.add_line("size", format_args!("{byte_count} bytes"))?;
 
         let inflated = Amount(PRICE.0 * 10);
         let transfer =
@@ -116,32 +116,31 @@ impl Scenario<'_> {
         let forged = Certificate { transfer, proof: proof.clone() };
         ensure!(forged.verify(self.network).is_err(), "a certificate with another amount verifies");
         let text = format_args!("the same votes with the amount {inflated} do not verify");
-        Ok(self.narrator.add_line("forgery", text)?)
+        Ok(self.printer.add_line("forgery", text)?)
     }
 
     async fn show_outage(&mut self) -> Result<()> {
         let count = self.network.get_committee().get_max_faulty();
-        let victims = (0..count).map(|index| self.cluster.get_process(ProcessId::validator(index)));
-        self.narrator.begin_step(format_args!(
+        let targets = (0..count).map(|index| self.cluster.get_process(ProcessId::validator(index)));
+        self.printer.begin_step(format_args!(
             "Kill {count} of them, and pay Mallory {}",
             Amount(2 * STAKE.0)
         ))?;
-        try_join_all(victims.clone().map(Process::kill)).await?;
-        self.narrator
-            .add_line("SIGKILL", format_args!("validators {}", format_ranges(0..count)))?;
-        self.narrator
+        try_join_all(targets.clone().map(Process::kill)).await?;
+        self.printer.add_line("SIGKILL", format_args!("validators {}", format_ranges(0..count)))?;
+        self.printer
             .add_line("status", summarize_status(&fetch_network_status(self.network).await))?;
         self.pay_from_treasury(Address::from(&self.mallory), Amount(2 * STAKE.0)).await?;
 
-        self.narrator.begin_step("Restart them")?;
+        self.printer.begin_step("Restart them")?;
         let start = Instant::now();
-        victims.clone().try_for_each(Process::start)?;
+        targets.clone().try_for_each(Process::start)?;
         let status = wait_until_current(self.network, CONVERGENCE_TIMEOUT).await?;
         let (count, elapsed) = (status.applied_count, start.elapsed());
         let text =
             format_args!("every validator has applied all {count} transfers after {elapsed:.1?}");
-        self.narrator.add_line("catch-up", text)?;
-        self.narrator.add_line("status", summarize_status(&status))?;
+        self.printer.add_line("catch-up", text)?;
+        self.printer.add_line("status", summarize_status(&status))?;
         self.cluster.wait_until_ready().await
     }
 
@@ -149,13 +148,13 @@ impl Scenario<'_> {
         let title = format_args!(
             "Double-spend: Mallory pays {STAKE} to Alice, then reuses the sequence number for Bob"
         );
-        self.narrator.begin_step(title)?;
+        self.printer.begin_step(title)?;
         let [first, second] = self.sign_conflicting_transfers(0)?;
         let certificate = match self.client.submit(first).await {
             Outcome::Final(certificate) => certificate,
             outcome => bail!("Mallory's first transfer is not final: {outcome:?}"),
         };
-        self.narrator.add_line(
+        self.printer.add_line(
             "to Alice",
             format_args!("final, with {} votes", certificate.proof.votes.len()),
         )?;
@@ -165,11 +164,11 @@ impl Scenario<'_> {
             outcome => bail!("Mallory's second transfer is not superseded: {outcome:?}"),
         }
         let text = "superseded: the answer is the certificate of the transfer to Alice";
-        Ok(self.narrator.add_line("to Bob", text)?)
+        Ok(self.printer.add_line("to Bob", text)?)
     }
 
     async fn show_split_committee(&mut self) -> Result<()> {
-        self.narrator
+        self.printer
             .begin_step("Double-spend: Mallory shows two transfers to different halves at once")?;
         let committee = self.network.get_committee();
         let (size, quorum) = (committee.get_size(), committee.get_quorum());
@@ -187,21 +186,21 @@ impl Scenario<'_> {
             let text = format_args!(
                 "{count} votes of the {quorum} needed: only validators {voters} accept it"
             );
-            self.narrator.add_line(label, text)?;
+            self.printer.add_line(label, text)?;
         }
         match self.client.submit(second).await {
             Outcome::Refused(refusal @ Refusal::Equivocation(_)) => {
-                Ok(self.narrator.add_line("gateway", format_args!("refused: {refusal}"))?)
+                Ok(self.printer.add_line("gateway", format_args!("refused: {refusal}"))?)
             }
             outcome => bail!("the gateway does not report the equivocation: {outcome:?}"),
         }
     }
 
     async fn show_audit(&mut self) -> Result<()> {
-        self.narrator.begin_step("Audit")?;
+        self.printer.begin_step("Audit")?;
         let mallory = Address::from(&self.mallory);
         for (name, address) in [("Alice", self.alice), ("Bob", self.bob), ("Mallory", mallory)] {
-            self.narrator.add_line(name, self.client.read_account(address, 0).await?.balance)?;
+            self.printer.add_line(name, self.client.read_account(address, 0).await?.balance)?;
         }
         let validators: Vec<_> = self.network.get_committee().iter_indexes().collect();
         let credential = self.cluster.load_auditor_credential()?;
@@ -212,9 +211,9 @@ impl Scenario<'_> {
         let (validator_count, count) = (report.matching.len(), report.applied_count);
         let text =
             format_args!("identical at all {validator_count} validators, after {count} transfers");
-        self.narrator.add_line("accounts", text)?;
+        self.printer.add_line("accounts", text)?;
         Ok(self
-            .narrator
+            .printer
             .add_line("supply", format_args!("{}, as in genesis", report.balance_sum))?)
     }
 
@@ -225,12 +224,12 @@ impl Scenario<'_> {
         let start = Instant::now();
         let paying = tokio::time::timeout(CONVERGENCE_TIMEOUT, self.treasury.pay(payment));
         let receipt = paying.await.context("the payment is not final")??;
-        self.narrator.add_line("final", format_args!("after {:.1?}", start.elapsed()))?;
+        self.printer.add_line("final", format_args!("after {:.1?}", start.elapsed()))?;
         receipt.certificate.verify(self.network)?;
         let votes = &receipt.certificate.proof.votes;
         let signers = format_ranges(votes.iter().map(|vote| vote.signer.into()));
         let text = format_args!("verified offline: {} votes, of validators {signers}", votes.len());
-        self.narrator.add_line("certificate", text)?;
+        self.printer.add_line("certificate", text)?;
         Ok(receipt)
     }
 

@@ -45,13 +45,14 @@ impl Worker<'_> {
         }
         if let Some(history) = self.recorder.get_history() {
             let address = self.plan.accounts.get_address(arrival.sender);
-            history.record_account(address, self.plan.book.get_initial_state(arrival.sender));
+            history
+                .record_account(address, self.plan.sender_states.get_initial_state(arrival.sender));
         }
         let task = match (kind, replayed) {
             (_, Some(signed)) => Task::Replay(signed),
             (TrafficKind::BalanceRead, _) => Task::Read {
                 address: self.plan.accounts.get_address(arrival.sender),
-                min_sequence: self.plan.book.get_next_sequence(arrival.sender),
+                min_sequence: self.plan.sender_states.get_next_sequence(arrival.sender),
             },
             (TrafficKind::Overdraft | TrafficKind::InvalidSignature, _) => {
                 Task::Invalid(self.sign_invalid(&arrival, kind))
@@ -98,7 +99,7 @@ impl Worker<'_> {
     }
 
     fn get_next_slot(&self, sender: u32) -> Slot {
-        let sequence = self.plan.book.get_next_sequence(sender);
+        let sequence = self.plan.sender_states.get_next_sequence(sender);
         Slot { sender: self.plan.accounts.get_address(sender), sequence }
     }
 
@@ -159,13 +160,13 @@ impl Worker<'_> {
         let recipient_key = is_chain.then(|| self.redirect_to_new_account(&mut outputs));
         let transfer = Transfer::new(self.get_next_slot(arrival.sender), outputs);
         let transfer = transfer.expect("the amounts are validated");
-        if !self.plan.book.try_debit(arrival.sender, transfer.get_total()) {
+        if !self.plan.sender_states.try_debit(arrival.sender, transfer.get_total()) {
             // Like a wallet, the sender refuses to sign what is not provably funded.
             self.recorder.record_result(&arrival, ArrivalResult::Refused, now);
             return false;
         }
         for (account, output) in recipients.iter().zip(transfer.get_outputs()) {
-            self.plan.book.add_signed_credit(*account, output.amount);
+            self.plan.sender_states.add_signed_credit(*account, output.amount);
         }
         let key = self.plan.accounts.get_key(arrival.sender);
         let payment = Payment {

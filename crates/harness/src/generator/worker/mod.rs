@@ -14,7 +14,7 @@ use quorumpay_protocol::{HashedRecord, SignedTransfer};
 
 use super::{
     Partition, Plan,
-    abandoned::Abandoner,
+    abandoned::AbandonedTransferGenerator,
     connections::Connections,
     is_equivocation,
     job::{Job, Payment, RetryQueue, Task},
@@ -54,7 +54,7 @@ pub struct Worker<'a> {
     sources: Vec<Source<'a>>,
     recorder: Recorder<'a>,
     connections: Connections,
-    abandoner: Option<Abandoner>,
+    abandoned_generator: Option<AbandonedTransferGenerator>,
     jobs: HashMap<u64, Job>,
     next_tag: u64,
     retries: RetryQueue,
@@ -98,7 +98,8 @@ impl<'a> Worker<'a> {
             sources,
             recorder: Recorder::new(plan),
             connections,
-            abandoner: abandons.then(|| Abandoner::connect(plan.network.clone())),
+            abandoned_generator: abandons
+                .then(|| AbandonedTransferGenerator::connect(plan.network.clone())),
             jobs: HashMap::default(),
             next_tag: 0,
             retries: RetryQueue::default(),
@@ -118,7 +119,7 @@ impl<'a> Worker<'a> {
             tokio::select! {
                 biased;
                 completions = self.connections.receive() => self.handle_completions(completions),
-                certified = receive_abandoned(&mut self.abandoner) => self.handle_abandoned(certified),
+                certified = receive_abandoned(&mut self.abandoned_generator) => self.handle_abandoned(certified),
                 result = timer.sleep_until(self.plan.start + deadline) => result?,
             }
             while let Some(completions) = self.connections.try_receive() {
@@ -211,13 +212,14 @@ impl<'a> Worker<'a> {
         job.attempt_count += 1;
         let Arrival { source, sender, .. } = job.arrival;
         if let TrafficKind::Abandoned { .. } = self.plan.workload.traffic[source].kind
-            && let (Some(abandoner), Task::Payment(payment)) = (&mut self.abandoner, &job.task)
+            && let (Some(abandoned_generator), Task::Payment(payment)) =
+                (&mut self.abandoned_generator, &job.task)
         {
             if job.attempt_count <= MAX_VOTE_ATTEMPTS {
-                abandoner.request_votes(tag, &payment.signed);
+                abandoned_generator.request_votes(tag, &payment.signed);
                 return self.retries.push_at(tag, now + VOTE_TIMEOUT);
             }
-            abandoner.cancel(tag);
+            abandoned_generator.cancel_request(tag);
         }
         if let Some(operation) = job.task.to_operation() {
             let pool = &self.sources[source].pool;
@@ -227,9 +229,11 @@ impl<'a> Worker<'a> {
     }
 }
 
-async fn receive_abandoned(abandoner: &mut Option<Abandoner>) -> Vec<(u64, HashedRecord)> {
-    match abandoner {
-        Some(abandoner) => abandoner.receive().await,
+async fn receive_abandoned(
+    abandoned_generator: &mut Option<AbandonedTransferGenerator>,
+) -> Vec<(u64, HashedRecord)> {
+    match abandoned_generator {
+        Some(abandoned_generator) => abandoned_generator.receive().await,
         None => std::future::pending().await,
     }
 }

@@ -40,10 +40,15 @@ impl Worker<'_> {
         for (tag, record) in certified {
             let Some(job) = self.jobs.remove(&tag) else { continue };
             let kind = &self.plan.workload.traffic[job.arrival.source].kind;
-            if let (Some(abandoner), TrafficKind::Abandoned { deliver_to }) =
-                (&self.abandoner, kind)
+            if let (Some(abandoned_generator), TrafficKind::Abandoned { deliver_to }) =
+                (&self.abandoned_generator, kind)
             {
-                abandoner.deliver_record(tag, &record.record, *deliver_to, &mut self.random);
+                abandoned_generator.deliver_record(
+                    tag,
+                    &record.record,
+                    *deliver_to,
+                    &mut self.random,
+                );
             }
             if let Some(history) = self.recorder.get_history() {
                 history.record_certificates(&Arc::new(record));
@@ -76,7 +81,7 @@ impl Worker<'_> {
             }
             (&Task::Read { address, min_sequence }, &Reply::Account(state)) => {
                 self.recorder.record_event(|| Event::Read { address, min_sequence, state });
-                let bounds = self.plan.book.get_read_bounds(arrival.sender, min_sequence);
+                let bounds = self.plan.sender_states.get_read_bounds(arrival.sender, min_sequence);
                 let violation = (!bounds.contains(&state))
                     .then(|| format!("false read of {address:?}: {state:?} is outside {bounds:?}"));
                 (ArrivalResult::Completed, violation)
@@ -126,10 +131,10 @@ impl Worker<'_> {
         self.last_certificate_time = now;
         self.recorder.record_certified(transfer, now);
         for (account, output) in payment.recipients.iter().zip(transfer.get_outputs()) {
-            self.plan.book.add_certified_credit(*account, output.amount);
+            self.plan.sender_states.add_certified_credit(*account, output.amount);
         }
         if let Some(sender) = payment.sender {
-            self.plan.book.record_certificate(sender);
+            self.plan.sender_states.record_certificate(sender);
         }
         let mut is_sender_busy = false;
         let is_expired = now > self.plan.get_drain_end();

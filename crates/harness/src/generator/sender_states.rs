@@ -26,20 +26,20 @@ use crate::{
 
 /// What one sender has done in this run.
 #[derive(Default)]
-struct Activity {
+struct SenderActivity {
     signed_debit: AtomicU64,
     signed_count: AtomicU32,
     certified_count: AtomicU32,
 }
 
 /// Methods that take a sender require one of the shard's.
-pub struct AccountBook {
+pub struct SenderStates {
     accounts: Arc<Accounts>,
     shard: Partition,
     /// `(balance, next_sequence)` before the run, by position in the shard. `None` is the genesis.
     initial_senders: Option<Vec<(u64, u64)>>,
     /// By position in the shard.
-    activities: Vec<Activity>,
+    activities: Vec<SenderActivity>,
     /// The sum that this shard has paid to each genesis account.
     certified_credits: Vec<AtomicU64>,
     /// Kept only if there are reads to check and no other shard pays.
@@ -50,7 +50,7 @@ fn create_table<T: Default + Send>(length: usize) -> Vec<T> {
     (0..length).into_par_iter().map(|_| T::default()).collect()
 }
 
-impl AccountBook {
+impl SenderStates {
     pub fn new(
         workload: &Workload,
         accounts: Arc<Accounts>,
@@ -128,7 +128,7 @@ impl AccountBook {
         }
     }
 
-    fn get_activity(&self, sender: u32) -> &Activity {
+    fn get_activity(&self, sender: u32) -> &SenderActivity {
         &self.activities[self.shard.get_position(sender)]
     }
 }
@@ -159,15 +159,15 @@ mod tests {
             (Workload::from_toml(text).unwrap(), tempfile::tempdir().unwrap());
         let accounts =
             Accounts::open_or_create(&workload, &directory.path().join("genesis")).unwrap();
-        let book = AccountBook::new(&workload, Arc::new(accounts), Partition::ALL, None);
+        let sender_states = SenderStates::new(&workload, Arc::new(accounts), Partition::ALL, None);
 
-        assert!(book.try_debit(8, Amount(7)));
-        book.add_signed_credit(8, Amount(5));
-        let bounds = book.get_read_bounds(8, 0);
+        assert!(sender_states.try_debit(8, Amount(7)));
+        sender_states.add_signed_credit(8, Amount(5));
+        let bounds = sender_states.get_read_bounds(8, 0);
         assert_eq!((bounds.balances, bounds.sequences), (3..=15, 0..=1));
-        assert!(!book.try_debit(8, Amount(4)));
-        book.add_certified_credit(8, Amount(5));
-        assert!(!book.try_debit(8, Amount(9)));
-        assert!(book.try_debit(8, Amount(8)));
+        assert!(!sender_states.try_debit(8, Amount(4)));
+        sender_states.add_certified_credit(8, Amount(5));
+        assert!(!sender_states.try_debit(8, Amount(9)));
+        assert!(sender_states.try_debit(8, Amount(8)));
     }
 }

@@ -21,12 +21,12 @@ struct Line {
 }
 
 /// Prints each line at once, or under `--json` keeps it for the final document.
-pub struct Narrator {
+pub struct StepPrinter {
     console: Console,
     steps: Vec<Step>,
 }
 
-impl Narrator {
+impl StepPrinter {
     pub fn new(console: Console) -> Self {
         Self { console, steps: Vec::new() }
     }
