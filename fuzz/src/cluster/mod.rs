@@ -5,7 +5,7 @@ mod node;
 use std::{collections::BTreeSet, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use node::{Node, decode_frame};
+use node::{CheckedNode, decode_frame};
 use quorumpay_client::{
     Outcome, Reply,
     driver::{Driver, DriverConfig},
@@ -18,7 +18,7 @@ use quorumpay_protocol::{
     recovery::{RecoveryInput, RecoveryTask},
 };
 use quorumpay_relay::{Checkpoint, Options, Relay};
-use quorumpay_validator::Role;
+use quorumpay_testkit::Role;
 
 use crate::{
     fixture::{RECORD, TEST, VALIDATOR_COUNT},
@@ -36,20 +36,20 @@ fn transmit_message<T: BorshSerialize + BorshDeserialize>(message: T) -> Option<
 
 /// Sends adversarial requests to one validator, between restarts and disk losses.
 pub fn check_requests(input: &[u8]) {
-    let (mut generator, mut node) = (Generator::new(input), Node::start(0));
+    let (mut generator, mut node) = (Generator::new(input), CheckedNode::start(0));
     while !generator.is_exhausted() {
-        node.now += generator.generate_delay();
+        node.inner.advance_clock_to(node.inner.get_time() + generator.generate_delay());
         disturb_node(&mut generator, &mut node);
     }
     node.restart();
     node.assert_supply();
 }
 
-fn disturb_node(generator: &mut Generator, node: &mut Node) {
+fn disturb_node(generator: &mut Generator, node: &mut CheckedNode) {
     match generator.choose_index(32) {
         28 => node.restart(),
-        29 => node.wipe(),
-        30.. => node.submit_attestations(),
+        29 => node.inner.wipe_disks(),
+        30.. => node.inner.submit_attestations(&TEST),
         _ => {
             let requests = (0..=generator.choose_index(3)).filter_map(|_| {
                 let role = [Role::Relay, Role::Gateway, Role::Relay, Role::Public];
@@ -71,7 +71,7 @@ fn disturb_node(generator: &mut Generator, node: &mut Node) {
 /// Real validators behind an adversary that reorders, drops and replaces their responses.
 struct Cluster<'a> {
     generator: Generator<'a>,
-    nodes: [Node; VALIDATOR_COUNT],
+    nodes: [CheckedNode; VALIDATOR_COUNT],
     responses: Vec<(ValidatorIndex, Envelope<Response>)>,
     now: Duration,
     remaining_step_count: usize,
@@ -81,7 +81,7 @@ impl<'a> Cluster<'a> {
     fn start(input: &'a [u8]) -> Self {
         Self {
             generator: Generator::new(input),
-            nodes: std::array::from_fn(Node::start),
+            nodes: std::array::from_fn(CheckedNode::start),
             responses: Vec::new(),
             now: Duration::ZERO,
             remaining_step_count: FINAL_STEP_COUNT,
@@ -96,7 +96,7 @@ impl<'a> Cluster<'a> {
         } else {
             self.now += self.generator.generate_delay();
         }
-        self.nodes.iter_mut().for_each(|node| node.now = node.now.max(self.now));
+        self.nodes.iter_mut().for_each(|node| node.inner.advance_clock_to(self.now));
         if self.generator.choose_rarely(4) {
             let node = &mut self.nodes[self.generator.choose_index(VALIDATOR_COUNT)];
             disturb_node(&mut self.generator, node);
@@ -107,7 +107,7 @@ impl<'a> Cluster<'a> {
     /// Sometimes returns a validator whose connection breaks and is established again.
     fn choose_reconnection(&mut self) -> Option<ValidatorIndex> {
         let is_broken = self.generator.choose_rarely(16);
-        is_broken.then(|| self.nodes[self.generator.choose_index(VALIDATOR_COUNT)].get_index())
+        is_broken.then(|| self.nodes[self.generator.choose_index(VALIDATOR_COUNT)].inner.index)
     }
 
     fn send_frame(&mut self, validator: ValidatorIndex, role: Role, frame: &[u8]) {
@@ -138,7 +138,7 @@ impl<'a> Cluster<'a> {
 pub fn check_driver(input: &[u8]) {
     let mut cluster = Cluster::start(input);
     let mut driver = Driver::new(TEST.network.clone(), DriverConfig::default(), 0);
-    cluster.nodes.iter().for_each(|node| driver.handle_connected(cluster.now, node.get_index()));
+    cluster.nodes.iter().for_each(|node| driver.handle_connected(cluster.now, node.inner.index));
     let (mut unanswered, mut tags) = (BTreeSet::new(), 0u64..);
     while cluster.start_step() {
         let now = cluster.now;
@@ -197,7 +197,7 @@ pub fn run_relay(input: &[u8], checkpoint: &Checkpoint) {
     let id_window_length = 1 + cluster.generator.choose_index(4);
     let options = Options { id_window_length, ..Options::new(ValidatorIndex(0), 0) };
     let mut relay = Relay::new(TEST.network.clone(), options, checkpoint);
-    cluster.nodes.iter().for_each(|node| relay.handle_connected(cluster.now, node.get_index()));
+    cluster.nodes.iter().for_each(|node| relay.handle_connected(cluster.now, node.inner.index));
     while cluster.start_step() {
         let now = cluster.now;
         if let Some(validator) = cluster.choose_reconnection() {
