@@ -15,12 +15,9 @@
 //! | `slow` | delays each response by up to a second |
 //! | `mixed` | all of them: it changes how it votes each second, and signs every conflict |
 
-mod history;
-mod liar;
 mod proxy;
-mod reads;
 mod schedule;
-mod votes;
+mod strategy;
 
 use std::sync::Arc;
 
@@ -32,7 +29,7 @@ use tokio::sync::watch;
 
 pub use self::schedule::Schedule;
 pub(crate) use self::schedule::write_behavior_file;
-use self::{liar::Liar, proxy::Proxy};
+use self::{proxy::Proxy, strategy::Strategy};
 use crate::cluster::Ports;
 
 /// Decoding and hashing 200,000 transfers/s takes a fifth of a core; the second thread keeps a large
@@ -42,7 +39,7 @@ const PROXY_THREAD_COUNT: usize = 2;
 /// Does what `validator run` does with `config`, and lies whenever `schedule` says so.
 pub fn run(config: Config, schedule: Schedule) -> Result<()> {
     let network = Arc::new(load_network(&config.network)?);
-    let liar = Liar::new(network, load_key_file(&config.key)?)?;
+    let strategy = Strategy::new(network, load_key_file(&config.key)?)?;
     let mut ports = Ports::new(None);
     // The proxy cannot prove its clients' keys, so the validator lists two of the proxy's instead.
     let [relay_identity, gateway_identity] =
@@ -55,7 +52,7 @@ pub fn run(config: Config, schedule: Schedule) -> Result<()> {
     };
     let (behavior_sender, behavior) = watch::channel(schedule.read_behavior());
     let upstream = private_config.listen.to_string();
-    let proxy = Proxy { config, upstream, relay_identity, gateway_identity, liar, behavior };
+    let proxy = Proxy { config, upstream, relay_identity, gateway_identity, strategy, behavior };
 
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(PROXY_THREAD_COUNT).enable_all().build()?;

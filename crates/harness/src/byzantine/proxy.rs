@@ -10,18 +10,19 @@ use quorumpay_protocol::{
     SigningKey, codec,
     message::{Envelope, Request, Response},
 };
+use quorumpay_testkit::byzantine::SigningContext;
 use quorumpay_transport::{
     AcceptedConnection, FrameReceiver, FrameSender, Listener, ListenerOptions, connect,
 };
 use quorumpay_validator::{Config, PublicKey};
 use tokio::{sync::watch, time::sleep};
 
-use super::liar::{Delivery, Liar, Subject};
+use super::strategy::{Delivery, Strategy};
 use crate::workload::Behavior;
 
 /// The requests of one connection that get a false response, by id. The validator answers each
 /// request, so its own admission control bounds them.
-type OpenRequests = Mutex<HashMap<u64, (Behavior, Subject)>>;
+type OpenRequests = Mutex<HashMap<u64, (Behavior, SigningContext)>>;
 
 pub(super) struct Proxy {
     /// The operator's configuration, with the public address and the real clients' keys.
@@ -30,7 +31,7 @@ pub(super) struct Proxy {
     pub upstream: String,
     pub relay_identity: SigningKey,
     pub gateway_identity: SigningKey,
-    pub liar: Liar,
+    pub strategy: Strategy,
     pub behavior: watch::Receiver<Option<Behavior>>,
 }
 
@@ -38,7 +39,7 @@ impl Proxy {
     /// Listens, and serves in tasks of the current runtime.
     pub fn start(self) -> Result<()> {
         let options = ListenerOptions::new(VALIDATOR_OPTIONS);
-        let mut listener = Listener::bind(self.config.listen, self.liar.get_key(), options)?;
+        let mut listener = Listener::bind(self.config.listen, &self.strategy.mutator.key, options)?;
         let proxy = Arc::new(self);
         tokio::spawn(async move {
             loop {
@@ -62,7 +63,7 @@ impl Proxy {
             Some(_) => Some(&self.gateway_identity),
             None => None,
         };
-        let key = self.liar.get_key().public_key();
+        let key = self.strategy.mutator.key.public_key();
         let (responses, upstream) =
             connect(&self.upstream, key, identity, VALIDATOR_OPTIONS).await?;
         let open = OpenRequests::default();
@@ -85,8 +86,8 @@ impl Proxy {
             let behavior = self.behavior.borrow().filter(|_| !is_own_relay);
             if let Some(behavior) = behavior {
                 let Envelope::<Request> { id, body } = codec::decode(&frame)?;
-                let subject = self.liar.describe_request(&body);
-                open.lock().insert(id, (behavior, subject));
+                let signing = self.strategy.mutator.compute_signing_context(&body);
+                open.lock().insert(id, (behavior, signing));
             }
             upstream.send(frame).await?;
         }
@@ -102,12 +103,12 @@ impl Proxy {
             let frame = responses.receive().await?;
             // An envelope starts with its id, so a true response passes without being decoded.
             let id = frame.first_chunk().map(|bytes| u64::from_le_bytes(*bytes));
-            let Some((behavior, subject)) = id.and_then(|id| open.lock().remove(&id)) else {
+            let Some((behavior, signing)) = id.and_then(|id| open.lock().remove(&id)) else {
                 client.send(frame).await?;
                 continue;
             };
             let mut response: Envelope<Response> = codec::decode(&frame)?;
-            let delivery = self.liar.falsify_response(behavior, &subject, &mut response.body);
+            let delivery = self.strategy.falsify_response(behavior, &signing, &mut response.body);
             let frame = Bytes::from(codec::encode(&response));
             match delivery {
                 Delivery::Copies(count) => {
