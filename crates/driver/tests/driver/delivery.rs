@@ -6,15 +6,15 @@ use quorumpay_protocol::{
     message::{Rejection, Request},
 };
 
-use crate::{scripted::Behavior, simulation::Simulation};
+use crate::{behavior::Behavior, simulation::Simulation};
 
 #[test]
 fn record_follows_an_unknown_batch() {
     let mut simulation = Simulation::new(4);
-    simulation.validators[1].is_keeping_batches = false;
+    simulation.set_behavior(1..2, Behavior::EvictBatches);
     simulation.submit_payment();
     simulation.run_for(4);
-    assert!(simulation.validators.iter().all(|validator| validator.certificates.len() == 1));
+    assert!(simulation.get_applied_counts().iter().all(|count| *count == 1));
     assert_eq!(simulation.count_requests(|request| matches!(request, Request::Apply(_))), 1);
 }
 
@@ -29,8 +29,8 @@ fn certificate_is_resent_after_a_short_outage_but_not_after_a_long_one() {
         simulation.connect_validators(0..1);
         simulation.set_behavior(1..2, Behavior::Honest);
         simulation.run_until_idle();
-        assert_eq!(simulation.validators[0].certificates.len(), expected_count);
-        assert_eq!(simulation.validators[1].certificates.len(), expected_count);
+        assert_eq!(simulation.get_applied_counts()[0], expected_count);
+        assert_eq!(simulation.get_applied_counts()[1], expected_count);
         assert!(simulation.count_requests(|request| matches!(request, Request::Apply(_))) < 8);
     }
 }
@@ -56,9 +56,9 @@ fn validators_that_are_catching_up_get_only_probes_until_they_accept_a_record() 
 
     simulation.set_behavior(0..13, Behavior::Honest);
     run_second(&mut simulation);
-    let applied_count = simulation.validators[0].certificates.len();
+    let applied_count = simulation.get_applied_counts()[0];
     run_second(&mut simulation);
-    assert_eq!(simulation.validators[0].certificates.len(), applied_count + 100);
+    assert_eq!(simulation.get_applied_counts()[0], applied_count + 100);
 }
 
 #[test]
@@ -69,18 +69,18 @@ fn forgers_get_few_records_until_their_penalty_ends() {
         simulation.submit_payment();
         simulation.run_for(10);
     }
-    let mut counts = simulation.validators.iter().map(|validator| validator.certificates.len());
+    let mut counts = simulation.get_applied_counts().into_iter();
     assert!(counts.by_ref().take(13).all(|count| (10..30).contains(&count)));
     assert!(counts.all(|count| count == 100));
 
     simulation.set_behavior(0..13, Behavior::Honest);
     simulation.run_for(5000);
-    let earlier_count = simulation.validators[0].certificates.len();
+    let earlier_count = simulation.get_applied_counts()[0];
     for _ in 0..20 {
         simulation.submit_payment();
         simulation.run_for(10);
     }
-    assert_eq!(simulation.validators[0].certificates.len(), earlier_count + 20);
+    assert_eq!(simulation.get_applied_counts()[0], earlier_count + 20);
 }
 
 #[test]
@@ -88,8 +88,8 @@ fn record_is_resent_to_a_validator_that_declined_it_if_a_quorum_needs_that() {
     let mut simulation = Simulation::new(4);
     simulation.set_behavior(0..1, Behavior::Silent);
     simulation.set_behavior(1..2, Behavior::CatchUp);
-    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
-    let certificate = Box::new(simulation.test.certify_transfer(&transfer));
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
+    let certificate = Box::new(simulation.cluster.test.certify_transfer(&transfer));
     let tag = simulation.submit_operation(Operation::SubmitCertificate(certificate));
     simulation.run_for(10);
     simulation.set_behavior(1..2, Behavior::Honest);
@@ -100,7 +100,7 @@ fn record_is_resent_to_a_validator_that_declined_it_if_a_quorum_needs_that() {
 #[test]
 fn spendable_follows_final_for_new_and_cached_transfers() {
     let mut simulation = Simulation::new(4);
-    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
     for _ in 0..2 {
         let operation = Operation::Submit { transfer: transfer.clone(), notify_spendable: true };
         let tag = simulation.submit_operation(operation);
@@ -113,7 +113,7 @@ fn spendable_follows_final_for_new_and_cached_transfers() {
 #[test]
 fn deferred_transfer_is_not_spendable_until_a_quorum_applies_it() {
     let mut simulation = Simulation::new(4);
-    let [first, second] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+    let [first, second] = [0, 1].map(|n| simulation.sign_transfer(0, n, &[(1, 1)]));
     simulation.apply_transfer(0..2, &first);
     simulation.set_behavior(2..3, Behavior::AcceptEverything);
     let operation = Operation::Submit { transfer: second, notify_spendable: true };
@@ -132,11 +132,11 @@ fn submitted_certificate_is_acknowledged_by_a_quorum_only() {
     {
         let mut simulation = Simulation::new(4);
         simulation.set_behavior(0..silent_count, Behavior::Silent);
-        let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
-        let certificate = Box::new(simulation.test.certify_transfer(&transfer));
+        let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
+        let certificate = Box::new(simulation.cluster.test.certify_transfer(&transfer));
         let tag = simulation.submit_operation(Operation::SubmitCertificate(certificate));
         simulation.run_until_idle();
         assert_eq!(simulation.get_reply(tag), expected);
-        assert_eq!(simulation.validators[3].certificates.len(), 1);
+        assert_eq!(simulation.get_applied_counts()[3], 1);
     }
 }

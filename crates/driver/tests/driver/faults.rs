@@ -5,9 +5,10 @@ use quorumpay_protocol::{
     Announcement, Incarnation, ValidatorIndex,
     message::{RefusalReason, Rejection, Request},
 };
+use quorumpay_testkit::{Role, byzantine::VoteMutation};
 
 use crate::{
-    scripted::Behavior,
+    behavior::Behavior,
     simulation::{Simulation, to_duration},
 };
 
@@ -115,7 +116,7 @@ fn transfer_is_pending_at_the_deadline_without_a_quorum() {
 fn lagging_validator_delays_only_the_transfer_that_it_refuses() {
     let mut simulation = Simulation::new(4);
     simulation.set_behavior(0..1, Behavior::Silent);
-    let [first, second] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+    let [first, second] = [0, 1].map(|n| simulation.sign_transfer(0, n, &[(1, 1)]));
     simulation.apply_transfer(2..4, &first);
     let (blocked, neighbor) = (simulation.submit_transfer(&second), simulation.submit_payment());
     simulation.run_for(100);
@@ -129,10 +130,13 @@ fn lagging_validator_delays_only_the_transfer_that_it_refuses() {
 #[test]
 fn superseded_vote_is_dropped_and_its_signer_is_told() {
     let mut simulation = Simulation::new(4);
-    let (committee, key) =
-        (simulation.test.network.get_committee(), &simulation.test.validator_keys[0]);
+    let (committee, key) = (
+        simulation.cluster.test.network.get_committee(),
+        &simulation.cluster.test.validator_keys[0],
+    );
     let announcement = Announcement::sign(committee, ValidatorIndex(0), key, &(), Incarnation(1));
-    simulation.validators[2].announcements.push(announcement.clone());
+    let request = Request::Announce(vec![announcement.clone()]);
+    simulation.cluster.send_request(2, Role::Relay, request);
     let tag = simulation.submit_payment();
     simulation.run_until_idle();
     let votes = simulation.get_certificate(tag).proof.votes;
@@ -145,10 +149,9 @@ fn superseded_vote_is_dropped_and_its_signer_is_told() {
 #[test]
 fn forged_announcement_excludes_nobody() {
     let mut simulation = Simulation::new(4);
-    let (committee, key) =
-        (simulation.test.network.get_committee(), &simulation.test.validator_keys[0]);
-    let forged = Announcement::sign(committee, ValidatorIndex(3), key, &(), Incarnation(1));
-    simulation.validators[0].announcements.push(forged);
+    let validators = vec![ValidatorIndex(3)];
+    let forgery = VoteMutation::RaiseIncarnations { validators, increment: 1, is_announced: true };
+    simulation.cluster.set_mutation(0, forgery);
     let tag = simulation.submit_payment();
     simulation.run_until_idle();
     let votes = simulation.get_certificate(tag).proof.votes;

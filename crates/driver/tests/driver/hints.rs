@@ -2,10 +2,11 @@
 
 use quorumpay_driver::{Outcome, PendingReason, Refusal, Reply};
 use quorumpay_protocol::message::{RefusalReason, Rejection, Request};
+use quorumpay_testkit::byzantine::ReadMutation;
 
 use crate::{
-    scripted::{Behavior, INITIAL_BALANCE},
-    simulation::{Simulation, to_duration},
+    behavior::Behavior,
+    simulation::{INITIAL_BALANCE, Simulation, to_duration},
 };
 
 fn is_lookup(request: &Request) -> bool {
@@ -15,7 +16,7 @@ fn is_lookup(request: &Request) -> bool {
 #[test]
 fn overdraft_is_refused_without_widening_its_batch() {
     let mut simulation = Simulation::new(40);
-    let overdraft = simulation.test.sign_transfer(0, 0, &[(1, INITIAL_BALANCE + 1)]);
+    let overdraft = simulation.sign_transfer(0, 0, &[(1, INITIAL_BALANCE + 1)]);
     let (tag, neighbor) = (simulation.submit_transfer(&overdraft), simulation.submit_payment());
     simulation.run_until_idle();
     let refused = Reply::Outcome(Outcome::Refused(Refusal::InsufficientFunds));
@@ -28,7 +29,7 @@ fn overdraft_is_refused_without_widening_its_batch() {
 fn replay_does_not_widen_its_batch_when_a_spare_voter_is_slow() {
     let mut simulation = Simulation::new(40);
     simulation.set_round_trip(0..1, 80);
-    let replayed = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    let replayed = simulation.sign_transfer(0, 0, &[(1, 1)]);
     simulation.apply_transfer(0..40, &replayed);
     let tags = [simulation.submit_transfer(&replayed), simulation.submit_payment()];
     simulation.run_until_idle();
@@ -39,7 +40,7 @@ fn replay_does_not_widen_its_batch_when_a_spare_voter_is_slow() {
 #[test]
 fn transfer_that_splits_the_voters_is_retried_without_widening_its_batch() {
     let mut simulation = Simulation::new(40);
-    let [first, second] = [0, 1].map(|n| simulation.test.sign_transfer(1000, n, &[(1, 1)]));
+    let [first, second] = [0, 1].map(|n| simulation.sign_transfer(1000, n, &[(1, 1)]));
     simulation.apply_transfer(10..40, &first);
     let tag = simulation.submit_transfer(&second);
     let neighbors = Vec::from_iter((0..15).map(|_| simulation.submit_payment()));
@@ -52,7 +53,7 @@ fn transfer_that_splits_the_voters_is_retried_without_widening_its_batch() {
 #[test]
 fn liars_that_refuse_few_transfers_of_a_batch_only_delay_them() {
     let mut simulation = Simulation::new(40);
-    let [target, rival] = [1, 2].map(|n| simulation.test.sign_transfer(1000, 0, &[(1, n)]));
+    let [target, rival] = [1, 2].map(|n| simulation.sign_transfer(1000, 0, &[(1, n)]));
     simulation.lock_transfer(0..13, &rival);
     let tag = simulation.submit_transfer(&target);
     for _ in 0..40 {
@@ -77,7 +78,7 @@ fn liars_that_refuse_at_random_split_a_batch_only_once() {
 #[test]
 fn replays_of_one_batch_ask_one_validator_and_their_excess_is_shed_at_once() {
     let mut simulation = Simulation::new(4);
-    let transfers = (0..1100).map(|sender| simulation.test.sign_transfer(sender, 0, &[(1, 1)]));
+    let transfers = (0..1100).map(|sender| simulation.sign_transfer(sender, 0, &[(1, 1)]));
     let transfers = Vec::from_iter(transfers);
     simulation.apply_batch(0..4, &transfers);
     let tags = Vec::from_iter(transfers.iter().map(|each| simulation.submit_transfer(each)));
@@ -107,7 +108,7 @@ fn replays_of_one_batch_ask_one_validator_and_their_excess_is_shed_at_once() {
 fn overdraft_is_refused_although_thirteen_accept_it() {
     let mut simulation = Simulation::new(40);
     simulation.set_behavior(0..13, Behavior::AcceptEverything);
-    let tag = simulation.submit_transfer(&simulation.test.sign_transfer(0, 0, &[(1, 5000)]));
+    let tag = simulation.submit_transfer(&simulation.sign_transfer(0, 0, &[(1, 5000)]));
     simulation.run_until_idle();
     let refused = Reply::Outcome(Outcome::Refused(Refusal::InsufficientFunds));
     assert_eq!(simulation.get_reply(tag), refused);
@@ -116,8 +117,8 @@ fn overdraft_is_refused_although_thirteen_accept_it() {
 #[test]
 fn insufficient_funds_needs_a_quorum() {
     let mut simulation = Simulation::new(4);
-    simulation.apply_transfer(0..2, &simulation.test.sign_transfer(1, 0, &[(0, 500)]));
-    let tag = simulation.submit_transfer(&simulation.test.sign_transfer(0, 0, &[(2, 1500)]));
+    simulation.apply_transfer(0..2, &simulation.sign_transfer(1, 0, &[(0, 500)]));
+    let tag = simulation.submit_transfer(&simulation.sign_transfer(0, 0, &[(2, 1500)]));
     simulation.run_until_idle();
     assert_eq!(
         simulation.get_reply(tag),
@@ -128,7 +129,7 @@ fn insufficient_funds_needs_a_quorum() {
 #[test]
 fn future_sequence_is_retried_with_backoff_and_then_pending() {
     let mut simulation = Simulation::new(4);
-    let tag = simulation.submit_transfer(&simulation.test.sign_transfer(0, 7, &[(1, 1)]));
+    let tag = simulation.submit_transfer(&simulation.sign_transfer(0, 7, &[(1, 1)]));
     simulation.run_until_idle();
     let pending = Reply::Outcome(Outcome::Pending(PendingReason::SequenceGap));
     assert_eq!(simulation.get_reply(tag), pending);
@@ -139,15 +140,15 @@ fn future_sequence_is_retried_with_backoff_and_then_pending() {
 fn applied_slot_is_final_or_superseded_and_reaches_lagging_validators() {
     for is_same_transfer in [true, false] {
         let mut simulation = Simulation::new(4);
-        let [applied, other] = [1, 2].map(|n| simulation.test.sign_transfer(0, 0, &[(1, n)]));
+        let [applied, other] = [1, 2].map(|n| simulation.sign_transfer(0, 0, &[(1, n)]));
         simulation.apply_transfer(0..2, &applied);
         let tag = simulation.submit_transfer(if is_same_transfer { &applied } else { &other });
         simulation.run_until_idle();
-        let certificate = simulation.test.certify_transfer(&applied);
+        let certificate = simulation.cluster.test.certify_transfer(&applied);
         let create_outcome = if is_same_transfer { Outcome::Final } else { Outcome::Superseded };
         assert_eq!(simulation.get_reply(tag), Reply::Outcome(create_outcome(certificate)));
         assert_eq!(simulation.count_requests(is_lookup), 1);
-        assert!(simulation.validators.iter().all(|validator| validator.certificates.len() == 1));
+        assert!(simulation.get_applied_counts().iter().all(|count| *count == 1));
     }
 }
 
@@ -155,7 +156,7 @@ fn applied_slot_is_final_or_superseded_and_reaches_lagging_validators() {
 fn certificate_held_by_one_needed_validator_is_fetched() {
     let mut simulation = Simulation::new(4);
     simulation.disconnect_validators(0..1);
-    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
     simulation.apply_transfer(1..2, &transfer);
     let tag = simulation.submit_transfer(&transfer);
     simulation.run_until_idle();
@@ -165,10 +166,14 @@ fn certificate_held_by_one_needed_validator_is_fetched() {
 #[test]
 fn lookup_passes_over_forged_certificates() {
     let mut simulation = Simulation::new(10);
-    let [applied, other] = [1, 2].map(|n| simulation.test.sign_transfer(0, 0, &[(1, n)]));
+    let [applied, other] = [1, 2].map(|n| simulation.sign_transfer(0, 0, &[(1, n)]));
     simulation.apply_transfer(0..10, &applied);
-    for validator in &mut simulation.validators[0..3] {
-        validator.certificates.values_mut().for_each(|c| c.transfer = other.transfer.clone());
+    let mut forged = simulation.cluster.test.certify_transfer(&applied);
+    forged.transfer = other.transfer;
+    for index in 0..3 {
+        simulation
+            .cluster
+            .set_mutation(index, ReadMutation::ReplaceCertificate(forged.clone().into()));
     }
     let tag = simulation.submit_transfer(&applied);
     simulation.run_until_idle();
@@ -179,7 +184,7 @@ fn lookup_passes_over_forged_certificates() {
 #[test]
 fn old_slot_is_pending_without_a_lookup() {
     let mut simulation = Simulation::new(40);
-    let [old, new] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+    let [old, new] = [0, 1].map(|n| simulation.sign_transfer(0, n, &[(1, 1)]));
     simulation.apply_transfer(0..40, &old);
     simulation.apply_transfer(0..40, &new);
     let tag = simulation.submit_transfer(&old);
@@ -194,7 +199,7 @@ fn fourteen_hints_of_an_old_slot_suffice() {
     let mut simulation = Simulation::new(40);
     simulation.set_behavior(0..13, Behavior::RefuseEverything(RefusalReason::SequenceGap));
     simulation.disconnect_validators(27..40);
-    let [old, new] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+    let [old, new] = [0, 1].map(|n| simulation.sign_transfer(0, n, &[(1, 1)]));
     simulation.apply_transfer(13..27, &old);
     simulation.apply_transfer(13..27, &new);
     let tag = simulation.submit_transfer(&old);
@@ -206,7 +211,7 @@ fn fourteen_hints_of_an_old_slot_suffice() {
 #[test]
 fn thirteen_false_hints_of_an_old_slot_do_not_hide_its_certificate() {
     let mut simulation = Simulation::new(40);
-    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
     simulation.apply_transfer(0..40, &transfer);
     simulation.set_behavior(0..13, Behavior::RefuseEverything(RefusalReason::AppliedEarlier));
     let tags = [simulation.submit_transfer(&transfer), simulation.submit_payment()];
@@ -219,7 +224,7 @@ fn thirteen_false_hints_of_an_old_slot_do_not_hide_its_certificate() {
 fn thirteen_false_hints_of_an_old_slot_do_not_close_an_open_one() {
     let mut simulation = Simulation::new(40);
     simulation.set_behavior(0..13, Behavior::RefuseEverything(RefusalReason::AppliedEarlier));
-    let tag = simulation.submit_transfer(&simulation.test.sign_transfer(0, 1, &[(1, 1)]));
+    let tag = simulation.submit_transfer(&simulation.sign_transfer(0, 1, &[(1, 1)]));
     simulation.run_until_idle();
     let pending = Reply::Outcome(Outcome::Pending(PendingReason::SequenceGap));
     assert_eq!(simulation.get_reply(tag), pending);
@@ -229,7 +234,7 @@ fn thirteen_false_hints_of_an_old_slot_do_not_close_an_open_one() {
 fn lookup_at_a_distant_silent_validator_ends_at_the_deadline() {
     let mut simulation = Simulation::new(4);
     simulation.set_round_trip(0..4, 1000);
-    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
     simulation.apply_transfer(0..4, &transfer);
     let tag = simulation.submit_transfer(&transfer);
     simulation.run_for(1);
@@ -245,7 +250,7 @@ fn conflict_lookup_does_not_wait_for_a_later_deadline_of_another() {
     simulation.set_round_trip(0..7, 1000);
     let mut tags = Vec::new();
     for sender in 0..2 {
-        let [target, rival] = [1, 2].map(|n| simulation.test.sign_transfer(sender, 0, &[(5, n)]));
+        let [target, rival] = [1, 2].map(|n| simulation.sign_transfer(sender, 0, &[(5, n)]));
         simulation.lock_transfer(0..7, &rival);
         tags.push(simulation.submit_transfer(&target));
         simulation.run_for(if sender == 0 { 800 } else { 10 });
@@ -262,7 +267,7 @@ fn conflict_lookup_does_not_wait_for_a_later_deadline_of_another() {
 #[test]
 fn slot_that_becomes_old_after_the_vote_is_pending_after_f_plus_one_lookups() {
     let mut simulation = Simulation::new(40);
-    let [old, new] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+    let [old, new] = [0, 1].map(|n| simulation.sign_transfer(0, n, &[(1, 1)]));
     simulation.apply_transfer(0..40, &old);
     let tag = simulation.submit_transfer(&old);
     simulation.run_for(1);
@@ -279,7 +284,7 @@ fn old_slots_take_one_token_of_the_lookup_rate_each() {
     let mut simulation = Simulation::new(40);
     let sign_transfers = |sequence| {
         let senders = 0..100;
-        Vec::from_iter(senders.map(|each| simulation.test.sign_transfer(each, sequence, &[(1, 1)])))
+        Vec::from_iter(senders.map(|each| simulation.sign_transfer(each, sequence, &[(1, 1)])))
     };
     let [old, new] = [0, 1].map(sign_transfers);
     simulation.apply_batch(0..40, &old);
@@ -296,8 +301,7 @@ fn equivocations_are_refused_with_the_other_transfer_in_one_query() {
     let mut simulation = Simulation::new(10);
     let attacks: Vec<_> = (0..20)
         .map(|sender| {
-            let [locked, other] =
-                [1, 2].map(|n| simulation.test.sign_transfer(sender, 0, &[(1, n)]));
+            let [locked, other] = [1, 2].map(|n| simulation.sign_transfer(sender, 0, &[(1, n)]));
             simulation.lock_transfer(0..5, &locked);
             (simulation.submit_transfer(&other), locked)
         })
@@ -313,7 +317,7 @@ fn equivocations_are_refused_with_the_other_transfer_in_one_query() {
 #[test]
 fn equivocation_does_not_make_honest_validators_look_unhealthy() {
     let mut simulation = Simulation::new(4);
-    let [locked, other] = [1, 2].map(|n| simulation.test.sign_transfer(0, 0, &[(1, n)]));
+    let [locked, other] = [1, 2].map(|n| simulation.sign_transfer(0, 0, &[(1, n)]));
     simulation.lock_transfer(0..2, &locked);
     simulation.submit_transfer(&other);
     simulation.run_for(10);
@@ -323,7 +327,7 @@ fn equivocation_does_not_make_honest_validators_look_unhealthy() {
 #[test]
 fn shed_lookup_is_overloaded_and_not_a_missing_certificate() {
     let mut simulation = Simulation::new(4);
-    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
     simulation.apply_transfer(0..4, &transfer);
     let tag = simulation.submit_transfer(&transfer);
     simulation.run_for(1);
@@ -338,11 +342,11 @@ fn false_hints_neither_delay_nor_refuse_an_honest_transfer() {
     let run_scenario = |reason| {
         let mut simulation = Simulation::new(4);
         simulation.set_behavior(0..1, Behavior::RefuseEverything(reason));
-        let [first, second] = [0, 1].map(|n| simulation.test.sign_transfer(0, n, &[(1, 1)]));
+        let [first, second] = [0, 1].map(|n| simulation.sign_transfer(0, n, &[(1, 1)]));
         simulation.apply_transfer(0..3, &first);
-        let mut forged = simulation.test.sign_transfer(0, 1, &[(2, 2)]);
+        let mut forged = simulation.sign_transfer(0, 1, &[(2, 2)]);
         forged.signature[3] ^= 1;
-        simulation.lock_transfer(0..1, &forged);
+        simulation.cluster.set_mutation(0, ReadMutation::ReplaceLocks(forged.into()));
         let tag = simulation.submit_transfer(&second);
         simulation.run_for(100);
         simulation.apply_transfer(3..4, &first);

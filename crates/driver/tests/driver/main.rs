@@ -1,9 +1,9 @@
 //! The quorum driver against scripted validators. Latencies are in virtual time, so they are exact.
 
+mod behavior;
 mod delivery;
 mod faults;
 mod hints;
 mod reads;
-mod scripted;
 mod simulation;
 mod voting;

@@ -4,8 +4,9 @@ use quorumpay_driver::{Failure, Operation, Reply, SlotReport};
 use quorumpay_protocol::{
     AccountState, Amount, access::SlotProof, message::Request, testing::TestNetwork,
 };
+use quorumpay_testkit::byzantine::ReadMutation;
 
-use crate::{scripted::Behavior, simulation::Simulation};
+use crate::{behavior::Behavior, simulation::Simulation};
 
 fn submit_read(simulation: &mut Simulation, account: usize, min_sequence: u64) -> usize {
     let address = TestNetwork::derive_address(account);
@@ -20,12 +21,12 @@ fn create_state(balance: u64, next_sequence: u64) -> AccountState {
 fn reads_share_a_request_and_thirteen_faulty_validators_change_nothing() {
     for behavior in [Behavior::FalseReads(0), Behavior::FalseReads(u64::MAX), Behavior::Silent] {
         let mut simulation = Simulation::new(40);
-        simulation.apply_transfer(0..40, &simulation.test.sign_transfer(0, 0, &[(1, 10)]));
+        simulation.apply_transfer(0..40, &simulation.sign_transfer(0, 0, &[(1, 10)]));
         simulation.set_behavior(0..13, behavior);
         let tags = [(0, 0), (0, 1), (1, 0)].map(|(a, min)| submit_read(&mut simulation, a, min));
         simulation.run_until_idle();
-        let expected =
-            [(990, 1), (990, 1), (1010, 0)].map(|(b, s)| Reply::Account(create_state(b, s)));
+        let recipient = AccountState { credit_count: 1, ..create_state(1010, 0) };
+        let expected = [create_state(990, 1), create_state(990, 1), recipient].map(Reply::Account);
         assert_eq!(tags.map(|tag| simulation.get_reply(tag)), expected, "{behavior:?}");
         assert!(simulation.count_requests(|request| matches!(request, Request::Read(_))) <= 40);
     }
@@ -37,7 +38,7 @@ fn read_waits_for_its_minimum_sequence() {
     let (reached, unreached) =
         (submit_read(&mut simulation, 0, 1), submit_read(&mut simulation, 0, 2));
     simulation.run_for(100);
-    simulation.apply_transfer(0..3, &simulation.test.sign_transfer(0, 0, &[(1, 10)]));
+    simulation.apply_transfer(0..3, &simulation.sign_transfer(0, 0, &[(1, 10)]));
     simulation.run_until_idle();
     assert_eq!(simulation.get_reply(reached), Reply::Account(create_state(990, 1)));
     assert_eq!(simulation.get_reply(unreached), Reply::Failed(Failure::SequenceNotReached));
@@ -70,9 +71,9 @@ fn signed_read_waits_for_a_quorum_at_its_sequence() {
 #[test]
 fn slot_query_counts_replies_and_returns_only_genuine_transfers() {
     let mut simulation = Simulation::new(7);
-    let [locked, mut forged] = [1, 2].map(|n| simulation.test.sign_transfer(0, 0, &[(1, n)]));
+    let [locked, mut forged] = [1, 2].map(|n| simulation.sign_transfer(0, 0, &[(1, n)]));
     forged.signature[0] ^= 1;
-    simulation.lock_transfer(0..1, &forged);
+    simulation.cluster.set_mutation(0, ReadMutation::ReplaceLocks(forged.into()));
     simulation.set_behavior(1..2, Behavior::Silent);
     simulation.lock_transfer(5..7, &locked);
     simulation.set_round_trip(5..7, 400);

@@ -1,4 +1,5 @@
-//! One driver and its scripted validators, in virtual time.
+//! One driver and the testkit's validators, in virtual time. A response arrives one round trip after
+//! its request: the validators' own delays pass on their clocks, and not on the driver's.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -11,17 +12,30 @@ use quorumpay_protocol::{
     message::{Envelope, Request, Response},
     testing::TestNetwork,
 };
+use quorumpay_testkit::Cluster;
 
-use crate::scripted::{Behavior, ScriptedValidator};
+use crate::behavior::Behavior;
+
+/// The genesis balance of each account.
+pub const INITIAL_BALANCE: u64 = 1000;
+/// The longest test pays from 4,000 accounts, and [`Simulation::submit_payment`] skips the first 100.
+const ACCOUNT_COUNT: usize = 4200;
+
+/// A validator as the driver sees it.
+#[derive(Clone, Copy)]
+struct Peer {
+    behavior: Behavior,
+    round_trip: Duration,
+}
 
 pub const fn to_duration(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
 pub struct Simulation {
-    pub test: TestNetwork,
+    pub cluster: Cluster,
     pub driver: Driver<usize>,
-    pub validators: Vec<ScriptedValidator>,
+    peers: Vec<Peer>,
     pub now: Duration,
     /// Every request that the driver has sent.
     pub requests: Vec<(ValidatorSet, Request)>,
@@ -38,11 +52,17 @@ impl Simulation {
     }
 
     pub fn with_config(validator_count: usize, config: DriverConfig) -> Self {
-        let test = TestNetwork::new(validator_count, &[1]);
+        let test = TestNetwork::new(validator_count, &[INITIAL_BALANCE; ACCOUNT_COUNT]);
+        let mut cluster = Cluster::start(test);
+        // Longer steps would let a validator's clock run so far ahead that it evicts batches.
+        cluster.nodes.iter_mut().for_each(|node| node.poll_interval = to_duration(1));
         let mut simulation = Self {
-            driver: Driver::new(test.network.clone(), config, 0),
-            test,
-            validators: (0..validator_count).map(ScriptedValidator::new).collect(),
+            driver: Driver::new(cluster.test.network.clone(), config, 0),
+            cluster,
+            peers: vec![
+                Peer { behavior: Behavior::Honest, round_trip: to_duration(2) };
+                validator_count
+            ],
             now: Duration::from_secs(1_800_000_000),
             requests: Vec::new(),
             batches: Vec::new(),
@@ -54,11 +74,11 @@ impl Simulation {
     }
 
     pub fn set_behavior(&mut self, validators: Range<usize>, behavior: Behavior) {
-        self.validators[validators].iter_mut().for_each(|validator| validator.behavior = behavior);
+        self.peers[validators].iter_mut().for_each(|validator| validator.behavior = behavior);
     }
 
     pub fn set_round_trip(&mut self, validators: Range<usize>, milliseconds: u64) {
-        let validators = self.validators[validators].iter_mut();
+        let validators = self.peers[validators].iter_mut();
         validators.for_each(|validator| validator.round_trip = to_duration(milliseconds));
     }
 
@@ -79,16 +99,25 @@ impl Simulation {
     }
 
     pub fn apply_batch(&mut self, validators: Range<usize>, transfers: &[SignedTransfer]) {
-        let record = self.test.certify_batch(transfers).verify(&self.test.network).unwrap();
-        for validator in &mut self.validators[validators] {
-            validator.apply_record(&record);
-        }
+        self.cluster.apply_records(validators, &[self.cluster.test.certify_batch(transfers)]);
     }
 
     pub fn lock_transfer(&mut self, validators: Range<usize>, transfer: &SignedTransfer) {
-        for validator in &mut self.validators[validators] {
-            validator.locks.insert(*transfer.transfer.get_slot(), transfer.clone());
-        }
+        self.cluster.lock_transfers(validators, std::slice::from_ref(transfer));
+    }
+
+    pub fn sign_transfer(
+        &self,
+        sender: usize,
+        sequence: u64,
+        outputs: &[(usize, u64)],
+    ) -> SignedTransfer {
+        self.cluster.test.sign_transfer(sender, sequence, outputs)
+    }
+
+    /// Returns the number of transfers that each validator has applied.
+    pub fn get_applied_counts(&self) -> Vec<u64> {
+        self.cluster.nodes.iter().map(|node| node.get_status().applied_count).collect()
     }
 
     /// Returns the operation's tag.
@@ -96,7 +125,7 @@ impl Simulation {
         let tag = self.operations.len();
         self.operations.push((self.now, Vec::new()));
         let (mut valid, _) =
-            verify_operations(&self.test.network, self.now, vec![(tag, operation)]);
+            verify_operations(&self.cluster.test.network, self.now, vec![(tag, operation)]);
         self.driver.submit(self.now, tag, valid.pop().expect("the operation is valid").1);
         tag
     }
@@ -108,7 +137,11 @@ impl Simulation {
 
     /// Submits a payment from an unused account.
     pub fn submit_payment(&mut self) -> usize {
-        self.submit_transfer(&self.test.sign_transfer(100 + self.operations.len(), 0, &[(1, 1)]))
+        self.submit_transfer(&self.cluster.test.sign_transfer(
+            100 + self.operations.len(),
+            0,
+            &[(1, 1)],
+        ))
     }
 
     /// Submits one payment per millisecond, and returns their tags.
@@ -160,7 +193,7 @@ impl Simulation {
     pub fn get_certificate(&self, tag: usize) -> Certificate {
         match self.get_reply(tag) {
             Reply::Outcome(Outcome::Final(certificate)) => {
-                certificate.verify(&self.test.network).unwrap();
+                certificate.verify(&self.cluster.test.network).unwrap();
                 certificate
             }
             reply => panic!("operation {tag} is not final: {reply:?}"),
@@ -189,6 +222,7 @@ impl Simulation {
     }
 
     fn poll_driver(&mut self) {
+        self.cluster.now = self.cluster.now.max(self.now);
         let output = self.driver.poll(self.now);
         self.batches.extend(output.batches);
         for completion in output.completions {
@@ -199,9 +233,11 @@ impl Simulation {
             assert!((frame.validators - self.driver.get_connected()).is_empty());
             let Envelope::<Request> { id, body: request } = codec::decode(&frame.bytes).unwrap();
             for index in frame.validators.iter() {
-                let validator = &mut self.validators[usize::from(index)];
-                if let Some(body) = validator.handle_request(&self.test, request.clone()) {
-                    let key = (self.now + validator.round_trip, self.requests.len(), index);
+                let Peer { behavior, round_trip } = self.peers[usize::from(index)];
+                if let Some(body) =
+                    behavior.answer_request(&mut self.cluster, index.into(), &request)
+                {
+                    let key = (self.now + round_trip, self.requests.len(), index);
                     self.responses.insert(key, Envelope { id, body });
                 }
             }

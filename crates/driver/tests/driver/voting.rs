@@ -20,8 +20,7 @@ fn lone_payment_takes_one_round_trip_and_is_applied_everywhere() {
     assert_eq!(simulation.count_requests(|request| matches!(request, Request::Vote(_))), 30);
     assert_eq!(simulation.count_requests(|request| matches!(request, Request::Certify(_))), 30);
     assert_eq!(simulation.count_requests(|request| matches!(request, Request::Apply(_))), 10);
-    let recipient = TestNetwork::derive_address(1);
-    assert!(simulation.validators.iter().all(|v| v.get_account(&recipient).balance.0 == 1001));
+    assert!((0..40).all(|index| simulation.cluster.read_account(index, 1).balance.0 == 1001));
 }
 
 #[test]
@@ -38,13 +37,13 @@ fn all_validators_vote_when_configured() {
 fn vote_requests_carry_the_hints_that_verification_produced_when_configured() {
     let config = DriverConfig { coordinate_hints: true, ..DriverConfig::default() };
     let mut simulation = Simulation::with_config(40, config);
-    let signed = simulation.test.sign_transfer(100, 0, &[(1, 1)]);
+    let signed = simulation.sign_transfer(100, 0, &[(1, 1)]);
     let tag = simulation.submit_transfer(&signed);
     simulation.run_until_idle();
     assert_eq!(simulation.get_certificate(tag).proof.votes.len(), 27);
 
     let batch = Batch { transfers: vec![signed] };
-    let id = batch.compute_ids(simulation.test.network.get_id())[0];
+    let id = batch.compute_ids(simulation.cluster.test.network.get_id())[0];
     let signatures = SenderSignatures::from_iter([(&batch.transfers[0], &id)]);
     let mut hints = vec![MISSING_HINT];
     assert!(signatures.find_invalid(&mut hints).is_empty());
@@ -91,13 +90,13 @@ fn batches_grow_when_validators_queue_but_not_with_distance() {
 #[test]
 fn batch_closes_at_the_output_limit() {
     let mut simulation = Simulation::new(4);
-    let template = simulation.test.sign_transfer(0, 0, &[(1, 1)]).transfer;
+    let template = simulation.sign_transfer(0, 0, &[(1, 1)]).transfer;
     let outputs = vec![template.get_outputs()[0].clone(); MAX_OUTPUTS];
     for sequence in 0..5 {
         let slot = quorumpay_protocol::Slot { sequence, ..*template.get_slot() };
         let transfer = quorumpay_protocol::Transfer::new(slot, outputs.clone()).unwrap();
         let key = TestNetwork::derive_account_key(0);
-        simulation.submit_transfer(&transfer.sign(simulation.test.network.get_id(), &key));
+        simulation.submit_transfer(&transfer.sign(simulation.cluster.test.network.get_id(), &key));
     }
     simulation.run_for(2);
     let sizes: Vec<_> = simulation.batches.iter().map(|batch| batch.transfer_count).collect();
@@ -108,8 +107,7 @@ fn batch_closes_at_the_output_limit() {
 fn next_transfer_of_a_sender_finds_its_predecessor_applied() {
     let mut simulation = Simulation::new(40);
     for sequence in 0..10 {
-        let tag =
-            simulation.submit_transfer(&simulation.test.sign_transfer(0, sequence, &[(1, 1)]));
+        let tag = simulation.submit_transfer(&simulation.sign_transfer(0, sequence, &[(1, 1)]));
         while simulation.get_replies(tag).is_empty() {
             simulation.run_for(1);
         }
@@ -120,7 +118,7 @@ fn next_transfer_of_a_sender_finds_its_predecessor_applied() {
 #[test]
 fn duplicates_share_one_attempt_and_resubmissions_hit_the_cache() {
     let mut simulation = Simulation::new(4);
-    let transfer = simulation.test.sign_transfer(0, 0, &[(1, 1)]);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
     let first = simulation.submit_transfer(&transfer);
     simulation.run_for(1);
     let duplicate = simulation.submit_transfer(&transfer);
@@ -141,7 +139,7 @@ fn transfer_evicted_from_the_cache_is_fetched_from_a_validator() {
     simulation.run_until_idle();
     for (tag, lookup_count) in [(tags.end - 1, 0), (tags.start, 1)] {
         let resubmission =
-            simulation.submit_transfer(&simulation.test.sign_transfer(100 + tag, 0, &[(1, 1)]));
+            simulation.submit_transfer(&simulation.sign_transfer(100 + tag, 0, &[(1, 1)]));
         simulation.run_until_idle();
         assert_eq!(simulation.get_certificate(resubmission), simulation.get_certificate(tag));
         let is_lookup = |request: &Request| matches!(request, Request::GetCertificate(_));
@@ -166,7 +164,7 @@ fn wide_area_finality_follows_the_nearest_quorum() {
 fn equal_inputs_give_equal_requests() {
     let [first, second] = [(); 2].map(|()| {
         let mut simulation = Simulation::new(10);
-        simulation.set_behavior(0..3, crate::scripted::Behavior::RefuseRandomly);
+        simulation.set_behavior(0..3, crate::behavior::Behavior::RefuseRandomly);
         simulation.run_load(100);
         simulation.requests
     });
