@@ -1,21 +1,19 @@
-//! Four scripted archives behind real listeners, and an indexer that follows them.
+//! Four validators with scripted archives, and an indexer that follows them. The tests need histories
+//! that no ledger would produce: forged, overlapping and rebuilt ones.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use quorumpay_client::{
-    VALIDATOR_OPTIONS, get_delegation_path, sign_delegation, write_delegation_file,
-};
+use quorumpay_client::{get_delegation_path, sign_delegation, write_delegation_file};
 use quorumpay_http::HttpConfig;
 use quorumpay_indexer::{Config, Indexer, IndexerClient, http::schema::FeedPage};
 use quorumpay_protocol::{
-    EncodedRecord, Network, RecordId, SignedTransfer, codec,
-    message::{Envelope, RecordIds, Request, Response},
-    recovery::ArchiveCursor,
+    EncodedRecord, RecordId, SignedTransfer,
+    message::{Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_service::{Readiness, generate_key_file};
-use quorumpay_transport::{Listener, ListenerOptions};
+use quorumpay_testkit::{Role, ServedCluster, byzantine::serve_archive};
 use tempfile::TempDir;
 use tokio::{
     task::JoinSet,
@@ -39,27 +37,24 @@ pub struct Archive {
 }
 
 impl Archive {
-    fn answer_request(&mut self, request: Request) -> Option<Response> {
+    fn intercept_response(&mut self, request: &Request, response: Response) -> Option<Response> {
         match request {
-            Request::ListRecords { start, limit } => {
-                self.list_start = start;
-                let mut ids = self.entries.iter().map(|(id, _)| *id);
-                let mut cursor = ArchiveCursor::default();
-                ids.by_ref().take(start as usize).for_each(|id| cursor.advance(&id));
-                let (ids, record_count) =
-                    (ids.take(limit.into()).collect(), self.entries.len() as u64);
-                Some(Response::RecordIds(RecordIds { start: cursor, ids, record_count }))
-            }
-            Request::FetchRecords(positions) => {
-                self.fetched_count += positions.len();
-                // At most three, as a validator answers only a prefix of a large request.
-                let entries =
-                    positions.iter().take(3).map_while(|at| self.entries.get(*at as usize));
-                let records = entries.map(|(_, record)| record.clone()).collect();
-                (!self.is_withholding).then_some(Response::Records(records))
-            }
-            Request::Authorize(_) => Some(Response::Done),
+            Request::ListRecords { start, .. } => self.list_start = *start,
+            Request::FetchRecords(positions) => self.fetched_count += positions.len(),
+            Request::Authorize(_) => {}
             request => panic!("an indexer does not send {request:?}"),
+        }
+        let entries =
+            Vec::from_iter(self.entries.iter().map(|(id, record)| (*id, record.0.clone())));
+        let mut archive =
+            serve_archive(entries.len() as u64, move |position| entries[position as usize].clone());
+        match archive(request, response)? {
+            Response::Records(_) if self.is_withholding => None,
+            // At most three, as a validator answers only a prefix of a large request.
+            Response::Records(records) => {
+                Some(Response::Records(records.into_iter().take(3).collect()))
+            }
+            response => Some(response),
         }
     }
 }
@@ -70,25 +65,22 @@ pub struct Fixture {
     pub config: Config,
     pub readiness: Readiness,
     indexer: Option<Indexer>,
-    _servers: JoinSet<()>,
+    _servers: Vec<JoinSet<()>>,
     _directory: TempDir,
 }
 
 impl Fixture {
     pub fn start() -> Self {
-        let (mut keys, directory) = (TestNetwork::new(4, &[1]), TempDir::new().unwrap());
-        let (mut file, mut servers) = (keys.network.get_file().clone(), JoinSet::new());
-        let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
-        let archives = file.validators.iter_mut().zip(&keys.validator_keys).map(|(entry, key)| {
-            let options = ListenerOptions::new(VALIDATOR_OPTIONS);
-            let (listener, archive) =
-                (Listener::bind(loopback, key, options).unwrap(), Arc::default());
-            entry.endpoint = listener.local_address().to_string();
-            servers.spawn(serve_archive(listener, Arc::clone(&archive)));
-            archive
-        });
-        let archives = archives.collect();
-        keys.network = Arc::new(Network::new(file).unwrap());
+        let cluster = ServedCluster::start(TestNetwork::new(4, &[1]), Role::Delegate);
+        let ServedCluster { test: keys, nodes, servers } = cluster;
+        let archives = Vec::from_iter(nodes.iter().map(|_| Arc::<Mutex<Archive>>::default()));
+        for (node, archive) in nodes.iter().zip(archives.clone()) {
+            node.lock().interceptor = Some(Box::new(move |request, response| {
+                archive.lock().intercept_response(request, response)
+            }));
+        }
+        let (directory, loopback) =
+            (TempDir::new().unwrap(), SocketAddr::from(([127, 0, 0, 1], 0)));
         let key_path = directory.path().join("indexer.key");
         let (committee, public_key) =
             (keys.network.get_committee(), generate_key_file(&key_path).unwrap().public_key());
@@ -177,20 +169,6 @@ impl Fixture {
             amounts.extend(page.payments.iter().map(|payment| payment.amount.0.0));
             cursor = Some(page.cursor);
         }
-    }
-}
-
-async fn serve_archive(mut listener: Listener, archive: Arc<Mutex<Archive>>) {
-    let mut connections = JoinSet::new();
-    loop {
-        let (mut connection, archive) = (listener.accept().await, archive.clone());
-        connections.spawn(async move {
-            while let Ok(frame) = connection.receiver.receive().await {
-                let Envelope { id, body } = codec::decode(&frame).unwrap();
-                let Some(body) = archive.lock().answer_request(body) else { continue };
-                connection.sender.send(codec::encode(&Envelope { id, body }).into()).await.ok();
-            }
-        });
     }
 }
 
