@@ -12,7 +12,7 @@ use quorumpay_protocol::{
     message::{Request, Response},
     testing::TestNetwork,
 };
-use quorumpay_service::{Readiness, generate_key_file};
+use quorumpay_service::{Readiness, generate_key_file, load_key_file};
 use quorumpay_testkit::{Role, ServedCluster, byzantine::serve_archive};
 use tempfile::TempDir;
 use tokio::{
@@ -82,13 +82,13 @@ impl Fixture {
         let (directory, loopback) =
             (TempDir::new().unwrap(), SocketAddr::from(([127, 0, 0, 1], 0)));
         let key_path = directory.path().join("indexer.key");
-        let (committee, public_key) =
-            (keys.network.get_committee(), generate_key_file(&key_path).unwrap().public_key());
-        let delegation =
-            sign_delegation(committee, &keys.validator_keys[0], public_key, 10 * TIMEOUT).unwrap();
-        write_delegation_file(&get_delegation_path(&key_path), &delegation).unwrap();
-        let mut config =
-            Config::new("".into(), key_path, directory.path().into(), HttpConfig::new(loopback));
+        generate_key_file(&key_path).unwrap();
+        let mut config = Config::new(
+            "".into(),
+            key_path,
+            directory.path().join("data"),
+            HttpConfig::new(loopback),
+        );
         // Most queries then span the buffers and several runs on disk.
         config.buffered_payments = 16.try_into().ok();
         config.public = true;
@@ -106,7 +106,14 @@ impl Fixture {
         fixture
     }
 
+    /// Starts an indexer, with a new delegation for the network of [`Self::keys`].
     pub fn open_indexer(&self) -> anyhow::Result<Indexer> {
+        let TestNetwork { network, validator_keys, .. } = &self.keys;
+        let public_key = load_key_file(&self.config.key).unwrap().public_key();
+        let delegation =
+            sign_delegation(network.get_committee(), &validator_keys[0], public_key, 10 * TIMEOUT);
+        write_delegation_file(&get_delegation_path(&self.config.key), &delegation.unwrap())
+            .unwrap();
         Indexer::start(&self.config, self.keys.network.clone(), self.readiness.clone())
     }
 
