@@ -1,13 +1,15 @@
 //! The work of queries: bounded in bytes, charged to their connection, and dropped with it.
 
+use std::{collections::VecDeque, time::Duration};
+
 use quorumpay_protocol::{
-    Amount, Memo, Output, SignedTransfer, Slot, Transfer,
+    Amount, Memo, SignedTransfer, Slot, Transfer,
     codec::get_encoded_length,
     limits::{MAX_MEMO_BYTES, TARGET_LIST_BYTES},
     message::{Envelope, Request, Response},
     testing::TestNetwork,
 };
-use quorumpay_validator::{Client, Event, Role};
+use quorumpay_validator::{Client, Effect, Event, Opened, Output, Reply, Role};
 
 use crate::support::{BALANCE, Cluster, build_vote_request};
 
@@ -18,12 +20,33 @@ const WALLET: Client = Client { connection: 2, role: Role::Public };
 fn lock_large_transfer(cluster: &mut Cluster, account: usize) -> SignedTransfer {
     let sender = TestNetwork::derive_address(account);
     let memo = Memo::new(&[0; MAX_MEMO_BYTES]).unwrap();
-    let outputs = vec![Output { recipient: sender, amount: Amount(1), memo }; BALANCE as usize];
+    let outputs = vec![
+        quorumpay_protocol::Output { recipient: sender, amount: Amount(1), memo };
+        BALANCE as usize
+    ];
     let transfer = Transfer::new(Slot { sender, sequence: 0 }, outputs).unwrap();
     let signed =
         transfer.sign(cluster.test.network.get_id(), &TestNetwork::derive_account_key(account));
     cluster.send_request(0, build_vote_request(vec![signed.clone()]));
     signed
+}
+
+/// Runs jobs in order, and only while the state machine has nothing else to do.
+fn run_with_slow_worker(Opened { validator, store, .. }: &mut Opened, now: Duration) -> Vec<Reply> {
+    let (mut jobs, mut replies) = (VecDeque::new(), Vec::new());
+    while !validator.is_idle() {
+        match validator.poll_effect(now) {
+            Some(Effect::Output(Output::Reply(reply))) => replies.push(reply),
+            Some(Effect::Output(Output::Job(job))) => jobs.push_back(job),
+            Some(Effect::Commit(commit)) => {
+                store.commit(commit).unwrap();
+                validator.handle_event(now, Event::Committed);
+            }
+            None if validator.run_step(now) => {}
+            None => validator.handle_event(now, Event::Completed(jobs.pop_front().unwrap().run())),
+        }
+    }
+    replies
 }
 
 #[test]
@@ -47,7 +70,12 @@ fn connections_share_query_work_by_the_bytes_that_it_reads() {
     let [large, small] = [lock_large_transfer(&mut cluster, 0), cluster.sign_transfer(1, 1)]
         .map(|signed| Request::QuerySlots(vec![(&signed).into()]));
     let requests = [vec![(FLOODER, large); 600], vec![(WALLET, small); 600]].concat();
-    let replies = cluster.exchange_requests(0, requests);
+    let node = &mut cluster.nodes[0];
+    for (id, (client, body)) in (0..).zip(requests) {
+        node.submit_request(client, Envelope { id, body });
+    }
+    let now = node.get_time();
+    let replies = run_with_slow_worker(node.get_components(), now);
 
     assert!(replies.iter().all(|reply| matches!(reply.response.body, Response::Slots(_))));
     let last_index = replies.iter().rposition(|reply| reply.connection == WALLET.connection);

@@ -10,29 +10,32 @@ use crate::support::{Cluster, build_vote_request};
 
 const CLIENT: Client = Client { connection: 1, role: Role::Delegate };
 
-/// Runs `request` at validator 1 up to its commit, and `intervening` before the job of that commit
+/// Runs `request` at validator 1 up to its commit, and `intervening` before the job after that commit
 /// completes. Returns the response to `request`.
 fn delay_signing_job(cluster: &mut Cluster, request: Request, intervening: Request) -> Response {
     cluster.advance_time();
     let (now, node) = (cluster.now, cluster.get_node(1));
     node.submit_request(CLIENT, Envelope { id: 0, body: request });
     let Opened { validator, store, .. } = node.get_components();
+    let mut is_committed = false;
     let job = loop {
         match validator.poll_effect(now) {
             Some(Effect::Commit(commit)) => {
                 let mut outputs = store.commit(commit).unwrap().outputs;
                 validator.handle_event(now, Event::Committed);
+                is_committed = true;
                 if let Some(Output::Job(job)) = outputs.pop() {
                     break job;
                 }
             }
+            Some(Effect::Output(Output::Job(job))) if is_committed => break job,
             Some(Effect::Output(Output::Job(job))) => {
                 validator.handle_event(now, Event::Completed(job.run()));
             }
             Some(Effect::Output(Output::Reply(reply))) => {
                 panic!("{:?} left before the commit", reply.response)
             }
-            None => assert!(validator.run_step(now), "no commit holds a job for the request"),
+            None => assert!(validator.run_step(now), "no job follows a commit"),
         }
     };
     node.submit_request(CLIENT, Envelope { id: 1, body: intervening });
