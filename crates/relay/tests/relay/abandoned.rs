@@ -6,22 +6,14 @@ use quorumpay_protocol::{
     SignedTransfer,
     message::{Rejection, Request, Response, SlotStatus},
 };
+use quorumpay_testkit::byzantine::{ReadMutation, ResponseMutator};
 
-use crate::cluster::{Behavior, Cluster};
+use crate::cluster::Cluster;
 
 const SECOND: Duration = Duration::from_secs(1);
 
 fn sign_transfers(cluster: &Cluster, senders: Range<usize>, amount: u64) -> Vec<SignedTransfer> {
-    senders.map(|sender| cluster.network.sign_transfer(sender, 0, &[(0, amount)])).collect()
-}
-
-fn rewrite_statuses(rewrite: impl Fn(&mut Vec<SlotStatus>) + 'static) -> Option<Behavior> {
-    Some(Box::new(move |_, mut response| {
-        if let Response::Slots(statuses) = &mut response {
-            rewrite(statuses);
-        }
-        Some(response)
-    }))
+    senders.map(|sender| cluster.test.sign_transfer(sender, 0, &[(0, amount)])).collect()
 }
 
 #[track_caller]
@@ -56,7 +48,7 @@ fn fallbacks_replace_relays_that_are_down_or_silent() {
     cluster.lock_transfers(0..10, &sign_transfers(&cluster, 0..50, 1));
     for index in 7..10 {
         cluster.stop_relay(index);
-        cluster.nodes[index].behavior = Some(Box::new(|_, _| None));
+        cluster.nodes[index].interceptor = Some(Box::new(|_, _| None));
     }
     cluster.wait_until_applied(8 * SECOND, 0..7, 50);
 }
@@ -66,13 +58,13 @@ fn slot_is_retried_after_a_long_loss_of_quorum() {
     let mut cluster = Cluster::start(4);
     cluster.lock_transfers(0..2, &sign_transfers(&cluster, 0..5, 1));
     for index in 2..4 {
-        cluster.nodes[index].behavior =
+        cluster.nodes[index].interceptor =
             Some(Box::new(|_, _| Some(Response::Rejected(Rejection::Overloaded))));
         cluster.stop_relay(index);
     }
     cluster.run_for(30 * SECOND);
     assert!(!cluster.requests.iter().any(|sent| matches!(sent.request, Request::Vote(_))));
-    cluster.nodes[2].behavior = None;
+    cluster.nodes[2].interceptor = None;
     cluster.wait_until_applied(20 * SECOND, 0..3, 5);
 }
 
@@ -105,9 +97,11 @@ fn late_second_transfer_is_awaited() {
 #[test]
 fn truncated_replies_are_continued() {
     let mut cluster = Cluster::start(4);
-    for node in &mut cluster.nodes {
-        node.behavior = rewrite_statuses(|statuses| statuses.truncate(2));
-        node.own_behavior = rewrite_statuses(|statuses| statuses.truncate(7));
+    for index in 0..4 {
+        cluster.set_mutation(index, ReadMutation::TruncateSlots(2));
+        let mutator = ResponseMutator::for_validator(&cluster.test, index);
+        cluster.nodes[index].relay_interceptor =
+            Some(mutator.into_interceptor(ReadMutation::TruncateSlots(7)));
     }
     cluster.lock_transfers(0..2, &sign_transfers(&cluster, 0..40, 1));
     cluster.lock_transfers(2..4, &sign_transfers(&cluster, 0..40, 2));
@@ -121,12 +115,11 @@ fn liars_cannot_prevent_completion() {
     cluster.lock_transfers(0..10, &transfers);
     let forged =
         SignedTransfer { signature: [1; 64], ..sign_transfers(&cluster, 0..1, 2).remove(0) };
-    let for_another_slot = cluster.network.sign_transfer(0, 1, &[(0, 2)]);
+    let for_another_slot = cluster.test.sign_transfer(0, 1, &[(0, 2)]);
     let show = |lock| SlotStatus::Open { lock: Some(Box::new(lock)), proof: None };
     for (index, lie) in (7..10).zip([SlotStatus::Applied, show(forged), show(for_another_slot)]) {
         cluster.stop_relay(index);
-        cluster.nodes[index].behavior =
-            rewrite_statuses(move |statuses| statuses.fill(lie.clone()));
+        cluster.set_mutation(index, ReadMutation::ReplaceSlots(lie));
     }
     cluster.wait_until_applied(8 * SECOND, 0..7, 1);
     assert_eq!(cluster.sum_statistics(|statistics| statistics.proof_count), 0);

@@ -71,8 +71,8 @@ fn validator_that_declines_live_records_converges_with_them() {
     for round in 0..400 {
         // Every transfer depends on one that is eight rounds, or 48 ms, older.
         let senders = round % 8 * 32..(round % 8 + 1) * 32;
-        let sign = |sender| cluster.network.sign_transfer(sender, round as u64 / 8, &[(0, 1)]);
-        let record = cluster.network.certify_batch(&senders.map(sign).collect::<Vec<_>>());
+        let sign = |sender| cluster.test.sign_transfer(sender, round as u64 / 8, &[(0, 1)]);
+        let record = cluster.test.certify_batch(&senders.map(sign).collect::<Vec<_>>());
         let is_cut_off = (50..100).contains(&round);
         for index in usize::from(is_cut_off)..4 {
             cluster.submit_request(index, Request::Apply(vec![record.encode()]));
@@ -111,7 +111,7 @@ fn peers_with_different_orders_and_positions_share_the_backlog() {
 fn shed_requests_are_resent_without_a_new_fetch() {
     let mut cluster = Cluster::start(4);
     let mut apply_count = 0;
-    cluster.nodes[0].own_behavior = Some(Box::new(move |request, response| {
+    cluster.nodes[0].relay_interceptor = Some(Box::new(move |request, response| {
         apply_count += usize::from(matches!(request, Request::ApplyCompact(_)));
         let is_shed = matches!(request, Request::ApplyCompact(_)) && apply_count % 3 == 1;
         Some(if is_shed { Response::Rejected(Rejection::Overloaded) } else { response })
@@ -148,16 +148,17 @@ fn restarted_relay_continues_from_its_checkpoint() {
 #[test]
 fn cursors_are_reset_when_the_own_archive_is_rolled_back() {
     let mut cluster = Cluster::start(4);
-    let old_image = cluster.nodes[0].data_disk.save_image();
+    let disks = [&cluster.nodes[0].data, &cluster.nodes[0].archive];
+    let old_images = disks.map(|disk| (disk.clone(), disk.save_image()));
     cluster.apply_records(0..4, &cluster.build_records(1, 0..50, 1));
     cluster.run_for(SECOND);
-    let checkpoint = cluster.nodes[0].relay.as_ref().unwrap().get_checkpoint();
+    let checkpoint = cluster.get_relay(0).get_checkpoint();
     assert_eq!(checkpoint.get_peer_cursor(ValidatorIndex(1)).record_count, 50);
     cluster.stop_validator(0);
-    cluster.nodes[0].data_disk.load_image(&old_image);
+    old_images.iter().for_each(|(disk, image)| disk.load_image(image));
     // Without attestations there is no recovery, so only catch-up can restore the records.
     for node in &mut cluster.nodes {
-        node.behavior = Some(Box::new(|request, response| {
+        node.interceptor = Some(Box::new(|request, response| {
             (!matches!(request, Request::Attest(_))).then_some(response)
         }));
     }
@@ -197,7 +198,7 @@ fn equal_inputs_give_equal_requests() {
     let run_scenario = || {
         let mut cluster = Cluster::start(4);
         cluster.apply_records(2..4, &cluster.build_records(1, 0..200, 1));
-        cluster.lock_transfers(0..3, &[cluster.network.sign_transfer(2, 0, &[(0, 1)])]);
+        cluster.lock_transfers(0..3, &[cluster.test.sign_transfer(2, 0, &[(0, 1)])]);
         cluster.wait_until_applied(10 * SECOND, 0..4, 201);
         let requests = cluster.requests.into_iter();
         requests.map(|sent| (sent.relay, sent.validator, sent.request)).collect::<Vec<_>>()

@@ -1,37 +1,30 @@
-//! A deterministic network of validators and relays, in which each message takes one tick.
+//! A relay for each validator of the testkit's cluster, on a network in which each message takes one tick.
 
-use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    mem,
+    ops::{Deref, DerefMut, Range},
+    time::Duration,
+};
 
 use quorumpay_protocol::{
-    Batch, Record, SignedTransfer, Slot, ValidatorIndex, codec,
-    message::{Envelope, Request, Response, SlotStatus, Status},
+    Record, SignedTransfer, Slot, ValidatorIndex, codec,
+    message::{Envelope, Request, Response},
     recovery::Phase,
     testing::TestNetwork,
 };
 use quorumpay_relay::{Checkpoint, Options, Relay, Statistics};
-use quorumpay_storage::{MemoryDisk, MemoryMachine};
-use quorumpay_validator::{Client, Disks, InlineValidator, Role, Settings, Store};
+use quorumpay_testkit::{self as testkit, Client, Role};
 
 const TICK: Duration = Duration::from_millis(2);
 pub const ACCOUNT_COUNT: usize = 256;
-/// The connection of the test itself. A relay's connection is its index.
-const TEST_CONNECTION: u64 = 1000;
+/// The connection of the test itself. A relay's connection is the number of its start, from 1.
+const TEST_CONNECTION: u64 = 0;
 
-/// Replaces the response to a request, or drops it.
-pub type Behavior = Box<dyn FnMut(&Request, Response) -> Option<Response>>;
-
-pub struct Node {
-    pub data_disk: MemoryDisk,
-    disks: Disks,
-    validator: Option<InlineValidator>,
-    pub relay: Option<Relay>,
-    /// Applies to the requests of other validators' relays.
-    pub behavior: Option<Behavior>,
-    /// Applies to the requests of the validator's own relay.
-    pub own_behavior: Option<Behavior>,
-    /// The unanswered requests, by relay and request id.
-    requests: BTreeMap<(usize, u64), Request>,
-    /// For the relay, by validator.
+pub struct RelayHost {
+    pub relay: Relay,
+    connection: u64,
+    /// The responses that arrive at the next tick, each with its validator.
     responses: Vec<(usize, Envelope<Response>)>,
     needs_poll: bool,
 }
@@ -43,9 +36,9 @@ pub struct SentRequest {
 }
 
 pub struct Cluster {
-    pub network: TestNetwork,
-    pub nodes: Vec<Node>,
-    pub now: Duration,
+    validators: testkit::Cluster,
+    /// The running relay of each validator.
+    pub relays: Vec<Option<RelayHost>>,
     /// Every request of every relay.
     pub requests: Vec<SentRequest>,
     /// By relay and validator, the records that the validator has served.
@@ -56,32 +49,29 @@ pub struct Cluster {
     start_count: u64,
 }
 
+impl Deref for Cluster {
+    type Target = testkit::Cluster;
+
+    fn deref(&self) -> &Self::Target {
+        &self.validators
+    }
+}
+
+impl DerefMut for Cluster {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.validators
+    }
+}
+
 impl Cluster {
     /// Starts validators and relays, and waits until all validators are active.
     pub fn start(validator_count: usize) -> Self {
-        let nodes = (0..validator_count).map(|index| {
-            let machine = MemoryMachine::new(index as u64);
-            let data_disk = machine.create_disk();
-            let data = Arc::new(data_disk.clone());
-            let disks =
-                Disks { archive: data.clone(), data, watermark: Arc::new(machine.create_disk()) };
-            Store::create(&disks, index as u64).unwrap();
-            Node {
-                data_disk,
-                disks,
-                validator: None,
-                relay: None,
-                behavior: None,
-                own_behavior: None,
-                requests: BTreeMap::new(),
-                responses: Vec::new(),
-                needs_poll: false,
-            }
-        });
+        let test = TestNetwork::new(validator_count, &[1 << 40; ACCOUNT_COUNT]);
+        let mut validators = testkit::Cluster::create(test);
+        validators.nodes.iter_mut().for_each(|node| node.poll_interval = TICK);
         let mut cluster = Self {
-            network: TestNetwork::new(validator_count, &[1 << 40; ACCOUNT_COUNT]),
-            nodes: nodes.collect(),
-            now: Duration::from_secs(1_800_000_000),
+            validators,
+            relays: (0..validator_count).map(|_| None).collect(),
             requests: Vec::new(),
             served_counts: BTreeMap::new(),
             test_responses: Vec::new(),
@@ -100,29 +90,19 @@ impl Cluster {
     }
 
     pub fn start_validator(&mut self, index: usize) {
-        self.start_count += 1;
-        let TestNetwork { network, validator_keys, genesis } = &self.network;
-        let settings = Settings::new(network, validator_keys[index].clone());
-        let (disks, seed) = (&self.nodes[index].disks, [self.start_count as u8; 32]);
-        let validator = InlineValidator::open(network.clone(), genesis, disks, settings, seed);
-        self.nodes[index].validator = Some(validator.unwrap());
-        for node in &mut self.nodes {
-            if let Some(relay) = &mut node.relay {
-                relay.handle_connected(self.now, ValidatorIndex(index as u8));
-                node.needs_poll = true;
-            }
+        self.nodes[index].start();
+        for host in self.relays.iter_mut().flatten() {
+            host.relay.handle_connected(self.validators.now, ValidatorIndex(index as u8));
+            host.needs_poll = true;
         }
     }
 
     pub fn stop_validator(&mut self, index: usize) {
-        self.nodes[index].validator = None;
-        self.nodes[index].requests.clear();
-        for node in &mut self.nodes {
-            node.responses.retain(|(validator, _)| *validator != index);
-            if let Some(relay) = &mut node.relay {
-                relay.handle_disconnected(self.now, ValidatorIndex(index as u8));
-                node.needs_poll = true;
-            }
+        self.nodes[index].stop();
+        for host in self.relays.iter_mut().flatten() {
+            host.responses.retain(|(validator, _)| *validator != index);
+            host.relay.handle_disconnected(self.validators.now, ValidatorIndex(index as u8));
+            host.needs_poll = true;
         }
     }
 
@@ -130,21 +110,19 @@ impl Cluster {
         self.start_count += 1;
         let mut options = Options::new(ValidatorIndex(index as u8), self.start_count);
         options.id_window_length = self.id_window_length.unwrap_or(options.id_window_length);
-        let mut relay = Relay::new(self.network.network.clone(), options, checkpoint);
+        let mut relay = Relay::new(self.test.network.clone(), options, checkpoint);
         for (validator, node) in self.nodes.iter().enumerate() {
-            if node.validator.is_some() {
+            if node.is_running() {
                 relay.handle_connected(self.now, ValidatorIndex(validator as u8));
             }
         }
-        (self.nodes[index].relay, self.nodes[index].needs_poll) = (Some(relay), true);
+        let connection = self.start_count;
+        self.relays[index] =
+            Some(RelayHost { relay, connection, responses: Vec::new(), needs_poll: true });
     }
 
     pub fn stop_relay(&mut self, index: usize) -> Checkpoint {
-        self.nodes[index].responses.clear();
-        for node in &mut self.nodes {
-            node.requests.retain(|(relay, _), _| *relay != index);
-        }
-        self.nodes[index].relay.take().unwrap().get_checkpoint()
+        self.relays[index].take().unwrap().relay.get_checkpoint()
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -182,88 +160,77 @@ impl Cluster {
 
     /// Polls the relay only after an input or at its timeout, so that a missing timer shows.
     fn run_relay(&mut self, index: usize) {
-        let node = &mut self.nodes[index];
-        let Some(relay) = &mut node.relay else { return };
-        let is_due = relay.get_next_timeout().is_some_and(|timeout| timeout <= self.now);
-        if !(mem::take(&mut node.needs_poll) || is_due || !node.responses.is_empty()) {
+        let (now, Some(host)) = (self.now, &mut self.relays[index]) else { return };
+        let is_due = host.relay.get_next_timeout().is_some_and(|timeout| timeout <= now);
+        let needs_poll = mem::take(&mut host.needs_poll);
+        if !needs_poll && !is_due && host.responses.is_empty() {
             return;
         }
-        for (validator, response) in node.responses.drain(..) {
-            relay.handle_response(self.now, ValidatorIndex(validator as u8), response);
+        for (validator, response) in host.responses.drain(..) {
+            host.relay.handle_response(now, ValidatorIndex(validator as u8), response);
         }
-        for frame in relay.poll(self.now) {
+        for frame in host.relay.poll(now) {
             let target = usize::from(frame.validator);
-            let node = &mut self.nodes[target];
-            let Some(validator) = &mut node.validator else { continue };
+            let node = self.validators.get_node(target);
+            if !node.is_running() {
+                continue;
+            }
             let envelope: Envelope<Request> = codec::decode(&frame.bytes).unwrap();
-            node.requests.insert((index, envelope.id), envelope.body.clone());
             let request = envelope.body.clone();
             self.requests.push(SentRequest { relay: index, validator: target, request });
             let role = if target == index { Role::Relay } else { Role::Delegate };
-            let client = Client { connection: index as u64, role };
-            validator.submit_request(self.now, client, envelope);
+            node.submit_request(Client { connection: host.connection, role }, envelope);
         }
     }
 
     fn run_validator(&mut self, index: usize) {
-        let Some(validator) = &mut self.nodes[index].validator else { return };
-        for reply in validator.run_until_idle(self.now).unwrap() {
-            let (relay, Envelope { id, body }) = (reply.connection as usize, reply.response);
+        if !self.nodes[index].is_running() {
+            return;
+        }
+        for reply in self.get_node(index).poll_replies() {
             if reply.connection == TEST_CONNECTION {
-                self.test_responses.push(body);
+                self.test_responses.push(reply.response.body);
                 continue;
             }
-            let node = &mut self.nodes[index];
-            let Some(request) = node.requests.remove(&(relay, id)) else { continue };
-            if let Response::CompactRecords(records) = &body {
+            let mut hosts = (0..)
+                .zip(&mut self.relays)
+                .filter_map(|(relay, host)| Some((relay, host.as_mut()?)));
+            let Some((relay, host)) = hosts.find(|(_, host)| host.connection == reply.connection)
+            else {
+                continue;
+            };
+            if let Response::CompactRecords(records) = &reply.response.body {
                 *self.served_counts.entry((relay, index)).or_default() += records.len();
             }
-            let behavior = if relay == index { &mut node.own_behavior } else { &mut node.behavior };
-            let body = match behavior {
-                Some(behavior) => behavior(&request, body),
-                None => Some(body),
-            };
-            self.nodes[relay].responses.extend(body.map(|body| (index, Envelope { id, body })));
+            host.responses.push((index, reply.response));
         }
     }
 
-    /// Sends a request as a gateway.
+    /// Sends a request as a gateway. Its response goes to [`Self::test_responses`].
     pub fn submit_request(&mut self, index: usize, body: Request) {
         let client = Client { connection: TEST_CONNECTION, role: Role::Gateway };
-        let validator = self.nodes[index].validator.as_mut().unwrap();
-        validator.submit_request(self.now, client, Envelope { id: 0, body });
+        self.get_node(index).submit_request(client, Envelope { id: 0, body });
     }
 
-    /// Sends a request as a gateway, and returns the response. No relay runs meanwhile.
-    fn send_request(&mut self, index: usize, body: Request) -> Response {
-        self.submit_request(index, body);
-        loop {
-            self.run_validator(index);
-            match self.test_responses.pop() {
-                Some(response) => return response,
-                None => self.now += TICK,
-            }
-        }
+    // These two forward to the testkit's methods, so that their arguments may borrow `self`.
+    pub fn apply_records(&mut self, validators: Range<usize>, records: &[Record]) {
+        self.validators.apply_records(validators, records);
     }
 
-    pub fn get_status(&self, index: usize) -> Status {
-        self.nodes[index].validator.as_ref().unwrap().0.validator.get_status()
+    pub fn lock_transfers(&mut self, validators: Range<usize>, transfers: &[SignedTransfer]) {
+        self.validators.lock_transfers(validators, transfers);
     }
 
-    pub fn get_slot_status(&mut self, index: usize, slot: &Slot) -> SlotStatus {
-        match self.send_request(index, Request::QuerySlots(vec![(*slot).into()])) {
-            Response::Slots(mut statuses) => statuses.remove(0),
-            response => panic!("unexpected {response:?}"),
-        }
+    pub fn get_relay(&self, index: usize) -> &Relay {
+        &self.relays[index].as_ref().unwrap().relay
     }
 
     pub fn get_statistics(&self, index: usize) -> Statistics {
-        self.nodes[index].relay.as_ref().unwrap().get_statistics()
+        self.get_relay(index).get_statistics()
     }
 
     pub fn sum_statistics(&self, get_count: impl Fn(Statistics) -> u64) -> u64 {
-        let relays = self.nodes.iter().filter_map(|node| node.relay.as_ref());
-        relays.map(|relay| get_count(relay.get_statistics())).sum()
+        self.relays.iter().flatten().map(|host| get_count(host.relay.get_statistics())).sum()
     }
 
     /// Returns one record for each sequence, with a transfer of `output_count` outputs from
@@ -285,32 +252,14 @@ impl Cluster {
         sequences: Range<u64>,
         output_count: usize,
     ) -> Vec<Record> {
-        let first = self.network.sign_transfer(sender, 0, &[(recipient, 1)]).transfer;
+        let first = self.test.sign_transfer(sender, 0, &[(recipient, 1)]).transfer;
         let outputs = vec![first.get_outputs()[0].clone(); output_count];
         let build_record = |sequence| {
             let slot = Slot { sequence, ..*first.get_slot() };
             let transfer = quorumpay_protocol::Transfer::new(slot, outputs.clone()).unwrap();
             // A record omits the sender's signature.
-            self.network.certify_batch(&[SignedTransfer { transfer, signature: [0; 64] }])
+            self.test.certify_batch(&[SignedTransfer { transfer, signature: [0; 64] }])
         };
         sequences.map(build_record).collect()
-    }
-
-    pub fn apply_records(&mut self, validators: Range<usize>, records: &[Record]) {
-        for chunk in records.chunks(256) {
-            let request = Request::Apply(chunk.iter().map(Record::encode).collect());
-            for index in validators.clone() {
-                let response = self.send_request(index, request.clone());
-                assert!(matches!(response, Response::Applied(_)), "{response:?}");
-            }
-        }
-    }
-
-    pub fn lock_transfers(&mut self, validators: Range<usize>, transfers: &[SignedTransfer]) {
-        let request = Request::Vote(Arc::new(Batch { transfers: transfers.to_vec() }));
-        for index in validators {
-            let response = self.send_request(index, request.clone());
-            assert!(matches!(&response, Response::Vote(reply) if reply.reasons.is_empty()));
-        }
     }
 }

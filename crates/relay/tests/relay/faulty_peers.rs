@@ -4,20 +4,22 @@ use std::time::Duration;
 
 use quorumpay_protocol::{
     Record, RecordId,
-    compact::{AccountIndex, CompactRecord},
+    compact::AccountIndex,
     limits::MAX_ARCHIVE_LENGTH,
-    message::{RecordIds, Request, Response},
-    recovery::ArchiveCursor,
+    message::{Request, Response},
+};
+use quorumpay_testkit::byzantine::{
+    IdListMutation, Interceptor, Mutation, RecordMutation, ResponseMutator, serve_archive,
 };
 
-use crate::cluster::{ACCOUNT_COUNT, Behavior, Cluster};
+use crate::cluster::{ACCOUNT_COUNT, Cluster};
 
 const SECOND: Duration = Duration::from_secs(1);
 const RECORD_COUNT: u64 = 400;
 
 /// Has validator 0 of 10 catch up while validators 1 to 3 behave as `create_behavior` says, and
 /// then miss single certificates.
-fn check_catch_up(create_behavior: impl Fn(&Cluster, &[Record]) -> Behavior) -> Cluster {
+fn check_catch_up(create_behavior: impl Fn(&Cluster, &[Record]) -> Interceptor) -> Cluster {
     let mut cluster = Cluster::start(10);
     for index in 1..10 {
         cluster.stop_relay(index);
@@ -26,7 +28,7 @@ fn check_catch_up(create_behavior: impl Fn(&Cluster, &[Record]) -> Behavior) -> 
     let records = cluster.build_records(1, 0..RECORD_COUNT, 1);
     cluster.apply_records(1..10, &records);
     for index in 1..4 {
-        cluster.nodes[index].behavior = Some(create_behavior(&cluster, &records));
+        cluster.nodes[index].interceptor = Some(create_behavior(&cluster, &records));
     }
     cluster.start_validator(0);
     cluster.wait_until_applied(SECOND, 0..1, RECORD_COUNT);
@@ -40,49 +42,23 @@ fn check_catch_up(create_behavior: impl Fn(&Cluster, &[Record]) -> Behavior) -> 
 }
 
 fn compute_id(cluster: &Cluster, record: &Record) -> RecordId {
-    record.clone().compute_hashes(cluster.network.network.get_id()).unwrap().compute_id()
+    record.clone().compute_hashes(cluster.test.network.get_id()).unwrap().compute_id()
 }
 
-/// Serves a well-formed archive of `record_count` entries, with any ids and bytes.
-fn serve_archive(
-    record_count: u64,
-    get_entry: impl Fn(u64) -> (RecordId, CompactRecord) + 'static,
-) -> Behavior {
-    let mut cursor = ArchiveCursor::default();
-    Box::new(move |request, response| {
-        Some(match request {
-            Request::ListRecords { start, limit } => {
-                if *start < cursor.record_count {
-                    cursor = ArchiveCursor::default();
-                }
-                while cursor.record_count < *start {
-                    cursor.advance(&get_entry(cursor.record_count).0);
-                }
-                let positions = *start..record_count.min(start + u64::from(*limit));
-                let ids = positions.map(|position| get_entry(position).0).collect();
-                Response::RecordIds(RecordIds { start: cursor, ids, record_count })
-            }
-            Request::FetchCompactRecords(positions) => Response::CompactRecords(
-                positions.iter().map(|position| get_entry(*position).1).collect(),
-            ),
-            _ => response,
-        })
-    })
-}
-
-fn serve_records(cluster: &Cluster, records: impl Iterator<Item = Record>) -> Behavior {
-    let entries: Vec<_> =
-        records.map(|record| (compute_id(cluster, &record), record.encode_compact(&[]))).collect();
+fn serve_records(cluster: &Cluster, records: impl Iterator<Item = Record>) -> Interceptor {
+    let entries: Vec<_> = records
+        .map(|record| (compute_id(cluster, &record), record.encode_compact(&[]).0))
+        .collect();
     serve_archive(entries.len() as u64, move |position| entries[position as usize].clone())
 }
 
-fn rewrite_records(
-    rewrite: impl Fn(Vec<CompactRecord>) -> Vec<CompactRecord> + 'static,
-) -> Behavior {
-    Box::new(move |_, response| match response {
-        Response::CompactRecords(records) => Some(Response::CompactRecords(rewrite(records))),
-        response => Some(response),
-    })
+/// [`check_catch_up`] with peers that apply `mutation` to their unsigned archive responses.
+fn check_mutation(mutation: impl Mutation + Clone + Send + 'static) -> Cluster {
+    check_catch_up(|cluster, _| create_interceptor(cluster, mutation.clone()))
+}
+
+fn create_interceptor(cluster: &Cluster, mutation: impl Mutation + Send + 'static) -> Interceptor {
+    ResponseMutator::for_validator(&cluster.test, 1).into_interceptor(mutation)
 }
 
 fn count_lists(cluster: &Cluster, validator: usize) -> usize {
@@ -112,39 +88,31 @@ fn peers_that_list_and_then_stall() {
 
 #[test]
 fn peers_that_serve_one_record_at_a_time() {
-    check_catch_up(|_, _| rewrite_records(|records| records[..1].to_vec()));
+    check_mutation(RecordMutation::Truncate(1));
 }
 
 #[test]
 fn peers_that_serve_nothing() {
-    assert_failures_are_counted(&check_catch_up(|_, _| rewrite_records(|_| Vec::new())));
+    assert_failures_are_counted(&check_mutation(RecordMutation::Truncate(0)));
 }
 
 #[test]
 fn peers_that_serve_garbage() {
-    assert_failures_are_counted(&check_catch_up(|_, _| {
-        rewrite_records(|records| vec![CompactRecord(vec![7; 100]); records.len()])
-    }));
+    assert_failures_are_counted(&check_mutation(RecordMutation::ReplaceBytes(vec![7; 100])));
 }
 
 #[test]
 fn peers_that_serve_another_valid_record() {
-    assert_failures_are_counted(&check_catch_up(|_, records| {
+    assert_failures_are_counted(&check_catch_up(|cluster, records| {
         let last = records.last().unwrap().encode_compact(&[]);
-        rewrite_records(move |records| vec![last.clone(); records.len()])
+        create_interceptor(cluster, RecordMutation::ReplaceBytes(last.0))
     }));
 }
 
 #[test]
 fn peers_that_serve_wrong_account_indexes() {
-    for index in [2, ACCOUNT_COUNT as u32] {
-        assert_failures_are_counted(&check_catch_up(|_, _| {
-            let replace_recipient = move |compact: &CompactRecord| {
-                let (record, accounts) = Record::decode_compact(&compact.0, u32::MAX).unwrap();
-                record.encode_compact(&[accounts[0], Some(AccountIndex(index))])
-            };
-            rewrite_records(move |records| records.iter().map(replace_recipient).collect())
-        }));
+    for index in [2, ACCOUNT_COUNT as u32].map(AccountIndex) {
+        assert_failures_are_counted(&check_mutation(RecordMutation::ReplaceRecipient(index)));
     }
 }
 
@@ -166,7 +134,7 @@ fn endless_unknown_ids_take_bounded_memory() {
         serve_archive(MAX_ARCHIVE_LENGTH, |position| {
             let mut id = RecordId::default();
             id.0[..8].copy_from_slice(&position.to_le_bytes());
-            (id, CompactRecord(vec![0; 10]))
+            (id, vec![0; 10])
         })
     });
     let statistics = cluster.get_statistics(0);
@@ -177,7 +145,7 @@ fn endless_unknown_ids_take_bounded_memory() {
 #[test]
 fn endless_known_ids_earn_no_extra_requests() {
     let cluster = check_catch_up(|cluster, records| {
-        let entry = (compute_id(cluster, &records[0]), records[0].encode_compact(&[]));
+        let entry = (compute_id(cluster, &records[0]), records[0].encode_compact(&[]).0);
         serve_archive(MAX_ARCHIVE_LENGTH, move |_| entry.clone())
     });
     assert!(count_lists(&cluster, 1) <= count_lists(&cluster, 4) + 3);
@@ -185,14 +153,7 @@ fn endless_known_ids_earn_no_extra_requests() {
 
 #[test]
 fn endless_resets_back_off() {
-    let cluster = check_catch_up(|_, _| {
-        Box::new(|_, mut response| {
-            if let Response::RecordIds(list) = &mut response {
-                list.start.chain.0[0] ^= 1;
-            }
-            Some(response)
-        })
-    });
+    let cluster = check_mutation(IdListMutation::CorruptChain);
     assert!(count_lists(&cluster, 1) <= 5);
 }
 
@@ -210,9 +171,9 @@ fn valid_duplicates_are_throttled_and_the_archive_is_still_covered() {
         signature: [0; 64],
     };
     let duplicates = records.array_windows().map(|[first, second]| [sign(first), sign(second)]);
-    let duplicates = duplicates.map(|transfers| cluster.network.certify_batch(&transfers));
+    let duplicates = duplicates.map(|transfers| cluster.test.certify_batch(&transfers));
     let archive = duplicates.chain(cluster.build_records(2, 0..1, 1));
-    cluster.nodes[1].behavior = Some(serve_records(&cluster, archive));
+    cluster.nodes[1].interceptor = Some(serve_records(&cluster, archive));
     cluster.run_for(5 * SECOND);
     let byte_count = cluster.get_statistics(0).fetched_byte_count;
     assert!((2 << 20..4 << 20).contains(&byte_count), "{byte_count} bytes in 5 s");
@@ -223,11 +184,11 @@ fn valid_duplicates_are_throttled_and_the_archive_is_still_covered() {
 fn rebuilt_archive_of_the_same_length_is_followed_from_the_start() {
     let mut cluster = Cluster::start(4);
     let [first, second] = [1, 2].map(|sender| cluster.build_records(sender, 0..5, 1));
-    cluster.nodes[1].behavior = Some(serve_records(&cluster, first.into_iter()));
+    cluster.nodes[1].interceptor = Some(serve_records(&cluster, first.into_iter()));
     for index in 1..4 {
         cluster.stop_relay(index);
     }
     cluster.wait_until_applied(SECOND, 0..1, 5);
-    cluster.nodes[1].behavior = Some(serve_records(&cluster, second.into_iter()));
+    cluster.nodes[1].interceptor = Some(serve_records(&cluster, second.into_iter()));
     cluster.wait_until_applied(2 * SECOND, 0..1, 10);
 }

@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     message::{Request, Response, SlotStatus},
     recovery::Phase,
 };
+use quorumpay_testkit::byzantine::{IdListMutation, corrupt_signature};
 
 use crate::cluster::Cluster;
 
@@ -14,7 +15,8 @@ const SECOND: Duration = Duration::from_secs(1);
 
 fn wipe_validator(cluster: &mut Cluster, index: usize) {
     cluster.stop_validator(index);
-    cluster.nodes[index].data_disk.wipe();
+    cluster.nodes[index].data.wipe();
+    cluster.nodes[index].archive.wipe();
     cluster.start_validator(index);
     assert_eq!(cluster.get_status(index).phase, Phase::Recovering);
 }
@@ -28,7 +30,7 @@ fn wait_until_active(cluster: &mut Cluster, timeout: Duration, index: usize) {
 fn forty_validators_become_active() {
     let mut cluster = Cluster::start(40);
     cluster.wait_until(SECOND, |cluster| {
-        cluster.nodes.iter().all(|node| node.relay.as_ref().unwrap().is_validator_active())
+        cluster.relays.iter().all(|host| host.as_ref().unwrap().relay.is_validator_active())
     });
 }
 
@@ -39,7 +41,7 @@ fn start_up_check_waits_for_enough_peers() {
     cluster.start_validator(0);
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.get_status(0).phase, Phase::Checking);
-    assert!(!cluster.nodes[0].relay.as_ref().unwrap().is_validator_active());
+    assert!(!cluster.get_relay(0).is_validator_active());
     cluster.start_validator(1);
     wait_until_active(&mut cluster, SECOND / 10, 0);
 }
@@ -48,7 +50,7 @@ fn start_up_check_waits_for_enough_peers() {
 fn wiped_validator_recovers_records_and_locks_with_one_fetch_of_each_record() {
     let mut cluster = Cluster::start(7);
     cluster.apply_records(0..7, &cluster.build_records(1, 0..5000, 1));
-    let transfer = cluster.network.sign_transfer(2, 0, &[(0, 1)]);
+    let transfer = cluster.test.sign_transfer(2, 0, &[(0, 1)]);
     cluster.lock_transfers(0..7, std::slice::from_ref(&transfer));
     wipe_validator(&mut cluster, 0);
     wait_until_active(&mut cluster, SECOND, 0);
@@ -64,7 +66,7 @@ fn wiped_validator_recovers_records_and_locks_with_one_fetch_of_each_record() {
 fn recovery_fetches_each_record_once_when_catch_up_is_stuck() {
     let mut cluster = Cluster::start(7);
     cluster.apply_records(0..7, &cluster.build_records(1, 0..600, 1));
-    cluster.nodes[0].own_behavior = Some(Box::new(|request, response| {
+    cluster.nodes[0].relay_interceptor = Some(Box::new(|request, response| {
         (!matches!(request, Request::ListRecords { .. })).then_some(response)
     }));
     wipe_validator(&mut cluster, 0);
@@ -79,19 +81,14 @@ fn recovery_fetches_each_record_once_when_catch_up_is_stuck() {
 fn recovery_completes_despite_stalling_and_lying_reporters() {
     let mut cluster = Cluster::start(13);
     cluster.apply_records(0..13, &cluster.build_records(1, 0..100, 1));
-    cluster.nodes[1].behavior = Some(Box::new(|_, _| None));
-    cluster.nodes[2].behavior = Some(Box::new(|_, mut response| {
-        if let Response::Report(page) = &mut response {
-            page.signature[0] ^= 1;
+    cluster.nodes[1].interceptor = Some(Box::new(|_, _| None));
+    cluster.nodes[2].interceptor = Some(Box::new(|_, mut response| {
+        if matches!(response, Response::Report(_)) {
+            corrupt_signature(&mut response, 0);
         }
         Some(response)
     }));
-    cluster.nodes[3].behavior = Some(Box::new(|_, mut response| {
-        if let Response::RecordIds(list) = &mut response {
-            list.ids.iter_mut().for_each(|id| id.0[0] ^= 1);
-        }
-        Some(response)
-    }));
+    cluster.set_mutation(3, IdListMutation::CorruptIds);
     wipe_validator(&mut cluster, 0);
     wait_until_active(&mut cluster, 3 * SECOND, 0);
     assert_eq!(cluster.get_status(0).applied_count, 100);
@@ -101,14 +98,14 @@ fn recovery_completes_despite_stalling_and_lying_reporters() {
 fn recovery_without_catch_up_completes_despite_withheld_and_corrupt_records() {
     let mut cluster = Cluster::start(13);
     cluster.apply_records(0..13, &cluster.build_records(1, 0..600, 1));
-    cluster.nodes[0].own_behavior = Some(Box::new(|request, response| {
+    cluster.nodes[0].relay_interceptor = Some(Box::new(|request, response| {
         (!matches!(request, Request::ListRecords { .. })).then_some(response)
     }));
-    cluster.nodes[1].behavior = Some(Box::new(|request, response| {
+    cluster.nodes[1].interceptor = Some(Box::new(|request, response| {
         (!matches!(request, Request::FetchCompactRecords(_))).then_some(response)
     }));
     for index in [2, 3] {
-        cluster.nodes[index].behavior = Some(Box::new(|_, mut response| {
+        cluster.nodes[index].interceptor = Some(Box::new(|_, mut response| {
             if let Response::CompactRecords(records) = &mut response {
                 records.iter_mut().for_each(|record| record.0.truncate(9));
             }

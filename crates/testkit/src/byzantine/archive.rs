@@ -26,6 +26,8 @@ pub enum IdListMutation {
     AppendRandomId,
     /// Fills the list with random ids, and claims the longest possible archive.
     Flood,
+    /// Flips one bit of each id.
+    CorruptIds,
     /// Changes the chain hash at the list's start, as a rebuilt archive would.
     CorruptChain,
 }
@@ -46,6 +48,7 @@ impl Mutation for IdListMutation {
                 list.ids.resize_with(MAX_LIST_LENGTH, || RecordId(random.random()));
                 list.record_count = MAX_ARCHIVE_LENGTH;
             }
+            Self::CorruptIds => list.ids.iter_mut().for_each(|id| id.0[0] ^= 1),
             Self::CorruptChain => list.start.chain.0[0] ^= 1,
         }
     }

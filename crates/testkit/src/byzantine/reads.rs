@@ -18,6 +18,8 @@ pub enum ReadMutation {
     ReplaceSequences(u64),
     /// Reports this status for every slot.
     ReplaceSlots(SlotStatus),
+    /// Answers for at most this many slots.
+    TruncateSlots(usize),
     /// Shows this lock for every open slot.
     ReplaceLocks(Box<SignedTransfer>),
     /// Shows this certificate for every slot.
@@ -48,6 +50,7 @@ impl Mutation for ReadMutation {
                     }
                 }
             }
+            (Self::TruncateSlots(length), Response::Slots(slots)) => slots.truncate(*length),
             (Self::ReplaceSlots(status), Response::Slots(slots)) => slots.fill(status.clone()),
             (Self::Randomize, Response::Certificate(Some(certificate))) => {
                 certificate.transfer = redirect_transfer(&certificate.transfer, random);
