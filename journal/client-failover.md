@@ -130,3 +130,34 @@ finds the silence by its own 500 ms timeout. No run reached a gateway's connecti
 At twice the capacity, the first refusal of a shed payment took 20 s at p99. The figure counted from the scheduled arrival, and so
 included the time for which the arrival waited in the generator for its sender's previous transfer. It now counts from the first
 attempt.
+
+## Certificates beside a transfer that has timed out
+
+A `Final` had one Merkle cover for all of a connection's transfers in a batch, and the client supplied the leaves. After an outage
+longer than its 10 s timeout, many messages name a transfer that it has dropped. It discarded each such message and asked for the
+other transfers again, which added load while more of them timed out.
+
+| option | verdict |
+| --- | --- |
+| Keep the ids of ended operations in the client | Not built. It needs a retention time and a memory bound, and fails again beyond either |
+| One Merkle path for each transfer | Not built. It costs a hash for each level of the tree and each transfer |
+| Send each transfer's id in `Final` | Chosen. It costs 32 bytes beside the 5.6 kB that a gateway sends per transfer, and the repeated request is deleted |
+
+The runs had 40 validators, 2 gateways, 2 million accounts and 10,000 payments/s for 45 s, with 14 validators paused for 12 s. They
+used development builds, alternately, on 32 cores that also compiled other code. The generator was changed to
+`resend_overloaded = true`, the client's default. Times count from the end of the outage.
+
+| build | load average | certified in the first 10 s | first second whose arrivals have p50 under 1 s | unfinished |
+| --- | --: | --: | --: | --: |
+| before | 35 | 38,000 | 16 | 25,135 |
+| after | 48 | 213,000 | 2 | 0 |
+| before | 114 | 23,000 | 15 | 59,873 |
+| after | 142 | 93,000 | never | 131,387 |
+| before | 105 | 33,000 | 16 | 0 |
+| after | 86 | 206,000 | 4 | 0 |
+
+The fourth run had no spare capacity: its p50 was 0.4 s before the outage, and its median pacing delay 9 s.
+
+The first attempts to reproduce this showed no difference, with 4, 10 or 40 validators. The unchanged generator resends a shed payment
+itself, as a new operation, so few operations reach their timeout. Its p99 stays high for about 40 s in both builds, because it limits
+resends to a quarter of the rate; its p50 is under a second at once.

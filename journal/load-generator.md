@@ -76,3 +76,9 @@ On a loaded machine, with four validators and 400,000 accounts, one of 200 shard
 transfers/s) pinned to one core took 58 MB and about a fifth of that core. Its result for 8 s was 7 KB. The results of 200
 concurrent shards at 2% of the rate merged, with the audit, in 0.2 s. A shard wakes for the arrivals of all shards, up to
 once per millisecond, so the generator's CPU per transfer means little at a low rate per shard.
+
+## Signing without the public key's derivation
+
+Nearly every key of the generator signs once, so it calls AWS-LC's C function with a public key from the genesis file. The product
+used the same unsafe call, and now uses `aws-lc-rs`. In three runs that alternated the two, on a busy machine, the median signature took
+11.7, 13.3 and 13.1 µs through the wrapper, and 11.5, 13.1 and 12.8 µs without it. A validator signs once per batch.
