@@ -271,3 +271,18 @@ tests:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
               summary: The indexer's delegation expires within two weeks.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_double_signing_evidence{instance="bad"}
+        values: 0x4 1x20
+      - series: quorumpay_validator_double_signing_evidence{instance="good"}
+        values: 1x25
+    alert_rule_test:
+      - {alertname: QuorumPayDoubleSigning, eval_time: 4m}
+      - alertname: QuorumPayDoubleSigning
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: There is new evidence that a validator has voted twice or has run as two processes.

@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: The validator found an old or empty disk, or a second copy of itself.
 
+      - alert: QuorumPayDoubleSigning
+        expr: delta(quorumpay_validator_double_signing_evidence[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: There is new evidence that a validator has voted twice or has run as two processes.
+
       - alert: QuorumPayDiskFull
         expr: quorumpay_validator_disk_full == 1
         labels: {severity: critical}

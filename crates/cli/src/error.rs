@@ -45,6 +45,8 @@ pub enum ErrorKind {
     NotConfirmed = 11,
     /// The passphrase is missing or wrong.
     Passphrase = 12,
+    /// Another process with the validator's key was running.
+    DuplicateInstance = 13,
 }
 
 /// The result of a command. `?` converts any error, and infers its kind from its type.
@@ -97,6 +99,8 @@ impl<E: Into<anyhow::Error>> From<E> for CommandError {
 fn infer_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
     if let Some(error) = error.downcast_ref() {
         Some(classify_wallet_error(error))
+    } else if error.is::<quorumpay_validator::DuplicateInstanceError>() {
+        Some(ErrorKind::DuplicateInstance)
     } else if error.is::<TransferError>()
         || error.is::<AddressError>()
         || error.is::<AmountError>()

@@ -30,6 +30,7 @@ pub enum Domain {
     Descriptor = 16,
     AccountQuery = 17,
     Delegation = 18,
+    Heartbeat = 19,
 }
 
 impl Domain {

@@ -13,6 +13,7 @@ mod certificate;
 pub mod codec;
 mod committee;
 pub mod compact;
+pub mod evidence;
 pub mod genesis;
 mod hash;
 mod index_set;

@@ -15,6 +15,7 @@ use crate::{
     access::{AccessError, Delegation, SlotQuery},
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
+    evidence::{DoubleSigningRequest, Evidence, Heartbeat},
     recovery::{
         ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
     },
@@ -86,6 +87,8 @@ pub enum Request {
     Authorize(Delegation),
     /// Accepted from the validator's own relay only. Answered by [`Response::Delegation`].
     GetDelegation { public_key: [u8; 32] },
+    /// Answered by [`Response::Heartbeat`], [`Response::Done`] or [`Response::Evidence`].
+    DoubleSigning(DoubleSigningRequest),
 }
 
 /// A list of variable-size items may answer only a prefix of the request, but at least one item.
@@ -118,6 +121,8 @@ pub enum Response {
     /// Ends like [`Response::Records`].
     CompactRecords(#[borsh(deserialize_with = "read_list")] Vec<CompactRecord>),
     Delegation(Delegation),
+    Heartbeat(Option<Signed<Heartbeat>>),
+    Evidence(#[borsh(deserialize_with = "read_list")] Vec<Evidence>),
 }
 
 /// Why a validator did not serve a request.

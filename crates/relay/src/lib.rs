@@ -15,6 +15,7 @@ mod checkpoint;
 mod config;
 mod context;
 mod delegation;
+mod double_signing;
 mod recovery;
 mod relay;
 mod server;

@@ -1,4 +1,4 @@
-//! The relay's state machine, which routes inputs to its three components.
+//! The relay's state machine, which routes inputs to its components.
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -13,6 +13,7 @@ use crate::{
     abandoned::{self, StaleLockResolver},
     catch_up::{self, CatchUp},
     context::{Context, FIRST_REQUEST_ID, Frame, Options, Reply},
+    double_signing::{self, DoubleSigningMonitor},
     recovery::{self, RecoveryClient},
 };
 
@@ -21,6 +22,7 @@ enum RequestKind {
     Recovery(recovery::RequestKind),
     CatchUp(catch_up::RequestKind),
     Abandoned(abandoned::RequestKind),
+    DoubleSigning(double_signing::RequestKind),
 }
 
 /// One validator's relay, without I/O.
@@ -32,6 +34,7 @@ pub struct Relay {
     recovery: RecoveryClient,
     catch_up: CatchUp,
     resolver: StaleLockResolver,
+    double_signing: DoubleSigningMonitor,
 }
 
 impl Relay {
@@ -41,6 +44,7 @@ impl Relay {
         Self {
             recovery: RecoveryClient::new(&context),
             catch_up: CatchUp::new(&mut context, checkpoint),
+            double_signing: DoubleSigningMonitor::default(),
             resolver: StaleLockResolver::new(&mut context),
             context,
         }
@@ -49,6 +53,7 @@ impl Relay {
     pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
         self.context.timer.now = now;
         self.context.set_connected(validator, true);
+        self.double_signing.handle_connected(validator);
         self.resolver.driver.handle_connected(now, validator);
         if validator == self.context.own_validator {
             self.restart(&self.get_checkpoint());
@@ -86,6 +91,7 @@ impl Relay {
         self.fail_requests();
         let context = &mut self.context;
         if context.is_connected(context.own_validator) {
+            self.double_signing.poll(context);
             self.catch_up.poll(context);
             self.recovery.poll(context, |peer, end| self.catch_up.is_approaching(peer, end, now));
             if self.recovery.is_validator_active() {
@@ -130,6 +136,7 @@ impl Relay {
         self.context.cancel_requests();
         self.recovery = RecoveryClient::new(&self.context);
         self.catch_up = CatchUp::new(&mut self.context, checkpoint);
+        self.double_signing = DoubleSigningMonitor::default();
         self.resolver.restart(&self.context);
     }
 
@@ -143,6 +150,9 @@ impl Relay {
         let context = &mut self.context;
         match kind {
             RequestKind::Recovery(kind) => self.recovery.handle_reply(context, kind, reply),
+            RequestKind::DoubleSigning(kind) => {
+                self.double_signing.handle_reply(context, kind, reply)
+            }
             RequestKind::Abandoned(kind) => self.resolver.handle_reply(context, kind, reply),
             RequestKind::CatchUp(kind) => {
                 if self.catch_up.handle_reply(context, kind, reply).is_err() {
@@ -169,5 +179,11 @@ impl From<catch_up::RequestKind> for RequestKind {
 impl From<abandoned::RequestKind> for RequestKind {
     fn from(kind: abandoned::RequestKind) -> Self {
         Self::Abandoned(kind)
+    }
+}
+
+impl From<double_signing::RequestKind> for RequestKind {
+    fn from(kind: double_signing::RequestKind) -> Self {
+        Self::DoubleSigning(kind)
     }
 }

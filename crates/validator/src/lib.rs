@@ -26,7 +26,7 @@ pub use machine::{
     Reply, Role, Settings, Validator,
 };
 pub use maintenance::Maintenance;
-pub use server::run;
+pub use server::{DuplicateInstanceError, run};
 pub use standby::Standby;
 pub use store::{
     Committed, Directory, Disks, MissingFiles, OpenError, Opened, SnapshotRequest, Store,

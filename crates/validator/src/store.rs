@@ -10,7 +10,10 @@ use quorumpay_storage::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::{Commit, Maintenance, Output, Settings, Validator, machine::Archives};
+use crate::{
+    Commit, Maintenance, Output, Settings, Validator,
+    machine::{Archives, EvidenceStore},
+};
 
 const RECORD_ARCHIVE: &str = "records";
 const LOCK_ARCHIVE: &str = "locks";
@@ -197,7 +200,8 @@ impl Store {
         let archives =
             Archives { records: store.records.get_reader(), locks: store.locks.get_reader() };
         let maintenance = Maintenance::new(store.log.get_allocator(), &archives, disks, &settings);
-        let validator = Validator::new(ledger, index, archives, settings, log_bytes, rng);
+        let evidence = EvidenceStore::open(disks.data.clone())?;
+        let validator = Validator::new(ledger, index, archives, settings, evidence, log_bytes, rng);
         Ok(Opened { validator, store, maintenance })
     }
 

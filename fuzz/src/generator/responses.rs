@@ -79,6 +79,7 @@ impl Generator<'_> {
             Request::GetStatus
             | Request::Audit { .. }
             | Request::Authorize(_)
+            | Request::DoubleSigning(_)
             | Request::GetDelegation { .. } => self.generate_rejection(),
         }
     }

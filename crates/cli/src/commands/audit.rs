@@ -4,6 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use quorumpay_client::DelegateCredential;
 use quorumpay_monitor::audit::{AUDITOR_KEY_NAME, AuditReport, Verdict, audit_network};
+use quorumpay_monitor::double_signing::{DoubleSigner, find_double_signers};
 use quorumpay_service::load_network;
 use serde::Serialize;
 use tokio::runtime::Runtime;
@@ -32,6 +33,7 @@ struct Document<'a> {
     passed: bool,
     #[serde(flatten)]
     report: &'a AuditReport,
+    double_signers: Vec<DoubleSigner>,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -41,9 +43,10 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let credential = DelegateCredential::load(&key_path, network.get_committee())
         .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;
     let validators: Vec<_> = network.get_committee().iter_indexes().collect();
+    let runtime = Runtime::new()?;
     let timeout = Duration::from_secs(arguments.timeout.into());
-    let report =
-        Runtime::new()?.block_on(audit_network(&network, &credential, &validators, timeout));
+    let report = runtime.block_on(audit_network(&network, &credential, &validators, timeout));
+    let double_signers = runtime.block_on(find_double_signers(&network));
 
     let (matching_count, quorum) = (report.matching.len(), network.get_committee().get_quorum());
     let (summary, error_kind) = match report.verdict {
@@ -76,7 +79,11 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let lines = unreachable.map(|(index, error)| format!("validator {index} not audited: {error}"));
     let lines = lines.chain(report.violations.iter().cloned());
     let lines = lines.chain(report.differences.iter().map(ToString::to_string));
+    let lines = lines.chain(double_signers.iter().map(ToString::to_string));
     let text = lines.chain([summary]).collect::<Vec<_>>().join("\n");
-    console.print_result(&Document { passed: error_kind.is_none(), report: &report }, text)?;
+    console.print_result(
+        &Document { passed: error_kind.is_none(), report: &report, double_signers },
+        text,
+    )?;
     error_kind.map_or(Ok(()), |kind| Err(CommandError::from_printed_result(kind)))
 }

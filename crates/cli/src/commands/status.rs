@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use quorumpay_monitor::double_signing::{DoubleSigner, find_double_signers};
 use quorumpay_monitor::status::{NetworkStatus, ValidatorStatus, fetch_network_status};
 use quorumpay_protocol::recovery::Phase;
 use quorumpay_service::load_network;
@@ -19,12 +20,22 @@ pub struct Arguments {
     network: PathBuf,
 }
 
+#[derive(serde::Serialize)]
+struct Document<'a> {
+    #[serde(flatten)]
+    status: &'a NetworkStatus,
+    double_signers: Vec<DoubleSigner>,
+}
+
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let network = load_network(&arguments.network)?;
-    let status = Runtime::new()?.block_on(fetch_network_status(&network));
+    let queries =
+        async { tokio::join!(fetch_network_status(&network), find_double_signers(&network)) };
+    let (status, double_signers) = Runtime::new()?.block_on(queries);
+    let findings = String::from_iter(double_signers.iter().map(|signer| format!("{signer}\n")));
     console.print_result(
-        &status,
-        format_args!("{}\n{}", format_table(&status), summarize_status(&status)),
+        &Document { status: &status, double_signers },
+        format_args!("{}\n{findings}{}", format_table(&status), summarize_status(&status)),
     )?;
     match status.tolerated_failures {
         0.. => Ok(()),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use quorumpay_protocol::{
     codec,
+    evidence::DoubleSigningRequest,
     limits::TARGET_LIST_BYTES,
     message::{Rejection, Request},
     recovery::RecoveryInput,
@@ -176,9 +177,13 @@ fn classify_request(role: Role, request: &Request) -> Result<Class, Rejection> {
     };
     match request {
         _ if role == Role::Relay => Ok(Class::Relay),
-        Request::Recover(_) | Request::ApplyCompact(_) | Request::GetDelegation { .. } => {
-            Err(Rejection::Unauthorized)
-        }
+        Request::DoubleSigning(
+            DoubleSigningRequest::ListEvidence | DoubleSigningRequest::SubmitEvidence(_),
+        ) => Ok(query_class),
+        Request::DoubleSigning(DoubleSigningRequest::SignHeartbeat(_))
+        | Request::Recover(_)
+        | Request::ApplyCompact(_)
+        | Request::GetDelegation { .. } => Err(Rejection::Unauthorized),
         Request::Vote(_)
         | Request::HintedVote(_)
         | Request::Certify(_)
@@ -199,6 +204,7 @@ fn classify_request(role: Role, request: &Request) -> Result<Class, Rejection> {
         | Request::ListLocks { .. }
         | Request::Report { .. }
         | Request::Audit { .. }
+        | Request::DoubleSigning(DoubleSigningRequest::ExchangeHeartbeat(_))
         | Request::Authorize(_) => require_access(false),
     }
 }

@@ -6,6 +6,7 @@
 
 mod admission;
 mod applying;
+mod double_signing;
 mod effect;
 mod history;
 mod incoming;
@@ -30,10 +31,13 @@ use quorumpay_protocol::{
     recovery::{Phase, RecoveryInput},
 };
 use quorumpay_storage::ArchiveReader;
+use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 
+pub(crate) use self::double_signing::EvidenceStore;
 use self::{
     admission::{Admission, Ticket},
+    double_signing::DoubleSigningDetector,
     effect::JobResult,
     history::QueryJob,
     incoming::IncomingBody,
@@ -78,6 +82,7 @@ pub struct Validator {
     query_queues: [QueryQueue<QueryJob>; Class::COUNT],
     recovery: Recovery,
     lag: LagDetector,
+    double_signing: Arc<DoubleSigningDetector>,
     outbox: Outbox,
     rng: ChaCha20Rng,
     is_disk_full: bool,
@@ -92,12 +97,17 @@ impl Validator {
         index: ValidatorIndex,
         archives: Archives,
         settings: Settings,
+        evidence: EvidenceStore,
         log_bytes: u64,
         mut rng: ChaCha20Rng,
     ) -> Self {
         let network = ledger.get_network().clone();
+        let signer =
+            Arc::new(Signer { network: network.clone(), index, key: settings.key.clone() });
+        let double_signing = DoubleSigningDetector::new(signer.clone(), evidence, rng.random());
         let mut validator = Self {
-            signer: Arc::new(Signer { network: network.clone(), index, key: settings.key.clone() }),
+            signer,
+            double_signing: Arc::new(double_signing),
             network,
             index,
             ledger,
@@ -251,6 +261,13 @@ impl Validator {
                 let body = DelegationBody { public_key, expires_at };
                 self.respond(ticket, Response::Delegation(self.signer.sign_statement(&(), body)));
             }
+            Request::DoubleSigning(request) => {
+                let (detector, now) = (self.double_signing.clone(), self.now);
+                self.outbox.push_job(Job::new(ticket.class, move || {
+                    let result = detector.serve_request(now, request);
+                    JobResult::Durable(ticket, result.unwrap_or_else(Response::Rejected))
+                }));
+            }
             Request::GetStatus => self.respond(ticket, Response::Status(self.get_status())),
             Request::Audit { start, seed, bucket } => {
                 let page = self.ledger.get_accounts().compute_audit_page(start, seed, bucket);
@@ -328,6 +345,11 @@ impl Validator {
             lock_count: counts.locks,
             proof_count: counts.proofs,
         }
+    }
+
+    /// Returns whether the host must stop, because an earlier process with the same key is running.
+    pub fn is_duplicate(&self) -> bool {
+        self.double_signing.is_duplicate()
     }
 
     /// Returns whether every admitted request has been answered.

@@ -12,6 +12,7 @@
 //! wake-ups for each batch and keeps it in the cache.
 
 mod connections;
+mod duplicate;
 mod monitoring;
 mod senders;
 mod session;
@@ -28,7 +29,13 @@ use quorumpay_service::{
 };
 use tokio::runtime::Builder;
 
-use self::{connections::Connections, start_up::StartUp, state::Input, threads::Threads};
+pub use self::duplicate::DuplicateInstanceError;
+use self::{
+    connections::Connections,
+    start_up::StartUp,
+    state::{Input, StopReason},
+    threads::Threads,
+};
 use crate::Config;
 
 /// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
@@ -46,6 +53,7 @@ pub fn run(config: &Config) -> Result<()> {
     let (network, key) = config.load_identity()?;
     let config = &config.add_network_gateways(&network);
     let settings = config.build_settings(&network, key);
+    duplicate::check_not_duplicate(config)?;
     let readiness = Readiness::new();
     let _admin = runtime.block_on(AdminServer::start(&config.admin, readiness.clone()))?;
     monitoring::register_counters();
@@ -84,7 +92,12 @@ pub fn run(config: &Config) -> Result<()> {
         threads.get_inbox().send(Input::Stop).await.ok();
         anyhow::Ok(())
     };
-    let run_state = async { state.await.context("the state machine failed") };
+    let run_state = async {
+        match state.await.context("the state machine failed")? {
+            StopReason::Requested => Ok(()),
+            StopReason::Duplicate => Err(duplicate::record_duplicate(config).into()),
+        }
+    };
     runtime.block_on(async { tokio::try_join!(serve, run_state) })?;
     Ok(runtime.block_on(runtime.spawn_blocking(|| threads.join()))?)
 }

@@ -25,6 +25,11 @@ pub enum Input {
     Stop,
 }
 
+pub enum StopReason {
+    Requested,
+    Duplicate,
+}
+
 pub struct StateTask {
     pub validator: Validator,
     pub inputs: Receiver<Input>,
@@ -35,8 +40,9 @@ pub struct StateTask {
 }
 
 impl StateTask {
-    /// Runs until [`Input::Stop`], and then until the admitted requests are answered.
-    pub async fn run(mut self) {
+    /// Runs until [`Input::Stop`], and then until the admitted requests are answered. A duplicate
+    /// instance stops at once.
+    pub async fn run(mut self) -> StopReason {
         let clock = Clock::new();
         let (mut next_status, mut slice_end) = (Duration::ZERO, Duration::ZERO);
         let (mut stop_deadline, mut has_work) = (None, true);
@@ -64,10 +70,14 @@ impl StateTask {
             }
             has_work = self.validator.run_step(now) | self.run_effects(&clock);
             if now >= next_status {
+                if self.validator.is_duplicate() {
+                    return StopReason::Duplicate;
+                }
                 monitoring::record_status(&self.validator.get_status(), &self.readiness);
                 next_status = now + STATUS_INTERVAL;
             }
         }
+        StopReason::Requested
     }
 
     /// Carries out the effects that are due, and returns whether a job ran here. It then leaves the

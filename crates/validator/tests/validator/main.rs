@@ -4,6 +4,7 @@ mod admission;
 mod catch_up;
 mod certificates;
 mod counterexamples;
+mod double_signing;
 mod format;
 mod proofs;
 mod queries;

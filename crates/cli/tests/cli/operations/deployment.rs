@@ -198,6 +198,12 @@ impl Deployment {
         assert!(status.success(), "{status}: {}", self.read_log(host, role));
     }
 
+    /// Waits until the process exits by itself, and returns its exit code.
+    pub async fn wait_for_exit(&mut self, host: usize, role: &'static str) -> i32 {
+        let mut process = self.processes.remove(&(host, role)).unwrap();
+        wait_until(async || process.0.try_wait().unwrap()).await.code().unwrap()
+    }
+
     pub fn start_host(&mut self, host: usize) {
         HOST_ROLES.into_iter().for_each(|role| self.start_process(host, role));
     }

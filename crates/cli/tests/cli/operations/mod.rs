@@ -2,6 +2,7 @@
 
 mod configuration;
 mod deployment;
+mod double_signing;
 mod metrics;
 mod missing_files;
 mod payments;

@@ -1,0 +1,101 @@
+//! A copy of a validator beside the original, and a validator that votes twice.
+
+use std::process::Command;
+
+use quorumpay_harness::workload::{Behavior, FaultKind};
+use quorumpay_protocol::{
+    BatchTree,
+    evidence::{Acceptance, DoubleSigningRequest, Evidence},
+    message::{Request, Response},
+};
+use serde_json::{Value, json};
+
+use super::{
+    deployment::{Deployment, HOST_COUNT, NETWORK, format_validator_command},
+    payments::Payments,
+    read_repository_file,
+};
+use crate::{
+    network::{TestCluster, wait_until},
+    shell::EXECUTABLE,
+};
+
+#[tokio::test]
+async fn full_copy_of_a_validator_stops_and_is_named() {
+    const COPY: usize = HOST_COUNT;
+    let mut deployment = Deployment::install().start().await;
+    let payments = Payments::start(&deployment);
+    payments.wait_for_progress().await;
+    deployment.stop_host(0).await;
+    deployment.run_script("", &format!("cp -a --sparse=always host0 host{COPY}"));
+    deployment.install_host(COPY);
+    deployment.set_config_value(
+        COPY,
+        "relay",
+        "validator",
+        deployment.get_validator_index(0) as i64,
+    );
+    deployment.start_host(0);
+    deployment.wait_for_voting_count(HOST_COUNT).await;
+    assert_eq!(deployment.fetch_status()["double_signers"], json!([]));
+
+    deployment.start_host(COPY);
+    let exit_code = deployment.wait_for_exit(COPY, "validator").await;
+    assert!(
+        deployment
+            .read_log(COPY, "validator")
+            .contains("another process with this validator's key")
+    );
+    let unit = read_repository_file("deploy/systemd/quorumpay-validator.service");
+    assert!(unit.contains(&format!("\nRestartPreventExitStatus={exit_code}\n")));
+    let message = deployment.shell.expect_error(exit_code, &format_validator_command(COPY, "run"));
+    assert!(message.contains("duplicate-instance"), "{message}");
+
+    deployment
+        .wait_for_metric(1, "validator", "double_signing_evidence", |count| count == 1.0)
+        .await;
+    payments.finish(&deployment).await;
+    (0..HOST_COUNT).for_each(|host| deployment.kill_host(host));
+    (1..HOST_COUNT).for_each(|host| deployment.start_host(host));
+    deployment.wait_for_voting_count(HOST_COUNT - 1).await;
+    let index = deployment.get_validator_index(0);
+    let expected = json!([{"index": index, "name": "host0", "kind": "duplicate_instance"}]);
+    assert_eq!(deployment.fetch_status()["double_signers"], expected);
+    assert_eq!(
+        deployment.shell.run_command(&format!("audit {NETWORK}"))["double_signers"],
+        expected
+    );
+}
+
+#[tokio::test]
+async fn validator_that_votes_for_both_transfers_of_an_equivocation_is_named() {
+    let behavior = Behavior::SignEverything;
+    let test =
+        TestCluster::start_with_faults(4, &[100], &[(FaultKind::Byzantine { behavior }, 3)]).await;
+    test.cluster.set_behavior(3, Some(behavior)).unwrap();
+    let transfers = [1, 2].map(|amount| test.keys.sign_transfer(0, 0, &[(1, amount)]));
+    let mut acceptances = Vec::new();
+    for signed in &transfers {
+        let request_vote = async || {
+            Some(test.request_vote(3, signed).await).filter(|reply| reply.reasons.is_empty())
+        };
+        let tree = BatchTree::build(&[signed.transfer.compute_id(test.get_network().get_id())]);
+        acceptances.push(Acceptance::new(
+            &signed.transfer,
+            &tree,
+            0,
+            wait_until(request_vote).await.vote,
+        ));
+    }
+    let evidence = Evidence::DoubleVote(acceptances.try_into().unwrap());
+    let request = Request::DoubleSigning(DoubleSigningRequest::SubmitEvidence(evidence));
+    assert_eq!(test.send_request(0, request).await, Response::Done);
+
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["--json", "status", "--network"]).arg(test.cluster.get_network_path());
+    let signers = wait_until(async || {
+        let status: Value = serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
+        Some(status["double_signers"].clone()).filter(|signers| *signers != json!([]))
+    });
+    assert_eq!(signers.await, json!([{"index": 3, "name": "validator-3", "kind": "double_vote"}]));
+}

@@ -1,0 +1,46 @@
+# A second instance, and evidence of double signing
+
+## Problem
+
+A full copy of a validator, started beside the original, sees the original's later signatures and recovers. The original
+sees that announcement and recovers too, and so on for ever. Nothing stopped either, and nobody else could tell who it was.
+
+## Options for the proof
+
+| option | result |
+| --- | --- |
+| Stop on a vote or an announcement that the validator does not remember. | An honest validator sees both after a rollback or an abandoned announcement, and a liar can replay them at any time. Rejected. |
+| Stop after several recoveries in a short time. | A liar that holds several abandoned announcements can cause them. Rejected. |
+| Put a process id into votes. | The format of votes is fixed, and an id alone does not show when it was signed. Rejected. |
+| The relay challenges the validator's published endpoint. | It finds nothing if that endpoint is unreachable from its host, or leads to its own instance. Rejected. |
+| **Each process draws a random id, and acts only on its own key's signature over that id by another process.** | A process that ended earlier cannot have signed it. Chosen. |
+
+The heartbeats travel through the f + 1 validators that follow the signer in the committee. Each peer is a separate
+channel, so a faulty one disturbs only its own. Stopping both instances would be simpler, but would turn a mistake into an
+outage. The start times select one, and a wrong clock can only select the other.
+
+Only the later instance answers first. In our first draft either could, and the later one could then exit with the only
+copy of the evidence.
+
+`RestartPreventExitStatus` does not cover Docker or a reboot, so the duplicate also leaves a marker beside its key.
+
+The first draft polled statuses once a second, and would have done so for heartbeats. Statuses alone raised an idle relay
+to 350 requests in 10 s with 10 validators, above the tested limit of 300. Both now use 5 s, and 1 s only while a
+validator is inactive or a handshake runs.
+
+## Evidence of double votes
+
+A validator sees others' votes only in certificates, so never two for one slot. Remembering votes by slot in every
+gateway would put work on the critical path. We built a probe instead: a relay that found an equivocation offered the other
+transfer to each validator that showed a lock. It named a validator that signs everything, in a test with real processes.
+But it broke the tested rule that a relay never offers a transfer of an equivocation, and a liar could avoid it by hiding
+its locks. We removed it. Validators accept such evidence from anyone who holds both votes.
+
+Two votes count only in one incarnation. After a disk loss, an honest validator may vote for another transfer.
+
+## Limits
+
+- The pair can sign conflicting votes until the handshake ends. The survivor needs a recovery, which the runbook prescribes.
+- A clone of a running virtual machine has the same id, and a copy without a relay sends no heartbeats.
+- No process detects double votes by itself.
+- Evidence is public. It shows the equivocating sender, the sequence and hashes of the outputs.
