@@ -2,13 +2,11 @@
 //!
 //! [`Validator`] is the logic, without I/O. [`Store`] makes its commits durable, and
 //! [`Maintenance`] does the slow disk work beside that. [`run`] gives each of them a thread;
-//! `InlineValidator` calls them in turn, for tests.
+//! the testkit calls them in turn.
 
 mod admin;
 mod config;
 mod directories;
-#[cfg(feature = "testing")]
-mod inline;
 mod machine;
 mod maintenance;
 mod server;
@@ -19,8 +17,6 @@ pub use admin::{
     StoredState, check_config, check_directories, create_backup, initialize, restore_backup,
 };
 pub use config::{Config, PublicKey, choose_worker_count};
-#[cfg(feature = "testing")]
-pub use inline::InlineValidator;
 pub use machine::{
     Class, Client, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, Output,
     Reply, Role, Settings, Validator,
