@@ -3,6 +3,8 @@
 //! Records leave in FIFO order. The index is a set-associative table of fixed size whose entries
 //! are overwritten and never deleted, so an insertion touches one cache line and nothing is ever
 //! rehashed. A lost entry costs a lookup at a validator.
+//!
+//! `lru` and `quick_cache` take five times the CPU time and 100 MiB more (experiments/final-cache).
 
 use std::{collections::VecDeque, sync::Arc};
 

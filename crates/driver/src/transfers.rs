@@ -1,8 +1,9 @@
 //! The life of a submitted transfer: batches, retries and lookups, until it has an outcome.
 
-use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
+use std::{collections::hash_map::Entry, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
+use lru::LruCache;
 use quorumpay_protocol::{CoordinateHint, HashedRecord, Network, SignedTransfer, TransferId};
 use smallvec::SmallVec;
 
@@ -19,7 +20,7 @@ use crate::{
 };
 
 /// Remembered shed lookups: seconds of an overload, in 4 MB.
-const MAX_SHED_LOOKUPS: usize = 1 << 15;
+const MAX_SHED_LOOKUPS: NonZeroUsize = NonZeroUsize::new(1 << 15).unwrap();
 
 /// One submission of a transfer.
 pub struct Submitter<T> {
@@ -43,7 +44,7 @@ pub struct Transfers<T> {
     cache: FinalCache,
     /// Transfers whose slot is applied and whose lookup was shed, each with the validators left to ask.
     /// A resubmission skips the vote, so shedding it again costs no validator anything.
-    shed_lookups: HashMap<TransferId, ValidatorSet>,
+    shed_lookups: LruCache<TransferId, ValidatorSet>,
     batcher: Batcher<Candidate>,
     pub voting: Voting,
     pub lookups: Lookups,
@@ -56,7 +57,7 @@ impl<T: Clone> Transfers<T> {
             timeout: config.timeout,
             attempts: HashMap::default(),
             cache: FinalCache::new(config.cached_outputs),
-            shed_lookups: HashMap::default(),
+            shed_lookups: LruCache::sparse(MAX_SHED_LOOKUPS),
             batcher: Batcher::new(config.batch_delay),
             voting: Voting::new(network.clone(), health, config.coordinate_hints),
             lookups: Lookups::new(network.clone()),
@@ -85,7 +86,7 @@ impl<T: Clone> Transfers<T> {
                 let output_count = transfer.transfer.get_outputs().len();
                 let deadline = now + self.timeout;
                 let candidate = Candidate { id, transfer, coordinate_hint, deadline };
-                match self.shed_lookups.remove(&id) {
+                match self.shed_lookups.pop(&id) {
                     None => self.batcher.push_item(now, candidate, output_count, 0),
                     Some(sources) => self.lookups.start_lookup(Lookup {
                         kind: LookupKind::Certificate,
@@ -243,10 +244,7 @@ impl<T: Clone> Transfers<T> {
         let sources = lookup.sources & self.voting.health.get_connected();
         let has_honest_source = sources.len() > self.network.get_committee().get_max_faulty();
         if lookup.kind == LookupKind::Certificate && has_honest_source {
-            if self.shed_lookups.len() == MAX_SHED_LOOKUPS {
-                self.shed_lookups.clear();
-            }
-            self.shed_lookups.insert(lookup.candidate.id, sources);
+            self.shed_lookups.put(lookup.candidate.id, sources);
         }
     }
 

@@ -1,9 +1,9 @@
 //! Checks certificates, and everything else in a gateway's reply that can be checked. Every terminal
 //! outcome can.
 
-use std::sync::Arc;
+use std::{num::NonZeroUsize, sync::Arc};
 
-use foldhash::HashSet;
+use lru::LruCache;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
     Certificate, EquivocationProof, Hash, HashedRecord, Network, Record, Signed, SignedTransfer,
@@ -15,20 +15,24 @@ use crate::{
     operation::build_read_request,
 };
 
-/// Remembered batch certificates: a minute of two gateways' batches, in 2 MB.
-const MAX_VERIFIED_CERTIFICATES: usize = 1 << 15;
+/// Remembered batch certificates: a minute of two gateways' batches, in 3 MB.
+const MAX_VERIFIED_CERTIFICATES: NonZeroUsize = NonZeroUsize::new(1 << 15).unwrap();
 
 /// Verifies the votes of each batch once.
 pub struct Verifier {
     network: Arc<Network>,
     /// Hashes of batch ids with their valid votes, so that a resubmission needs no signature check.
-    verified_certificates: HashSet<Hash>,
+    verified_certificates: LruCache<Hash, ()>,
     memoized_count: u64,
 }
 
 impl Verifier {
     pub fn new(network: Arc<Network>) -> Self {
-        Self { network, verified_certificates: HashSet::default(), memoized_count: 0 }
+        Self {
+            network,
+            verified_certificates: LruCache::sparse(MAX_VERIFIED_CERTIFICATES),
+            memoized_count: 0,
+        }
     }
 
     /// Returns how many certificates have needed no signature check.
@@ -48,15 +52,12 @@ impl Verifier {
         let (committee, batch_id) = (self.network.get_committee(), hashed.tree.get_batch_id());
         let Record { leaf_count, indexes, votes, .. } = &hashed.record;
         let hash = sha256(&[&batch_id.0, &codec::encode(votes)]);
-        let certified = if self.verified_certificates.contains(&hash) {
+        let certified = if self.verified_certificates.get(&hash).is_some() {
             self.memoized_count += 1;
             get_certified_indexes(committee, *leaf_count, votes)
         } else {
             let certified = verify_votes(committee, &batch_id, *leaf_count, votes).ok()?;
-            if self.verified_certificates.len() == MAX_VERIFIED_CERTIFICATES {
-                self.verified_certificates.clear();
-            }
-            self.verified_certificates.insert(hash);
+            self.verified_certificates.put(hash, ());
             certified
         };
         let is_certified = indexes.iter().all(|index| certified.contains(index));

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use axum::Router;
-use parking_lot::Mutex;
 use quorumpay_http::{BodyReader, HttpConfig, Problem, complete_router, render_openapi_document};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -13,7 +12,7 @@ use super::{reads, transfers, votes::VoteCache};
 /// What all requests share.
 pub struct Api {
     pub bodies: BodyReader,
-    pub votes: Mutex<VoteCache>,
+    pub votes: VoteCache,
 }
 
 #[derive(OpenApi)]
@@ -38,6 +37,6 @@ pub fn build_openapi_document() -> String {
 }
 
 pub fn build_router(config: &HttpConfig) -> anyhow::Result<Router> {
-    let api = Api { bodies: BodyReader::new(config.get_timeout()), votes: Mutex::default() };
+    let api = Api { bodies: BodyReader::new(config.get_timeout()), votes: VoteCache::default() };
     complete_router(list_routes().with_state(Arc::new(api)), config)
 }

@@ -148,7 +148,7 @@ pub async fn get_votes(
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
     let Path(id) = id?;
-    let votes = api.votes.lock().find_votes(&id).ok_or_else(|| {
+    let votes = api.votes.find_votes(&id).ok_or_else(|| {
         let detail = format!("this gateway does not hold the votes {}", hex::encode(id.0));
         Problem::new(ProblemCode::NotFound, detail)
     })?;
@@ -203,7 +203,7 @@ fn build_certificate(
     mode: VotesMode,
 ) -> Certificate {
     let certificate = certified.to_certificate();
-    let encoded = api.votes.lock().encode_votes(&certificate.proof.votes);
+    let encoded = api.votes.encode_votes(&certificate.proof.votes);
     let certificate = Certificate::without_votes(network, &certificate);
     match mode {
         VotesMode::Include => Certificate { votes: Some(encoded.votes), ..certificate },

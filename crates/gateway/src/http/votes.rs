@@ -1,12 +1,9 @@
-//! The votes of recent batches, encoded once for all replies and for `/v1/votes`.
+//! The votes of recent batches, converted to base64 once for all replies and for `/v1/votes`.
 //!
 //! One batch can have several sets of votes, so a set is identified by its own hash.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    sync::Arc,
-};
-
+use lru::LruCache;
+use parking_lot::Mutex;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{Vote, codec};
 
@@ -21,53 +18,48 @@ pub struct EncodedVotes {
     pub votes: Votes,
 }
 
-/// Entries leave in FIFO order.
-#[derive(Default)]
-pub struct VoteCache {
-    /// Keeps each allocation alive, so that its address identifies it.
-    queue: VecDeque<Arc<[Vote]>>,
-    by_address: HashMap<usize, EncodedVotes>,
-    /// Equal votes can have several allocations. This is the address of the latest.
-    by_id: HashMap<Bytes32, usize>,
-    cached_bytes: usize,
+pub struct VoteCache(Mutex<Entries>);
+
+struct Entries {
+    votes_by_id: LruCache<Bytes32, Votes>,
+    byte_count: usize,
+}
+
+impl Default for VoteCache {
+    fn default() -> Self {
+        Self(Mutex::new(Entries { votes_by_id: LruCache::unbounded(), byte_count: 0 }))
+    }
 }
 
 impl VoteCache {
     /// Returns the encoding of `votes`, which the certificates of one record share.
-    pub fn encode_votes(&mut self, votes: &Arc<[Vote]>) -> EncodedVotes {
-        let address = votes.as_ptr().addr();
-        if let Some(encoded) = self.by_address.get(&address) {
-            return encoded.clone();
+    pub fn encode_votes(&self, votes: &[Vote]) -> EncodedVotes {
+        let bytes = codec::encode(&votes);
+        let id = Bytes32(sha256(&[&bytes]));
+        let Entries { votes_by_id, byte_count } = &mut *self.0.lock();
+        if let Some(votes) = votes_by_id.get(&id) {
+            return EncodedVotes { id, votes: votes.clone() };
         }
-        let bytes = codec::encode(votes);
-        let encoded = EncodedVotes { id: Bytes32(sha256(&[&bytes])), votes: Votes::new(&bytes) };
-        self.cached_bytes += encoded.votes.0.len();
-        while self.cached_bytes > MAX_CACHED_BYTES
-            && let Some(oldest) = self.queue.pop_front()
+        let votes = Votes::new(&bytes);
+        *byte_count += votes.0.len();
+        while *byte_count > MAX_CACHED_BYTES
+            && let Some((_, oldest)) = votes_by_id.pop_lru()
         {
-            self.remove_entry(oldest.as_ptr().addr());
+            *byte_count -= oldest.0.len();
         }
-        self.queue.push_back(votes.clone());
-        self.by_address.insert(address, encoded.clone());
-        self.by_id.insert(encoded.id, address);
-        encoded
+        votes_by_id.put(id, votes.clone());
+        EncodedVotes { id, votes }
     }
 
     pub fn find_votes(&self, id: &Bytes32) -> Option<Votes> {
-        Some(self.by_address[self.by_id.get(id)?].votes.clone())
-    }
-
-    fn remove_entry(&mut self, address: usize) {
-        let entry = self.by_address.remove(&address).expect("a queued allocation has an entry");
-        self.cached_bytes -= entry.votes.0.len();
-        if self.by_id.get(&entry.id) == Some(&address) {
-            self.by_id.remove(&entry.id);
-        }
+        self.0.lock().votes_by_id.peek(id).cloned()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use quorumpay_protocol::{Ballot, ValidatorIndex};
 
     use super::*;
@@ -78,8 +70,8 @@ mod tests {
     }
 
     #[test]
-    fn cache_encodes_once_and_evicts_the_oldest_allocation() {
-        let mut cache = VoteCache::default();
+    fn cache_encodes_once_and_evicts_the_least_recently_used() {
+        let cache = VoteCache::default();
         let votes = build_votes(0);
         let first = cache.encode_votes(&votes);
         assert!(Arc::ptr_eq(&first.votes.0, &cache.encode_votes(&votes).votes.0));
