@@ -6,7 +6,7 @@ use crate::{fetch::Chunk, pipeline::ApplyBatch};
 
 /// The caller answers each of the first three exactly once, also after a timeout or a disconnection.
 pub enum Effect {
-    /// Send `request` to `source`, and then call `handle_list`.
+    /// Send `request` to `source`, and then call `handle_list` or `handle_list_failure`.
     List { source: ValidatorIndex, request: Request },
     /// Send `request` to `source`, and then call `handle_records`.
     Fetch { source: ValidatorIndex, request: Request, chunk: Chunk },

@@ -197,26 +197,28 @@ impl ArchiveFollower {
         }
     }
 
-    /// Queues the ids of `list` for which `is_stored` is false. `None` is a failed request.
+    /// Queues the ids of `list` for which `is_stored` is false.
     pub fn handle_list(
         &mut self,
         now: Duration,
         source: ValidatorIndex,
-        list: Option<&RecordIds>,
+        list: &RecordIds,
         is_stored: impl Fn(&RecordId) -> bool,
     ) -> ListOutcome {
         let listing = &mut self.sources[usize::from(source)].listing;
         listing.is_request_pending = false;
-        let Some(list) = list else {
-            self.effects.push(Effect::Fault { source, fault: SourceFault::RequestFailed });
-            return ListOutcome::NothingQueued;
-        };
         let outcome = listing.handle_list(now, list, &self.sink, is_stored, &mut self.missing);
         if outcome == ListOutcome::CursorReset {
             self.effects.push(Effect::Fault { source, fault: SourceFault::ArchiveChanged });
             self.reset_cursor(source, ArchiveCursor::default());
         }
         outcome
+    }
+
+    /// Ends a list request that has timed out or was not answered with a list.
+    pub fn handle_list_failure(&mut self, source: ValidatorIndex) {
+        self.sources[usize::from(source)].listing.is_request_pending = false;
+        self.effects.push(Effect::Fault { source, fault: SourceFault::RequestFailed });
     }
 
     /// Buffers the records of `response`, which is `None` after a timeout or a disconnection.

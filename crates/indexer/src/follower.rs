@@ -1,263 +1,305 @@
-//! Follows one validator's archive: lists its record ids, and fetches the records that no other
-//! source has delivered.
+//! Runs an [`ArchiveFollower`] over connections to the sources, with the store as its sink.
 //!
-//! The cursor passes an id only when the store holds that record. Each source has its own cursor, so
+//! A cursor passes an id only when the store holds that record. Each source has its own cursor, so
 //! one that stalls, omits or lies hides nothing that another one lists.
 
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
-use metrics::{Gauge, counter, gauge};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use metrics::{Counter, Gauge, counter, gauge};
 use quorumpay_client::{ConnectionError, ValidatorConnection};
+use quorumpay_follower::{ArchiveFollower, Chunk, Effect, FollowerConfig, RecordForm, SourceFault};
 use quorumpay_protocol::{
-    CertificateError, EncodedRecord, HashedRecord, Network, RecordId, ValidatorIndex,
-    codec::DecodeError,
-    limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
+    ValidatorIndex,
     message::{Rejection, Request, Response},
     recovery::ArchiveCursor,
 };
-use quorumpay_service::{Backoff, Clock};
-use rayon::prelude::*;
-use tokio::time::{Instant, error::Elapsed, sleep, sleep_until, timeout};
+use quorumpay_sansio::{Backoff, BackoffTimer, Timer};
+use quorumpay_service::Clock;
+use rand::seq::SliceRandom;
+use tokio::time::{error::Elapsed, sleep_until, timeout};
 
 use crate::{
+    ingest::{IngestJob, IngestResult},
     sources::Sources,
-    store::{Store, StoreError},
+    store::StoreError,
 };
 
-/// The time between two lists. It also limits a source to 40,960 listed ids per second.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The time between two lists of a source. It also limits a source to 40,960 listed ids per second.
+const LIST_INTERVAL: Duration = Duration::from_millis(100);
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// A slower source continues without the fetch lock, so this bounds how long it delays the others.
-const FETCH_LOCK_TIMEOUT: Duration = Duration::from_millis(400);
-/// Concurrent fetches, of half of [`TARGET_LIST_BYTES`] each: 90,000 transfers per round trip.
-const MAX_CONCURRENT_FETCHES: usize = 16;
-const MAX_FETCH_LENGTH: usize = MAX_LIST_LENGTH / MAX_CONCURRENT_FETCHES;
-/// After a restart, the follower lists this much of the archive again.
+/// How long a slow source can delay the others: over two wide-area round trips.
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// The sources share this many concurrent fetches, with at least one each: about 150,000 transfers
+/// per round trip.
+const CONCURRENT_FETCHES: usize = 16;
+/// After a restart, this much of each archive is listed again.
 const CURSOR_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 const FAULT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(30));
 
-/// The archive position and the id of a record that the store lacks.
-type MissingRecord = (u64, RecordId);
-
 #[derive(Debug, thiserror::Error)]
-enum FollowError {
-    #[error(transparent)]
-    Store(#[from] StoreError),
+enum SourceError {
     #[error(transparent)]
     Connection(#[from] ConnectionError),
     #[error("no response within {REQUEST_TIMEOUT:?}")]
     Timeout(#[from] Elapsed),
     #[error(transparent)]
     Rejected(#[from] Rejection),
-    #[error("the response does not answer the request")]
-    UnexpectedResponse,
-    #[error("the first {0} records of the archive have changed; listing it from the start")]
-    ArchiveChanged(u64),
     #[error(transparent)]
-    MalformedRecord(#[from] DecodeError),
-    #[error(transparent)]
-    InvalidRecord(#[from] CertificateError),
-    #[error("received record {actual}, expected {expected}")]
-    WrongRecord { expected: RecordId, actual: RecordId },
+    Fault(#[from] SourceFault),
+}
+
+/// The result of a task.
+enum Event {
+    Connected(ValidatorIndex, Option<ValidatorConnection>),
+    /// The response to a fetch of the chunk, or to a list request if there is no chunk.
+    Response(ValidatorIndex, Option<Chunk>, Box<Result<Response, SourceError>>),
+    Ingested(Result<IngestResult, StoreError>),
+}
+
+/// The progress of one attempt to reach the end of a source's archive.
+#[derive(PartialEq, Eq)]
+enum Attempt {
+    Ended,
+    Listing,
+    Fetching,
+}
+
+struct Link {
+    connection: Option<Arc<ValidatorConnection>>,
+    backoff: BackoffTimer,
+    attempt: Attempt,
+    saved_cursor: ArchiveCursor,
+    lag_gauge: Gauge,
+    error_counter: Counter,
 }
 
 pub struct Follower {
     sources: Arc<Sources>,
-    validator: ValidatorIndex,
-    /// The store holds every record of the archive before it.
-    cursor: ArchiveCursor,
-    saved_cursor: ArchiveCursor,
-    save_time: Instant,
-    /// Records per fetch, adapted to the size of the last records.
-    fetch_length: usize,
-    lag_gauge: Gauge,
+    archives: ArchiveFollower,
+    links: BTreeMap<ValidatorIndex, Link>,
+    tasks: FuturesUnordered<BoxFuture<'static, Event>>,
+    next_job: IngestJob,
+    /// One job runs at a time, so no commit outdates a lookup before its result is handled.
+    is_job_running: bool,
+    clock: Clock,
+    save_time: Duration,
 }
 
 impl Follower {
-    pub fn new(sources: Arc<Sources>, validator: ValidatorIndex) -> Result<Self, StoreError> {
-        let cursor = sources.store.get_log().load_source_cursor(validator)?;
+    pub fn new(
+        sources: Arc<Sources>,
+        mut validators: Vec<ValidatorIndex>,
+    ) -> Result<Self, StoreError> {
+        let mut links = BTreeMap::new();
+        for &source in &validators {
+            let labels = [("source", source.to_string())];
+            let link = Link {
+                connection: None,
+                backoff: BackoffTimer::new(FAULT_BACKOFF),
+                attempt: Attempt::Ended,
+                saved_cursor: sources.store.get_log().load_source_cursor(source)?,
+                lag_gauge: gauge!("quorumpay_indexer_lag_records", &labels),
+                error_counter: counter!("quorumpay_indexer_source_errors_total", &labels),
+            };
+            links.insert(source, link);
+        }
+        let config = FollowerConfig {
+            record_form: RecordForm::Full,
+            // `handle_error` resets cursors, and relies on an empty queue while a list is pending.
+            max_queued_pages: 1,
+            min_list_interval: LIST_INTERVAL,
+            max_fetches_per_source: CONCURRENT_FETCHES.div_ceil(links.len()),
+            max_hedge_delay: MAX_HEDGE_DELAY,
+            fault_backoff: FAULT_BACKOFF,
+        };
+        validators.shuffle(&mut rand::rng());
+        let cursors = validators.into_iter().map(|source| (source, links[&source].saved_cursor));
+        let (clock, committee) = (Clock::new(), sources.network.get_committee());
         Ok(Self {
+            archives: ArchiveFollower::new(clock.now(), config, committee, cursors),
             sources,
-            validator,
-            cursor,
-            saved_cursor: cursor,
-            save_time: Instant::now(),
-            fetch_length: 1,
-            lag_gauge: gauge!("quorumpay_indexer_lag_records", "source" => validator.to_string()),
+            links,
+            tasks: FuturesUnordered::new(),
+            next_job: IngestJob::default(),
+            is_job_running: false,
+            clock,
+            save_time: Duration::ZERO,
         })
     }
 
-    /// Follows the source through all of its failures. Returns only when the store fails.
+    /// Follows the sources through all of their failures. Returns only when the store fails.
     pub async fn run(mut self) -> StoreError {
-        let (clock, mut backoff, source) = (Clock::new(), FAULT_BACKOFF, self.validator);
-        let error_counter =
-            counter!("quorumpay_indexer_source_errors_total", "source" => source.to_string());
+        for source in Vec::from_iter(self.links.keys().copied()) {
+            self.connect_source(source, self.clock.now());
+        }
         loop {
-            let connect = ValidatorConnection::connect_as_delegate(
-                &self.sources.network,
-                source,
-                &self.sources.credential,
-            );
-            let Ok(Ok(connection)) = timeout(REQUEST_TIMEOUT, connect).await else {
-                self.sources.update_readiness(source, false);
-                sleep(RECONNECT_DELAY).await;
-                continue;
+            let deadline = self.poll_archives();
+            let mut next_event = tokio::select! {
+                Some(event) = self.tasks.next() => Some(event),
+                () = sleep_until(self.clock.to_instant(deadline)) => None,
             };
-            let Err(error) = self.follow_archive(connection).await;
-            if let FollowError::Store(error) = error {
-                return error;
+            while let Some(event) = next_event {
+                if let Err(error) = self.handle_event(event) {
+                    return error;
+                }
+                next_event = self.tasks.next().now_or_never().flatten();
             }
-            tracing::warn!(%source, %error, "source failed");
-            error_counter.increment(1);
-            self.sources.update_readiness(source, false);
-            backoff.record_failure(clock.now());
-            sleep_until(clock.to_instant(backoff.get_end_time())).await;
         }
     }
 
-    async fn follow_archive(
-        &mut self,
-        connection: ValidatorConnection,
-    ) -> Result<Infallible, FollowError> {
-        loop {
-            let next_poll_time = Instant::now() + POLL_INTERVAL;
-            let lag = self.index_page(&connection).await?;
-            self.sources.update_readiness(self.validator, lag == 0);
-            self.save_cursor().await?;
-            sleep_until(next_poll_time).await;
+    /// Starts the tasks that are due, and returns when to poll next.
+    fn poll_archives(&mut self) -> Duration {
+        let mut timer = Timer::new(self.clock.now());
+        self.archives.poll_records(&mut timer);
+        self.report_progress(timer.now);
+        self.archives.poll_lists(&mut timer, LIST_INTERVAL / self.links.len() as u32);
+        self.execute_effects();
+        if !self.is_job_running && !self.next_job.is_empty() {
+            self.is_job_running = true;
+            let job = mem::take(&mut self.next_job);
+            let (store, network) = (self.sources.store.clone(), self.sources.network.clone());
+            self.tasks.push(Box::pin(async move {
+                Event::Ingested(store.run_blocking(move |store| job.execute(&network, store)).await)
+            }));
+        }
+        timer.get_next_timeout().expect("`poll_lists` arms the timer")
+    }
+
+    /// Updates the metrics and the readiness, and queues the cursors that are due to be saved.
+    fn report_progress(&mut self, now: Duration) {
+        let is_save_due = now >= self.save_time;
+        for (&source, link) in &mut self.links {
+            let listing = self.archives.get_listing(source);
+            link.lag_gauge.set(listing.get_lag() as f64);
+            if link.attempt == Attempt::Fetching && !listing.has_queued_records() {
+                link.attempt = Attempt::Ended;
+                self.sources.update_readiness(source, listing.get_lag() == 0);
+            }
+            if is_save_due && link.saved_cursor != listing.get_covered_cursor() {
+                link.saved_cursor = listing.get_covered_cursor();
+                self.next_job.cursors.push((source, link.saved_cursor));
+                self.save_time = now + CURSOR_SAVE_INTERVAL;
+            }
         }
     }
 
-    /// Indexes the next page of the archive, and returns how many records the source claims after it.
-    async fn index_page(&mut self, connection: &ValidatorConnection) -> Result<u64, FollowError> {
-        let start = self.cursor.record_count;
-        let request = Request::ListRecords { start, limit: MAX_LIST_LENGTH as u16 };
-        let Response::RecordIds(list) = send_request(connection, request).await? else {
-            return Err(FollowError::UnexpectedResponse);
-        };
-        if list.start != self.cursor {
-            self.cursor = ArchiveCursor::default();
-            return Err(FollowError::ArchiveChanged(start));
+    fn execute_effects(&mut self) {
+        for effect in self.archives.take_effects() {
+            match effect {
+                Effect::List { source, request } => {
+                    self.get_link(source).attempt = Attempt::Listing;
+                    self.send_request(source, request, None);
+                }
+                Effect::Fetch { source, request, chunk } => {
+                    self.send_request(source, request, Some(chunk))
+                }
+                Effect::Apply { records, batch } => self.next_job.batches.push((batch, records)),
+                Effect::Fault { source, fault } => self.handle_error(source, fault.into()),
+                Effect::Fetched { .. } | Effect::DuplicateLimitReached { .. } => {}
+            }
         }
-        let listed = (start..).zip(list.ids.iter().copied()).collect();
-        let mut missing = self.remove_stored(listed).await?;
-        while let Some((position, _)) = missing.first() {
-            self.lag_gauge.set(list.record_count.saturating_sub(*position) as f64);
-            missing = self.index_records(connection, missing).await?;
-        }
-        list.ids.iter().for_each(|id| self.cursor.advance(id));
-        let lag = list.record_count.saturating_sub(self.cursor.record_count);
-        self.lag_gauge.set(lag as f64);
-        Ok(lag)
     }
 
-    /// Fetches, verifies and commits a prefix of `missing`, and returns the rest.
-    async fn index_records(
-        &mut self,
-        connection: &ValidatorConnection,
-        missing: Vec<MissingRecord>,
-    ) -> Result<Vec<MissingRecord>, FollowError> {
-        let mut guard = Some(self.sources.fetch_lock.lock().await);
-        let mut missing = self.remove_stored(missing).await?;
-        if missing.is_empty() {
-            return Ok(missing);
-        }
-        let records = {
-            let mut fetch = pin!(fetch_records(connection, &missing, self.fetch_length));
-            match timeout(FETCH_LOCK_TIMEOUT, &mut fetch).await {
-                Ok(result) => result?,
-                Err(_) => {
-                    guard = None;
-                    fetch.await?
+    fn handle_event(&mut self, event: Event) -> Result<(), StoreError> {
+        let now = self.clock.now();
+        match event {
+            Event::Connected(source, Some(connection)) => {
+                self.get_link(source).connection = Some(connection.into());
+                self.archives.set_connected(source, true);
+            }
+            Event::Connected(source, None) => {
+                self.sources.update_readiness(source, false);
+                self.connect_source(source, now + RECONNECT_DELAY);
+            }
+            Event::Response(source, chunk, result) => {
+                match (chunk, result.map_err(|error| self.handle_error(source, error)).ok()) {
+                    (Some(chunk), response) => self.archives.handle_records(now, chunk, response),
+                    (None, Some(Response::RecordIds(list))) => {
+                        self.next_job.lists.push((source, list))
+                    }
+                    (None, _) => self.archives.handle_list_failure(source),
                 }
             }
-        };
-        let byte_count: usize = records.iter().map(|record| record.0.len()).sum();
-        let fetch_length = TARGET_LIST_BYTES / 2 * records.len() / byte_count.max(1);
-        self.fetch_length = fetch_length.clamp(1, MAX_FETCH_LENGTH);
-        let (rest, network) = (missing.split_off(records.len()), self.sources.network.clone());
-        let commit = move |store: &Store| {
-            let pairs = records.par_iter().zip(missing);
-            let verified = pairs.map(|(record, (_, id))| verify_record(&network, record, id));
-            Ok::<_, FollowError>(store.commit_records(verified.collect::<Result<_, _>>()?)?)
-        };
-        self.sources.store.run_blocking(commit).await?;
-        drop(guard);
-        Ok(rest)
-    }
-
-    async fn remove_stored(
-        &self,
-        records: Vec<MissingRecord>,
-    ) -> Result<Vec<MissingRecord>, StoreError> {
-        let filter = move |store: &Store| {
-            let mut missing = Vec::new();
-            for (position, id) in records {
-                missing.extend((!store.get_log().contains_record(&id)?).then_some((position, id)));
-            }
-            Ok(missing)
-        };
-        self.sources.store.run_blocking(filter).await
-    }
-
-    async fn save_cursor(&mut self) -> Result<(), StoreError> {
-        let (validator, cursor) = (self.validator, self.cursor);
-        if cursor == self.saved_cursor || Instant::now() < self.save_time {
-            return Ok(());
+            Event::Ingested(result) => self.finish_job(now, result?),
         }
-        (self.saved_cursor, self.save_time) = (cursor, Instant::now() + CURSOR_SAVE_INTERVAL);
-        let save = move |store: &Store| store.get_log().save_source_cursor(validator, cursor);
-        self.sources.store.run_blocking(save).await
+        self.execute_effects();
+        Ok(())
     }
-}
 
-/// Returns the records of a prefix of `missing`: at least one, if `missing` has any.
-async fn fetch_records(
-    connection: &ValidatorConnection,
-    missing: &[MissingRecord],
-    fetch_length: usize,
-) -> Result<Vec<EncodedRecord>, FollowError> {
-    let chunks = missing.chunks(fetch_length).take(MAX_CONCURRENT_FETCHES);
-    let fetches = chunks.clone().map(|chunk| {
-        let positions = chunk.iter().map(|(position, _)| *position).collect();
-        send_request(connection, Request::FetchRecords(positions))
-    });
-    let mut records = Vec::new();
-    for (response, chunk) in try_join_all(fetches).await?.into_iter().zip(chunks) {
-        match response {
-            Response::Records(prefix) if (1..=chunk.len()).contains(&prefix.len()) => {
-                let is_truncated = prefix.len() < chunk.len();
-                records.extend(prefix);
-                if is_truncated {
-                    break;
-                }
+    fn finish_job(
+        &mut self,
+        now: Duration,
+        IngestResult { batches, lists, missing_ids }: IngestResult,
+    ) {
+        self.is_job_running = false;
+        for (batch, results) in batches {
+            for id in self.archives.handle_apply_results(now, batch, &results) {
+                self.archives.mark_stored(&id);
             }
-            _ => return Err(FollowError::UnexpectedResponse),
+        }
+        for (source, list) in lists {
+            self.archives.handle_list(now, source, &list, |id| !missing_ids.contains(id));
+            let link = self.get_link(source);
+            if link.attempt == Attempt::Listing {
+                link.attempt = Attempt::Fetching;
+            }
         }
     }
-    Ok(records)
-}
 
-async fn send_request(
-    connection: &ValidatorConnection,
-    request: Request,
-) -> Result<Response, FollowError> {
-    match timeout(REQUEST_TIMEOUT, connection.send_request(request)).await?? {
-        Response::Rejected(rejection) => Err(rejection.into()),
-        response => Ok(response),
+    /// Disconnects `source` for a backoff delay. It is then listed from its covered cursor again,
+    /// because it may have rebuilt its archive.
+    fn handle_error(&mut self, source: ValidatorIndex, error: SourceError) {
+        let now = self.clock.now();
+        let link = self.get_link(source);
+        if link.connection.take().is_none() {
+            return;
+        }
+        tracing::warn!(%source, %error, "source failed");
+        link.error_counter.increment(1);
+        link.attempt = Attempt::Ended;
+        link.backoff.record_failure(now);
+        let connect_time = link.backoff.get_end_time();
+        self.sources.update_readiness(source, false);
+        self.archives.set_connected(source, false);
+        self.archives.reset_cursor(source, self.archives.get_listing(source).get_covered_cursor());
+        self.connect_source(source, connect_time);
     }
-}
 
-fn verify_record(
-    network: &Network,
-    record: &EncodedRecord,
-    expected: RecordId,
-) -> Result<HashedRecord, FollowError> {
-    let hashed = record.decode()?.verify(network)?;
-    match hashed.compute_id() {
-        actual if actual == expected => Ok(hashed),
-        actual => Err(FollowError::WrongRecord { expected, actual }),
+    fn connect_source(&mut self, source: ValidatorIndex, time: Duration) {
+        let (sources, time) = (self.sources.clone(), self.clock.to_instant(time));
+        self.tasks.push(Box::pin(async move {
+            sleep_until(time).await;
+            let connect = ValidatorConnection::connect_as_delegate(
+                &sources.network,
+                source,
+                &sources.credential,
+            );
+            Event::Connected(
+                source,
+                timeout(REQUEST_TIMEOUT, connect).await.ok().and_then(Result::ok),
+            )
+        }));
+    }
+
+    fn send_request(&mut self, source: ValidatorIndex, request: Request, chunk: Option<Chunk>) {
+        let connection = self
+            .get_link(source)
+            .connection
+            .clone()
+            .expect("only a connected source gets requests");
+        let exchange = async move {
+            match timeout(REQUEST_TIMEOUT, connection.send_request(request)).await?? {
+                Response::Rejected(rejection) => Err(rejection.into()),
+                response => Ok(response),
+            }
+        };
+        self.tasks
+            .push(Box::pin(async move { Event::Response(source, chunk, exchange.await.into()) }));
+    }
+
+    fn get_link(&mut self, source: ValidatorIndex) -> &mut Link {
+        self.links.get_mut(&source).expect("every source has a link")
     }
 }

@@ -12,6 +12,7 @@ mod client;
 mod config;
 mod follower;
 pub mod http;
+mod ingest;
 mod server;
 mod sources;
 mod store;

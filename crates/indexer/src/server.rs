@@ -1,4 +1,4 @@
-//! The process: the store, a task for each source, and the HTTP listener.
+//! The process: the store, the follower of the sources, and the HTTP listener.
 
 use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
@@ -88,9 +88,7 @@ impl Indexer {
         let (router, api) = (build_router(&config.http)?, Arc::new(api));
         let listener = HttpListener::bind(&config.http, router, move || api.clone())?;
         let mut tasks = JoinSet::new();
-        for validator in validators {
-            tasks.spawn(Follower::new(sources.clone(), validator)?.run());
-        }
+        tasks.spawn(Follower::new(sources, validators)?.run());
         let address = listener.get_address();
         let http_task = AbortOnDropHandle::new(tokio::spawn(listener.run(draining.clone())));
         Ok(Self { address, draining, tasks, http_task })

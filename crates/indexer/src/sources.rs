@@ -1,4 +1,4 @@
-//! What the followers share: the right to fetch, and how current the store is.
+//! The follower's inputs, and how current the store is with the sources.
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,9 +19,6 @@ pub struct Sources {
     pub network: Arc<Network>,
     pub store: Arc<Store>,
     pub credential: DelegateCredential,
-    /// Held from the choice of missing records to their commit, so that a record is fetched once
-    /// however many sources list it. The lock is first in, first out, so no source starves.
-    pub fetch_lock: tokio::sync::Mutex<()>,
     /// Among f + 1 validators one is honest.
     required_count: usize,
     /// A quorum of sources includes an honest member of every other quorum.
@@ -44,7 +41,6 @@ impl Sources {
             network,
             store,
             credential,
-            fetch_lock: Default::default(),
             list_times: ListTimes::new(Instant::now()).into(),
             readiness,
         }

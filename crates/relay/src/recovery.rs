@@ -267,7 +267,7 @@ impl RecoveryClient {
         let missing_ids: HashSet<_> =
             missing.iter().map_while(|offset| list.ids.get(offset)).collect();
         self.follower.reset_cursor(peer, list.start);
-        self.follower.handle_list(now, peer, Some(list), |id| !missing_ids.contains(id));
+        self.follower.handle_list(now, peer, list, |id| !missing_ids.contains(id));
     }
 
     fn discard_queue(&mut self, peer: ValidatorIndex) {

@@ -1,8 +1,7 @@
 //! What every long-running QuorumPay process shares: its configuration file, key file, logs,
-//! administrative HTTP server, clock, backoff, descriptor limit, panic hook and shutdown signal.
+//! administrative HTTP server, clock, descriptor limit, panic hook and shutdown signal.
 
 mod admin;
-mod backoff;
 mod clock;
 mod config;
 mod input;
@@ -12,7 +11,6 @@ mod process;
 mod text;
 
 pub use admin::{AdminConfig, AdminError, AdminServer, Readiness};
-pub use backoff::Backoff;
 pub use clock::Clock;
 pub use config::{
     ConfigError, NetworkFileError, TomlError, load_config, load_network, load_toml, parse_toml,

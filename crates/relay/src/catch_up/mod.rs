@@ -155,9 +155,8 @@ impl CatchUp {
     fn handle_peer_list(&mut self, now: Duration, reply: Reply) {
         self.update_sink_state();
         let (peer, window) = (reply.validator, self.own_archive.get_window());
-        let list = match &reply.response {
-            Some(Response::RecordIds(list)) => Some(list),
-            _ => None,
+        let Some(Response::RecordIds(list)) = &reply.response else {
+            return self.follower.handle_list_failure(peer);
         };
         let search = &mut self.searches[usize::from(peer)];
         match self.follower.handle_list(now, peer, list, |id| window.contains(id)) {
