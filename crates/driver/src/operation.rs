@@ -69,7 +69,6 @@ pub fn build_read_request(address: Address, nonce: [u8; 16]) -> ReadRequest {
 pub struct VerifiedOperation(pub(crate) Verified);
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every operation is a `Submit`")]
 pub(crate) enum Verified {
     Submit {
         id: TransferId,

@@ -26,7 +26,6 @@ use std::{sync::Arc, time::Duration};
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
     Network, ValidatorIndex,
-    access::DelegationBody,
     message::{Rejection, Request, Response, Status},
     recovery::{Phase, RecoveryInput},
 };
@@ -35,6 +34,7 @@ use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 
 pub(crate) use self::double_signing::EvidenceStore;
+pub(crate) use self::signer::Signer;
 use self::{
     admission::{Admission, Ticket},
     double_signing::DoubleSigningDetector,
@@ -46,7 +46,6 @@ use self::{
     query_queue::QueryQueue,
     recovery::Recovery,
     scheduler::{Scheduler, Task},
-    signer::Signer,
     voting::VotePipeline,
 };
 pub use self::{
@@ -58,9 +57,6 @@ pub use self::{
 
 /// How often old locks move to disk and expired batches are dropped.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
-
-/// A relay renews its delegation every hour, so this tolerates a clock that is set to a wrong time zone.
-const RELAY_DELEGATION_LIFETIME: Duration = Duration::from_hours(24);
 
 /// Readers for jobs. They see an entry once the commit that holds it is durable.
 #[derive(Clone)]
@@ -257,16 +253,18 @@ impl Validator {
             // The client's role shows that the server has accepted the delegation.
             Request::Authorize(_) => self.respond_now(ticket, Response::Done),
             Request::GetDelegation { public_key } => {
-                let expires_at = (self.now + RELAY_DELEGATION_LIFETIME).as_secs();
-                let body = DelegationBody { public_key, expires_at };
-                self.respond(ticket, Response::Delegation(self.signer.sign_statement(&(), body)));
+                let delegation = self.signer.sign_relay_delegation(self.now, public_key);
+                self.respond(ticket, Response::Delegation(delegation));
             }
             Request::DoubleSigning(request) => {
                 let (detector, now) = (self.double_signing.clone(), self.now);
-                self.outbox.push_job(Job::new(ticket.class, move || {
-                    let result = detector.serve_request(now, request);
-                    JobResult::Durable(ticket, result.unwrap_or_else(Response::Rejected))
-                }));
+                self.queue_query_after_commit(
+                    ticket,
+                    Box::new(move |ticket, _| {
+                        let result = detector.serve_request(now, request);
+                        JobResult::Durable(ticket, result.unwrap_or_else(Response::Rejected))
+                    }),
+                );
             }
             Request::GetStatus => self.respond(ticket, Response::Status(self.get_status())),
             Request::Audit { start, seed, bucket } => {

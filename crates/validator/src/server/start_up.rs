@@ -4,7 +4,7 @@ use std::{fs::File, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
 use quorumpay_protocol::{Network, recovery::Challenge};
-use quorumpay_service::{Readiness, lower_thread_priority, start_runtime};
+use quorumpay_service::{Clock, Readiness, lower_thread_priority, start_runtime};
 use quorumpay_storage::FileLock;
 use tokio::{
     runtime::{Handle, Runtime},
@@ -101,15 +101,20 @@ impl StartUp {
         monitoring::record_status(&Standby::STATUS, &self.readiness);
         report_progress(0);
 
-        let mut standby =
-            Standby::new(self.network.clone(), Challenge { subject, nonce: rand::random() });
+        let mut standby = Standby::new(
+            self.network.clone(),
+            key.clone(),
+            Challenge { subject, nonce: rand::random() },
+        );
         let connections = Arc::new(Connections::new(self.network.clone()));
         let (inbox, mut inputs) = mpsc::channel(1);
         let answer_requests = async {
-            while !standby.has_quorum()
-                && let Some(Input::Event(Event::Request(request))) = inputs.recv().await
-            {
-                connections.send_reply(&standby.handle_request(request));
+            while !standby.has_quorum() {
+                // `inbox` outlives this loop, so the channel stays open.
+                let Some(Input::Event(Event::Request(request))) = inputs.recv().await else {
+                    continue;
+                };
+                connections.send_reply(&standby.handle_request(Clock::new().now(), request));
                 report_progress(standby.get_active_count());
             }
             tracing::warn!("a quorum of others is active; replacing the missing files");

@@ -92,7 +92,11 @@ fn standby_ends_only_with_fresh_attestations_of_a_quorum_of_active_others() {
     let cluster = Cluster::start(4, 1);
     let challenge = Challenge { subject: ValidatorIndex(0), nonce: [1; 16] };
     let stale = Challenge { nonce: [2; 16], ..challenge };
-    let mut standby = Standby::new(cluster.test.network.clone(), challenge);
+    let mut standby = Standby::new(
+        cluster.test.network.clone(),
+        cluster.test.validator_keys[0].clone(),
+        challenge,
+    );
     for (role, attester, challenge, phase) in [
         (Role::Relay, 1, challenge, Phase::Active),
         (Role::Relay, 2, challenge, Phase::Active),
@@ -109,7 +113,10 @@ fn standby_ends_only_with_fresh_attestations_of_a_quorum_of_active_others() {
         let signed = cluster.forge_statement(attester, &challenge, attestation);
         let body = Request::Recover(RecoveryInput::Attestation(Box::new(signed)));
         let (client, request) = (Client { connection: 0, role }, Envelope { id: 0, body });
-        standby.handle_request(IncomingRequest::new(&cluster.test.network, client, request, 0));
+        standby.handle_request(
+            cluster.now,
+            IncomingRequest::new(&cluster.test.network, client, request, 0),
+        );
     }
     assert!(standby.has_quorum());
 }

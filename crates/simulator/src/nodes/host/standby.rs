@@ -33,7 +33,8 @@ impl Host {
         );
         let nonce = environment.scheduler.random.random();
         let challenge = Challenge { subject: to_validator_index(index), nonce };
-        self.standby = Some(Standby::new(environment.scenario.network.clone(), challenge));
+        let key = environment.scenario.validator_keys[index].clone();
+        self.standby = Some(Standby::new(environment.scenario.network.clone(), key, challenge));
         environment.links.start_listening(index);
         Ok(())
     }
@@ -47,12 +48,10 @@ impl Host {
         let Some(standby) = &mut self.standby else { return Ok(()) };
         let Environment { scheduler, scenario, links, .. } = environment;
         let frame_bytes = codec::get_encoded_length(&request);
-        let reply = standby.handle_request(IncomingRequest::new(
-            &scenario.network,
-            client,
-            request,
-            frame_bytes,
-        ));
+        let reply = standby.handle_request(
+            scheduler.now,
+            IncomingRequest::new(&scenario.network, client, request, frame_bytes),
+        );
         links.send_response(scheduler, reply.connection, &reply.response);
         // The mount point of an unmounted disk is read-only, so the validator waits for the mount.
         if !standby.has_quorum() || !self.disks.is_mounted() {
