@@ -5,6 +5,11 @@ use quorumpay_protocol::{Amount, AmountError};
 /// Characters that can only separate groups of digits.
 const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 
+/// The decimal digits that a binary floating-point number always preserves, and spreadsheets show.
+const SIGNIFICANT_DIGITS: usize = 15;
+/// From this value on, 15 significant digits end before the sixth decimal place.
+const MIN_INEXACT_VALUE: f64 = 1e9;
+
 /// The character before an amount's fraction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum DecimalSeparator {
@@ -25,6 +30,10 @@ pub enum CellAmountError {
     Malformed(String),
     #[error("amount {0:?} does not fit the given --decimal-separator")]
     WrongSeparator(String),
+    #[error(
+        "amount {0} has more than the {SIGNIFICANT_DIGITS} digits that a numeric cell preserves; round it, or enter it as text"
+    )]
+    Inexact(String),
     #[error(transparent)]
     OutOfRange(AmountError),
 }
@@ -47,6 +56,25 @@ pub fn parse_amount(
         (Some(_), ..) => return Err(CellAmountError::WrongSeparator(text.into())),
     };
     amount.map_err(CellAmountError::OutOfRange)
+}
+
+/// Parses the text of a workbook's numeric cell. As a spreadsheet does, it rounds away the binary
+/// error of a result such as 0.1 + 0.2, but never a digit that an amount can hold.
+pub fn parse_numeric_cell(text: &str) -> Result<Amount, CellAmountError> {
+    let parse_float =
+        |text: &str| text.parse::<f64>().map_err(|_| CellAmountError::Malformed(text.into()));
+    let value = parse_float(text)?;
+    let rounded = parse_float(&format!("{value:.*e}", SIGNIFICANT_DIGITS - 1))?;
+    if rounded != value && value >= MIN_INEXACT_VALUE {
+        return Err(CellAmountError::Inexact(text.into()));
+    }
+    parse_amount(&rounded.to_string(), Some(DecimalSeparator::Point))
+}
+
+/// Returns whether `text` has the form of an amount, whatever its size and precision.
+pub fn is_number(text: &str, separator: Option<DecimalSeparator>) -> bool {
+    use CellAmountError::{Malformed, WrongSeparator};
+    !matches!(parse_amount(text, separator), Err(Malformed(_) | WrongSeparator(_)))
 }
 
 /// Returns `None` if `text` is not a number in this convention.

@@ -127,3 +127,17 @@ fn invalid_descriptors_and_balances_are_refused() {
     assert!(shell.expect_error(3, &format!("{build} 3.toml")).contains("rows 2 and 4"));
     assert!(!shell.get_path("out").exists());
 }
+
+#[test]
+fn balances_must_be_unambiguous_and_have_the_expected_total() {
+    let shell = Shell::new();
+    (0..4).for_each(|index| drop(describe_operator(&shell, index, &format!("{index}.example:1"))));
+    let address = create_address(&shell, "treasury");
+    let build = format!("{BUILD} --output-directory public 0.toml 1.toml 2.toml 3.toml");
+    shell.write_file("balances.csv", format!("address,amount,owner\n{address},4,200.50\n"));
+    assert!(shell.expect_error(3, &build).contains("row 2: \"4,200.50\" is ambiguous"));
+    shell.write_file("balances.csv", format!("address,amount,owner\n{address},\"4,200.50\"\n"));
+    assert!(shell.expect_error(3, &format!("{build} --expected-total 4")).contains("4200.500000"));
+    assert!(!shell.get_path("public").exists());
+    shell.run_command(&format!("{build} --expected-total 4200.50"));
+}

@@ -114,6 +114,16 @@ fn nothing_is_signed_before_validation_and_confirmation() {
     shell.expect_error(5, &format!("{payroll} --dry-run"));
     write_amounts("4");
     shell.expect_error(11, payroll);
+    let message = shell.expect_error(3, &format!("{payroll} --yes --expected-total 10.01"));
+    assert!(
+        message.contains("add up to 10.000000, but --expected-total is 10.010000"),
+        "{message}"
+    );
+    shell.run_command(&format!("{payroll} --dry-run --expected-total 10"));
+    shell.write_file("split.csv", format!("address,amount,memo\n{address},4,200.50\n"));
+    let message =
+        shell.expect_error(3, "wallet payroll split.csv --wallet firm --run-id May --yes");
+    assert!(message.contains("row 2: \"4,200.50\" is ambiguous"), "{message}");
     shell.expect_error(2, &format!("{payroll} --yes --results ./p.csv"));
     assert_eq!(shell.run_command(&format!("{payroll} --dry-run"))["unpaid"]["amount"], "10.000000");
     assert_eq!(shell.run_command("wallet resume --wallet firm")["next_sequence"], 0);

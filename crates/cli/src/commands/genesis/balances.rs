@@ -10,11 +10,11 @@ use crate::{
     table::TableOptions,
 };
 
-/// Reads a CSV file, and returns its accounts by ascending address, without those of zero balance.
+/// Reads a table, and returns its accounts by ascending address, without those of zero balance.
 /// It keeps 48 bytes of each row in memory.
 pub fn read_balances(
     path: &Path,
-    options: TableOptions,
+    options: &TableOptions,
     prefix: AddressPrefix,
 ) -> CommandResult<impl Iterator<Item = GenesisAccount> + use<>> {
     let mut rows: Vec<(Address, u64, Amount)> = Vec::new();

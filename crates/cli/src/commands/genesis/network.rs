@@ -36,8 +36,8 @@ pub struct BuildArguments {
     /// The lowercase letters that begin every address.
     #[arg(long, value_name = "PREFIX", value_parser = AddressPrefix::new)]
     address_prefix: AddressPrefix,
-    /// A CSV file with the columns address and amount.
-    #[arg(long, value_name = "FILE.csv")]
+    /// A CSV or .xlsx file with the columns address and amount.
+    #[arg(long, value_name = "FILE")]
     balances: PathBuf,
     /// The base URL of an indexer. It can be repeated.
     #[arg(long = "indexer", value_name = "URL")]
@@ -88,7 +88,7 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
     };
     // The committee is checked first, because the balances can take minutes.
     Network::new(file.clone())?;
-    let accounts = read_balances(&arguments.balances, arguments.table, arguments.address_prefix)?;
+    let accounts = read_balances(&arguments.balances, &arguments.table, arguments.address_prefix)?;
 
     let directory = &arguments.output_directory;
     fs::create_dir_all(directory)

@@ -38,8 +38,8 @@ const DEFAULT_RUN_ID: &str = "default";
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A CSV file with the columns address, amount and, optionally, memo.
-    #[arg(value_name = "FILE.csv")]
+    /// A CSV or .xlsx file with the columns address, amount and, optionally, memo.
+    #[arg(value_name = "FILE")]
     file: PathBuf,
     #[command(flatten)]
     session: SessionArguments,
@@ -104,7 +104,7 @@ struct Run<'a> {
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let session = Session::open(&arguments.session)?;
     let prefix = session.network.get_file().address_prefix;
-    let payroll = Payroll::read(&arguments.file, arguments.table, prefix)?;
+    let payroll = Payroll::read(&arguments.file, &arguments.table, prefix)?;
     arguments.check_output_paths()?;
     let machine = session.open_machine()?;
     let mut run = Run::new(&arguments, &session, &machine, payroll)?;

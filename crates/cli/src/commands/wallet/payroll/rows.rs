@@ -20,7 +20,7 @@ pub struct Payroll {
 }
 
 impl Payroll {
-    pub fn read(path: &Path, options: TableOptions, prefix: AddressPrefix) -> CommandResult<Self> {
+    pub fn read(path: &Path, options: &TableOptions, prefix: AddressPrefix) -> CommandResult<Self> {
         let (mut row_numbers, mut outputs) = (Vec::new(), Vec::new());
         options.read_rows(path, prefix, |row_number, output| {
             if output.amount == Amount::ZERO {
