@@ -116,9 +116,13 @@ pub fn build_network_file(
     validators: impl IntoIterator<Item = ([u8; 32], String)>,
     gateways: impl IntoIterator<Item = ([u8; 32], String)>,
 ) -> NetworkFile {
-    let validators = validators.into_iter().enumerate().map(|(index, (public_key, endpoint))| {
-        ValidatorEntry { name: ProcessId::validator(index).to_string(), public_key, endpoint }
-    });
+    let validators =
+        validators.into_iter().enumerate().map(|(index, (public_key, endpoint))| ValidatorEntry {
+            name: ProcessId::validator(index).to_string(),
+            public_key,
+            endpoint,
+            signed_at_ms: None,
+        });
     let gateways = gateways.into_iter().map(|(public_key, endpoint)| GatewayEntry {
         public_key,
         endpoint,

@@ -37,6 +37,10 @@ pub struct ValidatorEntry {
     pub public_key: [u8; 32],
     /// `host:port`.
     pub endpoint: String,
+    /// When the operator signed the descriptor of this entry, in milliseconds since the Unix epoch.
+    /// Descriptors of version 1 have no time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signed_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ impl TestNetwork {
         let mut genesis = Vec::new();
         let summary = write_genesis(accounts, &mut genesis).expect("the supply fits in 64 bits");
         let validators = validator_keys.iter().enumerate().map(|(index, key)| ValidatorEntry {
+            signed_at_ms: None,
             name: format!("validator-{index}"),
             public_key: key.public_key(),
             endpoint: "127.0.0.1:0".into(),

@@ -1,7 +1,8 @@
 //! An operator's public descriptor: its keys and endpoints, with proof of possession.
 //!
 //! Each key in a descriptor signs all of it, including the network's name. So nobody can list
-//! another operator's key, change its endpoint, or reuse its descriptor for another network.
+//! another operator's key, change its endpoint, or reuse its descriptor for another network. The
+//! signed time orders an operator's descriptors, so that nobody can bring back an old endpoint.
 
 use std::path::Path;
 
@@ -15,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{CommandError, CommandResult, ErrorKind};
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 is the same without `signed_at_ms`.
+const FORMAT_VERSION: u32 = 2;
 /// Names and endpoints: the longest DNS name, with a scheme and a port.
 const MAX_TEXT_BYTES: usize = 300;
 
@@ -70,7 +72,8 @@ impl Descriptor {
 
     fn check_format(&self) -> anyhow::Result<()> {
         let version = self.version;
-        ensure!(version == FORMAT_VERSION, "it has version {version}, expected {FORMAT_VERSION}");
+        let expected = if self.validator.signed_at_ms.is_some() { FORMAT_VERSION } else { 1 };
+        ensure!(version == expected, "it has version {version}, expected {expected}");
         self.check_text()
     }
 
@@ -91,11 +94,12 @@ impl Descriptor {
     }
 
     fn compute_digest(&self) -> Hash {
-        let ValidatorEntry { name, public_key, endpoint } = &self.validator;
+        let ValidatorEntry { name, public_key, endpoint, signed_at_ms } = &self.validator;
         let gateway =
             self.gateway.as_ref().map(|entry| (entry.public_key, &entry.endpoint, &entry.http_url));
         let body = (self.version, &self.network_name, name, public_key, endpoint, gateway);
-        Domain::Descriptor.hash(&[&codec::encode(&body)])
+        let time = signed_at_ms.as_ref().map(codec::encode).unwrap_or_default();
+        Domain::Descriptor.hash(&[&codec::encode(&body), &time])
     }
 
     /// Other operators' tools print these values and connect to them.

@@ -4,6 +4,7 @@ use std::{
     fs::{self, DirBuilder},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use anyhow::Context;
@@ -71,7 +72,9 @@ pub fn write_descriptor(arguments: DescribeArguments, console: Console) -> Comma
     let load_key = |role| load_key_file(&get_key_path(&arguments.key_directory, role));
     let mut keys = vec![load_key("validator")?];
     let (name, endpoint) = (arguments.name, arguments.endpoint);
-    let validator = ValidatorEntry { name, public_key: keys[0].public_key(), endpoint };
+    let signed_at_ms = Some(UNIX_EPOCH.elapsed()?.as_millis() as u64);
+    let validator =
+        ValidatorEntry { name, public_key: keys[0].public_key(), endpoint, signed_at_ms };
     let mut gateway = None;
     if let Some(endpoint) = arguments.gateway_endpoint {
         keys.push(load_key("gateway")?);
