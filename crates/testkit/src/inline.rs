@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use quorumpay_storage::StorageError;
-use quorumpay_validator::{Effect, Event, Opened, Output, Reply};
+use quorumpay_validator::{Action, Effect, Event, Reply, ValidatorComponents};
 
 /// Does all the work that is due at `now`, and returns the replies.
-pub fn run_until_idle(components: &mut Opened, now: Duration) -> Result<Vec<Reply>, StorageError> {
-    let Opened { validator, store, maintenance } = components;
+pub fn run_until_idle(
+    components: &mut ValidatorComponents,
+    now: Duration,
+) -> Result<Vec<Reply>, StorageError> {
+    let ValidatorComponents { validator, store, maintenance } = components;
     let mut replies = Vec::new();
     validator.handle_event(now, Event::DiskFull(maintenance.is_disk_full()?));
     loop {
-        let outputs = match validator.poll_effect(now) {
-            Some(Effect::Output(output)) => vec![output],
+        let actions = match validator.poll_effect(now) {
+            Some(Effect::Action(action)) => vec![action],
             Some(Effect::Commit(commit)) => {
                 let committed = store.commit(commit)?;
                 validator.handle_event(now, Event::Committed);
@@ -23,15 +26,15 @@ pub fn run_until_idle(components: &mut Opened, now: Duration) -> Result<Vec<Repl
                     }
                     maintenance.write_snapshot(None)?;
                 }
-                committed.outputs
+                committed.actions
             }
             None if validator.run_step(now) => continue,
             None => return Ok(replies),
         };
-        for output in outputs {
-            match output {
-                Output::Reply(reply) => replies.push(reply),
-                Output::Job(job) => validator.handle_event(now, Event::Completed(job.run())),
+        for action in actions {
+            match action {
+                Action::Reply(reply) => replies.push(reply),
+                Action::Job(job) => validator.handle_event(now, Event::Completed(job.run())),
             }
         }
     }

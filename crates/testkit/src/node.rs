@@ -11,7 +11,8 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{MemoryDisk, MemoryMachine};
 use quorumpay_validator::{
-    Client, Disks, Event, IncomingRequest, MissingFiles, Opened, Reply, Role, Settings, Store,
+    Client, Disks, Event, IncomingRequest, MissingFiles, Reply, Role, Settings, Store,
+    ValidatorComponents,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -46,7 +47,7 @@ pub struct Node {
     /// Draws a new seed for each start.
     random: ChaCha8Rng,
     /// `None` while the node is stopped.
-    components: Option<Opened>,
+    components: Option<ValidatorComponents>,
     /// The requests of [`Self::submit_request`] whose replies have not been polled.
     open_requests: VecDeque<(Client, Envelope<Request>)>,
     replies: Vec<Reply>,
@@ -133,7 +134,7 @@ impl Node {
     }
 
     /// Lends the validator and its store to a test that schedules jobs and commits itself.
-    pub fn get_components(&mut self) -> &mut Opened {
+    pub fn get_components(&mut self) -> &mut ValidatorComponents {
         self.components.as_mut().expect("the node is running")
     }
 

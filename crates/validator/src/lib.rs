@@ -18,12 +18,13 @@ pub use admin::{
 };
 pub use config::{Config, PublicKey, choose_worker_count};
 pub use machine::{
-    Class, Client, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, Output,
-    Reply, Role, Settings, Validator,
+    Action, Client, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, Reply,
+    Role, Settings, TrafficClass, Validator,
 };
 pub use maintenance::Maintenance;
 pub use server::{DuplicateInstanceError, run};
 pub use standby::Standby;
 pub use store::{
-    Committed, Directory, Disks, MissingFiles, OpenError, Opened, SnapshotRequest, Store,
+    Committed, Directory, Disks, MissingFiles, OpenError, SnapshotRequest, Store,
+    ValidatorComponents,
 };

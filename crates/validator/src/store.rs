@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
-    Commit, Maintenance, Output, Settings, Validator,
+    Action, Commit, Maintenance, Settings, Validator,
     machine::{Archives, EvidenceStore},
 };
 
@@ -113,7 +113,7 @@ pub enum MissingFiles {
 }
 
 /// The three parts of a running validator.
-pub struct Opened {
+pub struct ValidatorComponents {
     pub validator: Validator,
     pub store: Store,
     pub maintenance: Maintenance,
@@ -128,7 +128,7 @@ pub struct Store {
 
 /// What a durable commit releases.
 pub struct Committed {
-    pub outputs: Vec<Output>,
+    pub actions: Vec<Action>,
     /// For [`Maintenance::start_snapshot`].
     pub snapshot: Option<SnapshotRequest>,
 }
@@ -172,7 +172,7 @@ impl Store {
         settings: Settings,
         missing_files: MissingFiles,
         seed: [u8; 32],
-    ) -> Result<Opened, OpenError> {
+    ) -> Result<ValidatorComponents, OpenError> {
         let index = network.get_committee().find_index(&settings.key.public_key());
         let index = index.ok_or(OpenError::UnknownKey)?;
         if missing_files == MissingFiles::Refuse {
@@ -202,7 +202,7 @@ impl Store {
         let maintenance = Maintenance::new(store.log.get_allocator(), &archives, disks, &settings);
         let evidence = EvidenceStore::open(disks.data.clone())?;
         let validator = Validator::new(ledger, index, archives, settings, evidence, log_bytes, rng);
-        Ok(Opened { validator, store, maintenance })
+        Ok(ValidatorComponents { validator, store, maintenance })
     }
 
     fn load(
@@ -266,15 +266,15 @@ impl Store {
         Ok((ledger, Self { log, records, locks }, 0))
     }
 
-    /// Syncs the log, appends to the archives, and releases the outputs. An error is fatal.
+    /// Syncs the log, appends to the archives, and releases the actions. An error is fatal.
     pub fn commit(&mut self, commit: Commit) -> Result<Committed, StorageError> {
-        let durable = self.log.commit(&commit.changes.log, commit.outputs)?;
+        let durable = self.log.commit(&commit.changes.log, commit.actions)?;
         append_entries(&mut self.records, &mut self.locks, &commit.changes)?;
         let snapshot = commit.starts_snapshot.then(|| SnapshotRequest {
             position: durable.get_position(),
             archives: [&self.records, &self.locks].map(|a| (a.get_reader(), a.get_length())),
         });
-        Ok(Committed { outputs: durable.into_inner(), snapshot })
+        Ok(Committed { actions: durable.into_inner(), snapshot })
     }
 }
 

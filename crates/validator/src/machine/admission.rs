@@ -6,10 +6,14 @@ use std::time::Duration;
 use foldhash::HashMap;
 use quorumpay_protocol::{
     codec,
-    evidence::DoubleSigningRequest,
     limits::TARGET_LIST_BYTES,
     message::{Rejection, Request},
     recovery::RecoveryInput,
+};
+
+use super::{
+    client::{ConnectionId, Role, TrafficClass},
+    policy::{RequestKind, RequestPolicy, get_request_policy},
 };
 
 /// The fixed cost of a request, mostly its signature, in frame bytes that cost as much CPU time.
@@ -20,47 +24,7 @@ const RESERVED_QUERY_COST: usize = 4 * REQUEST_COST;
 /// How long a connection is refused after it has sent an invalid signature.
 const PENALTY_DURATION: Duration = Duration::from_secs(1);
 
-/// Never reused while the process runs.
-pub type ConnectionId = u64;
-
-/// Who is at the other end of a connection, by its TLS identity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// A gateway that the operator lists.
-    Gateway,
-    /// This validator's own relay.
-    Relay,
-    /// Another relay, an indexer or an auditor, while its delegation is valid.
-    Delegate,
-    Public,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Client {
-    pub connection: ConnectionId,
-    pub role: Role,
-}
-
-/// Classes have separate budgets, queues and workers, so none can exhaust another's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Class {
-    /// Votes, certificates and reads of listed gateways.
-    Gateway,
-    /// The same for all unlisted connections.
-    Public,
-    /// Everything from the validator's own relay.
-    Relay,
-    /// Lookups, archive reads, reports and audits for listed gateways and delegates.
-    Query,
-    /// Lookups, attestations and equivocation proofs for anyone else.
-    PublicQuery,
-}
-
-impl Class {
-    pub const COUNT: usize = 5;
-    pub const ALL: [Self; Self::COUNT] =
-        [Self::Gateway, Self::Public, Self::Relay, Self::Query, Self::PublicQuery];
-
+impl TrafficClass {
     /// Returns the bound on the cost of unanswered requests, which is about their frame bytes.
     fn get_budget(self) -> usize {
         match self {
@@ -76,29 +40,30 @@ impl Class {
 }
 
 /// What admission needs to know about a request.
-pub(super) struct Charge {
-    class: Result<Class, Rejection>,
+pub(crate) struct RequestCost {
+    role: Role,
+    policy: RequestPolicy,
     cost: usize,
-    is_certificate: bool,
 }
 
-impl Charge {
+impl RequestCost {
     pub fn new(role: Role, request: &Request, frame_bytes: usize) -> Self {
         let charged_bytes = frame_bytes.saturating_sub(count_hint_bytes(request));
         Self {
-            class: classify_request(role, request),
+            role,
+            policy: get_request_policy(request),
             cost: REQUEST_COST + charged_bytes + estimate_reply_cost(request),
-            is_certificate: matches!(request, Request::Certify(_) | Request::Apply(_)),
         }
     }
 }
 
 /// An admitted request. It holds its share of the budget until it is answered.
 #[must_use]
-pub(super) struct Ticket {
+pub(crate) struct AdmissionPermit {
     pub connection: ConnectionId,
     pub request_id: u64,
-    pub class: Class,
+    pub class: TrafficClass,
+    pub policy: RequestPolicy,
     pub cost: usize,
 }
 
@@ -109,20 +74,20 @@ struct Usage {
 }
 
 #[derive(Default)]
-pub(super) struct Admission {
-    usage: [Usage; Class::COUNT],
+pub(crate) struct Admission {
+    usage: [Usage; TrafficClass::COUNT],
     penalties: HashMap<ConnectionId, Duration>,
 }
 
 impl Admission {
-    pub fn admit(
+    pub fn acquire_permit(
         &mut self,
         now: Duration,
         connection: ConnectionId,
         request_id: u64,
-        Charge { class, cost, is_certificate }: Charge,
-    ) -> Result<Ticket, Rejection> {
-        let class = class?;
+        RequestCost { role, policy, cost }: RequestCost,
+    ) -> Result<AdmissionPermit, Rejection> {
+        let class = policy.select_class(role)?;
         let (usage, budget) = (&mut self.usage[class as usize], class.get_budget());
         let own_cost = usage.by_connection.get(&connection).copied().unwrap_or(0);
         // Above half of the budget, the busy connections leave one share for a newcomer.
@@ -131,8 +96,10 @@ impl Admission {
         let is_penalized = self.penalties.get(&connection).is_some_and(|end| now < *end);
         // A refused certificate puts the validator behind, so batches must not crowd those out.
         let has_room = match class {
-            Class::Gateway if is_certificate => usage.total < 2 * budget,
-            Class::PublicQuery if own_cost + cost <= RESERVED_QUERY_COST => true,
+            TrafficClass::Gateway if policy.kind == RequestKind::Certificate => {
+                usage.total < 2 * budget
+            }
+            TrafficClass::PublicQuery if own_cost + cost <= RESERVED_QUERY_COST => true,
             _ => usage.total < budget && is_fair,
         };
         if !has_room || is_penalized {
@@ -140,20 +107,20 @@ impl Admission {
         }
         usage.total += cost;
         usage.by_connection.insert(connection, own_cost + cost);
-        Ok(Ticket { connection, request_id, class, cost })
+        Ok(AdmissionPermit { connection, request_id, class, policy, cost })
     }
 
-    pub fn release(&mut self, ticket: &Ticket) {
-        let usage = &mut self.usage[ticket.class as usize];
-        usage.total -= ticket.cost;
-        let own_cost = usage.by_connection.get_mut(&ticket.connection).expect("it has a ticket");
-        *own_cost -= ticket.cost;
+    pub fn release_permit(&mut self, permit: AdmissionPermit) {
+        let usage = &mut self.usage[permit.class as usize];
+        usage.total -= permit.cost;
+        let own_cost = usage.by_connection.get_mut(&permit.connection).expect("it has a permit");
+        *own_cost -= permit.cost;
         if *own_cost == 0 {
-            usage.by_connection.remove(&ticket.connection);
+            usage.by_connection.remove(&permit.connection);
         }
     }
 
-    pub fn penalize(&mut self, now: Duration, connection: ConnectionId) {
+    pub fn penalize_connection(&mut self, now: Duration, connection: ConnectionId) {
         self.penalties.insert(connection, now + PENALTY_DURATION);
     }
 
@@ -161,51 +128,12 @@ impl Admission {
         self.penalties.retain(|_, end| now < *end);
     }
 
-    pub fn has_tickets(&self, class: Class, connection: ConnectionId) -> bool {
+    pub fn has_permits(&self, class: TrafficClass, connection: ConnectionId) -> bool {
         self.usage[class as usize].by_connection.contains_key(&connection)
     }
 
     pub fn is_empty(&self) -> bool {
         self.usage.iter().all(|usage| usage.total == 0)
-    }
-}
-
-fn classify_request(role: Role, request: &Request) -> Result<Class, Rejection> {
-    let query_class = if role == Role::Public { Class::PublicQuery } else { Class::Query };
-    let require_access = |has_proofs: bool| {
-        (has_proofs || role != Role::Public).then_some(query_class).ok_or(Rejection::Unauthorized)
-    };
-    match request {
-        _ if role == Role::Relay => Ok(Class::Relay),
-        Request::DoubleSigning(
-            DoubleSigningRequest::ListEvidence | DoubleSigningRequest::SubmitEvidence(_),
-        ) => Ok(query_class),
-        Request::DoubleSigning(DoubleSigningRequest::SignHeartbeat(_))
-        | Request::Recover(_)
-        | Request::ApplyCompact(_)
-        | Request::GetDelegation { .. } => Err(Rejection::Unauthorized),
-        Request::Vote(_)
-        | Request::HintedVote(_)
-        | Request::Certify(_)
-        | Request::Apply(_)
-        | Request::Read(_) => {
-            Ok(if role == Role::Gateway { Class::Gateway } else { Class::Public })
-        }
-        // Monitoring must not wait behind archive reads.
-        Request::GetStatus => Ok(Class::Public),
-        Request::SubmitProofs(_) | Request::Announce(_) | Request::Attest(_) => Ok(query_class),
-        Request::QuerySlots(queries) => {
-            require_access(queries.iter().all(|query| query.proof.is_some()))
-        }
-        Request::GetCertificate(query) => require_access(query.proof.is_some()),
-        Request::ListRecords { .. }
-        | Request::FetchRecords(_)
-        | Request::FetchCompactRecords(_)
-        | Request::ListLocks { .. }
-        | Request::Report { .. }
-        | Request::Audit { .. }
-        | Request::DoubleSigning(DoubleSigningRequest::ExchangeHeartbeat(_))
-        | Request::Authorize(_) => require_access(false),
     }
 }
 

@@ -1,18 +1,13 @@
 //! The inputs and outputs of the state machine.
 
 use quorumpay_ledger::Changes;
-use quorumpay_protocol::{
-    RecordId,
-    message::{Envelope, Response},
-};
+use quorumpay_protocol::message::{Envelope, Response};
 use quorumpay_storage::Uncommitted;
 
 use super::{
-    Class, ConnectionId, IncomingRequest,
-    admission::Ticket,
-    applying::VerifiedRecord,
-    scheduler::Task,
-    voting::{UnsignedVote, VerifiedBatch},
+    client::ConnectionId,
+    incoming::IncomingRequest,
+    job::{Completion, Job},
 };
 
 pub enum Event {
@@ -21,20 +16,20 @@ pub enum Event {
     Disconnected(ConnectionId),
     /// The result of [`Job::run`].
     Completed(Completion),
-    /// The last [`Commit`] is durable.
+    /// The last [`Commit`] is durable. It precedes the completion of any job of that commit.
     Committed,
     /// Whether a disk has too little free space.
     DiskFull(bool),
 }
 
 pub enum Effect {
-    /// An output that depends on no state.
-    Output(Output),
+    /// An action that depends on no uncommitted state.
+    Action(Action),
     /// For [`crate::Store::commit`]. The next one follows [`Event::Committed`].
     Commit(Commit),
 }
 
-pub enum Output {
+pub enum Action {
     Reply(Reply),
     Job(Job),
 }
@@ -44,10 +39,10 @@ pub struct Reply {
     pub response: Envelope<Response>,
 }
 
-/// Changes of the ledger, and the outputs that must wait until those are durable.
+/// Changes of the ledger, and the actions that must wait until those are durable.
 pub struct Commit {
     pub(crate) changes: Changes,
-    pub(crate) outputs: Uncommitted<Vec<Output>>,
+    pub(crate) actions: Uncommitted<Vec<Action>>,
     pub(crate) starts_snapshot: bool,
 }
 
@@ -56,43 +51,4 @@ impl Commit {
     pub fn get_log_bytes(&self) -> usize {
         self.changes.log.len()
     }
-}
-
-/// Hashing, verification or an archive read, which any thread may run in any order.
-pub struct Job {
-    class: Class,
-    work: Box<dyn FnOnce() -> JobResult + Send>,
-}
-
-impl Job {
-    pub(super) fn new(class: Class, work: impl FnOnce() -> JobResult + Send + 'static) -> Self {
-        Self { class, work: Box::new(work) }
-    }
-
-    pub fn get_class(&self) -> Class {
-        self.class
-    }
-
-    pub fn run(self) -> Completion {
-        Completion(self.class, (self.work)())
-    }
-}
-
-pub struct Completion(pub(super) Class, pub(super) JobResult);
-
-pub(super) enum JobResult {
-    /// The batches of the verification with this serial number.
-    Votes(u64, Vec<VerifiedBatch>),
-    /// The records of the task with this serial number. An invalid one is `None`.
-    Records(u64, Vec<Option<VerifiedRecord>>),
-    /// The ids in the validator's own archive.
-    RecordIds(Vec<RecordId>),
-    Resume(Task),
-    /// The result of a job of the query queue, its connection, and the bytes that it has read.
-    Query(Box<JobResult>, ConnectionId, usize),
-    /// Votes whose locks are durable.
-    SignedVotes(Vec<(UnsignedVote, Response)>),
-    /// A response that leaves at once. The job has read only the archives, or has followed the commit
-    /// of everything else that it depends on.
-    Durable(Ticket, Response),
 }

@@ -11,19 +11,19 @@ use quorumpay_protocol::{
 };
 
 use super::{
-    Client, Role,
-    admission::Charge,
-    applying::{PendingCertificate, VerifiedRecord, verify_records},
+    admission::RequestCost,
+    client::{Client, Role},
+    work::certificates::{PendingCertificate, VerifiedRecord, verify_records},
 };
 
 pub struct IncomingRequest {
     pub(super) client: Client,
     pub(super) id: u64,
-    pub(super) charge: Charge,
+    pub(super) cost: RequestCost,
     pub(super) body: IncomingBody,
 }
 
-pub(super) enum IncomingBody {
+pub(crate) enum IncomingBody {
     Certificate(PendingCertificate),
     /// An invalid record is `None`.
     Records(Vec<Option<VerifiedRecord>>),
@@ -38,14 +38,12 @@ impl IncomingRequest {
         Envelope { id, body }: Envelope<Request>,
         frame_bytes: usize,
     ) -> Self {
-        let charge = Charge::new(client.role, &body, frame_bytes);
+        let cost = RequestCost::new(client.role, &body, frame_bytes);
         let is_listed = client.role == Role::Gateway;
         let body = match body {
-            Request::Certify(certificate) => {
+            Request::Certify(certificate) if is_listed => {
                 let pending = PendingCertificate::new(certificate);
-                if is_listed {
-                    pending.verify_votes(network.get_committee());
-                }
+                pending.verify_votes(network.get_committee());
                 IncomingBody::Certificate(pending)
             }
             Request::Apply(records) if is_listed => {
@@ -53,7 +51,7 @@ impl IncomingRequest {
             }
             body => IncomingBody::Other(body),
         };
-        Self { client, id, charge, body }
+        Self { client, id, cost, body }
     }
 
     /// Returns the client and its request. The body is `None` if the request has become certificates.

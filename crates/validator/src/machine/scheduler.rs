@@ -1,42 +1,61 @@
 //! One queue of tasks for each class, served by weighted fair queuing: a busy class gets at least
 //! its weight's share of the state machine's time, and an idle class leaves its share to the others.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, vec};
 
-use quorumpay_protocol::{SignedTransfer, Slot, message::Request};
-
-use super::{
-    Class, ConnectionId,
-    admission::Ticket,
-    applying::{ApplyTask, PendingCertificate, VerifiedRecord},
-    reports::VerifiedPage,
+use quorumpay_protocol::{
+    SignedTransfer, Slot,
+    message::{ApplyResult, Request},
 };
 
-/// The cost of one step of a task that handles one record per step, in the unit of a ticket's cost.
+use super::{
+    admission::AdmissionPermit,
+    client::{ConnectionId, TrafficClass},
+    work::{
+        certificates::{PendingCertificate, VerifiedRecord},
+        pages::VerifiedPage,
+    },
+};
+
+/// The cost of one step of a task that handles one record per step, in the unit of a permit's cost.
 const RECORD_STEP_COST: usize = 64 << 10;
 
 /// A new request, or the continuation of one after a job.
-pub(super) enum Task {
-    Request(Ticket, Request),
-    Certify(Ticket, PendingCertificate),
+pub(crate) enum Task {
+    Request(AdmissionPermit, Request),
+    Certify(AdmissionPermit, PendingCertificate),
     Apply(ApplyTask),
     /// The slots of consecutive entries of the lock archive, and the number of the first.
-    FilterLocks(Ticket, u64, Vec<Slot>),
+    FilterLocks(AdmissionPermit, u64, Vec<Slot>),
     /// For each proof, its verified transfers other than the slot's lock.
-    StoreProofs(Ticket, Vec<Vec<SignedTransfer>>),
-    AdoptPage(Ticket, Option<VerifiedPage>),
+    StoreProofs(AdmissionPermit, Vec<Vec<SignedTransfer>>),
+    AdoptPage(AdmissionPermit, Option<VerifiedPage>),
+}
+
+/// An `Apply` or `ApplyCompact` request. It applies one record per step.
+pub(crate) struct ApplyTask {
+    pub permit: AdmissionPermit,
+    serial: u64,
+    /// `None` until they are verified. An invalid record is `None`.
+    pub records: Option<vec::IntoIter<Option<VerifiedRecord>>>,
+    pub results: Vec<ApplyResult>,
 }
 
 impl Task {
-    fn get_step_cost(&self) -> usize {
+    fn get_permit(&self) -> &AdmissionPermit {
         match self {
-            Self::Apply(ApplyTask { ticket, .. }) => ticket.cost.min(RECORD_STEP_COST),
-            Self::Request(ticket, _)
-            | Self::Certify(ticket, _)
-            | Self::FilterLocks(ticket, ..)
-            | Self::StoreProofs(ticket, _)
-            | Self::AdoptPage(ticket, _) => ticket.cost,
+            Self::Request(permit, _)
+            | Self::Certify(permit, _)
+            | Self::Apply(ApplyTask { permit, .. })
+            | Self::FilterLocks(permit, ..)
+            | Self::StoreProofs(permit, _)
+            | Self::AdoptPage(permit, _) => permit,
         }
+    }
+
+    fn get_step_cost(&self) -> usize {
+        let cost = self.get_permit().cost;
+        if matches!(self, Self::Apply(_)) { cost.min(RECORD_STEP_COST) } else { cost }
     }
 
     /// Records wait in the queue while a job verifies them, so that they apply in order, and
@@ -47,51 +66,56 @@ impl Task {
 }
 
 /// Returns the virtual time that one unit of cost takes: the inverse of the class's weight.
-fn get_stride(class: Class) -> u64 {
+fn get_stride(class: TrafficClass) -> u64 {
     match class {
-        Class::Gateway => 1,
-        Class::Public | Class::Relay => 8,
-        Class::Query | Class::PublicQuery => 16,
+        TrafficClass::Gateway => 1,
+        TrafficClass::Public | TrafficClass::Relay => 8,
+        TrafficClass::Query | TrafficClass::PublicQuery => 16,
     }
 }
 
 #[derive(Default)]
-pub(super) struct Scheduler {
-    queues: [VecDeque<Task>; Class::COUNT],
+pub(crate) struct Scheduler {
+    queues: [VecDeque<Task>; TrafficClass::COUNT],
     /// For each class, the virtual time at which its next step starts.
-    start_times: [u64; Class::COUNT],
+    start_times: [u64; TrafficClass::COUNT],
     virtual_time: u64,
     next_serial: u64,
 }
 
 impl Scheduler {
-    pub fn push_back(&mut self, class: Class, task: Task) {
-        self.queues[class as usize].push_back(task);
+    pub fn push_back(&mut self, task: Task) {
+        self.queues[task.get_permit().class as usize].push_back(task);
     }
 
-    pub fn push_front(&mut self, class: Class, task: Task) {
-        self.queues[class as usize].push_front(task);
+    pub fn push_front(&mut self, task: Task) {
+        self.queues[task.get_permit().class as usize].push_front(task);
     }
 
-    /// Drops the requests of `connection` that have not started, and returns their tickets.
-    pub fn remove_requests(&mut self, class: Class, connection: ConnectionId) -> Vec<Ticket> {
-        let (queue, mut tickets) = (&mut self.queues[class as usize], Vec::new());
+    /// Drops the requests of `connection` that have not started, and returns their permits.
+    pub fn remove_requests(
+        &mut self,
+        class: TrafficClass,
+        connection: ConnectionId,
+    ) -> Vec<AdmissionPermit> {
+        let (queue, mut permits) = (&mut self.queues[class as usize], Vec::new());
         for task in std::mem::take(queue) {
             match task {
-                Task::Request(ticket, _) if ticket.connection == connection => tickets.push(ticket),
+                Task::Request(permit, _) if permit.connection == connection => permits.push(permit),
                 task => queue.push_back(task),
             }
         }
-        tickets
+        permits
     }
 
-    pub fn has_ready_task(&self, class: Class) -> bool {
+    pub fn has_ready_task(&self, class: TrafficClass) -> bool {
         self.queues[class as usize].front().is_some_and(Task::is_ready)
     }
 
     pub fn pop_ready(&mut self) -> Option<Task> {
-        let get_start = |class: Class| self.start_times[class as usize].max(self.virtual_time);
-        let ready = Class::ALL.into_iter().filter(|class| self.has_ready_task(*class));
+        let get_start =
+            |class: TrafficClass| self.start_times[class as usize].max(self.virtual_time);
+        let ready = TrafficClass::ALL.into_iter().filter(|class| self.has_ready_task(*class));
         let class = ready.min_by_key(|class| get_start(*class))?;
         self.virtual_time = get_start(class);
         let task = self.queues[class as usize].pop_front()?;
@@ -100,16 +124,22 @@ impl Scheduler {
         Some(task)
     }
 
-    /// Returns a number that identifies one job.
-    pub fn take_serial(&mut self) -> u64 {
+    /// Queues a [`Task::Apply`], and returns its serial number for [`Self::fill_records`].
+    pub fn push_records(
+        &mut self,
+        permit: AdmissionPermit,
+        records: Option<Vec<Option<VerifiedRecord>>>,
+    ) -> u64 {
         self.next_serial += 1;
-        self.next_serial
+        let (serial, records) = (self.next_serial, records.map(Vec::into_iter));
+        self.push_back(Task::Apply(ApplyTask { permit, serial, records, results: Vec::new() }));
+        serial
     }
 
     /// Makes the waiting [`Task::Apply`] with `serial` ready.
     pub fn fill_records(
         &mut self,
-        class: Class,
+        class: TrafficClass,
         serial: u64,
         records: Vec<Option<VerifiedRecord>>,
     ) {

@@ -3,7 +3,7 @@
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_storage::LogConfig;
 
-use super::Class;
+use super::client::TrafficClass;
 
 /// Replaying this much log takes about a second.
 const MIN_SNAPSHOT_INTERVAL_BYTES: u64 = 256 << 20;
@@ -16,7 +16,7 @@ const DEFAULT_MIN_FREE_BYTES: u64 = 256 << 20;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub key: SigningKey,
-    /// The threads for [`Class::Gateway`], and for [`Class::Relay`]. The others get a fraction, and
+    /// The threads for [`TrafficClass::Gateway`], and for [`TrafficClass::Relay`]. The others get a fraction, and
     /// every class but the first at least one.
     pub worker_count: usize,
     pub snapshot_interval_bytes: u64,
@@ -39,11 +39,11 @@ impl Settings {
     }
 
     /// Returns how many threads run the jobs of `class`.
-    pub fn get_worker_count(&self, class: Class) -> usize {
+    pub fn get_worker_count(&self, class: TrafficClass) -> usize {
         match class {
-            Class::Gateway => self.worker_count,
-            Class::Relay => self.worker_count.max(1),
-            Class::Public | Class::Query | Class::PublicQuery => {
+            TrafficClass::Gateway => self.worker_count,
+            TrafficClass::Relay => self.worker_count.max(1),
+            TrafficClass::Public | TrafficClass::Query | TrafficClass::PublicQuery => {
                 self.worker_count.div_ceil(4).max(1)
             }
         }

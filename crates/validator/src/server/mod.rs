@@ -66,13 +66,13 @@ pub fn run(config: &Config) -> Result<()> {
     });
     // Signals keep their default action until the first poll, so they also end a long load.
     let mut shutdown = pin!(async { wait_for_shutdown().await });
-    let Some((opened, _locks)) = start_up.load_state(&runtime, &mut shutdown)? else {
+    let Some((components, _locks)) = start_up.load_state(&runtime, &mut shutdown)? else {
         return Ok(());
     };
 
     let connections =
-        Arc::new(Connections::new(opened.validator.get_ledger().get_network().clone()));
-    let (threads, state) = Threads::start(opened, &settings, connections.clone(), readiness)?;
+        Arc::new(Connections::new(components.validator.get_ledger().get_network().clone()));
+    let (threads, state) = Threads::start(components, &settings, connections.clone(), readiness)?;
     let mut own_runtimes = None;
     if settings.worker_count > 0 {
         let gateway_thread_count = settings.worker_count.div_ceil(WORKERS_PER_GATEWAY_THREAD);

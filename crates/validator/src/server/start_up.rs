@@ -13,8 +13,8 @@ use tokio::{
 
 use super::{BACKGROUND_NICENESS, connections::Connections, monitoring, state::Input};
 use crate::{
-    Config, Disks, Event, MissingFiles, OpenError, Opened, Settings, Standby, Store, check_config,
-    directories::Directories,
+    Config, Disks, Event, MissingFiles, OpenError, Settings, Standby, Store, ValidatorComponents,
+    check_config, directories::Directories,
 };
 
 pub struct StartUp {
@@ -30,7 +30,7 @@ impl StartUp {
         self: &Arc<Self>,
         runtime: &Runtime,
         shutdown: impl Future<Output = ()>,
-    ) -> Result<Option<(Opened, Vec<FileLock>)>> {
+    ) -> Result<Option<(ValidatorComponents, Vec<FileLock>)>> {
         let directories = Directories::new(&self.config)?;
         // The runtime answers health checks meanwhile.
         let open_store = |missing_files| {
@@ -57,18 +57,22 @@ impl StartUp {
             locks = directories.lock_existing()?;
             result = open_store(MissingFiles::Replace)?;
         }
-        let opened = result.with_context(|| {
+        let components = result.with_context(|| {
             let (data, genesis) =
                 (self.config.data_directory.display(), self.config.genesis.display());
             format!("cannot load the state from `genesis` {genesis} and `data_directory` {data}")
         })?;
-        Ok(Some((opened, locks)))
+        Ok(Some((components, locks)))
     }
 
-    fn open_store(&self, disks: &Disks, missing_files: MissingFiles) -> Result<Opened, OpenError> {
+    fn open_store(
+        &self,
+        disks: &Disks,
+        missing_files: MissingFiles,
+    ) -> Result<ValidatorComponents, OpenError> {
         lower_thread_priority(BACKGROUND_NICENESS);
         let started_at = Instant::now();
-        let opened = Store::open(
+        let components = Store::open(
             self.network.clone(),
             || File::open(&self.config.genesis),
             disks,
@@ -76,10 +80,10 @@ impl StartUp {
             missing_files,
             rand::random(),
         )?;
-        opened.maintenance.prepare_next_segment()?;
-        let status = opened.validator.get_status();
+        components.maintenance.prepare_next_segment()?;
+        let status = components.validator.get_status();
         tracing::info!(?status, duration = ?started_at.elapsed(), "loaded the state");
-        Ok(opened)
+        Ok(components)
     }
 
     /// Serves a [`Standby`] until it has a quorum.

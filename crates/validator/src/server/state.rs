@@ -7,7 +7,7 @@ use quorumpay_service::{Clock, Readiness};
 use tokio::{sync::mpsc::Receiver, task::yield_now, time::timeout_at};
 
 use super::{monitoring, threads::Router};
-use crate::{Commit, Effect, Event, Output, Validator};
+use crate::{Action, Commit, Effect, Event, Validator};
 
 /// Inputs taken between two steps, so that a flood of requests cannot stop the work on them.
 const MAX_INPUTS_PER_STEP: usize = 256;
@@ -85,12 +85,12 @@ impl StateTask {
     fn run_effects(&mut self, clock: &Clock) -> bool {
         while let Some(effect) = self.validator.poll_effect(clock.now()) {
             match effect {
-                Effect::Output(Output::Job(job)) if !self.router.has_workers(job.get_class()) => {
+                Effect::Action(Action::Job(job)) if !self.router.has_workers(job.get_class()) => {
                     let completion = job.run();
                     self.validator.handle_event(clock.now(), Event::Completed(completion));
                     return true;
                 }
-                Effect::Output(output) => self.router.route_output(output),
+                Effect::Action(action) => self.router.route_action(action),
                 Effect::Commit(commit) => drop(self.commits.send(commit)),
             }
         }

@@ -16,7 +16,8 @@ use super::{
     state::{Input, StateTask},
 };
 use crate::{
-    Class, Commit, Event, Job, Maintenance, Opened, Output, Settings, SnapshotRequest, Store,
+    Action, Commit, Event, Job, Maintenance, Settings, SnapshotRequest, Store, TrafficClass,
+    ValidatorComponents,
 };
 
 /// Connections wait while this many inputs are queued. The state machine takes them between any two
@@ -34,7 +35,7 @@ const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_millis(12);
 
 pub type Inbox = mpsc::Sender<Input>;
 
-/// Delivers outputs. The admission budgets bound the job queues.
+/// Delivers actions. The admission budgets bound the job queues.
 #[derive(Clone)]
 pub struct Router {
     connections: Arc<Connections>,
@@ -43,14 +44,14 @@ pub struct Router {
 }
 
 impl Router {
-    pub fn has_workers(&self, class: Class) -> bool {
+    pub fn has_workers(&self, class: TrafficClass) -> bool {
         self.pools[class as usize].is_some()
     }
 
-    pub fn route_output(&self, output: Output) {
-        match output {
-            Output::Reply(reply) => self.connections.send_reply(&reply),
-            Output::Job(job) => {
+    pub fn route_action(&self, action: Action) {
+        match action {
+            Action::Reply(reply) => self.connections.send_reply(&reply),
+            Action::Job(job) => {
                 let pool = self.pools[job.get_class() as usize].as_ref();
                 pool.expect("no commit holds a job of a class without workers").send(job).ok();
             }
@@ -66,7 +67,7 @@ pub struct Threads {
 impl Threads {
     /// Starts every thread but the state machine's, and returns its task. The threads end with it.
     pub fn start(
-        Opened { validator, store, maintenance }: Opened,
+        ValidatorComponents { validator, store, maintenance }: ValidatorComponents,
         settings: &Settings,
         connections: Arc<Connections>,
         readiness: Readiness,
@@ -74,7 +75,7 @@ impl Threads {
         let (inbox, inputs) = mpsc::channel(INBOX_CAPACITY);
         let mut threads = Self { inbox, handles: Vec::new() };
         let mut router = Router { connections, pools: Vec::new() };
-        for class in Class::ALL {
+        for class in TrafficClass::ALL {
             let ((pool, jobs), worker_count) = (unbounded(), settings.get_worker_count(class));
             router.pools.push((worker_count > 0).then_some(pool));
             for _ in 0..worker_count {
@@ -138,7 +139,7 @@ fn run_store(
             written_bytes.increment(log_bytes as u64);
         }
         inbox.blocking_send(Input::Event(Event::Committed)).ok();
-        committed.outputs.into_iter().for_each(|output| router.route_output(output));
+        committed.actions.into_iter().for_each(|action| router.route_action(action));
         if let Some(request) = committed.snapshot {
             snapshots.send(request).ok();
         }
@@ -146,7 +147,7 @@ fn run_store(
     Ok(())
 }
 
-fn run_worker(class: Class, jobs: &Receiver<Job>, inbox: &Inbox) -> Result<()> {
+fn run_worker(class: TrafficClass, jobs: &Receiver<Job>, inbox: &Inbox) -> Result<()> {
     lower_thread_priority(get_niceness(class));
     for job in jobs {
         inbox.blocking_send(Input::Event(Event::Completed(job.run()))).ok();
@@ -156,11 +157,11 @@ fn run_worker(class: Class, jobs: &Receiver<Job>, inbox: &Inbox) -> Result<()> {
 
 /// Leaves the cores to the listed gateways when they need them. The other classes keep a third and a
 /// tenth of a full share.
-fn get_niceness(class: Class) -> i32 {
+fn get_niceness(class: TrafficClass) -> i32 {
     match class {
-        Class::Gateway => 0,
-        Class::Public => 5,
-        Class::Relay | Class::Query | Class::PublicQuery => 10,
+        TrafficClass::Gateway => 0,
+        TrafficClass::Public => 5,
+        TrafficClass::Relay | TrafficClass::Query | TrafficClass::PublicQuery => 10,
     }
 }
 

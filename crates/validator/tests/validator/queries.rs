@@ -9,7 +9,7 @@ use quorumpay_protocol::{
     message::{Envelope, Request, Response},
     testing::TestNetwork,
 };
-use quorumpay_validator::{Client, Effect, Event, Opened, Output, Reply, Role};
+use quorumpay_validator::{Action, Client, Effect, Event, Reply, Role, ValidatorComponents};
 
 use crate::support::{BALANCE, Cluster, build_vote_request};
 
@@ -20,11 +20,11 @@ const WALLET: Client = Client { connection: 2, role: Role::Public };
 fn lock_large_transfer(cluster: &mut Cluster, account: usize) -> SignedTransfer {
     let sender = TestNetwork::derive_address(account);
     let memo = Memo::new(&[0; MAX_MEMO_BYTES]).unwrap();
-    let outputs = vec![
+    let actions = vec![
         quorumpay_protocol::Output { recipient: sender, amount: Amount(1), memo };
         BALANCE as usize
     ];
-    let transfer = Transfer::new(Slot { sender, sequence: 0 }, outputs).unwrap();
+    let transfer = Transfer::new(Slot { sender, sequence: 0 }, actions).unwrap();
     let signed =
         transfer.sign(cluster.test.network.get_id(), &TestNetwork::derive_account_key(account));
     cluster.send_request(0, build_vote_request(vec![signed.clone()]));
@@ -32,12 +32,15 @@ fn lock_large_transfer(cluster: &mut Cluster, account: usize) -> SignedTransfer 
 }
 
 /// Runs jobs in order, and only while the state machine has nothing else to do.
-fn run_with_slow_worker(Opened { validator, store, .. }: &mut Opened, now: Duration) -> Vec<Reply> {
+fn run_with_slow_worker(
+    ValidatorComponents { validator, store, .. }: &mut ValidatorComponents,
+    now: Duration,
+) -> Vec<Reply> {
     let (mut jobs, mut replies) = (VecDeque::new(), Vec::new());
     while !validator.is_idle() {
         match validator.poll_effect(now) {
-            Some(Effect::Output(Output::Reply(reply))) => replies.push(reply),
-            Some(Effect::Output(Output::Job(job))) => jobs.push_back(job),
+            Some(Effect::Action(Action::Reply(reply))) => replies.push(reply),
+            Some(Effect::Action(Action::Job(job))) => jobs.push_back(job),
             Some(Effect::Commit(commit)) => {
                 store.commit(commit).unwrap();
                 validator.handle_event(now, Event::Committed);

@@ -7,13 +7,14 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{BLOCK_SIZE, DiskImage, MemoryDisk};
 use quorumpay_validator::{
-    Client, Directory, IncomingRequest, MissingFiles, OpenError, Opened, Role, Standby, Store,
+    Client, Directory, IncomingRequest, MissingFiles, OpenError, Role, Standby, Store,
+    ValidatorComponents,
 };
 
 use crate::support::Cluster;
 
 /// Opens the disks of validator 0 as a process does at its start.
-fn open_store(cluster: &Cluster) -> Result<Opened, OpenError> {
+fn open_store(cluster: &Cluster) -> Result<ValidatorComponents, OpenError> {
     let (node, network) = (&cluster.nodes[0], cluster.test.network.clone());
     let open_genesis = || Ok(&cluster.test.genesis[..]);
     Store::open(

@@ -4,7 +4,7 @@ use quorumpay_protocol::{
     Incarnation, ValidatorIndex,
     message::{Envelope, Rejection, Request, Response},
 };
-use quorumpay_validator::{Client, Effect, Event, Opened, Output, Role};
+use quorumpay_validator::{Action, Client, Effect, Event, Role, ValidatorComponents};
 
 use crate::support::{Cluster, build_vote_request};
 
@@ -16,23 +16,23 @@ fn delay_signing_job(cluster: &mut Cluster, request: Request, intervening: Reque
     cluster.advance_time();
     let (now, node) = (cluster.now, cluster.get_node(1));
     node.submit_request(CLIENT, Envelope { id: 0, body: request });
-    let Opened { validator, store, .. } = node.get_components();
+    let ValidatorComponents { validator, store, .. } = node.get_components();
     let mut is_committed = false;
     let job = loop {
         match validator.poll_effect(now) {
             Some(Effect::Commit(commit)) => {
-                let mut outputs = store.commit(commit).unwrap().outputs;
+                let mut actions = store.commit(commit).unwrap().actions;
                 validator.handle_event(now, Event::Committed);
                 is_committed = true;
-                if let Some(Output::Job(job)) = outputs.pop() {
+                if let Some(Action::Job(job)) = actions.pop() {
                     break job;
                 }
             }
-            Some(Effect::Output(Output::Job(job))) if is_committed => break job,
-            Some(Effect::Output(Output::Job(job))) => {
+            Some(Effect::Action(Action::Job(job))) if is_committed => break job,
+            Some(Effect::Action(Action::Job(job))) => {
                 validator.handle_event(now, Event::Completed(job.run()));
             }
-            Some(Effect::Output(Output::Reply(reply))) => {
+            Some(Effect::Action(Action::Reply(reply))) => {
                 panic!("{:?} left before the commit", reply.response)
             }
             None => assert!(validator.run_step(now), "no job follows a commit"),

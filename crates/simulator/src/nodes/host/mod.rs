@@ -14,8 +14,8 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{BLOCK_SIZE, LogConfig, StorageError};
 use quorumpay_validator::{
-    self as validator, Client, Commit, Completion, ConnectionId, Effect, Job, MissingFiles,
-    OpenError, Opened, Output, Settings, SnapshotRequest, Standby, Store, Validator,
+    self as validator, Action, Client, Commit, Completion, ConnectionId, Effect, Job, MissingFiles,
+    OpenError, Settings, SnapshotRequest, Standby, Store, Validator, ValidatorComponents,
 };
 use rand::Rng;
 
@@ -50,7 +50,7 @@ pub enum Crash {
 }
 
 struct Process {
-    parts: Opened,
+    parts: ValidatorComponents,
     clock: Clock,
     snapshot_request: Option<SnapshotRequest>,
     is_snapshot_running: bool,
@@ -324,7 +324,7 @@ impl Host {
             let point = environment.checker.start_commit(index, validator.get_ledger());
             for effect in effects {
                 match effect {
-                    Effect::Output(output) => self.route_output(environment, output)?,
+                    Effect::Action(action) => self.route_action(environment, action)?,
                     Effect::Commit(commit) => {
                         let delay = if commit.get_log_bytes() > 0 {
                             self.commit_delay
@@ -364,9 +364,9 @@ impl Host {
         environment.checker.finish_commit(self.index, point);
         process.snapshot_request = committed.snapshot.or(process.snapshot_request.take());
         committed
-            .outputs
+            .actions
             .into_iter()
-            .try_for_each(|output| self.route_output(environment, output))?;
+            .try_for_each(|action| self.route_action(environment, action))?;
         self.deliver_event(environment, validator::Event::Committed)
     }
 
@@ -385,12 +385,12 @@ impl Host {
         }
     }
 
-    fn route_output(&mut self, environment: &mut Environment, output: Output) -> Checked {
-        match output {
-            Output::Job(job) => {
+    fn route_action(&mut self, environment: &mut Environment, action: Action) -> Checked {
+        match action {
+            Action::Job(job) => {
                 self.schedule_event(environment, self.job_delay, HostEvent::RunJob(job))
             }
-            Output::Reply(mut reply) => {
+            Action::Reply(mut reply) => {
                 if environment.scenario.is_honest(self.index) {
                     self.observe_reply(environment, &reply)?;
                 } else {
@@ -410,7 +410,7 @@ impl Host {
 impl Process {
     /// Does one iteration of the maintenance thread. Returns whether a disk is full, and the pause.
     fn run_maintenance_step(&mut self) -> Result<(bool, Duration), StorageError> {
-        let Opened { validator, maintenance, .. } = &mut self.parts;
+        let ValidatorComponents { validator, maintenance, .. } = &mut self.parts;
         let is_disk_full = maintenance.is_disk_full()?;
         let has_segment_work = maintenance.prepare_files()?;
         if self.is_snapshot_running {

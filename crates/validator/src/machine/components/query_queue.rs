@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 
-use super::{ConnectionId, admission::Ticket};
+use crate::machine::{admission::AdmissionPermit, client::ConnectionId};
 
 /// Keeps a worker busy with jobs of 100 µs while the state machine spends 3 ms on batches. The largest
 /// job takes about 5 ms, so a new connection waits for at most 160 ms.
@@ -17,13 +17,11 @@ const MAX_RUNNING_JOBS: usize = 32;
 struct Flow<T> {
     /// The virtual time, in bytes, at which the next job starts.
     start_time: u64,
-    jobs: VecDeque<(Ticket, T)>,
+    jobs: VecDeque<(AdmissionPermit, T)>,
 }
 
 /// The query jobs of one class.
 pub(super) struct QueryQueue<T> {
-    /// Jobs that wait for the commit with the number beside them, in ascending order.
-    uncommitted: VecDeque<(u64, Ticket, T)>,
     flows: HashMap<ConnectionId, Flow<T>>,
     /// The start time and the connection of each flow that has jobs.
     backlogged: BTreeSet<(u64, ConnectionId)>,
@@ -34,7 +32,6 @@ pub(super) struct QueryQueue<T> {
 impl<T> Default for QueryQueue<T> {
     fn default() -> Self {
         Self {
-            uncommitted: VecDeque::new(),
             flows: HashMap::default(),
             backlogged: BTreeSet::new(),
             virtual_time: 0,
@@ -44,39 +41,27 @@ impl<T> Default for QueryQueue<T> {
 }
 
 impl<T> QueryQueue<T> {
-    pub fn push_job(&mut self, ticket: Ticket, job: T) {
+    pub fn push_job(&mut self, permit: AdmissionPermit, job: T) {
         let new_flow = || Flow { start_time: 0, jobs: VecDeque::new() };
-        let flow = self.flows.entry(ticket.connection).or_insert_with(new_flow);
+        let flow = self.flows.entry(permit.connection).or_insert_with(new_flow);
         if flow.jobs.is_empty() {
             flow.start_time = flow.start_time.max(self.virtual_time);
-            self.backlogged.insert((flow.start_time, ticket.connection));
+            self.backlogged.insert((flow.start_time, permit.connection));
         }
-        flow.jobs.push_back((ticket, job));
-    }
-
-    pub fn push_job_after_commit(&mut self, commit_number: u64, ticket: Ticket, job: T) {
-        self.uncommitted.push_back((commit_number, ticket, job));
-    }
-
-    pub fn handle_commit(&mut self, commit_number: u64) {
-        while let Some((_, ticket, job)) =
-            self.uncommitted.pop_front_if(|(number, ..)| *number <= commit_number)
-        {
-            self.push_job(ticket, job);
-        }
+        flow.jobs.push_back((permit, job));
     }
 
     /// Returns the next job, unless the workers have enough. Each needs one [`Self::finish_job`].
-    pub fn start_job(&mut self) -> Option<(Ticket, T)> {
+    pub fn start_job(&mut self) -> Option<(AdmissionPermit, T)> {
         if self.running_count >= MAX_RUNNING_JOBS {
             return None;
         }
         let (start_time, connection) = self.backlogged.pop_first()?;
-        let (ticket, job) = self.flows.get_mut(&connection)?.jobs.pop_front()?;
+        let (permit, job) = self.flows.get_mut(&connection)?.jobs.pop_front()?;
         self.virtual_time = start_time;
         self.running_count += 1;
-        self.charge_connection(connection, ticket.cost);
-        Some((ticket, job))
+        self.charge_connection(connection, permit.cost);
+        Some((permit, job))
     }
 
     pub fn finish_job(&mut self, connection: ConnectionId, read_bytes: usize) {
@@ -84,17 +69,11 @@ impl<T> QueryQueue<T> {
         self.charge_connection(connection, read_bytes);
     }
 
-    /// Drops the jobs of `connection` that have not started, and returns their tickets.
-    pub fn remove_connection(&mut self, connection: ConnectionId) -> Vec<Ticket> {
-        let (dropped, kept): (VecDeque<_>, _) =
-            self.uncommitted.drain(..).partition(|(_, ticket, _)| ticket.connection == connection);
-        self.uncommitted = kept;
-        let mut tickets: Vec<_> = dropped.into_iter().map(|(_, ticket, _)| ticket).collect();
-        if let Some(flow) = self.flows.remove(&connection) {
-            self.backlogged.remove(&(flow.start_time, connection));
-            tickets.extend(flow.jobs.into_iter().map(|(ticket, _)| ticket));
-        }
-        tickets
+    /// Drops the jobs of `connection` that have not started, and returns their permits.
+    pub fn remove_connection(&mut self, connection: ConnectionId) -> Vec<AdmissionPermit> {
+        let Some(flow) = self.flows.remove(&connection) else { return Vec::new() };
+        self.backlogged.remove(&(flow.start_time, connection));
+        flow.jobs.into_iter().map(|(permit, _)| permit).collect()
     }
 
     fn charge_connection(&mut self, connection: ConnectionId, byte_count: usize) {

@@ -1,4 +1,4 @@
-//! Notices that the validator is so far behind that its votes would do more harm than good.
+//! Detects that the validator is so far behind that it should reject batches instead of voting.
 //!
 //! It would refuse a large part of each batch, which gateways then retry at every validator, and it
 //! would lock the rest without being able to apply their certificates. Refusing whole batches leaves
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quorumpay_protocol::message::ApplyResult;
 
-use super::Class;
+use crate::machine::client::TrafficClass;
 
 /// About a tenth of a second of one gateway's certificates, all declined.
 const MIN_SCORE: u32 = 24;
@@ -24,14 +24,14 @@ pub(super) struct LagDetector {
 }
 
 impl LagDetector {
-    pub fn record_results(&mut self, now: Duration, class: Class, results: &[ApplyResult]) {
+    pub fn record_results(&mut self, now: Duration, class: TrafficClass, results: &[ApplyResult]) {
         for result in results {
             match (class, result) {
-                (Class::Gateway, ApplyResult::Declined) => {
+                (TrafficClass::Gateway, ApplyResult::Declined) => {
                     self.score = (self.score + 1).min(2 * MIN_SCORE)
                 }
-                (Class::Gateway, _) => self.score = self.score.saturating_sub(1),
-                (Class::Relay, ApplyResult::Applied(_)) => {
+                (TrafficClass::Gateway, _) => self.score = self.score.saturating_sub(1),
+                (TrafficClass::Relay, ApplyResult::Applied(_)) => {
                     self.progress_end = now + PROGRESS_TIMEOUT
                 }
                 _ => {}
@@ -54,13 +54,13 @@ mod tests {
     fn catching_up_needs_declined_gateway_records_and_a_relay_that_makes_progress() {
         let (applied, now) = ([ApplyResult::Applied(RecordId::default()); 100], Duration::ZERO);
         let mut detector = LagDetector::default();
-        detector.record_results(now, Class::Relay, &applied);
-        detector.record_results(now, Class::Public, &[ApplyResult::Declined; 100]);
+        detector.record_results(now, TrafficClass::Relay, &applied);
+        detector.record_results(now, TrafficClass::Public, &[ApplyResult::Declined; 100]);
         assert!(!detector.is_catching_up(now));
-        detector.record_results(now, Class::Gateway, &[ApplyResult::Declined; 100]);
+        detector.record_results(now, TrafficClass::Gateway, &[ApplyResult::Declined; 100]);
         assert!(detector.is_catching_up(now));
         assert!(!detector.is_catching_up(now + PROGRESS_TIMEOUT));
-        detector.record_results(now, Class::Gateway, &applied);
+        detector.record_results(now, TrafficClass::Gateway, &applied);
         assert!(!detector.is_catching_up(now));
     }
 }

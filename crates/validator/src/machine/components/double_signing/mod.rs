@@ -15,9 +15,9 @@ use quorumpay_protocol::{
 
 pub(crate) use self::evidence_store::EvidenceStore;
 use self::heartbeats::{Instance, LatestHeartbeats};
-use super::signer::Signer;
+use crate::machine::signer::Signer;
 
-pub(super) struct DoubleSigningDetector {
+pub(crate) struct DoubleSigningDetector {
     network: Arc<Network>,
     instance: Instance,
     heartbeats: LatestHeartbeats,

@@ -1,0 +1,128 @@
+//! Runs queries on workers, so that serving a peer's catch-up takes no time from votes.
+
+use std::collections::VecDeque;
+
+use quorumpay_protocol::{
+    access::AccessError,
+    message::{Rejection, Response},
+};
+
+use super::query_queue::QueryQueue;
+use crate::machine::{
+    admission::AdmissionPermit,
+    client::{ConnectionId, TrafficClass},
+    context::{Context, Outbox},
+    durable::{CommitBarrier, ImmediateResponse},
+    group_commit::GroupCommit,
+    job::{Job, JobResult},
+    work::archives::{Archives, MeteredArchives},
+};
+
+type QueryJob = Box<dyn FnOnce(AdmissionPermit, &mut MeteredArchives) -> JobResult + Send>;
+type ResponseReader = Box<dyn FnOnce(&mut MeteredArchives) -> anyhow::Result<Response> + Send>;
+
+pub(crate) struct ArchiveServer {
+    archives: Archives,
+    /// Queries that wait for a commit, in the order of their barriers.
+    uncommitted: VecDeque<(CommitBarrier, AdmissionPermit, ResponseReader)>,
+    queues: [QueryQueue<QueryJob>; TrafficClass::COUNT],
+}
+
+impl ArchiveServer {
+    pub fn new(archives: Archives) -> Self {
+        Self { archives, uncommitted: VecDeque::new(), queues: Default::default() }
+    }
+
+    pub fn get_archives(&self) -> &Archives {
+        &self.archives
+    }
+
+    /// Queues a job that runs `read` and continues the request with `resume`.
+    pub fn queue_query<T>(
+        &mut self,
+        permit: AdmissionPermit,
+        read: impl FnOnce(&mut MeteredArchives) -> anyhow::Result<T> + Send + 'static,
+        resume: impl FnOnce(AdmissionPermit, T) -> JobResult + Send + 'static,
+    ) {
+        let job: QueryJob = Box::new(|permit, archives| match read(archives) {
+            Ok(value) => resume(permit, value),
+            Err(error) => {
+                JobResult::Immediate(permit, ImmediateResponse::Rejected(report_error(error)))
+            }
+        });
+        self.queues[permit.class as usize].push_job(permit, job);
+    }
+
+    /// Answers with the result of `read`, which runs once the present state of the ledger is durable.
+    /// The archives then hold every entry that this state refers to.
+    pub fn queue_query_after_commit(
+        &mut self,
+        context: &Context,
+        permit: AdmissionPermit,
+        read: impl FnOnce(&mut MeteredArchives) -> anyhow::Result<Response> + Send + 'static,
+    ) {
+        let group_commit = &context.outbox.group_commit;
+        self.uncommitted.push_back((
+            group_commit.create_barrier(&context.ledger),
+            permit,
+            Box::new(read),
+        ));
+        self.release_committed_queries(group_commit);
+    }
+
+    pub fn release_committed_queries(&mut self, group_commit: &GroupCommit) {
+        while let Some(token) =
+            self.uncommitted.front().and_then(|(barrier, ..)| group_commit.pass_barrier(*barrier))
+            && let Some((_, permit, read)) = self.uncommitted.pop_front()
+        {
+            self.queue_query(permit, read, |permit, response| {
+                JobResult::Committed(permit, token, response)
+            });
+        }
+    }
+
+    /// Hands jobs to the workers, and returns whether there was one.
+    pub fn dispatch_queries(&mut self, outbox: &mut Outbox) -> bool {
+        let mut has_dispatched = false;
+        while let Some((permit, job)) = self.queues.iter_mut().find_map(QueryQueue::start_job) {
+            let mut archives = MeteredArchives::new(self.archives.clone());
+            outbox.start_job(Job::new(permit.class, move || {
+                let connection = permit.connection;
+                let result = job(permit, &mut archives);
+                JobResult::Query(result.into(), connection, archives.get_read_bytes())
+            }));
+            has_dispatched = true;
+        }
+        has_dispatched
+    }
+
+    pub fn finish_query(
+        &mut self,
+        class: TrafficClass,
+        connection: ConnectionId,
+        read_bytes: usize,
+    ) {
+        self.queues[class as usize].finish_job(connection, read_bytes);
+    }
+
+    /// Drops the queries of `connection` that no worker has, and returns their permits.
+    pub fn remove_connection(&mut self, connection: ConnectionId) -> Vec<AdmissionPermit> {
+        let (dropped, kept): (VecDeque<_>, _) =
+            self.uncommitted.drain(..).partition(|(_, permit, _)| permit.connection == connection);
+        self.uncommitted = kept;
+        let queued = self.queues.iter_mut().flat_map(|queue| queue.remove_connection(connection));
+        dropped.into_iter().map(|(_, permit, _)| permit).chain(queued).collect()
+    }
+}
+
+/// Returns the rejection for a failed query, and logs the error unless it is the client's.
+fn report_error(error: anyhow::Error) -> Rejection {
+    match error.downcast::<AccessError>() {
+        Ok(error) => Rejection::InvalidProof(error),
+        Err(error) => {
+            tracing::error!(%error, "cannot read the archive");
+            metrics::counter!("quorumpay_validator_archive_read_errors_total").increment(1);
+            Rejection::Unreadable
+        }
+    }
+}

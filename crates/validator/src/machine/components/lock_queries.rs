@@ -1,0 +1,115 @@
+//! The requests about open slots: slot queries, the list of old locks, and equivocation proofs.
+
+use quorumpay_protocol::{
+    EquivocationProof, SignedTransfer, Slot,
+    access::{AccessError, SlotQuery, verify_slot_proofs},
+    codec::get_encoded_length,
+    limits::TARGET_LIST_BYTES,
+    message::Response,
+};
+
+use super::archive_server::ArchiveServer;
+use crate::machine::{
+    admission::AdmissionPermit, client::TrafficClass, context::Context, job::JobResult,
+    scheduler::Task, work::proofs::verify_proofs,
+};
+
+/// Returns the part of a job that verifies a public client's proofs. The request policy has checked
+/// that each of its queries has one.
+pub(super) fn create_proof_check(
+    context: &Context,
+    class: TrafficClass,
+    queries: Vec<SlotQuery>,
+) -> impl FnOnce() -> Result<(), AccessError> + use<> {
+    let (network_id, now) = (*context.signer.network.get_id(), context.now);
+    move || {
+        if class != TrafficClass::PublicQuery {
+            return Ok(());
+        }
+        let proofs = queries.iter().filter_map(|query| Some((&query.slot, query.proof.as_ref()?)));
+        verify_slot_proofs(&network_id, proofs, now)
+    }
+}
+
+pub(crate) fn query_slots(
+    context: &Context,
+    server: &mut ArchiveServer,
+    permit: AdmissionPermit,
+    queries: Vec<SlotQuery>,
+) {
+    let slots: Vec<Slot> = queries.iter().map(|query| query.slot).collect();
+    let locations = context.ledger.get_locks().locate_slots(&slots);
+    let check_proofs = create_proof_check(context, permit.class, queries);
+    server.queue_query_after_commit(context, permit, move |archives| {
+        check_proofs()?;
+        let (mut statuses, mut byte_count) = (Vec::new(), 0);
+        for location in locations {
+            let status = archives.read_slot(location)?;
+            byte_count += get_encoded_length(&status);
+            statuses.push(status);
+            if byte_count >= TARGET_LIST_BYTES {
+                break;
+            }
+        }
+        Ok(Response::Slots(statuses))
+    });
+}
+
+pub(crate) fn list_locks(
+    context: &mut Context,
+    server: &mut ArchiveServer,
+    permit: AdmissionPermit,
+    cursor: u64,
+) {
+    let length = server.get_archives().locks.get_length();
+    if cursor >= length {
+        let cursor = if cursor == length { cursor } else { 0 };
+        let response = Response::Locks { slots: Vec::new(), cursor, has_more: false };
+        return context.outbox.queue_reply_after_commit(permit, response);
+    }
+    server.queue_query(
+        permit,
+        move |archives| archives.read_locked_slots(cursor),
+        move |permit, slots| JobResult::Resume(Task::FilterLocks(permit, cursor, slots)),
+    );
+}
+
+/// Answers `ListLocks` with those of `slots`, from entry `start` of the lock archive, that are pending.
+pub(crate) fn filter_locks(
+    context: &mut Context,
+    server: &ArchiveServer,
+    permit: AdmissionPermit,
+    start: u64,
+    slots: &[Slot],
+) {
+    let cursor = start + slots.len() as u64;
+    let slots = context.ledger.get_locks().filter_pending_locks(start, slots);
+    let has_more = cursor < server.get_archives().locks.get_length();
+    context.outbox.queue_reply_after_commit(permit, Response::Locks { slots, cursor, has_more });
+}
+
+pub(crate) fn submit_proofs(
+    context: &Context,
+    server: &mut ArchiveServer,
+    permit: AdmissionPermit,
+    proofs: Vec<EquivocationProof>,
+) {
+    let proofs = context.ledger.get_locks().select_new_proofs(proofs);
+    let network_id = *context.signer.network.get_id();
+    server.queue_query(
+        permit,
+        move |_| Ok(verify_proofs(&network_id, proofs)),
+        |permit, proofs| JobResult::Resume(Task::StoreProofs(permit, proofs)),
+    );
+}
+
+pub(crate) fn store_proofs(
+    context: &mut Context,
+    permit: AdmissionPermit,
+    proofs: Vec<Vec<SignedTransfer>>,
+) {
+    for transfers in proofs {
+        context.ledger.store_proof(transfers);
+    }
+    context.outbox.queue_reply_after_commit(permit, Response::Done);
+}

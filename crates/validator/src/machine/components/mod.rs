@@ -1,0 +1,14 @@
+//! The parts of the validator. Each owns its state, and borrows the `Context` for a call.
+
+pub(super) mod archive_server;
+mod batch_cache;
+pub(super) mod certificate_pipeline;
+pub(super) mod double_signing;
+mod lag;
+pub(super) mod lock_queries;
+mod query_queue;
+pub(super) mod record_queries;
+pub(super) mod recovery;
+mod report;
+pub(super) mod report_server;
+pub(super) mod vote_pipeline;

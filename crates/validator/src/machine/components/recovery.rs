@@ -1,0 +1,360 @@
+//! The start-up check, and recovery from an old or empty disk.
+//!
+//! A validator that has lost its disk has forgotten votes that an attacker may still hold. It fences
+//! them with a new incarnation: once a quorum of others has recorded that, their later votes are
+//! incompatible with the forgotten ones. Any transfer that could still complete a quorum is then
+//! locked or applied at an honest member of that quorum, whose report reveals it.
+//!
+//! ```text
+//! start, disk intact --> Checking --- q - 1 attestations, none with a later own signature --> Active
+//!                           | a later own signature, here or in any other phase                ^
+//! start, disk lost ----> Attesting -- q - 1 active validators --> Reporting -- q reports ------'
+//! ```
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use foldhash::HashSet;
+use quorumpay_ledger::Ledger;
+use quorumpay_protocol::{
+    Announcement, Incarnation, RecordId, Signed, ValidatorIndex, Vote,
+    message::{Rejection, Response},
+    recovery::{Attestation, Challenge, Phase, RecoveryInput, RecoveryTask},
+};
+use quorumpay_storage::ArchiveReader;
+use rand::Rng;
+
+use super::report::Report;
+use crate::machine::{
+    admission::AdmissionPermit,
+    client::TrafficClass,
+    context::Context,
+    job::{Job, JobResult},
+    scheduler::Task,
+    work::pages::{VerifiedPage, verify_page},
+};
+
+/// Each announcement costs every validator a log entry, so one signer gets one per interval.
+const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+
+enum Stage {
+    Active,
+    /// The start-up check, or the first step of a recovery if the incarnation table says so.
+    Attesting {
+        challenge: Challenge,
+        attesters: BTreeSet<ValidatorIndex>,
+    },
+    Reporting {
+        challenge: Challenge,
+        reports: BTreeMap<ValidatorIndex, Report>,
+    },
+}
+
+/// The records of which every slot is applied here.
+#[derive(Default)]
+struct AppliedRecordIds {
+    ids: HashSet<RecordId>,
+    /// Whether `ids` includes the validator's own archive.
+    is_loaded: bool,
+}
+
+pub(crate) struct Recovery {
+    stage: Stage,
+    /// Exists only during a recovery.
+    applied: Option<AppliedRecordIds>,
+    announcement_times: BTreeMap<ValidatorIndex, Duration>,
+    record_archive: ArchiveReader,
+}
+
+impl Recovery {
+    /// Starts the start-up check, or continues the recovery that the ledger has recorded.
+    pub fn start(context: &mut Context, record_archive: ArchiveReader) -> Self {
+        let mut recovery = Self {
+            stage: Stage::Active,
+            applied: None,
+            announcement_times: BTreeMap::new(),
+            record_archive,
+        };
+        recovery.start_attempt(context);
+        recovery
+    }
+
+    pub fn get_phase(&self, ledger: &Ledger) -> Phase {
+        match self.stage {
+            Stage::Active => Phase::Active,
+            _ if ledger.get_incarnations().is_recovering() => Phase::Recovering,
+            _ => Phase::Checking,
+        }
+    }
+
+    pub fn add_applied_id(&mut self, id: RecordId) {
+        if let Some(applied) = &mut self.applied {
+            applied.ids.insert(id);
+        }
+    }
+
+    pub fn add_archived_ids(&mut self, ids: Vec<RecordId>) {
+        if let Some(applied) = &mut self.applied {
+            applied.ids.extend(ids);
+            applied.is_loaded = true;
+        }
+    }
+
+    /// Starts a recovery if an applied certificate holds a forgotten vote.
+    pub fn check_own_votes(&mut self, context: &mut Context) {
+        let latest = context.ledger.get_incarnations().get_latest_vote(context.signer.index);
+        if self.get_phase(&context.ledger) != Phase::Recovering
+            && latest.is_some_and(|(_, vote)| is_forgotten(context, vote))
+        {
+            self.start_recovery(context);
+        }
+    }
+
+    /// Records the announcements of a request, except those of a signer that announces too often.
+    pub fn record_announcements(
+        &mut self,
+        context: &mut Context,
+        announcements: Vec<Announcement>,
+    ) -> Result<(), Rejection> {
+        for announcement in announcements {
+            let last_time = self.announcement_times.get(&announcement.signer);
+            let is_allowed = announcement.signer == context.signer.index
+                || last_time.is_none_or(|time| *time + MIN_ANNOUNCEMENT_INTERVAL <= context.now);
+            if is_allowed && context.ledger.get_incarnations().is_new(&announcement) {
+                if !announcement.verify(context.signer.network.get_committee(), &()) {
+                    return Err(Rejection::InvalidSignature);
+                }
+                self.announcement_times.insert(announcement.signer, context.now);
+                self.adopt_announcement(context, announcement);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn sign_attestation(
+        &self,
+        context: &Context,
+        challenge: &Challenge,
+    ) -> Signed<Attestation> {
+        let incarnations = context.ledger.get_incarnations();
+        let attestation = Attestation {
+            phase: self.get_phase(&context.ledger),
+            latest_vote: incarnations.get_latest_vote(challenge.subject).cloned(),
+            latest_announcement: incarnations.get_announcement(challenge.subject).cloned(),
+        };
+        context.signer.sign_statement(challenge, attestation)
+    }
+
+    /// Takes an input from the relay, and answers with the task that follows it.
+    pub fn handle_input(
+        &mut self,
+        context: &mut Context,
+        permit: AdmissionPermit,
+        input: RecoveryInput,
+    ) {
+        match input {
+            RecoveryInput::Poll => {}
+            RecoveryInput::Attestation(attestation) => {
+                self.handle_attestation(context, *attestation)
+            }
+            RecoveryInput::Page(page) => {
+                if let Stage::Reporting { challenge, .. } = self.stage {
+                    let network = context.signer.network.clone();
+                    return context.outbox.start_job(Job::new(permit.class, move || {
+                        JobResult::Resume(Task::AdoptPage(
+                            permit,
+                            verify_page(&network, challenge, page),
+                        ))
+                    }));
+                }
+            }
+            RecoveryInput::Chain { reporter, start, ids } => {
+                if let Some((report, applied_ids)) = self.find_report(reporter) {
+                    report.extend_chain(context, applied_ids, start, &ids);
+                }
+            }
+        }
+        self.send_task(context, permit);
+    }
+
+    /// Continues [`Self::handle_input`] with a page that a job has verified, or `None` if it is invalid.
+    pub fn adopt_page(
+        &mut self,
+        context: &mut Context,
+        permit: AdmissionPermit,
+        verified: Option<VerifiedPage>,
+    ) {
+        if let Some(verified) = verified {
+            for announcement in &verified.page.announcements {
+                self.adopt_announcement(context, announcement.clone());
+            }
+            if let Stage::Reporting { challenge, .. } = self.stage
+                && challenge == verified.challenge
+                && let Some((report, applied_ids)) = self.find_report(verified.reporter)
+            {
+                report.adopt_page(context, applied_ids, &verified);
+            }
+        }
+        self.send_task(context, permit);
+    }
+
+    fn find_report(
+        &mut self,
+        reporter: ValidatorIndex,
+    ) -> Option<(&mut Report, &HashSet<RecordId>)> {
+        let Stage::Reporting { reports, .. } = &mut self.stage else { return None };
+        Some((reports.get_mut(&reporter)?, &self.applied.as_ref()?.ids))
+    }
+
+    /// Starts the start-up check, or a new attempt to recover if the incarnation table says so.
+    fn start_attempt(&mut self, context: &mut Context) {
+        let challenge = Challenge { subject: context.signer.index, nonce: context.rng.random() };
+        self.stage = Stage::Attesting { challenge, attesters: BTreeSet::new() };
+        if context.ledger.get_incarnations().is_recovering() && self.applied.is_none() {
+            self.applied = Some(AppliedRecordIds::default());
+            let archive = self.record_archive.clone();
+            context.outbox.queue_job_after_commit(Job::new(TrafficClass::Relay, move || {
+                // Without these ids, the relay has to submit the same records again.
+                let entries =
+                    archive.read_index(0, archive.get_length() as usize).unwrap_or_default();
+                JobResult::ArchivedIds(entries.into_iter().map(|(id, _)| RecordId(id)).collect())
+            }));
+        }
+    }
+
+    /// Reacts to a signature of its own that the validator does not remember.
+    fn start_recovery(&mut self, context: &mut Context) {
+        // An attempt that has yet to choose its incarnation will choose a higher one.
+        let is_attesting = matches!(self.stage, Stage::Attesting { .. });
+        if !(is_attesting && self.get_phase(&context.ledger) == Phase::Recovering) {
+            tracing::warn!(
+                "found a later signature of this validator than its log has; recovering"
+            );
+            context.ledger.set_recovering(true);
+            self.start_attempt(context);
+        }
+    }
+
+    /// Raises the view to a verified announcement. The validator never votes in an incarnation of
+    /// its own that it learned this way: no quorum may have recorded that one.
+    fn adopt_announcement(&mut self, context: &mut Context, announcement: Announcement) {
+        if announcement.signer == context.signer.index
+            && context.ledger.get_incarnations().is_new(&announcement)
+        {
+            self.start_recovery(context);
+        }
+        context.ledger.record_announcement(announcement);
+    }
+
+    fn handle_attestation(&mut self, context: &mut Context, signed: Signed<Attestation>) {
+        let (network, own_index) = (context.signer.network.clone(), context.signer.index);
+        let committee = network.get_committee();
+        let Stage::Attesting { challenge, .. } = self.stage else { return };
+        if signed.signer == own_index || !signed.verify(committee, &challenge) {
+            return;
+        }
+        // Only the validator's own signatures count as evidence, so an attester can only withhold it.
+        let phase = self.get_phase(&context.ledger);
+        let Attestation { phase: attester_phase, latest_vote, latest_announcement } = signed.body;
+        if latest_vote
+            .is_some_and(|(id, vote)| is_forgotten(context, &vote) && vote.verify(committee, &id))
+        {
+            self.start_recovery(context);
+        }
+        let own = latest_announcement.filter(|announcement| announcement.signer == own_index);
+        if let Some(announcement) = own.filter(|announcement| announcement.verify(committee, &())) {
+            self.adopt_announcement(context, announcement);
+        }
+        // A whole network restarts with every validator checking. A new incarnation needs attesters
+        // that are known to remember announcements.
+        let is_counted = self.get_phase(&context.ledger) == phase
+            && (attester_phase == Phase::Active
+                || (attester_phase, phase) == (Phase::Checking, Phase::Checking));
+        let Stage::Attesting { attesters, .. } = &mut self.stage else { return };
+        if is_counted
+            && attesters.insert(signed.signer)
+            && attesters.len() == committee.get_quorum() - 1
+        {
+            match phase {
+                Phase::Recovering => self.announce_incarnation(context, challenge),
+                _ => self.become_active(context),
+            }
+        }
+    }
+
+    fn announce_incarnation(&mut self, context: &mut Context, challenge: Challenge) {
+        let Incarnation(previous) =
+            context.ledger.get_incarnations().get_incarnation(context.signer.index);
+        let Some(incarnation) = previous.checked_add(1).map(Incarnation) else {
+            // A reused incarnation would not fence the forgotten votes, so the recovery never ends.
+            return tracing::error!(
+                incarnation = previous,
+                "the validator's key has signed the highest incarnation; it is compromised"
+            );
+        };
+        tracing::info!(incarnation = incarnation.0, "announcing a new incarnation");
+        context.ledger.record_announcement(context.signer.sign_statement(&(), incarnation));
+        let reports = iter_others(context).map(|reporter| (reporter, Report::default()));
+        self.stage = Stage::Reporting { challenge, reports: reports.collect() };
+    }
+
+    /// Discards each report whose signer has a later incarnation, which leaves the reports
+    /// pairwise compatible, and ends the recovery if a quorum is complete.
+    fn review_reports(&mut self, context: &mut Context) {
+        let Stage::Reporting { reports, .. } = &mut self.stage else { return };
+        for (reporter, report) in reports.iter_mut() {
+            report
+                .reset_if_superseded(context.ledger.get_incarnations().get_incarnation(*reporter));
+        }
+        let complete_count = reports.values().filter(|report| report.get_step().is_none()).count();
+        if complete_count >= context.signer.network.get_committee().get_quorum() {
+            self.become_active(context);
+        }
+    }
+
+    fn become_active(&mut self, Context { ledger, signer, .. }: &mut Context) {
+        if ledger.get_incarnations().is_recovering() {
+            ledger.set_recovering(false);
+        }
+        // This is repeated at each start, because a restart may follow a recovery at once.
+        if ledger.get_incarnations().get_incarnation(signer.index) > Incarnation(0) {
+            ledger.withhold_locked_accounts();
+        }
+        self.stage = Stage::Active;
+        self.applied = None;
+        tracing::info!("the validator is active");
+    }
+
+    fn send_task(&mut self, context: &mut Context, permit: AdmissionPermit) {
+        self.review_reports(context);
+        let is_loaded = self.applied.as_ref().is_some_and(|applied| applied.is_loaded);
+        let task = match &self.stage {
+            Stage::Active => RecoveryTask::Idle,
+            Stage::Attesting { challenge, attesters } => RecoveryTask::Attest {
+                challenge: *challenge,
+                missing: iter_others(context).filter(|index| !attesters.contains(index)).collect(),
+            },
+            Stage::Reporting { challenge, reports } => RecoveryTask::Report {
+                challenge: *challenge,
+                announcements: context.ledger.get_incarnations().get_announcements(),
+                steps: (reports.iter().filter(|_| is_loaded))
+                    .filter_map(|(reporter, report)| Some((*reporter, report.get_step()?)))
+                    .collect(),
+            },
+        };
+        context.outbox.queue_reply_after_commit(permit, Response::Task(task));
+    }
+}
+
+/// Returns whether `vote` is this validator's own, from after the end of its log.
+fn is_forgotten(Context { ledger, signer, .. }: &Context, vote: &Vote) -> bool {
+    let incarnation = ledger.get_incarnations().get_incarnation(signer.index);
+    vote.signer == signer.index
+        && vote.get_progress() > (incarnation, ledger.get_log().get_position())
+}
+
+fn iter_others(Context { signer, .. }: &Context) -> impl Iterator<Item = ValidatorIndex> {
+    signer.network.get_committee().iter_indexes().filter(|index| *index != signer.index)
+}

@@ -1,0 +1,144 @@
+//! One other validator's report, as a recovering validator adopts it.
+//!
+//! A report is complete when all its pages come from one incarnation of the reporter, every record
+//! of the reporter's archive is applied here, and every reported lock is adopted. Adopting a validly
+//! signed lock early, or from a report that never completes, is as safe as voting for it.
+
+use std::{mem, sync::Arc};
+
+use foldhash::HashSet;
+use quorumpay_ledger::HashedBatch;
+use quorumpay_protocol::{
+    Batch, Incarnation, IndexSet, RecordId, SenderSignatures, SignedTransfer,
+    recovery::{ArchiveCursor, ReportStep},
+};
+
+use crate::machine::{
+    context::Context,
+    work::pages::{VerifiedPage, build_view},
+};
+
+pub(super) struct Report {
+    /// The reporter's incarnation on the first page.
+    incarnation: Option<Incarnation>,
+    /// The start of the next page, or `None` after the last.
+    next_page: Option<u32>,
+    /// The length of the reporter's archive on the previous page.
+    reported_length: u64,
+    /// The end of the prefix of the reporter's archive that is applied here.
+    applied_prefix: ArchiveCursor,
+    catch_up: Option<CatchUp>,
+}
+
+/// A page that needs the reporter's archive: the last one, or one with locks that are not yet
+/// next or funded here.
+struct CatchUp {
+    target: ArchiveCursor,
+    locks: Vec<SignedTransfer>,
+    missing: IndexSet,
+}
+
+impl Default for Report {
+    fn default() -> Self {
+        Self {
+            incarnation: None,
+            next_page: Some(0),
+            reported_length: 0,
+            applied_prefix: ArchiveCursor::default(),
+            catch_up: None,
+        }
+    }
+}
+
+impl Report {
+    /// Returns what the report needs next, or `None` if it is complete.
+    pub fn get_step(&self) -> Option<ReportStep> {
+        match &self.catch_up {
+            Some(CatchUp { target, missing, .. }) => Some(ReportStep::Chain {
+                start: self.applied_prefix.record_count,
+                end: target.record_count,
+                missing: missing.clone(),
+            }),
+            None => self.next_page.map(|start| ReportStep::Page { start }),
+        }
+    }
+
+    /// Starts the report again if its signer has since announced the incarnation `latest`.
+    pub fn reset_if_superseded(&mut self, latest: Incarnation) {
+        if self.incarnation.is_some_and(|incarnation| incarnation < latest) {
+            *self = Self::default();
+        }
+    }
+
+    /// Adopts the locks of a page of the current attempt, whose announcements the ledger has recorded.
+    pub fn adopt_page(
+        &mut self,
+        context: &mut Context,
+        applied_ids: &HashSet<RecordId>,
+        verified: &VerifiedPage,
+    ) {
+        let VerifiedPage { reporter, page, locks, .. } = verified;
+        let (view, own_index) = (build_view(&page.announcements), context.signer.index);
+        if self.get_step() != Some(ReportStep::Page { start: page.start })
+            || page.next.is_some_and(|next| next <= page.start)
+            || view.get_incarnation(own_index)
+                != context.ledger.get_incarnations().get_incarnation(own_index)
+        {
+            return;
+        }
+        // Reporters mostly hold the same locks. Verifying here instead of in a job means that each
+        // page sees the previous one adopted, and a recovering validator has no vote to delay.
+        let locks = context.ledger.select_new_locks(locks);
+        if !SenderSignatures::from_iter(locks.batch.transfers.iter().zip(&locks.ids)).verify_all() {
+            return;
+        }
+        let incarnation = view.get_incarnation(*reporter);
+        // The relay chooses the order in which pages are signed. The last page's archive position
+        // must follow every page's locks, or a slot that was applied in between would be missed.
+        let previous_length = mem::replace(&mut self.reported_length, page.archive.record_count);
+        if *self.incarnation.get_or_insert(incarnation) != incarnation
+            || page.archive.record_count < previous_length
+        {
+            *self = Self::default();
+            return;
+        }
+        let locks = context.ledger.adopt_locks(&locks, context.now);
+        self.next_page = page.next;
+        if page.next.is_none() || !locks.is_empty() {
+            self.catch_up =
+                Some(CatchUp { target: page.archive, locks, missing: IndexSet::default() });
+            self.extend_chain(context, applied_ids, self.applied_prefix.record_count, &[]);
+        }
+    }
+
+    /// Advances along the reporter's archive for as long as its records are in `applied_ids`. The `ids`
+    /// from position `start` come from the relay, and the signed chain hash confirms them at the end.
+    pub fn extend_chain(
+        &mut self,
+        context: &mut Context,
+        applied_ids: &HashSet<RecordId>,
+        start: u64,
+        ids: &[RecordId],
+    ) {
+        let Some(catch_up) = &mut self.catch_up else { return };
+        if start != self.applied_prefix.record_count {
+            return;
+        }
+        let remaining = catch_up.target.record_count.saturating_sub(start);
+        let ids = &ids[..remaining.min(ids.len() as u64) as usize];
+        let (prefix, rest) =
+            ids.split_at(ids.iter().take_while(|id| applied_ids.contains(id)).count());
+        prefix.iter().for_each(|id| self.applied_prefix.advance(id));
+        catch_up.missing =
+            (0..rest.len()).filter(|offset| !applied_ids.contains(&rest[*offset])).collect();
+        if self.applied_prefix == catch_up.target {
+            // An honest reporter's locks are all next and funded now, or applied.
+            let locks = Arc::new(Batch { transfers: mem::take(&mut catch_up.locks) });
+            let locks = HashedBatch::new(locks, context.signer.network.get_id());
+            context.ledger.adopt_locks(&locks, context.now);
+            self.catch_up = None;
+        } else if self.applied_prefix.record_count >= catch_up.target.record_count {
+            *self = Self::default();
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Reports this validator's locks and archive position to one that recovers.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorumpay_ledger::AccountIndex;
+use quorumpay_protocol::{
+    Announcement, Incarnation,
+    codec::get_encoded_length,
+    limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
+    message::{Rejection, Response},
+    recovery::{Challenge, Phase, ReportPage},
+};
+
+use super::{archive_server::ArchiveServer, recovery::Recovery};
+use crate::machine::{
+    admission::AdmissionPermit, client::ConnectionId, context::Context, work::pages::build_view,
+};
+
+/// How long a cutoff is kept after a page. A later one is always safe.
+const CUTOFF_LIFETIME: Duration = Duration::from_secs(10);
+
+/// The log position whose locks all pages of one report list. A later lock was voted for with the
+/// subject's new incarnation in view, so no forgotten vote can join that vote. Without the cutoff,
+/// senders that lock slots faster than the pages advance would keep a recovery from ending.
+struct Cutoff {
+    scope: CutoffScope,
+    log_position: u64,
+    expires_at: Duration,
+}
+
+/// A cutoff applies only while all of these are unchanged.
+#[derive(PartialEq)]
+struct CutoffScope {
+    challenge: Challenge,
+    subject_incarnation: Incarnation,
+    /// The locks that the reporter adopts in a recovery replace votes from before the cutoff.
+    own_incarnation: Incarnation,
+}
+
+#[derive(Default)]
+pub(crate) struct ReportServer {
+    /// Any delegate may request a report, so each connection has its own, which no other can move.
+    cutoffs: BTreeMap<ConnectionId, Cutoff>,
+}
+
+/// Records the announcements of a report request, and succeeds if the validator may then report.
+pub(crate) fn record_request_view(
+    context: &mut Context,
+    recovery: &mut Recovery,
+    challenge: Challenge,
+    announcements: Vec<Announcement>,
+) -> Result<(), Rejection> {
+    let announced = build_view(&announcements).get_incarnation(challenge.subject);
+    recovery.record_announcements(context, announcements)?;
+    if recovery.get_phase(&context.ledger) != Phase::Active {
+        return Err(Rejection::NotActive);
+    }
+    // The rate limit of announcements has skipped the subject's.
+    if context.ledger.get_incarnations().get_incarnation(challenge.subject) < announced {
+        return Err(Rejection::Overloaded);
+    }
+    Ok(())
+}
+
+impl ReportServer {
+    /// Sends the page from account `start`, after [`record_request_view`] has succeeded.
+    pub fn send_page(
+        &mut self,
+        context: &Context,
+        server: &mut ArchiveServer,
+        permit: AdmissionPermit,
+        challenge: Challenge,
+        start: u32,
+    ) {
+        let (cutoff, ledger) =
+            (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
+        let (accounts, next) =
+            ledger.get_locks().list_locks(AccountIndex(start), MAX_LIST_LENGTH, cutoff);
+        let mut page = ReportPage {
+            start,
+            next: next.map(|account| account.0),
+            announcements: ledger.get_incarnations().get_announcements(),
+            locks: Vec::new(),
+            archive: ledger.get_log().get_archive_cursor(),
+        };
+        let signer = context.signer.clone();
+        server.queue_query_after_commit(context, permit, move |archives| {
+            let mut byte_count = 0;
+            for (account, locations) in accounts {
+                let lock_count = page.locks.len() + locations.len();
+                if byte_count >= TARGET_LIST_BYTES || lock_count > MAX_LIST_LENGTH {
+                    page.next = Some(account.0);
+                    break;
+                }
+                for location in locations {
+                    let transfer = archives.read_transfer(location)?;
+                    byte_count += get_encoded_length(&transfer);
+                    page.locks.push(transfer);
+                }
+            }
+            Ok(Response::Report(signer.sign_statement(&challenge, page)))
+        });
+    }
+
+    pub fn expire_cutoffs(&mut self, now: Duration) {
+        self.cutoffs.retain(|_, cutoff| now < cutoff.expires_at);
+    }
+
+    fn choose_cutoff(
+        &mut self,
+        context: &Context,
+        connection: ConnectionId,
+        challenge: Challenge,
+    ) -> u64 {
+        let incarnations = context.ledger.get_incarnations();
+        let scope = CutoffScope {
+            challenge,
+            subject_incarnation: incarnations.get_incarnation(challenge.subject),
+            own_incarnation: incarnations.get_incarnation(context.signer.index),
+        };
+        let current = self.cutoffs.get(&connection).filter(|cutoff| cutoff.scope == scope);
+        let log_position =
+            current.map_or(context.ledger.get_log().get_position(), |cutoff| cutoff.log_position);
+        let expires_at = context.now + CUTOFF_LIFETIME;
+        self.cutoffs.insert(connection, Cutoff { scope, log_position, expires_at });
+        log_position
+    }
+}

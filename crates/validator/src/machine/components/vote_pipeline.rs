@@ -1,0 +1,215 @@
+//! The path of a batch: prechecked by state, staged, hashed and verified by a job together with the
+//! other staged batches, locked, signed, and cached for its certificate.
+
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+
+use quorumpay_ledger::Ledger;
+use quorumpay_protocol::{
+    Ballot, Batch, CoordinateHint,
+    message::{Rejection, Response, VoteReply},
+    recovery::Phase,
+};
+
+use super::batch_cache::{BatchCache, CachedBatch};
+use crate::machine::{
+    admission::AdmissionPermit,
+    client::TrafficClass,
+    context::Context,
+    durable::CommitBarrier,
+    job::{Job, JobResult},
+    policy::Availability,
+    scheduler::Scheduler,
+    work::batches::{StagedBatch, UnsignedVote, VerifiedBatch, verify_batches},
+};
+
+/// Beyond this many signatures, a larger job gains little per signature and adds latency.
+const TARGET_JOB_TRANSFERS: usize = 2048;
+/// This many go to an idle worker at once, so that the batches of one tick are verified in parallel.
+const MIN_PARALLEL_JOB_TRANSFERS: usize = 256;
+/// Unlisted clients send batches of one. Collecting them lets them share one multi-scalar
+/// multiplication, which makes a signature several times cheaper, and the wake-ups of their jobs. Each
+/// batch of a job delays the next job by this much, so the interval grows above 2,000 batches/s.
+const PUBLIC_DELAY_PER_BATCH: Duration = Duration::from_micros(500);
+const MIN_PUBLIC_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_PUBLIC_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The batches of one class, from their precheck to their certificate.
+pub(crate) struct VotePipeline {
+    class: TrafficClass,
+    worker_count: usize,
+    staged: Vec<StagedBatch>,
+    staged_transfer_count: usize,
+    /// The serial number that the job for `staged` will have.
+    next_serial: u64,
+    running_jobs: BTreeSet<u64>,
+    next_dispatch_time: Duration,
+    pub(super) cache: BatchCache,
+}
+
+impl VotePipeline {
+    pub fn new(class: TrafficClass, worker_count: usize) -> Self {
+        Self {
+            class,
+            worker_count,
+            staged: Vec::new(),
+            staged_transfer_count: 0,
+            next_serial: 0,
+            running_jobs: BTreeSet::new(),
+            next_dispatch_time: Duration::ZERO,
+            cache: BatchCache::default(),
+        }
+    }
+
+    /// `hints` is empty, or has one hint for each transfer.
+    pub fn stage_batch(
+        &mut self,
+        ledger: &Ledger,
+        permit: AdmissionPermit,
+        batch: Arc<Batch>,
+        hints: Vec<CoordinateHint>,
+    ) {
+        let precheck = ledger.precheck_batch(&batch);
+        self.staged_transfer_count += batch.transfers.len();
+        self.staged.push(StagedBatch { permit, batch, hints, precheck });
+    }
+
+    /// Returns whether requests of this class wait for the state machine or for a worker.
+    pub fn has_waiting_work(&self, scheduler: &Scheduler) -> bool {
+        scheduler.has_ready_task(self.class) || !self.staged.is_empty()
+    }
+
+    /// Returns when the staged batches go to a worker, if they wait for nothing else.
+    pub fn get_dispatch_time(&self, scheduler: &Scheduler) -> Option<Duration> {
+        let running_count = self.running_jobs.len();
+        let has_idle_worker =
+            self.class == TrafficClass::Gateway && running_count < self.worker_count;
+        let job_size =
+            if has_idle_worker { MIN_PARALLEL_JOB_TRANSFERS } else { TARGET_JOB_TRANSFERS };
+        if self.staged_transfer_count >= job_size {
+            return Some(Duration::ZERO);
+        }
+        let can_grow =
+            scheduler.has_ready_task(self.class) || running_count >= self.worker_count.max(1);
+        (!self.staged.is_empty() && !can_grow).then_some(self.next_dispatch_time)
+    }
+
+    /// Hands the staged batches to a worker.
+    pub fn dispatch_batches(&mut self, context: &mut Context) {
+        let (serial, staged) = (self.next_serial, mem::take(&mut self.staged));
+        self.next_serial += 1;
+        self.staged_transfer_count = 0;
+        self.running_jobs.insert(serial);
+        if self.class == TrafficClass::Public {
+            let interval = PUBLIC_DELAY_PER_BATCH * staged.len() as u32;
+            self.next_dispatch_time =
+                context.now + interval.clamp(MIN_PUBLIC_INTERVAL, MAX_PUBLIC_INTERVAL);
+        }
+        let network_id = *context.signer.network.get_id();
+        let work = move || JobResult::Batches(serial, verify_batches(&network_id, staged));
+        context.outbox.start_job(Job::new(self.class, work));
+    }
+
+    /// Votes on the batches of the job `serial`, if the validator is still available for that.
+    pub fn vote_on_batches(
+        &mut self,
+        context: &mut Context,
+        availability: Availability,
+        serial: u64,
+        batches: Vec<VerifiedBatch>,
+    ) {
+        // The verification is done, so refusing the batch would leave no more time to catch-up.
+        let availability = Availability { is_catching_up: false, ..availability };
+        let mut votes = Vec::with_capacity(batches.len());
+        for batch in batches {
+            let validity = batch.is_valid.then_some(()).ok_or(Rejection::InvalidSignature);
+            match validity.and(batch.permit.policy.check_availability(availability)) {
+                Ok(()) => votes.push(self.lock_batch(context, batch)),
+                Err(rejection) => {
+                    context.outbox.reject_request(context.now, batch.permit, rejection)
+                }
+            }
+        }
+        self.sign_votes(context, votes);
+        self.running_jobs.remove(&serial);
+    }
+
+    pub fn expire_batches(&mut self, now: Duration) {
+        self.cache.expire_batches(now);
+    }
+
+    /// Returns the value of [`Self::get_finished_serial`] once every batch received so far has its vote.
+    pub(super) fn get_received_serial(&self) -> u64 {
+        self.next_serial + u64::from(!self.staged.is_empty())
+    }
+
+    /// Returns the serial number below which all jobs have finished.
+    pub(super) fn get_finished_serial(&self) -> u64 {
+        self.running_jobs.first().copied().unwrap_or(self.next_serial)
+    }
+
+    fn lock_batch(&mut self, context: &mut Context, verified: VerifiedBatch) -> UnsignedVote {
+        let VerifiedBatch { permit, hashed_batch, precheck, tree, .. } = verified;
+        let (refused, reasons) = context.ledger.lock_batch(&hashed_batch, &precheck, context.now);
+        let incarnations = context.ledger.get_incarnations();
+        let body = Ballot {
+            refused,
+            timestamp_ms: context.now.as_millis() as u64,
+            log_position: context.ledger.get_log().get_position(),
+            view: incarnations.get_view(),
+        };
+        let (batch_id, announcements) = (tree.get_batch_id(), incarnations.get_announcements());
+        let resolved_accounts = precheck.resolved_accounts;
+        let cached = CachedBatch { hashed_batch, resolved_accounts, tree, cost: permit.cost };
+        self.cache.insert_batch(context.now, cached);
+        UnsignedVote { permit, batch_id, body, reasons, announcements }
+    }
+
+    /// A signature is the largest cost of a batch of one, so only those for listed gateways are made
+    /// here. A worker makes the others, once their locks are durable.
+    fn sign_votes(&self, context: &mut Context, votes: Vec<UnsignedVote>) {
+        if self.class == TrafficClass::Gateway {
+            for vote in votes {
+                context.outbox.group_commit.expedite_commit(context.now);
+                queue_vote(context, vote);
+            }
+        } else if !votes.is_empty() {
+            let signer = context.signer.clone();
+            let barrier = context.outbox.group_commit.create_barrier(&context.ledger);
+            context.outbox.queue_job_after_commit(Job::new(self.class, move || {
+                let replies: Vec<_> = votes.iter().map(|vote| vote.sign(&signer)).collect();
+                JobResult::SignedVotes(barrier, votes.into_iter().zip(replies).collect())
+            }));
+        }
+    }
+}
+
+/// Sends the votes that a worker has signed. One whose view is outdated by now is signed again, so
+/// that no vote leaves after a report with a later view, and announcements cannot starve a client.
+pub(crate) fn release_votes(
+    context: &mut Context,
+    phase: Phase,
+    barrier: CommitBarrier,
+    votes: Vec<(UnsignedVote, VoteReply)>,
+) {
+    let token = context.outbox.group_commit.pass_barrier(barrier);
+    let token = token.expect("the host reports a commit before the completion of its jobs");
+    let (view, own_index) = (context.ledger.get_incarnations().get_view(), context.signer.index);
+    for (mut vote, reply) in votes {
+        let has_recovered =
+            vote.body.view.get_incarnation(own_index) != view.get_incarnation(own_index);
+        if has_recovered || phase != Phase::Active {
+            context.outbox.reject_request(context.now, vote.permit, Rejection::NotActive);
+        } else if vote.body.view == view {
+            context.outbox.send_committed_reply(vote.permit, &token, Response::Vote(reply));
+        } else {
+            vote.body.view = view.clone();
+            vote.announcements = context.ledger.get_incarnations().get_announcements();
+            queue_vote(context, vote);
+        }
+    }
+}
+
+fn queue_vote(context: &mut Context, vote: UnsignedVote) {
+    let reply = vote.sign(&context.signer);
+    context.outbox.queue_reply_after_commit(vote.permit, Response::Vote(reply));
+}

@@ -1,0 +1,140 @@
+//! Group commit: decides when the ledger's changes go to the log, with the actions that wait for them,
+//! and which commit starts a snapshot.
+//!
+//! One commit is in flight at a time. A listed gateway's vote starts the next as soon as no other
+//! batch is queued. Everything else joins such a commit if one comes soon, because a sync of its own
+//! would delay the next vote.
+
+use std::{mem, time::Duration};
+
+use quorumpay_ledger::Ledger;
+use quorumpay_storage::Uncommitted;
+use rand::Rng;
+
+use super::{
+    durable::{CommitBarrier, CommitCounter, CommitToken},
+    effect::{Action, Commit},
+};
+
+/// The longest time from one sync to the next while anything waits.
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a vote waits to share its commit with batches that have arrived: about one commit.
+const MAX_VOTE_DELAY: Duration = Duration::from_millis(1);
+/// No new work starts while this much waits for a slow disk, so the admission budgets fill up.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+
+pub(crate) struct GroupCommit {
+    commits: CommitCounter,
+    withheld: Uncommitted<Vec<Action>>,
+    /// The admission cost of the withheld replies.
+    withheld_cost: usize,
+    /// When the oldest withheld vote for a listed gateway was signed.
+    first_vote_time: Option<Duration>,
+    last_sync_time: Option<Duration>,
+    snapshot_interval_bytes: u64,
+    /// Log bytes since the start of the last snapshot, plus its jitter.
+    log_bytes: u64,
+    /// Stays true until the host has taken the end of the snapshot.
+    pub is_snapshot_running: bool,
+}
+
+impl GroupCommit {
+    pub fn new(log_bytes: u64, snapshot_interval_bytes: u64, rng: &mut impl Rng) -> Self {
+        Self {
+            commits: CommitCounter::default(),
+            withheld: Uncommitted::default(),
+            withheld_cost: 0,
+            first_vote_time: None,
+            last_sync_time: None,
+            snapshot_interval_bytes,
+            log_bytes: log_bytes + sample_snapshot_jitter(snapshot_interval_bytes, rng),
+            is_snapshot_running: false,
+        }
+    }
+
+    /// Holds `action` until everything that the ledger holds now is durable.
+    pub fn withhold_action(&mut self, action: Action, cost: usize) {
+        self.withheld.push(action);
+        self.withheld_cost += cost;
+    }
+
+    /// Shortens the wait for the next commit, which holds a listed gateway's vote.
+    pub fn expedite_commit(&mut self, now: Duration) {
+        self.first_vote_time.get_or_insert(now);
+    }
+
+    /// Returns the barrier after which the present state of `ledger` is durable.
+    pub fn create_barrier(&self, ledger: &Ledger) -> CommitBarrier {
+        self.commits.create_barrier(!ledger.get_log().get_changes().is_empty())
+    }
+
+    pub fn pass_barrier(&self, barrier: CommitBarrier) -> Option<CommitToken> {
+        self.commits.pass_barrier(barrier)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.withheld.is_empty() && !self.commits.is_running()
+    }
+
+    pub fn is_backlogged(&self, ledger: &Ledger) -> bool {
+        self.commits.is_running() && self.get_backlog_bytes(ledger) >= MAX_BACKLOG_BYTES
+    }
+
+    /// Returns when the next commit is due, if one is needed and none is running. `has_gateway_work`
+    /// says that more votes for listed gateways are about to join it.
+    pub fn get_commit_time(&self, ledger: &Ledger, has_gateway_work: bool) -> Option<Duration> {
+        let changes = ledger.get_log().get_changes();
+        if self.commits.is_running() || (self.withheld.is_empty() && changes.is_empty()) {
+            return None;
+        }
+        if let Some(time) = self.first_vote_time {
+            return Some(if has_gateway_work { time + MAX_VOTE_DELAY } else { time });
+        }
+        let can_wait =
+            !changes.log.is_empty() && self.get_backlog_bytes(ledger) < MAX_BACKLOG_BYTES;
+        let last_sync_time = self.last_sync_time.filter(|_| can_wait);
+        Some(last_sync_time.map_or(Duration::ZERO, |time| time + MAX_COMMIT_INTERVAL))
+    }
+
+    pub fn start_commit(
+        &mut self,
+        now: Duration,
+        ledger: &mut Ledger,
+        is_disk_full: bool,
+        rng: &mut impl Rng,
+    ) -> Commit {
+        self.commits.start_commit();
+        self.first_vote_time = None;
+        self.withheld_cost = 0;
+        let changes = ledger.take_changes();
+        let needs_sync = !changes.log.is_empty();
+        if needs_sync {
+            self.last_sync_time = Some(now);
+            self.log_bytes += changes.log.len() as u64;
+        }
+        let starts_snapshot = needs_sync
+            && self.log_bytes >= self.snapshot_interval_bytes
+            && !self.is_snapshot_running
+            && !is_disk_full;
+        if starts_snapshot {
+            ledger.start_snapshot();
+            self.is_snapshot_running = true;
+            self.log_bytes = sample_snapshot_jitter(self.snapshot_interval_bytes, rng);
+        }
+        Commit { changes, actions: mem::take(&mut self.withheld), starts_snapshot }
+    }
+
+    pub fn finish_commit(&mut self) {
+        self.commits.finish_commit();
+    }
+
+    fn get_backlog_bytes(&self, ledger: &Ledger) -> usize {
+        self.withheld_cost + ledger.get_log().get_changes().log.len()
+    }
+}
+
+/// Returns log bytes by which the next snapshot comes early, so that validators do not all write
+/// theirs at the same time.
+fn sample_snapshot_jitter(interval_bytes: u64, rng: &mut impl Rng) -> u64 {
+    rng.random_range(0..=interval_bytes / 4)
+}

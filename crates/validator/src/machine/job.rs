@@ -1,0 +1,59 @@
+//! Work for other threads, and its results.
+
+use quorumpay_protocol::{
+    RecordId,
+    message::{Response, VoteReply},
+};
+
+use super::{
+    admission::AdmissionPermit,
+    client::{ConnectionId, TrafficClass},
+    durable::{CommitBarrier, CommitToken, ImmediateResponse},
+    scheduler::Task,
+    work::{
+        batches::{UnsignedVote, VerifiedBatch},
+        certificates::VerifiedRecord,
+    },
+};
+
+/// Hashing, verification or an archive read, which any thread may run in any order.
+pub struct Job {
+    class: TrafficClass,
+    work: Box<dyn FnOnce() -> JobResult + Send>,
+}
+
+impl Job {
+    pub(super) fn new(
+        class: TrafficClass,
+        work: impl FnOnce() -> JobResult + Send + 'static,
+    ) -> Self {
+        Self { class, work: Box::new(work) }
+    }
+
+    pub fn get_class(&self) -> TrafficClass {
+        self.class
+    }
+
+    pub fn run(self) -> Completion {
+        Completion(self.class, (self.work)())
+    }
+}
+
+pub struct Completion(pub(super) TrafficClass, pub(super) JobResult);
+
+pub(crate) enum JobResult {
+    /// The batches of the verification with this serial number.
+    Batches(u64, Vec<VerifiedBatch>),
+    /// The records of the task with this serial number. An invalid one is `None`.
+    Records(u64, Vec<Option<VerifiedRecord>>),
+    /// The ids in the validator's own archive.
+    ArchivedIds(Vec<RecordId>),
+    Resume(Task),
+    /// The result of a job of the archive server, its connection, and the bytes that it has read.
+    Query(Box<JobResult>, ConnectionId, usize),
+    /// Votes whose locks are durable at the barrier.
+    SignedVotes(CommitBarrier, Vec<(UnsignedVote, VoteReply)>),
+    Immediate(AdmissionPermit, ImmediateResponse),
+    /// A response to a job that started after the commit of the state that it reveals.
+    Committed(AdmissionPermit, CommitToken, Response),
+}

@@ -1,0 +1,153 @@
+//! The policy of each request: who may send it, its traffic class, and the state in which the
+//! validator serves it. [`get_request_policy`] has no default, so a new request must state all three.
+
+#![deny(clippy::wildcard_enum_match_arm)]
+
+use quorumpay_protocol::{
+    access::SlotQuery,
+    evidence::DoubleSigningRequest,
+    message::{Rejection, Request},
+    recovery::{Phase, RecoveryInput},
+};
+
+use super::client::{Role, TrafficClass};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Access {
+    Anyone,
+    /// Delegates, listed gateways and the validator's own relay.
+    Delegates,
+    OwnRelay,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RequestKind {
+    Payment,
+    /// Its verification starts at admission, and it keeps its position in the queue meanwhile.
+    Certificate,
+    /// Monitoring, which must not wait behind archive reads.
+    Status,
+    Query,
+}
+
+/// The lowest state of the validator that serves a request. Each includes the ones above it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum RequiredState {
+    /// The validator may be checking or recovering.
+    AnyPhase,
+    /// It has forgotten no vote.
+    Active,
+    /// It is not far behind.
+    Current,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LedgerUse {
+    Reads,
+    /// The request may append to the log, so the disk must have room.
+    Writes,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RequestPolicy {
+    access: Access,
+    pub kind: RequestKind,
+    required_state: RequiredState,
+    ledger_use: LedgerUse,
+}
+
+pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
+    use self::{Access::*, LedgerUse::*, RequestKind::*, RequiredState::*};
+    let (access, kind, required_state, ledger_use) = match request {
+        Request::Vote(_) | Request::HintedVote(_) => (Anyone, Payment, Current, Writes),
+        Request::Read(_) => (Anyone, Payment, Current, Reads),
+        Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
+        Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
+        Request::GetStatus => (Anyone, Status, AnyPhase, Reads),
+        // A validator that may have forgotten a lock must not report its slot as unlocked.
+        Request::QuerySlots(queries) => (get_slot_access(queries), Query, Active, Reads),
+        Request::GetCertificate(query) => (get_slot_access(&[*query]), Query, AnyPhase, Reads),
+        Request::SubmitProofs(_) | Request::Announce(_) => (Anyone, Query, AnyPhase, Writes),
+        Request::Attest(_) => (Anyone, Query, AnyPhase, Reads),
+        Request::Report { .. } => (Delegates, Query, Active, Writes),
+        Request::ListRecords { .. }
+        | Request::FetchRecords(_)
+        | Request::FetchCompactRecords(_)
+        | Request::ListLocks { .. }
+        | Request::Audit { .. }
+        | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),
+        Request::GetDelegation { .. } => (OwnRelay, Query, AnyPhase, Reads),
+        Request::Recover(input) => match input {
+            // Evidence of a rollback is recorded even in the space that `min_free_bytes` reserves.
+            RecoveryInput::Poll | RecoveryInput::Attestation(_) => {
+                (OwnRelay, Query, AnyPhase, Reads)
+            }
+            RecoveryInput::Page(_) | RecoveryInput::Chain { .. } => {
+                (OwnRelay, Query, AnyPhase, Writes)
+            }
+        },
+        Request::DoubleSigning(request) => match request {
+            DoubleSigningRequest::SignHeartbeat(_) => (OwnRelay, Query, AnyPhase, Reads),
+            DoubleSigningRequest::ExchangeHeartbeat(_) => (Delegates, Query, AnyPhase, Reads),
+            DoubleSigningRequest::SubmitEvidence(_) | DoubleSigningRequest::ListEvidence => {
+                (Anyone, Query, AnyPhase, Reads)
+            }
+        },
+    };
+    RequestPolicy { access, kind, required_state, ledger_use }
+}
+
+/// The job that serves a public client verifies the proofs.
+fn get_slot_access(queries: &[SlotQuery]) -> Access {
+    if queries.iter().all(|query| query.proof.is_some()) {
+        Access::Anyone
+    } else {
+        Access::Delegates
+    }
+}
+
+/// The state of the validator, as far as a policy depends on it.
+#[derive(Clone, Copy)]
+pub(crate) struct Availability {
+    pub phase: Phase,
+    pub is_catching_up: bool,
+    pub is_disk_full: bool,
+}
+
+impl RequestPolicy {
+    /// Returns the class in which a client with `role` is served, if it may send the request.
+    pub fn select_class(self, role: Role) -> Result<TrafficClass, Rejection> {
+        let is_permitted = match self.access {
+            Access::Anyone => true,
+            Access::Delegates => role != Role::Public,
+            Access::OwnRelay => role == Role::Relay,
+        };
+        if !is_permitted {
+            return Err(Rejection::Unauthorized);
+        }
+        Ok(match (self.kind, role) {
+            (_, Role::Relay) => TrafficClass::Relay,
+            (RequestKind::Payment | RequestKind::Certificate, Role::Gateway) => {
+                TrafficClass::Gateway
+            }
+            (RequestKind::Payment | RequestKind::Certificate | RequestKind::Status, _) => {
+                TrafficClass::Public
+            }
+            (RequestKind::Query, Role::Gateway | Role::Delegate) => TrafficClass::Query,
+            (RequestKind::Query, Role::Public) => TrafficClass::PublicQuery,
+        })
+    }
+
+    pub fn check_availability(self, availability: Availability) -> Result<(), Rejection> {
+        let Availability { phase, is_catching_up, is_disk_full } = availability;
+        if self.required_state == RequiredState::Current && is_catching_up {
+            Err(Rejection::Overloaded)
+        } else if self.required_state >= RequiredState::Active && phase != Phase::Active {
+            Err(Rejection::NotActive)
+        } else if self.ledger_use == LedgerUse::Writes && is_disk_full {
+            Err(Rejection::DiskFull)
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,406 @@
+//! The owner of the components. It routes each event, task and request to one of them.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_ledger::Ledger;
+use quorumpay_protocol::{
+    ValidatorIndex,
+    message::{ReadReply, Rejection, Request, Response, Status},
+    recovery::Phase,
+};
+use rand::Rng;
+use rand_chacha::ChaCha20Rng;
+
+use super::{
+    admission::AdmissionPermit,
+    client::{ConnectionId, TrafficClass},
+    components::{
+        archive_server::ArchiveServer,
+        certificate_pipeline::{CertificatePipeline, queue_compact_records, queue_records},
+        double_signing::{DoubleSigningDetector, EvidenceStore},
+        lock_queries::{filter_locks, list_locks, query_slots, store_proofs, submit_proofs},
+        record_queries::{RecordFormat, fetch_records, find_certificate, list_records},
+        recovery::Recovery,
+        report_server::{ReportServer, record_request_view},
+        vote_pipeline::{VotePipeline, release_votes},
+    },
+    context::{Context, Outbox},
+    durable::ImmediateResponse,
+    effect::{Effect, Event},
+    group_commit::GroupCommit,
+    incoming::{IncomingBody, IncomingRequest},
+    job::{Completion, JobResult},
+    policy::{Availability, RequestKind},
+    scheduler::{Scheduler, Task},
+    settings::Settings,
+    signer::Signer,
+    work::{archives::Archives, certificates::PendingCertificate},
+};
+
+/// How often old locks move to disk and expired batches are dropped.
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval while old locks remain, which leaves time for requests between two slices of them.
+const BACKLOG_HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(10);
+
+pub struct Validator {
+    context: Context,
+    scheduler: Scheduler,
+    vote_pipelines: [VotePipeline; TrafficClass::COUNT],
+    certificate_pipeline: CertificatePipeline,
+    recovery: Recovery,
+    report_server: ReportServer,
+    archive_server: ArchiveServer,
+    double_signing: Arc<DoubleSigningDetector>,
+    is_disk_full: bool,
+    housekeeping_time: Duration,
+}
+
+impl Validator {
+    pub(crate) fn new(
+        ledger: Ledger,
+        index: ValidatorIndex,
+        archives: Archives,
+        settings: Settings,
+        evidence: EvidenceStore,
+        log_bytes: u64,
+        mut rng: ChaCha20Rng,
+    ) -> Self {
+        let network = ledger.get_network().clone();
+        let signer = Arc::new(Signer { network, index, key: settings.key.clone() });
+        let double_signing = DoubleSigningDetector::new(signer.clone(), evidence, rng.random());
+        let outbox =
+            Outbox::new(GroupCommit::new(log_bytes, settings.snapshot_interval_bytes, &mut rng));
+        let mut context = Context { now: Duration::ZERO, ledger, signer, rng, outbox };
+        Self {
+            recovery: Recovery::start(&mut context, archives.records.clone()),
+            context,
+            scheduler: Scheduler::default(),
+            vote_pipelines: TrafficClass::ALL
+                .map(|class| VotePipeline::new(class, settings.get_worker_count(class))),
+            certificate_pipeline: CertificatePipeline::default(),
+            report_server: ReportServer::default(),
+            archive_server: ArchiveServer::new(archives),
+            double_signing: Arc::new(double_signing),
+            is_disk_full: false,
+            housekeeping_time: Duration::ZERO,
+        }
+    }
+
+    pub fn handle_event(&mut self, now: Duration, event: Event) {
+        self.context.now = now;
+        match event {
+            Event::Request(request) => self.admit_request(request),
+            Event::Disconnected(connection) => self.drop_queries(connection),
+            Event::Completed(Completion(class, result)) => self.handle_result(class, result),
+            Event::Committed => {
+                let group_commit = &mut self.context.outbox.group_commit;
+                group_commit.finish_commit();
+                self.archive_server.release_committed_queries(group_commit);
+            }
+            Event::DiskFull(is_full) => self.is_disk_full = is_full,
+        }
+    }
+
+    /// Does one short piece of work, and returns false if there was none.
+    pub fn run_step(&mut self, now: Duration) -> bool {
+        self.context.now = now;
+        if self.context.outbox.group_commit.is_backlogged(&self.context.ledger) {
+            return false;
+        }
+        for pipeline in &mut self.vote_pipelines {
+            if pipeline.get_dispatch_time(&self.scheduler).is_some_and(|time| time <= now) {
+                pipeline.dispatch_batches(&mut self.context);
+                return true;
+            }
+        }
+        if self.archive_server.dispatch_queries(&mut self.context.outbox) {
+            return true;
+        }
+        if now >= self.housekeeping_time {
+            self.run_housekeeping();
+            return true;
+        }
+        let Some(task) = self.scheduler.pop_ready() else { return false };
+        self.run_task(task);
+        true
+    }
+
+    /// Returns the next thing that the host must do.
+    pub fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
+        if let Some(action) = self.context.outbox.pop_action() {
+            return Some(Effect::Action(action));
+        }
+        self.get_commit_time().filter(|time| *time <= now)?;
+        let Context { ledger, rng, outbox, .. } = &mut self.context;
+        Some(Effect::Commit(outbox.group_commit.start_commit(now, ledger, self.is_disk_full, rng)))
+    }
+
+    /// Returns when [`Self::run_step`] or [`Self::poll_effect`] has work without a further event.
+    pub fn get_next_timeout(&self) -> Duration {
+        if self.context.outbox.group_commit.is_backlogged(&self.context.ledger) {
+            return self.context.now + HOUSEKEEPING_INTERVAL;
+        }
+        let pipelines = self.vote_pipelines.iter();
+        let dispatch_times =
+            pipelines.filter_map(|pipeline| pipeline.get_dispatch_time(&self.scheduler));
+        dispatch_times.chain(self.get_commit_time()).fold(self.housekeeping_time, Duration::min)
+    }
+
+    /// Performs one step of the snapshot that a commit has started. See [`crate::Maintenance`].
+    pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
+        let chunk = self.context.ledger.continue_snapshot();
+        self.context.outbox.group_commit.is_snapshot_running = chunk.is_some();
+        chunk
+    }
+
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.context.ledger
+    }
+
+    pub fn get_status(&self) -> Status {
+        let Context { ledger, signer, .. } = &self.context;
+        let counts = ledger.get_counts();
+        Status {
+            phase: self.recovery.get_phase(ledger),
+            incarnation: ledger.get_incarnations().get_incarnation(signer.index),
+            is_disk_full: self.is_disk_full,
+            account_count: counts.accounts,
+            record_count: ledger.get_log().get_archive_cursor().record_count,
+            applied_count: counts.applied_transfers,
+            deferred_count: counts.deferred_transfers,
+            lock_count: counts.locks,
+            proof_count: counts.proofs,
+        }
+    }
+
+    /// Returns whether the host must stop, because an earlier process with the same key is running.
+    pub fn is_duplicate(&self) -> bool {
+        self.double_signing.is_duplicate()
+    }
+
+    /// Returns whether every admitted request has been answered.
+    pub fn is_idle(&self) -> bool {
+        self.context.outbox.is_idle()
+    }
+
+    fn get_availability(&self) -> Availability {
+        Availability {
+            phase: self.recovery.get_phase(&self.context.ledger),
+            is_catching_up: self.certificate_pipeline.is_catching_up(self.context.now),
+            is_disk_full: self.is_disk_full,
+        }
+    }
+
+    fn get_commit_time(&self) -> Option<Duration> {
+        let gateway_pipeline = &self.vote_pipelines[TrafficClass::Gateway as usize];
+        let has_gateway_work = gateway_pipeline.has_waiting_work(&self.scheduler);
+        self.context.outbox.group_commit.get_commit_time(&self.context.ledger, has_gateway_work)
+    }
+
+    fn admit_request(&mut self, IncomingRequest { client, id, cost, body }: IncomingRequest) {
+        let Self { context, scheduler, .. } = self;
+        let Some(permit) = context.outbox.admit_request(context.now, client.connection, id, cost)
+        else {
+            return;
+        };
+        match body {
+            IncomingBody::Certificate(pending) => {
+                scheduler.push_back(Task::Certify(permit, pending))
+            }
+            IncomingBody::Records(records) => self
+                .certificate_pipeline
+                .queue_verified_records(context, scheduler, permit, records),
+            // The certificate pipeline checks the availability when it applies.
+            IncomingBody::Other(request) if permit.policy.kind == RequestKind::Certificate => {
+                self.serve_request(permit, request)
+            }
+            IncomingBody::Other(request) => scheduler.push_back(Task::Request(permit, request)),
+        }
+    }
+
+    fn run_task(&mut self, task: Task) {
+        let availability = self.get_availability();
+        let Self { context, recovery, certificate_pipeline, .. } = self;
+        match task {
+            Task::Request(permit, request) => {
+                match permit.policy.check_availability(availability) {
+                    Ok(()) => self.serve_request(permit, request),
+                    Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
+                }
+            }
+            Task::Certify(permit, pending) => {
+                let votes = &mut self.vote_pipelines[permit.class as usize];
+                certificate_pipeline.apply_certificate(
+                    context,
+                    recovery,
+                    availability,
+                    votes,
+                    permit,
+                    pending,
+                );
+            }
+            Task::Apply(task) => {
+                if let Some(rest) =
+                    certificate_pipeline.apply_next_record(context, recovery, availability, task)
+                {
+                    self.scheduler.push_front(rest);
+                }
+            }
+            Task::FilterLocks(permit, start, slots) => {
+                filter_locks(context, &self.archive_server, permit, start, &slots)
+            }
+            Task::StoreProofs(permit, proofs) => store_proofs(context, permit, proofs),
+            Task::AdoptPage(permit, page) => recovery.adopt_page(context, permit, page),
+        }
+    }
+
+    fn serve_request(&mut self, permit: AdmissionPermit, request: Request) {
+        let Self { context, scheduler, recovery, archive_server: server, .. } = self;
+        let votes = &mut self.vote_pipelines[permit.class as usize];
+        match request {
+            Request::Vote(batch) => votes.stage_batch(&context.ledger, permit, batch, Vec::new()),
+            Request::HintedVote(hinted) => {
+                votes.stage_batch(&context.ledger, permit, hinted.batch, hinted.hints)
+            }
+            Request::Certify(certificate) => {
+                scheduler.push_back(Task::Certify(permit, PendingCertificate::new(certificate)))
+            }
+            Request::Apply(records) => queue_records(context, scheduler, permit, records),
+            Request::ApplyCompact(records) => {
+                queue_compact_records(context, scheduler, permit, records)
+            }
+            Request::Read(request) => {
+                let accounts = context.ledger.get_locks().read_public_accounts(&request.addresses);
+                let reply = accounts.map(|accounts| {
+                    context.signer.sign_statement(&request.compute_hash(), ReadReply { accounts })
+                });
+                send_result(context, permit, reply.map(Response::Read).ok_or(Rejection::NotActive));
+            }
+            Request::QuerySlots(queries) => query_slots(context, server, permit, queries),
+            Request::GetCertificate(query) => find_certificate(context, server, permit, query),
+            Request::SubmitProofs(proofs) => submit_proofs(context, server, permit, proofs),
+            Request::ListRecords { start, limit } => list_records(server, permit, start, limit),
+            Request::FetchRecords(positions) => {
+                fetch_records(&context.ledger, server, permit, positions, RecordFormat::Full)
+            }
+            Request::FetchCompactRecords(positions) => {
+                fetch_records(&context.ledger, server, permit, positions, RecordFormat::Compact)
+            }
+            Request::ListLocks { cursor } => list_locks(context, server, permit, cursor),
+            Request::Announce(announcements) => {
+                let result = recovery.record_announcements(context, announcements);
+                send_result(context, permit, result.map(|()| Response::Done));
+            }
+            Request::Attest(challenge) => {
+                let attestation = recovery.sign_attestation(context, &challenge).into();
+                context.outbox.queue_reply_after_commit(permit, Response::Attestation(attestation));
+            }
+            Request::Report { challenge, announcements, start } => {
+                match record_request_view(context, recovery, challenge, announcements) {
+                    Ok(()) => {
+                        self.report_server.send_page(context, server, permit, challenge, start)
+                    }
+                    Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
+                }
+            }
+            Request::Recover(input) => recovery.handle_input(context, permit, input),
+            // The client's role shows that the server has accepted the delegation.
+            Request::Authorize(_) => {
+                context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
+            }
+            Request::GetDelegation { public_key } => {
+                let delegation = context.signer.sign_relay_delegation(context.now, public_key);
+                context.outbox.queue_reply_after_commit(permit, Response::Delegation(delegation));
+            }
+            Request::DoubleSigning(request) => {
+                let (detector, now) = (self.double_signing.clone(), context.now);
+                server.queue_query_after_commit(context, permit, move |_| {
+                    Ok(detector.serve_request(now, request).unwrap_or_else(Response::Rejected))
+                });
+            }
+            Request::GetStatus => {
+                let status = self.get_status();
+                self.context.outbox.queue_reply_after_commit(permit, Response::Status(status));
+            }
+            Request::Audit { start, seed, bucket } => {
+                let page = context.ledger.get_accounts().compute_audit_page(start, seed, bucket);
+                context.outbox.queue_reply_after_commit(permit, Response::Audit(page));
+            }
+        }
+    }
+
+    fn handle_result(&mut self, class: TrafficClass, result: JobResult) {
+        let availability = self.get_availability();
+        let Self { context, recovery, .. } = self;
+        match result {
+            JobResult::Batches(serial, batches) => {
+                let votes = &mut self.vote_pipelines[class as usize];
+                votes.vote_on_batches(context, availability, serial, batches);
+                self.certificate_pipeline.apply_early_certificates(
+                    context,
+                    recovery,
+                    availability,
+                    votes,
+                    class,
+                );
+            }
+            JobResult::SignedVotes(barrier, votes) => {
+                release_votes(context, availability.phase, barrier, votes)
+            }
+            JobResult::Records(serial, records) => {
+                self.scheduler.fill_records(class, serial, records)
+            }
+            JobResult::ArchivedIds(ids) => recovery.add_archived_ids(ids),
+            JobResult::Resume(task) => self.scheduler.push_back(task),
+            JobResult::Query(result, connection, read_bytes) => {
+                self.archive_server.finish_query(class, connection, read_bytes);
+                self.handle_result(class, *result);
+            }
+            JobResult::Immediate(permit, response) => {
+                context.outbox.send_reply_immediately(permit, response)
+            }
+            // A recovery may have started while the job signed the report.
+            JobResult::Committed(permit, _, Response::Report(_))
+                if availability.phase != Phase::Active =>
+            {
+                context.outbox.reject_request(context.now, permit, Rejection::NotActive);
+            }
+            JobResult::Committed(permit, token, response) => {
+                context.outbox.send_committed_reply(permit, &token, response)
+            }
+        }
+    }
+
+    /// Drops the queries of a closed connection. Its batches and certificates still take effect.
+    fn drop_queries(&mut self, connection: ConnectionId) {
+        let admission = &mut self.context.outbox.admission;
+        let mut permits = self.archive_server.remove_connection(connection);
+        for class in [TrafficClass::Relay, TrafficClass::Query, TrafficClass::PublicQuery] {
+            if admission.has_permits(class, connection) {
+                permits.extend(self.scheduler.remove_requests(class, connection));
+            }
+        }
+        permits.into_iter().for_each(|permit| admission.release_permit(permit));
+    }
+
+    fn run_housekeeping(&mut self) {
+        let now = self.context.now;
+        self.context.outbox.admission.expire_penalties(now);
+        self.report_server.expire_cutoffs(now);
+        self.vote_pipelines.iter_mut().for_each(|pipeline| pipeline.expire_batches(now));
+        let has_backlog = !self.is_disk_full && self.context.ledger.archive_old_locks(now);
+        self.housekeeping_time =
+            now + if has_backlog { BACKLOG_HOUSEKEEPING_INTERVAL } else { HOUSEKEEPING_INTERVAL };
+    }
+}
+
+fn send_result(
+    context: &mut Context,
+    permit: AdmissionPermit,
+    result: Result<Response, Rejection>,
+) {
+    match result {
+        Ok(response) => context.outbox.queue_reply_after_commit(permit, response),
+        Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
+    }
+}

@@ -1,0 +1,109 @@
+//! Reads the archives, and counts the bytes that one job reads.
+
+use quorumpay_ledger::{SlotLocation, TransferLocation, decode_lock_entry};
+use quorumpay_protocol::{
+    ChainHash, EquivocationProof, RecordId, SignedTransfer, Slot,
+    codec::get_encoded_length,
+    limits::TARGET_LIST_BYTES,
+    message::{RecordIds, SlotStatus},
+    recovery::ArchiveCursor,
+};
+use quorumpay_storage::{ArchiveReader, StorageError};
+
+/// Entries of the lock archive that one `ListLocks` reads: a few milliseconds of a worker.
+const MAX_LISTED_ENTRIES: usize = 2048;
+
+/// Readers for jobs. They see an entry once the commit that holds it is durable.
+#[derive(Clone)]
+pub(crate) struct Archives {
+    pub records: ArchiveReader,
+    pub locks: ArchiveReader,
+}
+
+/// The archives for one job, with the number of payload bytes that it has read.
+pub(crate) struct MeteredArchives {
+    archives: Archives,
+    read_bytes: usize,
+}
+
+impl MeteredArchives {
+    pub fn new(archives: Archives) -> Self {
+        Self { archives, read_bytes: 0 }
+    }
+
+    pub fn get_read_bytes(&self) -> usize {
+        self.read_bytes
+    }
+
+    pub fn read_transfer(&mut self, location: TransferLocation) -> anyhow::Result<SignedTransfer> {
+        let transfer = match location {
+            TransferLocation::Memory(lock) => lock.get_transfer().clone(),
+            TransferLocation::Archive(number) => {
+                let entry = self.archives.locks.read_entry(number)?;
+                let entry = entry.ok_or_else(|| anyhow::anyhow!("lock {number} is not written"))?;
+                decode_lock_entry(&entry.payload)?
+            }
+        };
+        self.read_bytes += get_encoded_length(&transfer);
+        Ok(transfer)
+    }
+
+    /// Returns the slots of one page of the lock archive, from entry `start`.
+    pub fn read_locked_slots(&mut self, start: u64) -> anyhow::Result<Vec<Slot>> {
+        let mut slots = Vec::new();
+        self.archives.locks.visit_payloads(
+            start,
+            MAX_LISTED_ENTRIES,
+            TARGET_LIST_BYTES,
+            |payload| {
+                self.read_bytes += payload.len();
+                slots.push(*decode_lock_entry(payload)?.transfer.get_slot());
+                anyhow::Ok(())
+            },
+        )?;
+        Ok(slots)
+    }
+
+    pub fn read_record(&mut self, position: u64) -> anyhow::Result<Option<Vec<u8>>> {
+        let payload = self.archives.records.read_entry(position)?.map(|entry| entry.payload);
+        self.read_bytes += payload.as_ref().map_or(0, Vec::len);
+        Ok(payload)
+    }
+
+    pub fn read_slot(&mut self, location: SlotLocation) -> anyhow::Result<SlotStatus> {
+        Ok(match location {
+            SlotLocation::Applied => SlotStatus::Applied,
+            SlotLocation::SequenceGap => SlotStatus::SequenceGap,
+            SlotLocation::Open { lock, proof } => {
+                let proof = proof.map(|[first, second]| {
+                    anyhow::Ok(EquivocationProof([
+                        self.read_transfer(first)?,
+                        self.read_transfer(second)?,
+                    ]))
+                });
+                let lock = lock.map(|lock| self.read_transfer(lock)).transpose()?;
+                SlotStatus::Open {
+                    lock: lock.map(Box::new),
+                    proof: proof.transpose()?.map(Box::new),
+                }
+            }
+        })
+    }
+
+    pub fn read_record_ids(&self, start: u64, limit: usize) -> Result<RecordIds, StorageError> {
+        let archive = &self.archives.records;
+        let record_count = archive.get_length();
+        let start = start.min(record_count);
+        let limit = limit.min((record_count - start) as usize);
+        // The entry before `start` holds the chain hash at `start`.
+        let first = start.saturating_sub(1);
+        let mut entries = archive.read_index(first, limit + (start - first) as usize)?.into_iter();
+        let chain =
+            if start > 0 { entries.next().map(|(_, chain)| ChainHash(chain)) } else { None };
+        Ok(RecordIds {
+            start: ArchiveCursor { record_count: start, chain: chain.unwrap_or_default() },
+            ids: entries.map(|(id, _)| RecordId(id)).collect(),
+            record_count,
+        })
+    }
+}

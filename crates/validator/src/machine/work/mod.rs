@@ -1,0 +1,7 @@
+//! The work of jobs: hashing, verification, signing and archive reads. None of it touches the ledger.
+
+pub(super) mod archives;
+pub(super) mod batches;
+pub(super) mod certificates;
+pub(super) mod pages;
+pub(super) mod proofs;
