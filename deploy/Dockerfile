@@ -2,7 +2,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN cargo build --release --locked --package quorumpay
+RUN cargo build --release --locked --package quorumpay --no-default-features
 
 FROM debian:bookworm-slim
 COPY --from=build /source/target/release/quorumpay /usr/local/bin/quorumpay

@@ -11,13 +11,17 @@ use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
-const PURGE_DELAY_OPTION: mi_option_t = 15;
+#[allow(unsafe_code)]
+// SAFETY: `allocator.c` defines this constant with this type.
+unsafe extern "C" {
+    safe static QUORUMPAY_PURGE_DELAY_OPTION: mi_option_t;
+}
+
 const PURGE_DELAY_MS: c_long = 60_000;
 
 /// Must be called before any other thread starts. `MIMALLOC_PURGE_DELAY` still overrides it.
 #[allow(unsafe_code)]
 pub fn configure_allocator() {
     // SAFETY: the option exists, and no other thread reads the options yet.
-    unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
+    unsafe { mi_option_set_default(QUORUMPAY_PURGE_DELAY_OPTION, PURGE_DELAY_MS) }
 }

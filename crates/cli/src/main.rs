@@ -36,8 +36,7 @@ fn main() -> ExitCode {
     let (console, result) = match Arguments::try_parse() {
         Ok(Arguments { json, command }) => {
             let console = Console { is_json: json };
-            let binding = quorumpay_harness::cluster::bind_to_parent().map_err(CommandError::from);
-            (console, binding.and_then(|()| command.run(console)))
+            (console, command.run(console))
         }
         Err(error) if error.use_stderr() => {
             let is_json = std::env::args_os().any(|word| word == "--json");

@@ -1,12 +1,16 @@
 //! One module for each command, with an `Arguments` type and a `run` function.
 
 mod audit;
+#[cfg(feature = "testnet")]
 mod bench;
+#[cfg(feature = "testnet")]
 mod byzantine;
 mod certificate;
 mod completions;
 mod delegation;
+#[cfg(feature = "testnet")]
 mod demo;
+#[cfg(feature = "testnet")]
 mod devnet;
 mod gateway;
 mod genesis;
@@ -21,6 +25,7 @@ use crate::{console::Console, error::CommandResult};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a local network, pay, kill a third of it, try a double-spend, and audit.
+    #[cfg(feature = "testnet")]
     Demo(demo::Arguments),
     /// Run the relay that starts one validator and keeps it current.
     Relay(relay::Arguments),
@@ -43,14 +48,17 @@ pub enum Command {
     #[command(subcommand)]
     Delegation(delegation::Arguments),
     /// Run a local network with a funded treasury wallet, until Ctrl-C.
+    #[cfg(feature = "testnet")]
     Devnet(devnet::Arguments),
     /// Show each validator's state and lag, and how many more failures the network can take.
     Status(status::Arguments),
     /// Compare the validators' accounts with each other and with the supply.
     Audit(audit::Arguments),
     /// Run a validator that lies, in the place of `validator run`. For test networks only.
+    #[cfg(feature = "testnet")]
     Byzantine(byzantine::Arguments),
     /// Run a workload on a local cluster or a running network, and audit the result.
+    #[cfg(feature = "testnet")]
     Bench(Box<bench::Arguments>),
     /// Print a shell completion script.
     Completions(completions::Arguments),
@@ -58,6 +66,8 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, console: Console) -> CommandResult {
+        #[cfg(feature = "testnet")]
+        quorumpay_harness::cluster::bind_to_parent()?;
         match self {
             Self::Relay(arguments) => relay::run(arguments),
             Self::Validator(arguments) => validator::run(arguments, console),
@@ -67,11 +77,15 @@ impl Command {
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),
             Self::Delegation(arguments) => delegation::run(arguments, console),
+            #[cfg(feature = "testnet")]
             Self::Demo(arguments) => demo::run(arguments, console),
+            #[cfg(feature = "testnet")]
             Self::Devnet(arguments) => devnet::run(arguments, console),
             Self::Status(arguments) => status::run(arguments, console),
             Self::Audit(arguments) => audit::run(arguments, console),
+            #[cfg(feature = "testnet")]
             Self::Byzantine(arguments) => byzantine::run(arguments),
+            #[cfg(feature = "testnet")]
             Self::Bench(arguments) => bench::run(*arguments, console),
             Self::Completions(arguments) => completions::run(arguments, console),
         }
