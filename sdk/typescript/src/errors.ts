@@ -1,8 +1,20 @@
 /** The package's errors. */
 
+/** A message can quote a file or a server. Its own text fits in this length. */
+const MAX_MESSAGE_LENGTH = 1024;
+
 /** The base class of the package's errors. */
 export class QuorumPayError extends Error {
   override name = "QuorumPayError";
+
+  constructor(message = "", options?: ErrorOptions) {
+    if (message.length > MAX_MESSAGE_LENGTH) {
+      const half = MAX_MESSAGE_LENGTH / 2;
+      message = `${message.slice(0, half)}[truncated]${message.slice(-half)}`;
+    }
+    const escapeCharacter = (text: string) => `\\u{${(text.codePointAt(0) ?? 0).toString(16)}}`;
+    super(message.replace(/(?!\n)[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, escapeCharacter), options);
+  }
 }
 
 /** Text, bytes or a value that violates a rule of the format. */
@@ -59,6 +71,7 @@ export function reportMalformed<T>(subject: string, parse: () => T): T {
   try {
     return parse();
   } catch (cause) {
-    throw new FormatError(`malformed ${subject}: ${String(cause)}`, { cause });
+    // Node.js prints a `cause`, and a parser's error can quote all of its input.
+    throw new FormatError(`malformed ${subject}: ${String(cause)}`);
   }
 }

@@ -12,6 +12,8 @@ import { Field } from "./json.js";
 
 export const MAX_VALIDATORS = 256;
 const MIN_VALIDATORS = 4;
+/** Five times the file of 256 validators and gateways with the longest host names. */
+const MAX_FILE_LENGTH = 1 << 20;
 const ED25519_SCHEME = 0;
 
 /** A committee of validators, and the URLs of its gateways. */
@@ -55,8 +57,11 @@ export class Network {
       .flatMap((url) => (url.value === undefined ? [] : [url.getString()]));
   }
 
-  /** Takes the text of a `network.toml`. */
+  /** Takes the text of a `network.toml`, of up to 2^20 characters. */
   static parse(text: string): Network {
+    if (text.length > MAX_FILE_LENGTH) {
+      throw new FormatError(`network file exceeds the limit of ${MAX_FILE_LENGTH} characters`);
+    }
     const parse = () => parseToml(text, { integersAsBigInt: true });
     return new Network(reportMalformed("network file", parse));
   }

@@ -20,10 +20,18 @@ WalletErrorCode = Literal[
 
 
 _SHAPE_ERRORS = ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError
+# A message can quote a file or a server. Its own text fits in this length.
+_MAX_MESSAGE_LENGTH = 1024
 
 
 class QuorumPayError(Exception):
     """The base class of the package's exceptions."""
+
+    def __init__(self, message: str = "") -> None:
+        if len(message) > _MAX_MESSAGE_LENGTH:
+            half = _MAX_MESSAGE_LENGTH // 2
+            message = f"{message[:half]}[truncated]{message[-half:]}"
+        super().__init__("".join(c if c.isprintable() else ascii(c)[1:-1] for c in message))
 
 
 class FormatError(QuorumPayError, ValueError):

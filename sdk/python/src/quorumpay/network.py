@@ -24,6 +24,8 @@ from .zip215 import is_valid_public_key, verify_signature
 
 MAX_VALIDATORS = 256
 _MIN_VALIDATORS = 4
+# Five times the file of 256 validators and gateways with the longest host names.
+_MAX_FILE_BYTES = 1 << 20
 _ED25519_SCHEME = b"\0"
 # The `bech32` package predates bech32m, which differs from it only in this constant (BIP 350).
 _BECH32M_CONSTANT = 0x2BC830A3
@@ -62,9 +64,13 @@ class Network:
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
-        """Reads a `network.toml`."""
+        """Reads a `network.toml` of up to 1 MiB."""
+        with Path(path).open("rb") as file:
+            contents = file.read(_MAX_FILE_BYTES + 1)
+        if len(contents) > _MAX_FILE_BYTES:
+            raise FormatError(f"network file {path} exceeds the limit of {_MAX_FILE_BYTES} bytes")
         with report_malformed(f"network file {path}"):
-            description = tomllib.loads(Path(path).read_text(encoding="utf-8"))
+            description = tomllib.loads(contents.decode("utf-8-sig"))
         return cls(description)
 
     def format_address(self, public_key: bytes) -> str:

@@ -1,0 +1,20 @@
+"""Errors that quote untrusted input."""
+
+from pathlib import Path
+
+import pytest
+
+import quorumpay as qp
+
+
+@pytest.mark.parametrize(("length", "expected"), [(10**6, "malformed"), (10**7, "the limit")])
+def test_long_network_file_gets_a_short_error(tmp_path: Path, length: int, expected: str) -> None:
+    path = tmp_path / "network.toml"
+    path.write_bytes(b"\xff" * length)
+    with pytest.raises(qp.FormatError, match=expected) as caught:
+        qp.Network.load(path)
+    assert len(str(caught.value)) < 2000
+
+
+def test_server_text_is_escaped() -> None:
+    assert str(qp.GatewayError("code", "é\x9b\u202e")) == r"code: é\x9b\u202e"
