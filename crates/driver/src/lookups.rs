@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, SignedTransfer, Slot, ValidatorIndex,
+    Network, SignedTransfer, Slot, SlotEvidence, ValidatorIndex,
     access::SlotQuery,
     message::{Request, Response, SlotStatus},
 };
@@ -17,7 +17,6 @@ use quorumpay_sansio::RequestTable;
 use crate::{
     CertifiedTransfer, ValidatorSet, Verifier,
     health::Health,
-    operation::verify_transfers,
     outbox::{Component, Outbox},
     rate_limit::RateLimit,
     voting::Candidate,
@@ -240,29 +239,11 @@ impl Lookups {
         lookups: &[Lookup],
         statuses: Vec<SlotStatus>,
     ) -> Vec<Option<Finding>> {
-        let others: Vec<_> = (lookups.iter().zip(statuses))
-            .map(|(lookup, status)| {
-                extract_transfers(status, *lookup.get_slot())
-                    .find(|other| other.transfer != lookup.candidate.transfer.transfer)
-            })
-            .collect();
-        let present: Vec<_> = others.iter().flatten().collect();
-        let mut ids = verify_transfers(&self.network, &present)
-            .into_iter()
-            .map(|result| result.map(|(id, _)| id));
-        let verified =
-            others.into_iter().map(|other| other.filter(|_| ids.next().flatten().is_some()));
-        verified.map(|other| other.map(|other| Finding::Conflict(Box::new(other)))).collect()
+        let candidates =
+            lookups.iter().take(statuses.len()).map(|lookup| lookup.candidate.transfer.clone());
+        let mut evidences: Vec<_> = candidates.map(SlotEvidence::from_transfer).collect();
+        SlotEvidence::add_statuses(self.network.get_id(), evidences.iter_mut().zip(statuses));
+        let conflicts = evidences.iter().map(|evidence| evidence.get_conflict().cloned());
+        conflicts.map(|conflict| conflict.map(Box::new).map(Finding::Conflict)).collect()
     }
-}
-
-/// Returns the transfers for `slot` in `status`. Their signatures are not verified.
-pub fn extract_transfers(status: SlotStatus, slot: Slot) -> impl Iterator<Item = SignedTransfer> {
-    let (lock, proof) = match status {
-        SlotStatus::Open { lock, proof } => (lock, proof),
-        SlotStatus::Applied | SlotStatus::SequenceGap => (None, None),
-    };
-    (lock.map(|lock| *lock).into_iter())
-        .chain(proof.into_iter().flat_map(|proof| proof.0))
-        .filter(move |signed| *signed.transfer.get_slot() == slot)
 }

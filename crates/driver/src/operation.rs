@@ -138,7 +138,7 @@ pub fn verify_operations<T>(
 }
 
 /// Returns the id and the coordinate hint of each transfer whose signature is valid.
-pub(crate) fn verify_transfers(
+fn verify_transfers(
     network: &Network,
     transfers: &[&SignedTransfer],
 ) -> Vec<Option<(TransferId, CoordinateHint)>> {

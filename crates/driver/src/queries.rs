@@ -3,15 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, Signed, Slot, ValidatorIndex,
+    Network, Signed, SlotEvidence, ValidatorIndex,
     access::SlotQuery,
-    message::{ReadReply, ReadRequest, Request, Response, SlotStatus},
+    message::{ReadReply, ReadRequest, Request, Response},
 };
 
 use crate::{
     Failure, Reply, SlotReport,
     health::Health,
-    lookups::extract_transfers,
     outbox::{Component, Outbox},
     rate_limit::RateLimit,
     round::{Round, Scope},
@@ -27,7 +26,7 @@ const SLOT_QUERY_WAIT: Duration = Duration::from_secs(1);
 
 enum Answers {
     SignedRead { sequence: u64, replies: Vec<Signed<ReadReply>> },
-    Slot { slot: Slot, report: SlotReport },
+    Slot(SlotEvidence),
 }
 
 impl Answers {
@@ -44,19 +43,9 @@ impl Answers {
             {
                 replies.push(reply);
             }
-            (Self::Slot { slot, report }, Response::Slots(statuses)) => {
+            (Self::Slot(evidence), Response::Slots(statuses)) => {
                 let Ok([status]) = <[_; 1]>::try_from(statuses) else { return false };
-                report.reply_count += 1;
-                report.applied_count += u16::from(status == SlotStatus::Applied);
-                report.gap_count += u16::from(status == SlotStatus::SequenceGap);
-                for signed in extract_transfers(status, *slot) {
-                    if report.transfers.len() < 2
-                        && report.transfers.iter().all(|known| known.transfer != signed.transfer)
-                        && signed.verify(network.get_id()).is_some()
-                    {
-                        report.transfers.push(signed);
-                    }
-                }
+                SlotEvidence::add_statuses(network.get_id(), [(evidence, status)]);
             }
             _ => return false,
         }
@@ -72,7 +61,7 @@ impl Answers {
                 let match_count = states.filter(|state| state.next_sequence == *sequence).count();
                 match_count >= committee.get_quorum() || replies.len() == committee.get_size()
             }
-            Self::Slot { report, .. } => usize::from(report.reply_count) == committee.get_size(),
+            Self::Slot(evidence) => evidence.reply_count == committee.get_size(),
         }
     }
 }
@@ -117,7 +106,7 @@ impl<T: Clone> Queries<T> {
         query: SlotQuery,
         outbox: &mut Outbox<T>,
     ) {
-        let answers = Answers::Slot { slot: query.slot, report: SlotReport::default() };
+        let answers = Answers::Slot(SlotEvidence::new(query.slot));
         self.start_query(now, tag, Request::QuerySlots(vec![query]), answers, outbox);
     }
 
@@ -158,7 +147,12 @@ impl<T: Clone> Queries<T> {
             let reply = match query.answers {
                 _ if query.round.get_counted().len() < quorum => Reply::Failed(Failure::NoQuorum),
                 Answers::SignedRead { replies, .. } => Reply::SignedAccounts(replies),
-                Answers::Slot { report, .. } => Reply::Slot(report),
+                Answers::Slot(evidence) => Reply::Slot(SlotReport {
+                    reply_count: evidence.reply_count as u16,
+                    applied_count: evidence.applied_count as u16,
+                    gap_count: evidence.gap_count as u16,
+                    transfers: evidence.transfers.into_iter().map(|known| known.signed).collect(),
+                }),
             };
             outbox.send_reply(query.tag, reply);
         }

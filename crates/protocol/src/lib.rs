@@ -23,6 +23,7 @@ pub mod message;
 mod network;
 mod record;
 pub mod recovery;
+mod slot_evidence;
 mod statement;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -42,6 +43,7 @@ pub use index_set::IndexSet;
 pub use network::{GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry};
 pub use quorumpay_crypto::{CoordinateHint, MISSING_HINT, SigningKey};
 pub use record::{EncodedRecord, HashedRecord, Record};
+pub use slot_evidence::{ReportedTransfer, SlotEvidence};
 pub use statement::{Signature, Signed, Statement};
 pub use transfer::{
     EquivocationProof, Memo, Output, Outputs, SenderSignatures, SignedTransfer, Slot, Transfer,

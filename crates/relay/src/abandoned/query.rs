@@ -9,8 +9,8 @@
 use std::{mem, time::Duration};
 
 use quorumpay_protocol::{
-    Committee, EquivocationProof, NetworkId, SenderSignatures, SignedTransfer, Slot, codec,
-    compute_transfer_ids, limits::TARGET_LIST_BYTES, message::SlotStatus,
+    Committee, EquivocationProof, NetworkId, SignedTransfer, Slot, SlotEvidence, codec,
+    limits::TARGET_LIST_BYTES, message::SlotStatus,
 };
 
 use super::schedule::DueSlot;
@@ -21,20 +21,29 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a query waits for its sample: one wide-area round trip.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(200);
 
-struct SlotEvidence {
-    /// The own validator's lock. `None` once a conflict is proven.
-    lock: Option<SignedTransfer>,
-    slot: Slot,
+struct StaleLock {
+    /// The peers' statuses. Its first transfer is the own validator's lock.
+    evidence: SlotEvidence,
     needs_quorum_of_locks: bool,
-    lock_count: usize,
-    applied_count: usize,
+    /// Whether an equivocation proof has been built.
+    is_proven: bool,
+}
+
+impl StaleLock {
+    fn new(lock: SignedTransfer, needs_quorum_of_locks: bool) -> Self {
+        Self {
+            evidence: SlotEvidence::from_transfer(lock),
+            needs_quorum_of_locks,
+            is_proven: false,
+        }
+    }
 }
 
 /// A peer showed a transfer for another slot, or with an invalid signature.
 pub(super) struct InvalidTransfer;
 
 pub(super) struct Query {
-    slots: Vec<SlotEvidence>,
+    slots: Vec<StaleLock>,
     is_sample: bool,
     start_time: Duration,
     /// Validators that have answered for every slot, the own one included.
@@ -54,19 +63,15 @@ impl Query {
         now: Duration,
     ) -> Self {
         let slots = due.iter().zip(statuses).filter_map(|(due, status)| match status {
-            SlotStatus::Open { lock: Some(lock), proof: None } => Some(SlotEvidence {
-                lock: Some(*lock),
-                slot: due.slot,
-                needs_quorum_of_locks: due.needs_quorum_of_locks,
-                lock_count: 1,
-                applied_count: 0,
-            }),
+            SlotStatus::Open { lock: Some(lock), proof: None } => {
+                Some(StaleLock::new(*lock, due.needs_quorum_of_locks))
+            }
             _ => None,
         });
         Self::start(slots.collect(), true, peer_count, now)
     }
 
-    fn start(slots: Vec<SlotEvidence>, is_sample: bool, peer_count: usize, now: Duration) -> Self {
+    fn start(slots: Vec<StaleLock>, is_sample: bool, peer_count: usize, now: Duration) -> Self {
         Self {
             slots,
             is_sample,
@@ -84,13 +89,15 @@ impl Query {
 
     /// Starts over at all `peer_count` peers, with the slots that the sample has not proven.
     pub(super) fn widen(self, peer_count: usize, now: Duration) -> Self {
-        let unproven = self.slots.into_iter().filter(|evidence| evidence.lock.is_some());
-        let slots = unproven.map(|slot| SlotEvidence { lock_count: 1, applied_count: 0, ..slot });
+        let unproven = self.slots.into_iter().filter(|lock| !lock.is_proven);
+        let slots = unproven.map(|mut lock| {
+            StaleLock::new(lock.evidence.transfers.remove(0).signed, lock.needs_quorum_of_locks)
+        });
         Self::start(slots.collect(), false, peer_count, now)
     }
 
     pub(super) fn get_slots(&self, offset: usize) -> Vec<Slot> {
-        self.slots.iter().skip(offset).map(|evidence| evidence.slot).collect()
+        self.slots.iter().skip(offset).map(|lock| lock.evidence.slot).collect()
     }
 
     /// Records one peer's `statuses` for the slots from `offset`.
@@ -100,36 +107,17 @@ impl Query {
         offset: usize,
         statuses: Vec<SlotStatus>,
     ) -> Result<(), InvalidTransfer> {
-        let mut conflicts = Vec::new();
-        for (evidence, status) in self.slots.iter_mut().skip(offset).zip(statuses) {
-            evidence.applied_count += usize::from(status == SlotStatus::Applied);
-            let (SlotStatus::Open { lock, proof }, Some(own_lock)) = (status, &evidence.lock)
-            else {
-                continue;
-            };
-            let is_same = |other: &SignedTransfer| other.transfer == own_lock.transfer;
-            evidence.lock_count += usize::from(lock.as_deref().is_some_and(is_same));
-            let proven = proof.into_iter().flat_map(|proof| proof.0);
-            let mut shown = lock.map(|lock| *lock).into_iter().chain(proven);
-            match shown.find(|other| !is_same(other)) {
-                Some(other) if *other.transfer.get_slot() == evidence.slot => {
-                    conflicts.push((evidence, other));
-                }
-                Some(_) => return Err(InvalidTransfer),
-                None => {}
-            }
-        }
-        let others = conflicts.iter().map(|(_, other)| other);
-        let ids = compute_transfer_ids(network_id, others.clone().map(|other| &other.transfer));
-        if !SenderSignatures::from_iter(others.zip(&ids)).verify_all() {
-            return Err(InvalidTransfer);
-        }
-        for (evidence, other) in conflicts {
-            let proof = evidence.lock.take().map(|lock| EquivocationProof([lock, other]));
+        let evidences = self.slots.iter_mut().skip(offset).map(|lock| &mut lock.evidence);
+        let is_valid = SlotEvidence::add_statuses(network_id, evidences.zip(statuses));
+        for lock in self.slots.iter_mut().filter(|lock| !lock.is_proven) {
+            let Some(conflict) = lock.evidence.get_conflict() else { continue };
+            let proof =
+                EquivocationProof([lock.evidence.transfers[0].signed.clone(), conflict.clone()]);
+            lock.is_proven = true;
             self.proof_bytes += codec::get_encoded_length(&proof);
-            self.proofs.extend(proof);
+            self.proofs.push(proof);
         }
-        Ok(())
+        if is_valid { Ok(()) } else { Err(InvalidTransfer) }
     }
 
     pub(super) fn finish_peer(&mut self, has_answered: bool) {
@@ -139,7 +127,7 @@ impl Query {
 
     /// Returns when the query ends if nothing more arrives, or `None` if it needs more replies.
     pub(super) fn get_end_time(&self, committee: &Committee) -> Option<Duration> {
-        if self.awaited_count == 0 || self.slots.iter().all(|evidence| evidence.lock.is_none()) {
+        if self.awaited_count == 0 || self.slots.iter().all(|lock| lock.is_proven) {
             return Some(self.start_time);
         }
         if self.is_sample {
@@ -162,11 +150,14 @@ impl Query {
     /// catch-up, because an honest archive holds it.
     pub(super) fn into_abandoned(self, committee: &Committee) -> Vec<SignedTransfer> {
         let quorum = committee.get_quorum();
-        let abandoned = self.slots.into_iter().filter(|evidence| {
-            self.answered_count >= quorum
-                && evidence.applied_count <= committee.get_max_faulty()
-                && (evidence.lock_count >= quorum || !evidence.needs_quorum_of_locks)
+        let abandoned = self.slots.into_iter().filter_map(|mut lock| {
+            let own = lock.evidence.transfers.remove(0);
+            let is_abandoned = !lock.is_proven
+                && self.answered_count >= quorum
+                && lock.evidence.applied_count <= committee.get_max_faulty()
+                && (1 + own.lock_count >= quorum || !lock.needs_quorum_of_locks);
+            is_abandoned.then_some(own.signed)
         });
-        abandoned.filter_map(|evidence| evidence.lock).collect()
+        abandoned.collect()
     }
 }

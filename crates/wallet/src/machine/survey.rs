@@ -7,7 +7,8 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use quorumpay_protocol::{
-    Amount, Certificate, Network, Signed, SignedTransfer, Slot, TransferId, ValidatorIndex,
+    Amount, Certificate, Network, Signed, SignedTransfer, Slot, SlotEvidence, TransferId,
+    ValidatorIndex,
     message::{ReadReply, ReadRequest, SlotStatus},
 };
 
@@ -57,7 +58,8 @@ impl Survey {
         replies: BTreeMap<ValidatorIndex, SurveyReply>,
     ) -> Findings {
         let mut findings = Findings::default();
-        let mut locks = BTreeMap::<TransferId, (usize, SignedTransfer)>::new();
+        let mut evidence =
+            SlotEvidence { max_transfers: usize::MAX, ..SlotEvidence::new(self.slot) };
         let read_hash = self.read.compute_hash();
         for (validator, SurveyReply { read, status, certificate }) in replies {
             if let Some(certificate) = certificate {
@@ -74,19 +76,15 @@ impl Survey {
                     findings.balances.push(account.balance);
                 }
             }
-            let SlotStatus::Open { lock, proof } = status else { continue };
-            let conflicting = proof.into_iter().flat_map(|proof| proof.0);
-            for signed in lock.map(|lock| *lock).into_iter().chain(conflicting) {
-                if *signed.transfer.get_slot() == self.slot
-                    && let Some(id) = signed.verify(network.get_id())
-                {
-                    locks.entry(id).or_insert((0, signed)).0 += 1;
-                }
-            }
+            SlotEvidence::add_statuses(network.get_id(), [(&mut evidence, status)]);
         }
-        let mut locks: Vec<_> = locks.into_values().collect();
-        locks.sort_by_key(|(lock_count, _)| Reverse(*lock_count));
-        findings.transfers = locks.into_iter().map(|(_, signed)| signed).collect();
+        evidence.transfers.sort_by_cached_key(|known| {
+            (
+                Reverse(known.lock_count + known.proof_count),
+                known.signed.transfer.compute_id(network.get_id()),
+            )
+        });
+        findings.transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
         findings.balances.sort_by_key(|balance| Reverse(*balance));
         findings
     }
