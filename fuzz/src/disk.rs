@@ -12,7 +12,7 @@ use quorumpay_protocol::{
     limits::MAX_ARCHIVE_LENGTH,
     recovery::ArchiveCursor,
 };
-use quorumpay_relay::Checkpoint;
+use quorumpay_relay::CatchUpCursors;
 use quorumpay_storage::MemoryMachine;
 use quorumpay_wallet::{
     KeyOrigin, MemoryStore, Payment, Store, WalletMachine, WriteBatch, initialize_store,
@@ -119,18 +119,18 @@ pub fn generate_genesis_seeds() -> Vec<Vec<u8>> {
     vec![TEST.genesis.clone(), empty]
 }
 
-/// A relay runs from any checkpoint.
-pub fn check_checkpoint(input: &[u8]) {
-    if let Ok(checkpoint) = limit_memory(input, || codec::decode::<Checkpoint>(input)) {
+/// A relay runs from any cursor set.
+pub fn check_cursors(input: &[u8]) {
+    if let Ok(cursors) = limit_memory(input, || codec::decode::<CatchUpCursors>(input)) {
         let disk = MemoryMachine::new(0).create_disk();
-        checkpoint.save(&disk).expect("the disk has space");
-        assert_eq!(Checkpoint::load(&disk), checkpoint);
-        checkpoint.get_peer_cursor(ValidatorIndex(u8::MAX));
-        run_relay(&[], &checkpoint);
+        cursors.save(&disk).expect("the disk has space");
+        assert_eq!(CatchUpCursors::load(&disk), cursors);
+        cursors.get_peer_cursor(ValidatorIndex(u8::MAX));
+        run_relay(&[], &cursors);
     }
 }
 
-pub fn generate_checkpoint_seeds() -> Vec<Vec<u8>> {
+pub fn generate_cursors_seeds() -> Vec<Vec<u8>> {
     let encode = |[own, peer]: [u64; 2]| {
         let cursor = |record_count| ArchiveCursor { record_count, ..Default::default() };
         codec::encode(&(cursor(own), vec![cursor(peer); 4]))

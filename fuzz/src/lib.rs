@@ -37,7 +37,7 @@ pub const TARGETS: &[Target] = list_targets! {
     "storage": quorumpay_storage::fuzzing::check_damaged_files, disk::generate_storage_seeds;
     "ledger": disk::check_ledger, disk::generate_ledger_seeds;
     "genesis": disk::check_genesis, disk::generate_genesis_seeds;
-    "checkpoint": disk::check_checkpoint, disk::generate_checkpoint_seeds;
+    "cursors": disk::check_cursors, disk::generate_cursors_seeds;
     "wallet": disk::check_wallet, disk::generate_wallet_seeds;
     "values": text::check_values, text::generate_value_seeds;
     "json": text::check_json, text::generate_json_seeds;

@@ -29,9 +29,9 @@ const PROOF_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Clones share the connections, which close when the last clone is dropped. Each call returns
 /// within about [`ClientConfig::timeout`].
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<ClientState>);
 
-struct Shared {
+struct ClientState {
     network: Arc<Network>,
     timeout: Duration,
     pipeline: Pipeline,
@@ -58,7 +58,14 @@ impl Client {
             }
         });
         let (next_tag, _dispatch_task) = (AtomicU64::new(0), AbortOnDropHandle::new(task));
-        Self(Arc::new(Shared { network, timeout, pipeline, next_tag, callers, _dispatch_task }))
+        Self(Arc::new(ClientState {
+            network,
+            timeout,
+            pipeline,
+            next_tag,
+            callers,
+            _dispatch_task,
+        }))
     }
 
     /// Submits `transfer`. Submitting the same transfer again is always safe.

@@ -11,7 +11,7 @@ use quorumpay_transport::{ConnectionOptions, LinkEvent, LinkEvents, Links, Peer,
 
 use crate::{
     VALIDATOR_OPTIONS, VerifiedOperation,
-    driver::{Driver, DriverConfig, Output},
+    driver::{Driver, DriverConfig, DriverOutput},
 };
 
 /// Events handled between two polls, so that a flood cannot delay the timers.
@@ -75,7 +75,7 @@ impl<T: Clone> ConnectedDriver<T> {
     }
 
     /// Handles the queued responses, polls the driver and sends its frames.
-    pub fn poll(&mut self) -> Output<T> {
+    pub fn poll(&mut self) -> DriverOutput<T> {
         let now = self.clock.now();
         for _ in 0..MAX_EVENTS_PER_POLL {
             let Some(event) = self.events.try_receive() else { break };

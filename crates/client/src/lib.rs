@@ -24,6 +24,7 @@
 //! ```
 
 mod client;
+mod config;
 mod connected_driver;
 mod credential;
 mod pipeline;
@@ -32,12 +33,13 @@ pub mod stream;
 mod validator_connection;
 
 pub use client::Client;
+pub use config::{ClientConfig, Route};
 pub use connected_driver::ConnectedDriver;
 pub use credential::{
     CredentialError, DelegateCredential, get_delegation_path, sign_delegation,
     write_delegation_file,
 };
-pub use pipeline::{ClientConfig, Pipeline, Route};
+pub use pipeline::Pipeline;
 pub use quorumpay_driver::{
     self as driver, CertifiedTransfer, Completion, Failure, Operation, Outcome, PendingReason,
     Refusal, Reply, SlotReport, VerifiedOperation, Verifier, verify_operations,

@@ -1,18 +1,15 @@
 //! The bulk interface: tagged operations in, verified completions out, many per message.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use quorumpay_protocol::{Network, SigningKey};
+use quorumpay_protocol::Network;
 use tokio::sync::mpsc;
 
 use crate::{
-    Completion,
+    ClientConfig, Completion, Route,
     route::{Backend, DirectBackend, GatewayBackend},
     stream::TaggedOperation,
 };
@@ -21,37 +18,6 @@ use crate::{
 const MAX_QUEUED_SENDS: usize = 1 << 16;
 /// Operations without a reply: twice the largest window of a gateway, and about 80 MB.
 const MAX_OPEN_OPERATIONS: usize = 1 << 18;
-
-/// How operations reach the validators.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route {
-    /// Through the gateways of the network file, with failover.
-    Gateways,
-    /// To every validator, without a gateway.
-    Direct,
-}
-
-#[derive(Clone, Debug)]
-pub struct ClientConfig {
-    pub route: Route,
-    /// How long an operation is resent, unchanged, before its last non-terminal reply is returned.
-    pub timeout: Duration,
-    /// The key that servers see. `None` is anonymous.
-    pub identity: Option<SigningKey>,
-    /// The index of the gateway that gets every operation while it answers. With `None`, each
-    /// account's address selects its gateway, which then has that account's recent certificates.
-    pub home_gateway: Option<usize>,
-    /// With `false`, a gateway's `overloaded` is returned at once, for a caller that has its own
-    /// retry budget.
-    pub resend_overloaded: bool,
-}
-
-impl ClientConfig {
-    pub fn new(route: Route) -> Self {
-        let timeout = Duration::from_secs(10);
-        Self { route, timeout, identity: None, home_gateway: None, resend_overloaded: true }
-    }
-}
 
 /// Sends operations to a background task. The task ends when the completion receiver is dropped, or
 /// when all clones are dropped and no operation is open.

@@ -39,14 +39,14 @@ const CLIENT_CERTIFICATES_PER_S: u32 = 1000;
 const CLIENT_CERTIFICATE_BURST: u32 = 1024;
 
 /// The operations that wait for a delivery.
-pub struct Watchers<T> {
+pub struct DeliverySubscribers<T> {
     /// Answered when a quorum has applied the record.
     pub spendable: Vec<T>,
     /// Answered when a quorum has applied or deferred it.
     pub acknowledged: Option<T>,
 }
 
-impl<T> Watchers<T> {
+impl<T> DeliverySubscribers<T> {
     pub fn new(spendable: Vec<T>) -> Self {
         Self { spendable, acknowledged: None }
     }
@@ -67,7 +67,7 @@ struct Delivery<T> {
     record: Arc<HashedRecord>,
     weight: usize,
     apply_request: Option<EncodedRequest>,
-    watchers: Watchers<T>,
+    subscribers: DeliverySubscribers<T>,
     start_time: Duration,
     /// The validators that have not acknowledged the record.
     remaining: ValidatorSet,
@@ -99,7 +99,7 @@ impl<T> Delivery<T> {
         max_faulty: usize,
         outbox: &mut Outbox<T>,
     ) {
-        let missing = match self.watchers.spendable.is_empty() {
+        let missing = match self.subscribers.spendable.is_empty() {
             true => self.remaining,
             false => self.remaining | self.deferred,
         };
@@ -119,11 +119,11 @@ impl<T> Delivery<T> {
 
 pub struct Deliveries<T> {
     network: Arc<Network>,
-    /// How long watchers wait.
+    /// How long subscribers wait.
     timeout: Duration,
     connected: ValidatorSet,
     /// Known liars, whose records would take a fifth of the traffic if there are f of them.
-    pub distrusted: ValidatorSet,
+    pub quarantined: ValidatorSet,
     /// For each validator, the records that it has declined since it last accepted one.
     decline_counts: Vec<u8>,
     probe_time: Duration,
@@ -141,7 +141,7 @@ impl<T> Deliveries<T> {
             network,
             timeout,
             connected: ValidatorSet::default(),
-            distrusted: ValidatorSet::default(),
+            quarantined: ValidatorSet::default(),
             deliveries: BTreeMap::new(),
             retained_weight: 0,
             sweep_time: Duration::ZERO,
@@ -158,11 +158,11 @@ impl<T> Deliveries<T> {
         now: Duration,
         record: Arc<HashedRecord>,
         holders: ValidatorSet,
-        watchers: Watchers<T>,
+        subscribers: DeliverySubscribers<T>,
         outbox: &mut Outbox<T>,
     ) {
         let everyone = self.network.get_committee().iter_indexes().collect();
-        self.start_delivery(now, record, everyone, holders, watchers, outbox);
+        self.start_delivery(now, record, everyone, holders, subscribers, outbox);
     }
 
     /// Delivers a record that was fetched from a validator to those that are known to lack it.
@@ -174,8 +174,15 @@ impl<T> Deliveries<T> {
         outbox: &mut Outbox<T>,
     ) {
         if !recipients.is_empty() {
-            let watchers = Watchers::new(Vec::new());
-            self.start_delivery(now, record, recipients, ValidatorSet::default(), watchers, outbox);
+            let subscribers = DeliverySubscribers::new(Vec::new());
+            self.start_delivery(
+                now,
+                record,
+                recipients,
+                ValidatorSet::default(),
+                subscribers,
+                outbox,
+            );
         }
     }
 
@@ -184,16 +191,16 @@ impl<T> Deliveries<T> {
         &mut self,
         now: Duration,
         certified: &CertifiedTransfer,
-        mut watchers: Watchers<T>,
+        mut subscribers: DeliverySubscribers<T>,
         outbox: &mut Outbox<T>,
     ) {
         if !self.client_certificates.try_acquire(now) {
-            return watchers.send_failure(Failure::Overloaded, outbox);
+            return subscribers.send_failure(Failure::Overloaded, outbox);
         }
         let record = (certified.to_certificate().to_record())
             .and_then(|record| record.compute_hashes(self.network.get_id()))
             .expect("a certificate from a verified record is well formed");
-        self.deliver_record(now, Arc::new(record), ValidatorSet::default(), watchers, outbox);
+        self.deliver_record(now, Arc::new(record), ValidatorSet::default(), subscribers, outbox);
     }
 
     pub fn handle_response(
@@ -232,15 +239,15 @@ impl<T> Deliveries<T> {
 
         let max_faulty = self.network.get_committee().get_max_faulty();
         if delivery.remaining.len() <= max_faulty
-            && let Some(tag) = delivery.watchers.acknowledged.take()
+            && let Some(tag) = delivery.subscribers.acknowledged.take()
         {
             outbox.send_reply(tag, Reply::Acknowledged);
         }
         if (delivery.remaining | delivery.deferred).len() <= max_faulty {
-            let tags = delivery.watchers.spendable.drain(..);
+            let tags = delivery.subscribers.spendable.drain(..);
             tags.for_each(|tag| outbox.send_reply(tag, Reply::Spendable));
         }
-        if delivery.remaining.is_empty() && delivery.watchers.is_empty() {
+        if delivery.remaining.is_empty() && delivery.subscribers.is_empty() {
             self.retained_weight -= delivery.weight;
             self.deliveries.remove(&request_id);
         }
@@ -269,11 +276,11 @@ impl<T> Deliveries<T> {
         self.deliveries.retain(|_, delivery| {
             let age = now.saturating_sub(delivery.start_time);
             if age >= self.timeout {
-                delivery.watchers.send_failure(Failure::NoQuorum, outbox);
+                delivery.subscribers.send_failure(Failure::NoQuorum, outbox);
             }
             let is_acknowledged = delivery.remaining.len() <= max_faulty;
             let lifetime = if is_acknowledged { ACKNOWLEDGED_LIFETIME } else { MAX_LIFETIME };
-            if age >= lifetime && delivery.watchers.is_empty() {
+            if age >= lifetime && delivery.subscribers.is_empty() {
                 self.retained_weight -= delivery.weight;
                 return false;
             }
@@ -292,9 +299,9 @@ impl<T> Deliveries<T> {
             self.probe_time = now + PROBE_INTERVAL;
             return ValidatorSet::default();
         }
-        let is_behind =
+        let is_lagging =
             |index: &ValidatorIndex| self.decline_counts[usize::from(*index)] >= MAX_DECLINES;
-        self.distrusted | self.connected.iter().filter(is_behind).collect()
+        self.quarantined | self.connected.iter().filter(is_lagging).collect()
     }
 
     fn start_delivery(
@@ -303,7 +310,7 @@ impl<T> Deliveries<T> {
         record: Arc<HashedRecord>,
         recipients: ValidatorSet,
         holders: ValidatorSet,
-        watchers: Watchers<T>,
+        subscribers: DeliverySubscribers<T>,
         outbox: &mut Outbox<T>,
     ) {
         let (id, holders) = (outbox.allocate_id(Component::Delivery), holders & self.connected);
@@ -315,7 +322,7 @@ impl<T> Deliveries<T> {
             weight: get_record_weight(&record),
             record,
             apply_request: None,
-            watchers,
+            subscribers,
             start_time: now,
             remaining: recipients,
             outstanding: holders,
@@ -332,7 +339,7 @@ impl<T> Deliveries<T> {
             && let Some((_, mut oldest)) = self.deliveries.pop_first()
         {
             self.retained_weight -= oldest.weight;
-            oldest.watchers.send_failure(Failure::Overloaded, outbox);
+            oldest.subscribers.send_failure(Failure::Overloaded, outbox);
         }
     }
 }

@@ -8,9 +8,9 @@ use quorumpay_protocol::{
 };
 
 use crate::{
-    DriverConfig, Output, ValidatorSet, VerifiedOperation,
+    DriverConfig, DriverOutput, ValidatorSet, VerifiedOperation,
     activity::Activity,
-    delivery::Watchers,
+    delivery::DeliverySubscribers,
     health::{Health, REJECTION_PENALTY},
     operation::Verified,
     outbox::{Component, Outbox},
@@ -64,8 +64,9 @@ impl<T: Clone> Driver<T> {
             }
             Verified::QuerySlot(query) => self.queries.submit_slot_query(now, tag, query, outbox),
             Verified::SubmitCertificate(certified) => {
-                let watchers = Watchers { spendable: Vec::new(), acknowledged: Some(tag) };
-                self.transfers.deliveries.deliver_certificate(now, &certified, watchers, outbox);
+                let subscribers =
+                    DeliverySubscribers { spendable: Vec::new(), acknowledged: Some(tag) };
+                self.transfers.deliveries.deliver_certificate(now, &certified, subscribers, outbox);
             }
         }
     }
@@ -112,7 +113,7 @@ impl<T: Clone> Driver<T> {
         self.activity.handle_disconnected(validator);
     }
 
-    pub fn poll(&mut self, now: Duration) -> Output<T> {
+    pub fn poll(&mut self, now: Duration) -> DriverOutput<T> {
         self.transfers.poll(now, &mut self.outbox);
         self.reads.poll(now, &mut self.outbox);
         self.queries.poll(now, &mut self.outbox);

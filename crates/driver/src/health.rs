@@ -31,7 +31,8 @@ const REQUEST_EXPIRY: Duration = Duration::from_secs(2);
 const MAX_TRACKED_REQUESTS: usize = 256;
 /// More than the probe interval, so that the penalty grows while the rejections last.
 pub const REJECTION_PENALTY: Duration = Duration::from_millis(300);
-/// That of a few refusals. Such a validator completes a selection that would otherwise be everyone.
+/// The penalty of a few refusals. If too few validators are healthy, those with at most this penalty
+/// are selected too, so that the round need not be broadcast.
 const MINOR_PENALTY: Duration = Duration::from_millis(100);
 /// Penalties add up to this, which is also how soon a repaired validator is selected again.
 pub const MAX_PENALTY: Duration = Duration::from_secs(5);
@@ -271,7 +272,7 @@ impl Health {
     }
 
     /// Returns the validators that have forged a message, and are still penalized.
-    pub fn get_distrusted(&self, now: Duration) -> ValidatorSet {
+    pub fn get_quarantined_validators(&self, now: Duration) -> ValidatorSet {
         let is_distrusted = |entry: &ValidatorHealth| entry.has_forged && now < entry.suspect_until;
         self.connected.iter().filter(|index| is_distrusted(self.get_entry(*index))).collect()
     }

@@ -39,7 +39,7 @@ mod voting;
 pub use config::{DriverConfig, SpareVotes};
 pub use driver::Driver;
 pub use operation::{Operation, VerifiedOperation, build_read_request, verify_operations};
-pub use outbox::{BatchStatistics, Frame, Output};
+pub use outbox::{BatchStatistics, DriverOutput, Frame};
 pub use reply::{
     CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
 };

@@ -65,11 +65,11 @@ impl Lookup {
     }
 }
 
-pub enum Finding {
+pub enum LookupResult {
     Certificate(CertifiedTransfer),
     Conflict(Box<SignedTransfer>),
     /// More than f hinting validators have no evidence.
-    Nothing,
+    NoEvidence,
     /// The queue was full, the deadline passed, or too few validators answered.
     Shed,
 }
@@ -79,7 +79,7 @@ pub struct Lookups {
     /// Indexed by [`LookupKind`].
     queues: [VecDeque<Lookup>; 2],
     requests: RequestTable<ValidatorIndex, Vec<Lookup>>,
-    findings: Vec<(Lookup, Finding)>,
+    results: Vec<(Lookup, LookupResult)>,
     rate_limit: RateLimit,
     verifier: Verifier,
     /// The index of the queue that was served last.
@@ -95,7 +95,7 @@ impl Lookups {
             network,
             queues: Default::default(),
             requests: RequestTable::default(),
-            findings: Vec::new(),
+            results: Vec::new(),
             rate_limit: RateLimit::new(REQUESTS_PER_S, REQUEST_BURST),
             turn: 0,
             rotation: 0,
@@ -107,13 +107,13 @@ impl Lookups {
         let limit = if lookup.is_confirmed { MAX_QUEUED_LOOKUPS } else { MAX_QUEUED_LOOKUPS / 4 };
         match &mut self.queues[lookup.kind as usize] {
             queue if queue.len() < limit => queue.push_back(lookup),
-            _ => self.findings.push((lookup, Finding::Shed)),
+            _ => self.results.push((lookup, LookupResult::Shed)),
         }
     }
 
     pub fn handle_response(&mut self, validator: ValidatorIndex, id: u64, response: Response) {
         let Some(lookups) = self.requests.match_response(id, validator) else { return };
-        let findings = match (lookups[0].kind, response) {
+        let results = match (lookups[0].kind, response) {
             (LookupKind::Certificate, Response::Certificate(Some(certificate)))
                 if certificate.transfer.get_slot() == lookups[0].get_slot() =>
             {
@@ -122,7 +122,7 @@ impl Lookups {
                 if self.verifier.get_memoized_count() > memoized_count {
                     self.rate_limit.release_token();
                 }
-                vec![certified.map(Finding::Certificate)]
+                vec![certified.map(LookupResult::Certificate)]
             }
             (LookupKind::Certificate, Response::Certificate(_)) => {
                 self.rate_limit.release_token();
@@ -133,10 +133,10 @@ impl Lookups {
             }
             _ => Vec::new(),
         };
-        let mut findings = findings.into_iter();
+        let mut results = results.into_iter();
         for mut lookup in lookups {
-            match findings.next() {
-                Some(Some(finding)) => self.findings.push((lookup, finding)),
+            match results.next() {
+                Some(Some(result)) => self.results.push((lookup, result)),
                 answer => {
                     lookup.miss_count += usize::from(answer.is_some());
                     self.continue_lookup(lookup);
@@ -155,7 +155,7 @@ impl Lookups {
         now: Duration,
         health: &Health,
         outbox: &mut Outbox<T>,
-    ) -> Vec<(Lookup, Finding)> {
+    ) -> Vec<(Lookup, LookupResult)> {
         for lookup in self.requests.take_expired(now).into_iter().flat_map(|request| request.state)
         {
             self.continue_lookup(lookup);
@@ -168,7 +168,7 @@ impl Lookups {
             }
             self.send_request(now, self.turn, health, outbox);
         }
-        std::mem::take(&mut self.findings)
+        std::mem::take(&mut self.results)
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -182,7 +182,7 @@ impl Lookups {
 
     fn continue_lookup(&mut self, lookup: Lookup) {
         if lookup.miss_count > self.network.get_committee().get_max_faulty() {
-            self.findings.push((lookup, Finding::Nothing));
+            self.results.push((lookup, LookupResult::NoEvidence));
         } else {
             self.queues[lookup.kind as usize].push_front(lookup);
         }
@@ -198,14 +198,14 @@ impl Lookups {
     ) {
         let queue = &mut self.queues[kind];
         while let Some(expired) = queue.pop_front_if(|lookup| lookup.candidate.deadline <= now) {
-            self.findings.push((expired, Finding::Shed));
+            self.results.push((expired, LookupResult::Shed));
         }
         let Some(first) = queue.pop_front() else { return };
         let connected = first.sources & health.get_connected();
         let healthy = connected & health.get_healthy(now);
         let sources = if healthy.is_empty() { connected } else { healthy };
         let Some(validator) = sources.iter().nth(self.rotation % sources.len().max(1)) else {
-            return self.findings.push((first, Finding::Shed));
+            return self.results.push((first, LookupResult::Shed));
         };
         let timeout = now + 2 * health.estimate_latency(now, validator) + TIMEOUT_MARGIN;
         let timeout = timeout.min(first.candidate.deadline);
@@ -238,12 +238,12 @@ impl Lookups {
         &self,
         lookups: &[Lookup],
         statuses: Vec<SlotStatus>,
-    ) -> Vec<Option<Finding>> {
+    ) -> Vec<Option<LookupResult>> {
         let candidates =
             lookups.iter().take(statuses.len()).map(|lookup| lookup.candidate.transfer.clone());
         let mut evidences: Vec<_> = candidates.map(SlotEvidence::from_transfer).collect();
         SlotEvidence::add_statuses(self.network.get_id(), evidences.iter_mut().zip(statuses));
         let conflicts = evidences.iter().map(|evidence| evidence.get_conflict().cloned());
-        conflicts.map(|conflict| conflict.map(Box::new).map(Finding::Conflict)).collect()
+        conflicts.map(|conflict| conflict.map(Box::new).map(LookupResult::Conflict)).collect()
     }
 }

@@ -34,19 +34,19 @@ pub struct BatchStatistics {
     pub transfer_count: usize,
     pub certified_count: usize,
     /// Whether every connected validator was asked.
-    pub is_widened: bool,
+    pub is_broadcast: bool,
     pub duration: Duration,
 }
 
 /// Everything that the driver produced since the last poll.
 #[derive(Debug)]
-pub struct Output<T> {
+pub struct DriverOutput<T> {
     pub frames: Vec<Frame>,
     pub completions: Vec<Completion<T>>,
     pub batches: Vec<BatchStatistics>,
 }
 
-impl<T> Default for Output<T> {
+impl<T> Default for DriverOutput<T> {
     fn default() -> Self {
         Self { frames: Vec::new(), completions: Vec::new(), batches: Vec::new() }
     }
@@ -85,13 +85,13 @@ impl EncodedRequest {
 }
 
 pub struct Outbox<T> {
-    pub output: Output<T>,
+    pub output: DriverOutput<T>,
     request_count: u64,
 }
 
 impl<T> Outbox<T> {
     pub fn new() -> Self {
-        Self { output: Output::default(), request_count: 0 }
+        Self { output: DriverOutput::default(), request_count: 0 }
     }
 
     /// Returns an id that is greater than all earlier ones.

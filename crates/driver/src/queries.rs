@@ -137,7 +137,7 @@ impl<T: Clone> Queries<T> {
         let finished: Vec<_> = (self.queries)
             .extract_if(.., |_, query| {
                 let reply_count = query.round.get_counted().len();
-                query.round.advance(now, reply_count, &mut self.health, outbox);
+                query.round.poll_timers(now, reply_count, &mut self.health, outbox);
                 query.round.is_expired(now)
                     || (reply_count >= quorum
                         && (query.round.is_overdue() || query.answers.is_complete(&self.network)))

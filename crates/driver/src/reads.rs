@@ -130,7 +130,7 @@ impl<T: Clone> Reads<T> {
                 return false;
             }
             let usable_count = batch.replies.len() - batch.stale_count;
-            batch.round.advance(now, usable_count, &mut self.health, outbox);
+            batch.round.poll_timers(now, usable_count, &mut self.health, outbox);
             let has_quorum = batch.replies.len() >= quorum;
             let is_finished =
                 batch.round.is_expired(now) || (has_quorum && batch.round.is_exhausted());

@@ -41,7 +41,7 @@ pub struct Round {
     rejected: ValidatorSet,
     resend_time: Option<Duration>,
     resend_count: u32,
-    is_widened: bool,
+    is_broadcast: bool,
     wait_duration: Duration,
     /// The hedge time, then the end of the wait after widening, then `None`.
     wait_end: Option<Duration>,
@@ -58,7 +58,7 @@ impl Round {
         outbox: &mut Outbox<T>,
     ) -> Self {
         let selection = health.select_validators(now);
-        let (is_widened, extra_wait) = match scope {
+        let (is_broadcast, extra_wait) = match scope {
             Scope::Selected => (selection.selected.len() < health.get_quorum(), Duration::ZERO),
             Scope::All { extra_wait } => (true, extra_wait),
         };
@@ -71,13 +71,13 @@ impl Round {
             rejected: ValidatorSet::default(),
             resend_time: None,
             resend_count: 0,
-            is_widened,
+            is_broadcast,
             wait_duration,
             wait_end: Some(now + wait_duration),
             deadline: deadline.max(now + MIN_DURATION),
         };
         let thrifty = selection.selected | selection.probed;
-        let validators = if is_widened { health.get_connected() } else { thrifty };
+        let validators = if is_broadcast { health.get_connected() } else { thrifty };
         round.send_request(now, validators, health, outbox);
         round
     }
@@ -86,14 +86,14 @@ impl Round {
         self.request.id
     }
 
-    pub fn is_widened(&self) -> bool {
-        self.is_widened
+    pub fn is_broadcast(&self) -> bool {
+        self.is_broadcast
     }
 
     /// Returns the validators whose replies count. A probed validator's reply counts only after
     /// widening, so that a known liar cannot split a batch into several certificates.
     pub fn get_counted(&self) -> ValidatorSet {
-        if self.is_widened { self.answered } else { self.answered & self.selected }
+        if self.is_broadcast { self.answered } else { self.answered & self.selected }
     }
 
     /// Returns the validators that have received the request and not rejected it.
@@ -122,7 +122,7 @@ impl Round {
 
     /// Returns whether everyone was asked and no further reply is worth waiting for.
     pub fn is_exhausted(&self) -> bool {
-        self.is_overdue() || (self.is_widened && (self.outstanding | self.rejected).is_empty())
+        self.is_overdue() || (self.is_broadcast && (self.outstanding | self.rejected).is_empty())
     }
 
     /// Records a response, and returns whether it is a solicited, served one.
@@ -155,7 +155,7 @@ impl Round {
 
     /// Handles the timers and sends what is due. `usable_count` is the number of replies that
     /// support the caller's worst unresolved item.
-    pub fn advance<T>(
+    pub fn poll_timers<T>(
         &mut self,
         now: Duration,
         usable_count: usize,
@@ -163,21 +163,21 @@ impl Round {
         outbox: &mut Outbox<T>,
     ) {
         let has_waited = self.wait_end.take_if(|time| *time <= now).is_some();
-        let is_endangered = usable_count + self.get_expected_count() < health.get_quorum();
-        if !self.is_widened && (has_waited || is_endangered) {
-            self.is_widened = true;
+        let is_quorum_unreachable = usable_count + self.get_expected_count() < health.get_quorum();
+        if !self.is_broadcast && (has_waited || is_quorum_unreachable) {
+            self.is_broadcast = true;
             self.wait_end = Some(now + self.wait_duration);
         }
         if self.resend_time.take_if(|time| *time <= now).is_some() {
             self.resend_count += 1;
-            if is_endangered || self.is_overdue() {
+            if is_quorum_unreachable || self.is_overdue() {
                 self.rejected = ValidatorSet::default();
             } else {
                 // The expected replies suffice, and a validator that is catching up rejects again.
                 self.resend_time = Some(now + RESEND_BACKOFF.get_delay(self.resend_count));
             }
         }
-        if self.is_widened {
+        if self.is_broadcast {
             let validators = health.get_connected() - self.get_recipients() - self.rejected;
             self.send_request(now, validators, health, outbox);
         }

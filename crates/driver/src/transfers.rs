@@ -11,9 +11,9 @@ use crate::{
     CertifiedTransfer, DriverConfig, Outcome, PendingReason, Refusal, Reply, ValidatorSet,
     batcher::Batcher,
     cache::FinalCache,
-    delivery::{Deliveries, Watchers},
+    delivery::{Deliveries, DeliverySubscribers},
     health::Health,
-    lookups::{Finding, Lookup, LookupKind, Lookups},
+    lookups::{Lookup, LookupKind, LookupResult, Lookups},
     outbox::Outbox,
     tally::Hints,
     voting::{Candidate, Decision, Voting},
@@ -108,9 +108,11 @@ impl<T: Clone> Transfers<T> {
         for decision in self.voting.poll(now, outbox) {
             match decision {
                 Decision::Certified(record, holders) => {
-                    let watchers = Watchers::new(self.complete_record(&record, outbox));
-                    self.deliveries.distrusted = self.voting.health.get_distrusted(now);
-                    self.deliveries.deliver_record(now, record, holders, watchers, outbox);
+                    let subscribers =
+                        DeliverySubscribers::new(self.complete_record(&record, outbox));
+                    self.deliveries.quarantined =
+                        self.voting.health.get_quarantined_validators(now);
+                    self.deliveries.deliver_record(now, record, holders, subscribers, outbox);
                 }
                 Decision::Uncertified(uncertified) => {
                     let (candidate, hints) = *uncertified;
@@ -118,8 +120,8 @@ impl<T: Clone> Transfers<T> {
                 }
             }
         }
-        for (lookup, finding) in self.lookups.poll(now, &self.voting.health, outbox) {
-            self.handle_finding(now, lookup, finding, outbox);
+        for (lookup, result) in self.lookups.poll(now, &self.voting.health, outbox) {
+            self.handle_lookup_result(now, lookup, result, outbox);
         }
         while let Some(batch) = self.batcher.close_batch(now, &self.voting.health) {
             self.voting.start_batch(now, batch, outbox);
@@ -200,16 +202,16 @@ impl<T: Clone> Transfers<T> {
         self.retry_transfer(now, candidate, reason, outbox);
     }
 
-    fn handle_finding(
+    fn handle_lookup_result(
         &mut self,
         now: Duration,
         lookup: Lookup,
-        finding: Finding,
+        result: LookupResult,
         outbox: &mut Outbox<T>,
     ) {
         let id = lookup.candidate.id;
-        let outcome = match finding {
-            Finding::Certificate(certified) => {
+        let outcome = match result {
+            LookupResult::Certificate(certified) => {
                 let record = certified.record.clone();
                 self.cache.insert_certificate(&certified);
                 self.deliveries.forward_record(now, record, lookup.other_voters, outbox);
@@ -219,20 +221,20 @@ impl<T: Clone> Transfers<T> {
                 }
                 Outcome::Superseded(certified)
             }
-            Finding::Conflict(other) => Outcome::Refused(Refusal::Equivocation(other)),
-            Finding::Nothing | Finding::Shed if !lookup.is_confirmed => {
+            LookupResult::Conflict(other) => Outcome::Refused(Refusal::Equivocation(other)),
+            LookupResult::NoEvidence | LookupResult::Shed if !lookup.is_confirmed => {
                 self.attempts.entry(id).and_modify(|attempt| attempt.has_lookup = false);
                 return;
             }
-            Finding::Shed => {
+            LookupResult::Shed => {
                 self.remember_shed_lookup(&lookup);
                 Outcome::Overloaded
             }
-            Finding::Nothing if lookup.kind == LookupKind::Certificate => {
+            LookupResult::NoEvidence if lookup.kind == LookupKind::Certificate => {
                 Outcome::Pending(PendingReason::OutcomeUnknown)
             }
             // The conflicting transfer may have been applied since the vote.
-            Finding::Nothing => {
+            LookupResult::NoEvidence => {
                 return self.retry_transfer(now, lookup.candidate, PendingReason::NoQuorum, outbox);
             }
         };
@@ -279,7 +281,12 @@ impl<T: Clone> Transfers<T> {
             spendable.extend(notify_spendable.then(|| tag.clone()));
         }
         if !spendable.is_empty() {
-            self.deliveries.deliver_certificate(now, &certified, Watchers::new(spendable), outbox);
+            self.deliveries.deliver_certificate(
+                now,
+                &certified,
+                DeliverySubscribers::new(spendable),
+                outbox,
+            );
         }
     }
 

@@ -71,7 +71,7 @@ impl OpenBatch {
 
     /// Returns how many certifiable transfers the round gives up instead of asking more validators.
     fn get_retry_limit(&self) -> usize {
-        if self.round.is_widened() { 0 } else { self.ids.len() / TRANSFERS_PER_RETRY }
+        if self.round.is_broadcast() { 0 } else { self.ids.len() / TRANSFERS_PER_RETRY }
     }
 
     /// With fewer than q votes a new batch would fare no better, so only the deadline ends the wait.
@@ -192,9 +192,9 @@ impl Voting {
             let batch = &mut self.batches[position];
             let quorum = self.health.get_quorum();
             if !batch.is_finished(now, quorum) {
-                let was_widened = batch.round.is_widened();
-                batch.round.advance(now, batch.progress.usable_count, &mut self.health, outbox);
-                if batch.round.is_widened() != was_widened {
+                let was_broadcast = batch.round.is_broadcast();
+                batch.round.poll_timers(now, batch.progress.usable_count, &mut self.health, outbox);
+                if batch.round.is_broadcast() != was_broadcast {
                     // The votes of probed validators count from now on.
                     batch.needs_tally = true;
                     continue;
@@ -287,7 +287,7 @@ impl Voting {
         outbox.output.batches.push(BatchStatistics {
             transfer_count: batch.ids.len(),
             certified_count: batch.ids.len() - batch.tally.get_open_count(),
-            is_widened: batch.round.is_widened(),
+            is_broadcast: batch.round.is_broadcast(),
             duration: now.saturating_sub(batch.start_time),
         });
         let finished = FinishedBatch {

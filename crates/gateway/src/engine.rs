@@ -9,7 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     admission::ADJUSTMENT_INTERVAL,
-    session::{Shared, Ticket},
+    session::{GatewayState, Ticket},
     verifier::VerifiedJob,
 };
 
@@ -19,7 +19,7 @@ const MAX_JOBS_PER_POLL: usize = 16;
 pub struct Engine {
     pub driver: ConnectedDriver<Ticket>,
     pub jobs: mpsc::UnboundedReceiver<VerifiedJob>,
-    pub shared: Arc<Shared>,
+    pub state: Arc<GatewayState>,
     pub quorum: usize,
     pub max_faulty: usize,
     pub readiness: Readiness,
@@ -52,10 +52,10 @@ impl Engine {
             }
             let output = self.driver.poll();
             if !output.completions.is_empty() {
-                self.shared.send_completions(output.completions);
+                self.state.send_completions(output.completions);
             }
             for batch in &output.batches {
-                self.shared.telemetry.record_batch(batch);
+                self.state.telemetry.record_batch(batch);
                 batch_duration = (3 * batch_duration + batch.duration) / 4;
             }
         }
@@ -63,7 +63,7 @@ impl Engine {
 
     fn update_status(&self, local_delay: Duration, batch_duration: Duration) {
         let (driver, now) = (self.driver.get_driver(), self.driver.get_time());
-        let Shared { admission, telemetry, .. } = &*self.shared;
+        let GatewayState { admission, telemetry, .. } = &*self.state;
         // Validators that reject requests answer fast, so only the batch duration shows that
         // overload. Half of it stays below the target for any round trip on Earth.
         let queueing_delay =

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     admission::Usage,
-    session::{Job, Session, Shared, Sink},
+    session::{GatewayState, Session, Sink, VerificationJob},
 };
 
 /// Executes operations in the gateway's process, under the same admission control and in the same
@@ -18,14 +18,18 @@ use crate::{
 #[derive(Clone)]
 pub struct GatewayHandle {
     network: Arc<Network>,
-    pub(crate) shared: Arc<Shared>,
-    jobs: Sender<Job>,
+    pub(crate) state: Arc<GatewayState>,
+    jobs: Sender<VerificationJob>,
     usage: Arc<Usage>,
 }
 
 impl GatewayHandle {
-    pub(crate) fn new(network: Arc<Network>, shared: Arc<Shared>, jobs: Sender<Job>) -> Self {
-        Self { network, shared, jobs, usage: Arc::default() }
+    pub(crate) fn new(
+        network: Arc<Network>,
+        state: Arc<GatewayState>,
+        jobs: Sender<VerificationJob>,
+    ) -> Self {
+        Self { network, state, jobs, usage: Arc::default() }
     }
 
     pub fn get_network(&self) -> &Arc<Network> {
@@ -57,7 +61,7 @@ impl GatewayHandle {
         session: &Arc<Session>,
         operations: Vec<TaggedOperation>,
     ) {
-        if let Some(job) = self.shared.admit_operations(session, operations) {
+        if let Some(job) = self.state.admit_operations(session, operations) {
             self.jobs.send(job).expect("the verifier threads outlive every handle");
         }
     }

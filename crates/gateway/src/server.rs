@@ -26,7 +26,7 @@ use crate::{
     admission::Admission,
     engine::Engine,
     http::{HttpConfig, build_router},
-    session::{Shared, Sink},
+    session::{GatewayState, Sink},
     verifier::start_verifiers,
 };
 
@@ -86,8 +86,8 @@ impl Gateway {
     ) -> anyhow::Result<Self> {
         let (listener, shared_pool) = bind_listener(config, key)?;
         let admission = Admission::new(config.get_max_in_flight());
-        let shared = Arc::new(Shared::new(admission));
-        let (job_sender, jobs) = start_verifiers(config.get_verifier_threads(), &network, &shared)
+        let state = Arc::new(GatewayState::new(admission));
+        let (job_sender, jobs) = start_verifiers(config.get_verifier_threads(), &network, &state)
             .context("cannot start the verifier threads")?;
         // The first verification builds the keys' table, which must not delay the first payments.
         network.get_committee().get_prepared_keys().verify_batch(&[]);
@@ -96,13 +96,13 @@ impl Gateway {
         let engine = Engine {
             driver: ConnectedDriver::start(network.clone(), driver_config, Some(key)),
             jobs,
-            shared: shared.clone(),
+            state: state.clone(),
             max_faulty: network.get_committee().get_max_faulty(),
             quorum: network.get_committee().get_quorum(),
             readiness,
             draining: draining.clone(),
         };
-        let handle = GatewayHandle::new(network, shared, job_sender);
+        let handle = GatewayHandle::new(network, state, job_sender);
         let address = listener.local_address();
         let accept = accept_connections(listener, handle.clone(), draining.clone());
         let http = config.http.as_ref().map(|config| {
@@ -141,7 +141,7 @@ impl Gateway {
 
     /// Stops listening, sheds new operations so that clients fail over, and finishes admitted ones.
     pub async fn shut_down(self) {
-        let admission = &self.handle.shared.admission;
+        let admission = &self.handle.state.admission;
         admission.close();
         self.draining.cancel();
         let deadline = Instant::now() + DRAIN_TIMEOUT;
@@ -201,7 +201,7 @@ async fn accept_connections(
             Some(_) = connections.join_next() => {}
             () = draining.cancelled() => break,
         }
-        handle.shared.telemetry.connections.set(connections.len() as f64);
+        handle.state.telemetry.connections.set(connections.len() as f64);
     }
     drop(listener);
     while connections.join_next().await.is_some() {}

@@ -94,16 +94,16 @@ pub struct Ticket {
 }
 
 /// The admitted operations of one frame or call, at least one.
-pub type Job = Vec<(Ticket, Operation)>;
+pub type VerificationJob = Vec<(Ticket, Operation)>;
 
 /// What the gateway's threads share.
-pub struct Shared {
+pub struct GatewayState {
     pub admission: Admission,
     pub telemetry: Telemetry,
     reply_count: AtomicUsize,
 }
 
-impl Shared {
+impl GatewayState {
     pub fn new(admission: Admission) -> Self {
         Self { admission, telemetry: Telemetry::new(), reply_count: AtomicUsize::new(0) }
     }
@@ -113,7 +113,7 @@ impl Shared {
         &self,
         session: &Arc<Session>,
         mut operations: Vec<TaggedOperation>,
-    ) -> Option<Job> {
+    ) -> Option<VerificationJob> {
         let weights = operations.iter().map(|(_, operation)| get_weight(operation));
         let admitted_count = if session.is_reading() {
             self.admission.admit_prefix(&session.usage, weights)

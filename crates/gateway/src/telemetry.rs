@@ -74,6 +74,6 @@ impl Telemetry {
     pub fn record_batch(&self, batch: &BatchStatistics) {
         self.batch_size.record(batch.transfer_count as f64);
         self.batch_duration.record(batch.duration);
-        self.widened_batches.increment(batch.is_widened.into());
+        self.widened_batches.increment(batch.is_broadcast.into());
     }
 }

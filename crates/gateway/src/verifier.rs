@@ -17,7 +17,7 @@ use quorumpay_protocol::Network;
 use quorumpay_service::Clock;
 use tokio::sync::mpsc;
 
-use crate::session::{Job, Shared, Ticket};
+use crate::session::{GatewayState, Ticket, VerificationJob};
 
 /// Larger batches are hardly cheaper per signature, and would leave other threads idle.
 const TARGET_BATCH_SIZE: usize = 512;
@@ -28,13 +28,13 @@ const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 pub type VerifiedJob = Vec<(Ticket, VerifiedOperation)>;
 
 struct JobQueue {
-    jobs: Receiver<Job>,
+    jobs: Receiver<VerificationJob>,
     next_batch_time: Instant,
 }
 
 impl JobQueue {
     /// Returns `None` when every sender is dropped.
-    fn take_batch(&mut self) -> Option<Job> {
+    fn take_batch(&mut self) -> Option<VerificationJob> {
         let mut batch = self.jobs.recv().ok()?;
         self.fill_batch(&mut batch);
         if batch.len() < TARGET_BATCH_SIZE {
@@ -46,7 +46,7 @@ impl JobQueue {
         Some(batch)
     }
 
-    fn fill_batch(&self, batch: &mut Job) {
+    fn fill_batch(&self, batch: &mut VerificationJob) {
         while batch.len() < TARGET_BATCH_SIZE
             && let Ok(mut job) = self.jobs.try_recv()
         {
@@ -60,25 +60,27 @@ impl JobQueue {
 pub fn start_verifiers(
     thread_count: usize,
     network: &Arc<Network>,
-    shared: &Arc<Shared>,
-) -> io::Result<(Sender<Job>, mpsc::UnboundedReceiver<VerifiedJob>)> {
+    state: &Arc<GatewayState>,
+) -> io::Result<(Sender<VerificationJob>, mpsc::UnboundedReceiver<VerifiedJob>)> {
     let (job_sender, jobs) = flume::unbounded();
     let (verified_sender, verified_jobs) = mpsc::unbounded_channel();
     let queue = Arc::new(Mutex::new(JobQueue { jobs, next_batch_time: Instant::now() }));
     for index in 0..thread_count {
-        let (queue, network, shared) = (queue.clone(), network.clone(), shared.clone());
+        let (queue, network, state) = (queue.clone(), network.clone(), state.clone());
         let output = verified_sender.clone();
         let take_batch = move || queue.lock().take_batch();
         thread::Builder::new().name(format!("verifier-{index}")).spawn(move || {
             while let Some(mut batch) = take_batch() {
                 let suspect = batch.extract_if(.., |(ticket, _)| ticket.session.has_forged());
                 let suspect = suspect.collect();
-                for job in [batch, suspect].into_iter().filter(|job: &Job| !job.is_empty()) {
+                for job in
+                    [batch, suspect].into_iter().filter(|job: &VerificationJob| !job.is_empty())
+                {
                     let (valid, invalid) = verify_operations(&network, Clock::new().now(), job);
                     // The engine is gone only after a shutdown.
                     output.send(valid).ok();
                     invalid.iter().for_each(|completion| completion.tag.session.record_forgery());
-                    shared.send_completions(invalid);
+                    state.send_completions(invalid);
                 }
             }
         })?;

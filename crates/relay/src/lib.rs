@@ -11,9 +11,9 @@
 
 mod abandoned;
 mod catch_up;
-mod checkpoint;
 mod config;
 mod context;
+mod cursors;
 mod delegation;
 mod double_signing;
 mod recovery;
@@ -21,9 +21,9 @@ mod relay;
 mod server;
 mod statistics;
 
-pub use checkpoint::Checkpoint;
 pub use config::Config;
 pub use context::{Frame, Options};
+pub use cursors::CatchUpCursors;
 pub use relay::Relay;
 pub use server::{ServerError, run, serve};
 pub use statistics::Statistics;

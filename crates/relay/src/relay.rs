@@ -9,7 +9,7 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Timer;
 
 use crate::{
-    Checkpoint, Statistics,
+    CatchUpCursors, Statistics,
     abandoned::{self, StaleLockResolver},
     catch_up::{self, CatchUp},
     context::{Context, FIRST_REQUEST_ID, Frame, Options, Reply},
@@ -39,11 +39,11 @@ pub struct Relay {
 
 impl Relay {
     /// Starts with no validator connected.
-    pub fn new(network: Arc<Network>, options: Options, checkpoint: &Checkpoint) -> Self {
+    pub fn new(network: Arc<Network>, options: Options, cursors: &CatchUpCursors) -> Self {
         let mut context = Context::new(network, options);
         Self {
             recovery: RecoveryClient::new(&context),
-            catch_up: CatchUp::new(&mut context, checkpoint),
+            catch_up: CatchUp::new(&mut context, cursors),
             double_signing: DoubleSigningMonitor::default(),
             resolver: StaleLockResolver::new(&mut context),
             context,
@@ -56,7 +56,7 @@ impl Relay {
         self.double_signing.handle_connected(validator);
         self.resolver.driver.handle_connected(now, validator);
         if validator == self.context.own_validator {
-            self.restart(&self.get_checkpoint());
+            self.restart(&self.get_cursors());
         } else {
             self.catch_up.set_connected(validator, true);
         }
@@ -118,8 +118,8 @@ impl Relay {
     }
 
     /// Returns the cursors for a later [`Relay::new`]. They are consistent at any time.
-    pub fn get_checkpoint(&self) -> Checkpoint {
-        self.catch_up.get_checkpoint()
+    pub fn get_cursors(&self) -> CatchUpCursors {
+        self.catch_up.get_cursors()
     }
 
     pub fn get_statistics(&self) -> Statistics {
@@ -131,11 +131,11 @@ impl Relay {
         }
     }
 
-    /// Forgets everything about the own validator except `checkpoint`, which is verified anew.
-    fn restart(&mut self, checkpoint: &Checkpoint) {
+    /// Forgets everything about the own validator except `cursors`, which are verified anew.
+    fn restart(&mut self, cursors: &CatchUpCursors) {
         self.context.cancel_requests();
         self.recovery = RecoveryClient::new(&self.context);
-        self.catch_up = CatchUp::new(&mut self.context, checkpoint);
+        self.catch_up = CatchUp::new(&mut self.context, cursors);
         self.double_signing = DoubleSigningMonitor::default();
         self.resolver.restart(&self.context);
     }
@@ -157,7 +157,7 @@ impl Relay {
             RequestKind::CatchUp(kind) => {
                 if self.catch_up.handle_reply(context, kind, reply).is_err() {
                     tracing::warn!("the validator's archive was rebuilt; resetting all cursors");
-                    self.restart(&Checkpoint::default());
+                    self.restart(&CatchUpCursors::default());
                 }
             }
         }

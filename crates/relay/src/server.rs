@@ -17,7 +17,7 @@ use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer, TransportEr
 use tokio::sync::watch;
 
 use crate::{
-    Checkpoint, Config, Frame, Options, Relay,
+    CatchUpCursors, Config, Frame, Options, Relay,
     delegation::{DELEGATION_REQUEST_ID, DelegationClient, DelegationEffect},
 };
 
@@ -25,7 +25,7 @@ use crate::{
 const MAX_EVENTS_PER_POLL: usize = 64;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// After a crash, the relay lists this much of each peer's history again.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
+const CURSOR_SAVE_INTERVAL: Duration = Duration::from_secs(30);
 /// Requests to peers are small, except for lists of proofs and batches of about 1 MiB.
 const MAX_PEER_QUEUE_BYTES: usize = 8 << 20;
 
@@ -83,14 +83,14 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
     let readiness = Readiness::new();
     let _admin_server = AdminServer::start(&config.admin, readiness.clone()).await?;
     let (links, mut events) = Links::start(peers, Some(&key), LINK_OPTIONS);
-    let checkpoint = Checkpoint::load(&disk);
+    let cursors = CatchUpCursors::load(&disk);
     let mut relay =
-        Relay::new(network.clone(), Options::new(config.validator, rand::random()), &checkpoint);
-    let (checkpoint_sender, checkpoints) = watch::channel(checkpoint);
-    let checkpoint_task = tokio::spawn(save_checkpoints(Arc::new(disk), checkpoints));
+        Relay::new(network.clone(), Options::new(config.validator, rand::random()), &cursors);
+    let (cursors_sender, cursor_sets) = watch::channel(cursors);
+    let save_task = tokio::spawn(save_cursors(Arc::new(disk), cursor_sets));
     let mut delegations = DelegationClient::new(config.validator, key.public_key());
     let clock = Clock::new();
-    let (mut report_time, mut checkpoint_time) = (clock.now(), clock.now() + CHECKPOINT_INTERVAL);
+    let (mut report_time, mut save_time) = (clock.now(), clock.now() + CURSOR_SAVE_INTERVAL);
     let mut shutdown = pin!(shutdown);
     tracing::info!(validator = %config.validator, "relay started");
     loop {
@@ -128,22 +128,22 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
             relay.get_statistics().export_metrics();
             export_quorum_margin(&relay, network.get_committee());
         }
-        if now >= checkpoint_time {
-            checkpoint_time = now + CHECKPOINT_INTERVAL;
-            checkpoint_sender.send_replace(relay.get_checkpoint());
+        if now >= save_time {
+            save_time = now + CURSOR_SAVE_INTERVAL;
+            cursors_sender.send_replace(relay.get_cursors());
         }
     }
-    checkpoint_sender.send_replace(relay.get_checkpoint());
-    drop(checkpoint_sender);
-    checkpoint_task.await.expect("the checkpoint task does not panic");
+    cursors_sender.send_replace(relay.get_cursors());
+    drop(cursors_sender);
+    save_task.await.expect("the save task does not panic");
     Ok(())
 }
 
-/// Saves the latest checkpoint off the relay's thread, until the sender is dropped.
-async fn save_checkpoints(disk: Arc<OsDisk>, mut checkpoints: watch::Receiver<Checkpoint>) {
-    while checkpoints.changed().await.is_ok() {
-        let (disk, checkpoint) = (disk.clone(), checkpoints.borrow_and_update().clone());
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || checkpoint.save(&*disk)).await {
+/// Saves the latest cursor set off the relay's thread, until the sender is dropped.
+async fn save_cursors(disk: Arc<OsDisk>, mut cursor_sets: watch::Receiver<CatchUpCursors>) {
+    while cursor_sets.changed().await.is_ok() {
+        let (disk, cursors) = (disk.clone(), cursor_sets.borrow_and_update().clone());
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || cursors.save(&*disk)).await {
             tracing::warn!(%error, "cannot save the cursors in `state_directory`");
         }
     }

@@ -34,8 +34,8 @@ mod error;
 mod key_file;
 mod machine;
 mod payment;
+mod query_client;
 mod store;
-mod surveyor;
 mod wallet;
 mod worker;
 
@@ -44,7 +44,7 @@ pub use error::WalletError;
 pub use key_file::{KeyFile, generate_key};
 pub use machine::{
     Action, ActionResult, Effects, KeyOrigin, MAX_QUEUED_PAYMENTS, Obstacle, Progress,
-    RestorePolicy, RestoreState, Survey, SurveyReply, WalletMachine, initialize_store,
+    RestorePolicy, RestoreState, StateQuery, StateReply, WalletMachine, initialize_store,
 };
 pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt};
 pub use store::{FileStore, MemoryStore, Store, WriteBatch};

@@ -65,10 +65,11 @@ impl Wallet {
     /// Waits until no payment is unfinished and the proven balance is fresh.
     pub async fn synchronize(&self) -> Result<Progress, WalletError> {
         self.wait_for_progress(|progress| progress.unfinished_count == 0).await?;
-        self.send_command(Command::Survey).await?;
+        self.send_command(Command::QueryState).await?;
         let is_usable = |progress: &Progress| progress.restore == RestoreState::NotNeeded;
-        let progress =
-            self.wait_for_progress(|progress| progress.is_surveyed || !is_usable(progress)).await?;
+        let progress = self
+            .wait_for_progress(|progress| progress.is_state_queryed || !is_usable(progress))
+            .await?;
         Some(progress).filter(is_usable).ok_or(WalletError::NeedsRestore)
     }
 
@@ -78,7 +79,7 @@ impl Wallet {
         loop {
             self.send_command(Command::Restore(policy)).await?;
             let progress = self.wait_for_progress(|progress| match progress.restore {
-                RestoreState::NotNeeded => progress.is_surveyed,
+                RestoreState::NotNeeded => progress.is_state_queryed,
                 RestoreState::Running(_) => false,
                 RestoreState::Needed | RestoreState::Unconfirmed { .. } => true,
             });
@@ -89,7 +90,7 @@ impl Wallet {
                     let validator_count = self.validator_count;
                     return Err(WalletError::RestoreUnconfirmed { reply_count, validator_count });
                 }
-                // The survey has only just shown that this copy is outdated.
+                // The state query has only just shown that this copy is outdated.
                 RestoreState::Needed | RestoreState::Running(_) => {}
             }
         }

@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     Action, ActionResult, IdempotencyKey, Payment, PaymentStatus, PendingPayment, Progress,
-    Receipt, RestorePolicy, Store, WalletError, WalletMachine, surveyor::collect_replies,
+    Receipt, RestorePolicy, Store, WalletError, WalletMachine, query_client::collect_replies,
 };
 
 /// The commands of one step: enough to fill a transfer. Further callers wait.
@@ -26,7 +26,7 @@ type Responder<T> = oneshot::Sender<Result<T, WalletError>>;
 pub(crate) enum Command {
     Enqueue(Vec<Payment>),
     Receive(Box<Certificate>),
-    Survey,
+    QueryState,
     Deliver,
     Restore(RestorePolicy),
 }
@@ -116,7 +116,7 @@ impl<S: Store> Worker<S> {
                     .collect());
             }
             Command::Receive(certificate) => self.machine.receive_certificate(*certificate)?,
-            Command::Survey => self.machine.request_survey(),
+            Command::QueryState => self.machine.request_state_query(),
             Command::Deliver => self.machine.request_delivery(),
             Command::Restore(policy) => self.machine.request_restore(policy),
         }
@@ -147,7 +147,9 @@ async fn perform_action(
 ) -> ActionResult {
     match action {
         Action::Submit(transfer) => ActionResult::Submit(client.submit(transfer).await),
-        Action::Survey(survey) => ActionResult::Survey(collect_replies(network, key, survey).await),
+        Action::QueryState(state_query) => {
+            ActionResult::QueryState(collect_replies(network, key, state_query).await)
+        }
         Action::Deliver(certificates) => {
             let deliveries = certificates.into_iter().map(|proof| client.submit_certificate(proof));
             ActionResult::Deliver(join_all(deliveries).await)

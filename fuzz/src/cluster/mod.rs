@@ -17,7 +17,7 @@ use quorumpay_protocol::{
     message::{Envelope, Request, Response},
     recovery::{RecoveryInput, RecoveryTask},
 };
-use quorumpay_relay::{Checkpoint, Options, Relay};
+use quorumpay_relay::{CatchUpCursors, Options, Relay};
 use quorumpay_testkit::Role;
 
 use crate::{
@@ -185,18 +185,18 @@ pub fn check_driver(input: &[u8]) {
 }
 
 pub fn check_relay(input: &[u8]) {
-    run_relay(input, &Checkpoint::default());
+    run_relay(input, &CatchUpCursors::default());
 }
 
 /// Runs the relay of validator 0, which lacks a record that the others have.
-pub fn run_relay(input: &[u8], checkpoint: &Checkpoint) {
+pub fn run_relay(input: &[u8], cursors: &CatchUpCursors) {
     let mut cluster = Cluster::start(input);
     for node in &mut cluster.nodes[1..] {
         node.send_request(Role::Gateway, Request::Apply(vec![RECORD.encode()]));
     }
     let id_window_length = 1 + cluster.generator.choose_index(4);
     let options = Options { id_window_length, ..Options::new(ValidatorIndex(0), 0) };
-    let mut relay = Relay::new(TEST.network.clone(), options, checkpoint);
+    let mut relay = Relay::new(TEST.network.clone(), options, cursors);
     cluster.nodes.iter().for_each(|node| relay.handle_connected(cluster.now, node.inner.index));
     while cluster.start_step() {
         let now = cluster.now;
@@ -213,7 +213,7 @@ pub fn run_relay(input: &[u8], checkpoint: &Checkpoint) {
             cluster.send_frame(frame.validator, role, &frame.bytes);
         }
         relay.get_statistics();
-        relay.get_checkpoint();
+        relay.get_cursors();
         relay.get_next_timeout();
     }
     cluster.nodes[0].assert_supply();

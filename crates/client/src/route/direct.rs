@@ -6,7 +6,7 @@ use quorumpay_driver::{DriverConfig, build_read_request, remove_forged_reads};
 use quorumpay_protocol::{Hash, Network};
 use quorumpay_service::Clock;
 
-use super::Backend;
+use super::backend::Backend;
 use crate::{
     ClientConfig, Completion, ConnectedDriver, Operation, Outcome, Reply, stream::TaggedOperation,
     verify_operations,

@@ -13,7 +13,7 @@ use quorumpay_service::Clock;
 use quorumpay_transport::LinkEvent;
 
 use super::{
-    Backend,
+    backend::Backend,
     balancer::PROBE_KEY,
     gateway_set::{GatewayOrder, GatewaySet},
 };

@@ -1,27 +1,11 @@
 //! The two implementations of a [`crate::Pipeline`].
 
+mod backend;
 mod balancer;
 mod direct;
 mod gateway_set;
 mod gateways;
 
+pub use backend::Backend;
 pub use direct::DirectBackend;
 pub use gateways::GatewayBackend;
-
-use crate::{Completion, stream::TaggedOperation};
-
-pub trait Backend: Send + 'static {
-    fn submit_operations(&mut self, operations: Vec<TaggedOperation>);
-
-    /// Returns when a poll is due. Cancel-safe.
-    fn wait_for_input(&mut self) -> impl Future<Output = ()> + Send;
-
-    /// Sends what is due, and returns the new completions, verified.
-    fn poll(&mut self) -> Vec<Completion>;
-
-    /// Returns the number of operations that await their last reply.
-    fn get_open_count(&self) -> usize;
-
-    /// Returns whether a gateway, or on the direct route a quorum of validators, is connected.
-    fn is_connected(&self) -> bool;
-}

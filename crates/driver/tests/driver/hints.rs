@@ -45,7 +45,7 @@ fn transfer_that_splits_the_voters_is_retried_without_widening_its_batch() {
     let tag = simulation.submit_transfer(&second);
     let neighbors = Vec::from_iter((0..15).map(|_| simulation.submit_payment()));
     simulation.run_until_idle();
-    assert!(!simulation.batches[0].is_widened);
+    assert!(!simulation.batches[0].is_broadcast);
     assert_eq!(simulation.batches[0].certified_count, 15);
     simulation.get_final_latencies(tag..neighbors[14] + 1);
 }

@@ -66,7 +66,7 @@ fn load_is_batched_on_clock_ticks_and_spread_evenly() {
     assert_eq!(simulation.get_latency(1), to_duration(2 + 2));
     assert_eq!(simulation.get_final_latencies(tags).last(), Some(&to_duration(5 + 2)));
     assert_eq!(simulation.batches.len(), 42);
-    assert!(simulation.batches.iter().all(|batch| !batch.is_widened));
+    assert!(simulation.batches.iter().all(|batch| !batch.is_broadcast));
     for validator in (0..40).map(ValidatorIndex) {
         let requests = simulation.requests.iter().filter(|(set, _)| set.contains(validator));
         let vote_count =
@@ -157,7 +157,7 @@ fn wide_area_finality_follows_the_nearest_quorum() {
     let tags = simulation.run_load(300);
     simulation.run_until_idle();
     assert_eq!(simulation.get_final_latencies(tags).last(), Some(&to_duration(90 + 5)));
-    assert!(simulation.batches.iter().rev().take(50).all(|batch| !batch.is_widened));
+    assert!(simulation.batches.iter().rev().take(50).all(|batch| !batch.is_broadcast));
 }
 
 #[test]

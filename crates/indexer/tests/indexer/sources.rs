@@ -68,3 +68,15 @@ async fn rebuilt_archive_is_listed_from_its_start() {
     assert_eq!((amounts, page.credit_count.0), (vec![3, 4], 4));
     wait_until(|| fixture.readiness.get_not_ready_reason().is_none()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_that_is_rebuilt_between_a_list_and_its_fetch_is_listed_again() {
+    let fixture = Fixture::start();
+    let (lost_id, _) = fixture.certify_payments([1]);
+    let entry = fixture.certify_payments([2]);
+    fixture.archives[0].lock().entries = vec![(lost_id, entry.1.clone())];
+    wait_until(|| fixture.archives[0].lock().fetched_count > 0).await;
+    fixture.archives[0].lock().entries.clear();
+    fixture.publish_entries(0, [entry]).await;
+    assert_eq!(fixture.read_feed(None).await.0, [2]);
+}

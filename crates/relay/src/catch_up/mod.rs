@@ -26,8 +26,8 @@ use self::{
     window::IdWindow,
 };
 use crate::{
-    Checkpoint,
     context::{Context, Reply},
+    cursors::CatchUpCursors,
 };
 
 /// Recovery stops waiting for a peer's queue that has not advanced for this long.
@@ -50,11 +50,11 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
-    pub(crate) fn new<K>(context: &mut Context<K>, checkpoint: &Checkpoint) -> Self {
+    pub(crate) fn new<K>(context: &mut Context<K>, cursors: &CatchUpCursors) -> Self {
         let (committee, now) = (context.network.get_committee(), context.timer.now);
         let mut peers: Vec<_> = context.iter_peers().collect();
         peers.shuffle(&mut context.random);
-        let sources = peers.iter().map(|peer| (*peer, checkpoint.get_peer_cursor(*peer)));
+        let sources = peers.iter().map(|peer| (*peer, cursors.get_peer_cursor(*peer)));
         let mut follower = ArchiveFollower::new(now, FollowerConfig::default(), committee, sources);
         for peer in peers {
             follower.set_connected(peer, context.is_connected(peer));
@@ -62,14 +62,14 @@ impl CatchUp {
         let window = IdWindow::new(context.id_window_length, context.random.random());
         Self {
             follower,
-            own_archive: OwnArchive::new(checkpoint.own_cursor, window, now),
+            own_archive: OwnArchive::new(cursors.own_cursor, window, now),
             searches: committee.iter_indexes().map(ArchiveSearch::new).collect(),
             polling: PollingPolicy::default(),
         }
     }
 
-    pub(crate) fn get_checkpoint(&self) -> Checkpoint {
-        Checkpoint {
+    pub(crate) fn get_cursors(&self) -> CatchUpCursors {
+        CatchUpCursors {
             own_cursor: self.own_archive.get_cursor(),
             peer_cursors: self.iter_listings().map(Listing::get_covered_cursor).collect(),
         }

@@ -25,7 +25,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct ArchiveRebuilt;
 
 enum Phase {
-    /// Checks the checkpoint's cursor.
+    /// Checks the saved cursor.
     Verifying,
     /// Fills the window from the given cursor. The chain hash of the first cursor is unknown.
     Loading(ArchiveCursor),

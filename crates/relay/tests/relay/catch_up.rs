@@ -6,7 +6,7 @@ use quorumpay_protocol::{
     ValidatorIndex,
     message::{ApplyResult, Rejection, Request, Response},
 };
-use quorumpay_relay::Checkpoint;
+use quorumpay_relay::CatchUpCursors;
 use quorumpay_storage::MemoryMachine;
 
 use crate::cluster::{ACCOUNT_COUNT, Cluster};
@@ -124,7 +124,7 @@ fn shed_requests_are_resent_without_a_new_fetch() {
 }
 
 #[test]
-fn restarted_relay_continues_from_its_checkpoint() {
+fn restarted_relay_continues_from_its_cursors() {
     let mut cluster = Cluster::start(4);
     cluster.apply_records(0..4, &cluster.build_records(1, 0..50, 1));
     cluster.run_for(SECOND);
@@ -132,7 +132,7 @@ fn restarted_relay_continues_from_its_checkpoint() {
     cluster.stop_relay(0).save(&disk).unwrap();
     cluster.apply_records(1..4, &cluster.build_records(1, 50..60, 1));
     cluster.requests.clear();
-    cluster.start_relay(0, &Checkpoint::load(&disk));
+    cluster.start_relay(0, &CatchUpCursors::load(&disk));
     cluster.wait_until_applied(SECOND, 0..1, 60);
     let to_peers = cluster.requests.iter().filter(|sent| sent.relay == 0 && sent.validator != 0);
     let starts = to_peers.filter_map(|sent| match sent.request {
@@ -142,7 +142,7 @@ fn restarted_relay_continues_from_its_checkpoint() {
     assert_eq!(starts.min(), Some(50));
 
     disk.corrupt_byte("cursors", 20);
-    assert_eq!(Checkpoint::load(&disk), Checkpoint::default());
+    assert_eq!(CatchUpCursors::load(&disk), CatchUpCursors::default());
 }
 
 #[test]
@@ -152,8 +152,8 @@ fn cursors_are_reset_when_the_own_archive_is_rolled_back() {
     let old_images = disks.map(|disk| (disk.clone(), disk.save_image()));
     cluster.apply_records(0..4, &cluster.build_records(1, 0..50, 1));
     cluster.run_for(SECOND);
-    let checkpoint = cluster.get_relay(0).get_checkpoint();
-    assert_eq!(checkpoint.get_peer_cursor(ValidatorIndex(1)).record_count, 50);
+    let cursors = cluster.get_relay(0).get_cursors();
+    assert_eq!(cursors.get_peer_cursor(ValidatorIndex(1)).record_count, 50);
     cluster.stop_validator(0);
     old_images.iter().for_each(|(disk, image)| disk.load_image(image));
     // Without attestations there is no recovery, so only catch-up can restore the records.
@@ -179,7 +179,7 @@ fn history_beyond_the_id_window_is_listed_but_not_fetched() {
     cluster.apply_records(0..2, &cluster.build_records(1, 0..RECORD_COUNT, 40));
     cluster.apply_records(1..2, &cluster.build_records(2, 0..1, 1));
     cluster.id_window_length = Some(500);
-    cluster.start_relay(0, &Checkpoint::default());
+    cluster.start_relay(0, &CatchUpCursors::default());
     cluster.wait_until_applied(20 * SECOND, 0..1, RECORD_COUNT + 1);
     let duplicate_count = cluster.get_statistics(0).duplicate_record_count;
     assert!((1..RECORD_COUNT / 5).contains(&duplicate_count), "{duplicate_count} duplicates");

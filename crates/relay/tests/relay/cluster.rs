@@ -13,7 +13,7 @@ use quorumpay_protocol::{
     recovery::Phase,
     testing::TestNetwork,
 };
-use quorumpay_relay::{Checkpoint, Options, Relay, Statistics};
+use quorumpay_relay::{CatchUpCursors, Options, Relay, Statistics};
 use quorumpay_testkit::{self as testkit, Client, Role};
 
 const TICK: Duration = Duration::from_millis(2);
@@ -80,7 +80,7 @@ impl Cluster {
         };
         for index in 0..validator_count {
             cluster.start_validator(index);
-            cluster.start_relay(index, &Checkpoint::default());
+            cluster.start_relay(index, &CatchUpCursors::default());
         }
         cluster.wait_until(Duration::from_millis(100), |cluster| {
             (0..validator_count).all(|index| cluster.get_status(index).phase == Phase::Active)
@@ -106,11 +106,11 @@ impl Cluster {
         }
     }
 
-    pub fn start_relay(&mut self, index: usize, checkpoint: &Checkpoint) {
+    pub fn start_relay(&mut self, index: usize, cursors: &CatchUpCursors) {
         self.start_count += 1;
         let mut options = Options::new(ValidatorIndex(index as u8), self.start_count);
         options.id_window_length = self.id_window_length.unwrap_or(options.id_window_length);
-        let mut relay = Relay::new(self.test.network.clone(), options, checkpoint);
+        let mut relay = Relay::new(self.test.network.clone(), options, cursors);
         for (validator, node) in self.nodes.iter().enumerate() {
             if node.is_running() {
                 relay.handle_connected(self.now, ValidatorIndex(validator as u8));
@@ -121,8 +121,8 @@ impl Cluster {
             Some(RelayHost { relay, connection, responses: Vec::new(), needs_poll: true });
     }
 
-    pub fn stop_relay(&mut self, index: usize) -> Checkpoint {
-        self.relays[index].take().unwrap().relay.get_checkpoint()
+    pub fn stop_relay(&mut self, index: usize) -> CatchUpCursors {
+        self.relays[index].take().unwrap().relay.get_cursors()
     }
 
     pub fn run_for(&mut self, duration: Duration) {

@@ -3,7 +3,7 @@
 use std::{fs, future, path::Path};
 
 use quorumpay_protocol::testing::TestNetwork;
-use quorumpay_relay::{Checkpoint, Config, serve};
+use quorumpay_relay::{CatchUpCursors, Config, serve};
 use quorumpay_service::generate_key_file;
 use quorumpay_storage::OsDisk;
 
@@ -27,12 +27,12 @@ async fn validator_outside_the_committee_is_refused() {
 }
 
 #[tokio::test]
-async fn shutdown_replaces_a_corrupt_checkpoint() {
+async fn shutdown_replaces_corrupt_cursors() {
     let directory = tempfile::tempdir().unwrap();
     let state_directory = directory.path().join("state");
     let disk = OsDisk::open(&state_directory).unwrap();
-    fs::write(state_directory.join("cursors"), "not a checkpoint").unwrap();
-    assert_eq!(Checkpoint::load(&disk), Checkpoint::default());
+    fs::write(state_directory.join("cursors"), "not a cursor file").unwrap();
+    assert_eq!(CatchUpCursors::load(&disk), CatchUpCursors::default());
     serve(write_config(directory.path(), 0), future::ready(())).await.unwrap();
-    assert_ne!(Checkpoint::load(&disk), Checkpoint::default());
+    assert_ne!(CatchUpCursors::load(&disk), CatchUpCursors::default());
 }

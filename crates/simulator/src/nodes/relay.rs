@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     message::{Envelope, Request},
     recovery::RecoveryInput,
 };
-use quorumpay_relay::{Checkpoint, Options, Relay};
+use quorumpay_relay::{CatchUpCursors, Options, Relay};
 use quorumpay_validator::Role;
 use rand::Rng;
 
@@ -23,8 +23,8 @@ pub struct RelayNode {
     validator: usize,
     relay: Relay,
     clock: Clock,
-    /// Every checkpoint that a restart has saved. The next start takes any of them.
-    checkpoints: Vec<Checkpoint>,
+    /// Every cursor set that a restart has saved. The next start takes any of them.
+    cursor_sets: Vec<CatchUpCursors>,
     /// The recovery inputs of a dishonest relay, from all attempts of its validator.
     recorded_inputs: Option<Vec<RecoveryInput>>,
 }
@@ -36,12 +36,12 @@ impl RelayNode {
             ClientId::Relay(validator),
             Role::Delegate,
         );
-        let (relay, clock) = start_relay(environment, validator, &Checkpoint::default());
+        let (relay, clock) = start_relay(environment, validator, &CatchUpCursors::default());
         let is_dishonest =
             !environment.scenario.is_directed && environment.scheduler.random.random_ratio(1, 5);
-        let (checkpoints, recorded_inputs) =
-            (vec![Checkpoint::default()], is_dishonest.then(Vec::new));
-        Self { validator, relay, clock, checkpoints, recorded_inputs }
+        let (cursor_sets, recorded_inputs) =
+            (vec![CatchUpCursors::default()], is_dishonest.then(Vec::new));
+        Self { validator, relay, clock, cursor_sets, recorded_inputs }
     }
 
     pub fn restart_process(&mut self, environment: &mut Environment, downtime: Duration) {
@@ -51,9 +51,9 @@ impl RelayNode {
             ClientId::Relay(self.validator),
             downtime,
         );
-        self.checkpoints.push(self.relay.get_checkpoint());
-        let checkpoint = environment.scheduler.random.draw_item(&self.checkpoints);
-        (self.relay, self.clock) = start_relay(environment, self.validator, &checkpoint);
+        self.cursor_sets.push(self.relay.get_cursors());
+        let cursors = environment.scheduler.random.draw_item(&self.cursor_sets);
+        (self.relay, self.clock) = start_relay(environment, self.validator, &cursors);
     }
 
     /// Adds the statistics of a process that is about to end.
@@ -102,12 +102,12 @@ impl RelayNode {
 fn start_relay(
     environment: &mut Environment,
     validator: usize,
-    checkpoint: &Checkpoint,
+    cursors: &CatchUpCursors,
 ) -> (Relay, Clock) {
     let random = &mut environment.scheduler.random;
     let mut options = Options::new(to_validator_index(validator), random.random());
     options.id_window_length = random.draw_item(&[4, 1000]);
-    (Relay::new(environment.scenario.network.clone(), options, checkpoint), Clock::draw(random))
+    (Relay::new(environment.scenario.network.clone(), options, cursors), Clock::draw(random))
 }
 
 /// Withholds some records, and replaces some recovery inputs with old ones or with edited ones.

@@ -10,8 +10,8 @@ use quorumpay_protocol::{
 };
 use quorumpay_validator::Role;
 use quorumpay_wallet::{
-    Action, ActionResult, KeyOrigin, MemoryStore, Payment, PaymentStatus, Receipt, Store, Survey,
-    SurveyReply, WalletError, WalletMachine, WriteBatch, initialize_store,
+    Action, ActionResult, KeyOrigin, MemoryStore, Payment, PaymentStatus, Receipt, StateQuery,
+    StateReply, Store, WalletError, WalletMachine, WriteBatch, initialize_store,
 };
 use rand::Rng;
 
@@ -26,7 +26,7 @@ use crate::{
 
 /// Longer than the driver's timeout, so it ends only actions that a gateway has lost.
 const OPERATION_TIMEOUT: Duration = Duration::from_millis(2500);
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A store that fails after some commits, with or without applying the last one.
 struct FailingStore {
@@ -51,7 +51,7 @@ impl Store for FailingStore {
     }
 }
 
-/// The responses of one validator to a survey, so far.
+/// The responses of one validator to a state query, so far.
 #[derive(Default)]
 struct PartialReply {
     /// The validator's clock, if it has rejected a query for its expiry time.
@@ -65,7 +65,7 @@ struct PartialReply {
 struct OpenAction {
     result: ActionResult,
     deadline: Duration,
-    survey: Option<(Survey, BTreeMap<ValidatorIndex, PartialReply>)>,
+    state_query: Option<(StateQuery, BTreeMap<ValidatorIndex, PartialReply>)>,
 }
 
 struct Order {
@@ -218,8 +218,8 @@ impl WalletNode {
     fn start_action(&mut self, environment: &mut Environment, action: Action) -> Checked {
         self.action_count += 1;
         let (result, operations) = match action {
-            Action::Survey(survey) => {
-                self.start_survey(environment, survey);
+            Action::QueryState(state_query) => {
+                self.start_state_query(environment, state_query);
                 return Ok(());
             }
             Action::Submit(transfer) => {
@@ -254,8 +254,11 @@ impl WalletNode {
             let delay = scheduler.random.draw_delay(Duration::from_millis(1));
             scheduler.schedule_after(delay, Event::Operation { gateway, tag, operation });
         }
-        self.action =
-            Some(OpenAction { result, deadline: scheduler.now + OPERATION_TIMEOUT, survey: None });
+        self.action = Some(OpenAction {
+            result,
+            deadline: scheduler.now + OPERATION_TIMEOUT,
+            state_query: None,
+        });
         Ok(())
     }
 
@@ -278,16 +281,16 @@ impl WalletNode {
         self.poll_machine(environment)
     }
 
-    fn start_survey(&mut self, environment: &mut Environment, survey: Survey) {
-        let query = self.sign_query(environment, survey.slot.sequence, None);
+    fn start_state_query(&mut self, environment: &mut Environment, state_query: StateQuery) {
+        let query = self.sign_query(environment, state_query.slot.sequence, None);
         for validator in environment.scenario.list_validators() {
-            self.send_request(environment, validator, Request::Read(survey.read.clone()));
+            self.send_request(environment, validator, Request::Read(state_query.read.clone()));
             self.send_request(environment, validator, Request::QuerySlots(vec![query]));
         }
         self.action = Some(OpenAction {
-            result: ActionResult::Survey(BTreeMap::new()),
-            deadline: environment.scheduler.now + SURVEY_TIMEOUT,
-            survey: Some((survey, BTreeMap::new())),
+            result: ActionResult::QueryState(BTreeMap::new()),
+            deadline: environment.scheduler.now + QUERY_TIMEOUT,
+            state_query: Some((state_query, BTreeMap::new())),
         });
     }
 
@@ -315,7 +318,7 @@ impl WalletNode {
         environment.links.send_request(&mut environment.scheduler, client, validator, &request);
     }
 
-    /// Collects the responses to a survey as the wallet's surveyor does.
+    /// Collects the responses to a state query as the wallet's `query_client` does.
     pub fn handle_input(
         &mut self,
         environment: &mut Environment,
@@ -324,9 +327,9 @@ impl WalletNode {
     ) -> Checked {
         let ClientInput::Response(Envelope { id, body }) = input else { return Ok(()) };
         let Some(OpenAction {
-            result: ActionResult::Survey(replies),
+            result: ActionResult::QueryState(replies),
             deadline,
-            survey: Some((survey, partials)),
+            state_query: Some((state_query, partials)),
         }) = self.action.as_mut().filter(|_| id == self.action_count)
         else {
             return Ok(());
@@ -344,11 +347,11 @@ impl WalletNode {
             _ => {}
         }
         let last_slot =
-            partial.read.as_ref().and_then(|read| survey.get_certificate_slot(&read.body));
+            partial.read.as_ref().and_then(|read| state_query.get_certificate_slot(&read.body));
         if let PartialReply { read: Some(read), status: Some(status), certificate, .. } = partial
             && last_slot.is_some() == certificate.is_some()
         {
-            let reply = SurveyReply {
+            let reply = StateReply {
                 read: read.clone(),
                 status: status.clone(),
                 certificate: certificate.clone(),
@@ -359,10 +362,10 @@ impl WalletNode {
             if replies.len() == committee.get_size() {
                 *deadline = now;
             } else if replies.len() >= committee.get_quorum() {
-                *deadline = now.saturating_add(survey.grace_period).min(*deadline);
+                *deadline = now.saturating_add(state_query.grace_period).min(*deadline);
             }
         } else {
-            let (time, sequence) = (partial.validator_time, survey.slot.sequence);
+            let (time, sequence) = (partial.validator_time, state_query.slot.sequence);
             let needs_new_queries = time.is_some() && !was_clock_wrong;
             if needs_new_queries {
                 let query = self.sign_query(environment, sequence, time);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use quorumpay_client::{Failure, Outcome, PendingReason, Refusal};
 use quorumpay_protocol::{Amount, Certificate, SignedTransfer, ValidatorIndex};
 
-use super::{Survey, SurveyReply};
+use super::{StateQuery, StateReply};
 use crate::{IdempotencyKey, Receipt, WalletError};
 
 /// Network I/O for the caller to perform. At most one action is in flight, and each gets one
@@ -13,7 +13,7 @@ use crate::{IdempotencyKey, Receipt, WalletError};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     Submit(SignedTransfer),
-    Survey(Survey),
+    QueryState(StateQuery),
     /// Hand each certificate to the validators.
     Deliver(Vec<Certificate>),
 }
@@ -22,7 +22,7 @@ pub enum Action {
 pub enum ActionResult {
     Submit(Outcome),
     /// The replies of the validators that answered.
-    Survey(BTreeMap<ValidatorIndex, SurveyReply>),
+    QueryState(BTreeMap<ValidatorIndex, StateReply>),
     /// For each certificate, whether a quorum acknowledged it.
     Deliver(Vec<Result<(), Failure>>),
 }
@@ -83,8 +83,8 @@ pub struct Progress {
     pub unfinished_count: usize,
     /// Certificates that a quorum has not acknowledged yet.
     pub undelivered_count: usize,
-    /// Whether a survey that began after the last request for one has succeeded.
-    pub is_surveyed: bool,
+    /// Whether a state query that began after the last request for one has succeeded.
+    pub is_state_queryed: bool,
     pub restore: RestoreState,
     pub obstacle: Option<Obstacle>,
 }

@@ -6,14 +6,14 @@
 //!   before anyone sees it, and it stays the pending transfer until a certificate closes its slot.
 //! - A transfer is signed only if a proven lower bound of the balance covers it, so the wallet never
 //!   has a reason to replace it.
-//! - After opening, the wallet signs nothing until a [`Survey`] of a quorum shows no transfer that
+//! - After opening, the wallet signs nothing until a [`StateQuery`] of a quorum shows no transfer that
 //!   it does not know. Such a transfer proves that this is an outdated copy, which signs nothing
 //!   more until it is restored.
 
 mod interface;
 mod results;
 mod state;
-mod survey;
+mod state_query;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -29,7 +29,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use state::State;
 pub use state::{KeyOrigin, initialize_store};
-pub use survey::{Survey, SurveyReply};
+pub use state_query::{StateQuery, StateReply};
 
 use crate::{IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError};
 
@@ -37,16 +37,16 @@ use crate::{IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError}
 pub const MAX_QUEUED_PAYMENTS: usize = 1_000_000;
 /// Received certificates share one stored value, which this keeps to 28 MB at most.
 pub(crate) const MAX_RECEIVED_CERTIFICATES: usize = 64;
-/// The first grace period of a survey. It doubles after each failure, so that fast liars cannot
+/// The first grace period of a state query. It doubles after each failure, so that fast liars cannot
 /// keep slow honest validators from being heard.
 const GRACE_PERIOD: Backoff = Backoff::new(Duration::from_millis(100), Duration::MAX);
 
 /// The action that awaits its result.
 enum InFlight {
     Submit,
-    /// `queue_end` is the number of the first payment that arrived after the survey began.
-    Survey {
-        survey: Survey,
+    /// `queue_end` is the number of the first payment that arrived after the state query began.
+    QueryState {
+        state_query: StateQuery,
         queue_end: u64,
     },
     /// The first `received_count` received certificates, and then the last own one if undelivered.
@@ -63,10 +63,10 @@ pub struct WalletMachine<S> {
     nonce_generator: ChaCha20Rng,
     restore: RestoreState,
     in_flight: Option<InFlight>,
-    needs_survey: bool,
-    /// While a transfer stays pending, submissions alternate with surveys, which find the cause.
+    needs_state_query: bool,
+    /// While a transfer stays pending, submissions alternate with state queries, which find the cause.
     is_submission_due: bool,
-    /// Consecutive failed submissions and surveys.
+    /// Consecutive failed submissions and state queries.
     failure_count: u32,
     retry_time: Duration,
     delivery_time: Duration,
@@ -99,7 +99,7 @@ impl<S: Store> WalletMachine<S> {
             nonce_generator: ChaCha20Rng::from_seed(seed),
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
             in_flight: None,
-            needs_survey: true,
+            needs_state_query: true,
             is_submission_due: true,
             failure_count: 0,
             retry_time: Duration::ZERO,
@@ -109,7 +109,7 @@ impl<S: Store> WalletMachine<S> {
         })
     }
 
-    /// Returns the key for signing a survey's queries.
+    /// Returns the key for signing the slot proofs of a state query.
     pub(crate) fn get_key(&self) -> &SigningKey {
         &self.key
     }
@@ -144,13 +144,13 @@ impl<S: Store> WalletMachine<S> {
 
     pub fn get_progress(&self) -> Progress {
         let header = &self.state.header;
-        let is_surveying = matches!(self.in_flight, Some(InFlight::Survey { .. }));
+        let is_state_querying = matches!(self.in_flight, Some(InFlight::QueryState { .. }));
         Progress {
             next_sequence: header.next_sequence,
             proven_balance: header.proven_balance,
             unfinished_count: self.state.get_queue().len(),
             undelivered_count: self.get_undelivered_count(),
-            is_surveyed: !self.needs_survey && !is_surveying,
+            is_state_queryed: !self.needs_state_query && !is_state_querying,
             restore: self.restore,
             obstacle: self.obstacle.clone(),
         }
@@ -202,8 +202,8 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Refreshes the proven balance, and checks again that the wallet is not an outdated copy.
-    pub fn request_survey(&mut self) {
-        self.needs_survey = true;
+    pub fn request_state_query(&mut self) {
+        self.needs_state_query = true;
     }
 
     /// Delivers the unacknowledged certificates without the usual delay.
@@ -217,7 +217,7 @@ impl<S: Store> WalletMachine<S> {
         if self.restore != RestoreState::NotNeeded {
             self.restore = RestoreState::Running(policy);
         }
-        self.request_survey();
+        self.request_state_query();
     }
 
     /// Chooses the next action, commits all changes, and only then returns the outputs. After an
@@ -232,7 +232,7 @@ impl<S: Store> WalletMachine<S> {
     /// Returns the time at which [`Self::poll`] will return an action without further input.
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let has_work = match self.restore {
-            RestoreState::NotNeeded => self.needs_survey || !self.state.get_queue().is_empty(),
+            RestoreState::NotNeeded => self.needs_state_query || !self.state.get_queue().is_empty(),
             RestoreState::Running(_) => true,
             RestoreState::Needed | RestoreState::Unconfirmed { .. } => false,
         };
@@ -253,7 +253,7 @@ impl<S: Store> WalletMachine<S> {
         if self.get_undelivered_count() > 0 && self.delivery_time <= now {
             return self.start_delivery();
         }
-        if self.state.get_pending().is_none() && !self.needs_survey {
+        if self.state.get_pending().is_none() && !self.needs_state_query {
             self.sign_funded_payments();
         }
         Ok(match self.state.get_pending().filter(|_| self.is_submission_due) {
@@ -261,7 +261,7 @@ impl<S: Store> WalletMachine<S> {
                 self.in_flight = Some(InFlight::Submit);
                 Action::Submit(transfer.clone())
             }
-            None => self.start_survey(),
+            None => self.start_state_query(),
         })
     }
 
@@ -283,7 +283,7 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    fn start_survey(&mut self) -> Action {
+    fn start_state_query(&mut self) -> Action {
         let grace_period = match self.restore {
             RestoreState::Running(_) => Duration::MAX,
             _ => GRACE_PERIOD.get_delay(self.failure_count),
@@ -291,11 +291,11 @@ impl<S: Store> WalletMachine<S> {
         let slot = self.get_next_slot();
         let read =
             ReadRequest { nonce: self.nonce_generator.random(), addresses: vec![slot.sender] };
-        let survey = Survey { read, slot, grace_period };
+        let state_query = StateQuery { read, slot, grace_period };
         let queue_end = self.state.get_queue_numbers().end;
-        self.in_flight = Some(InFlight::Survey { survey: survey.clone(), queue_end });
-        self.needs_survey = false;
-        Action::Survey(survey)
+        self.in_flight = Some(InFlight::QueryState { state_query: state_query.clone(), queue_end });
+        self.needs_state_query = false;
+        Action::QueryState(state_query)
     }
 
     fn start_delivery(&mut self) -> Result<Action, WalletError> {

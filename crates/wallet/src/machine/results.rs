@@ -9,7 +9,7 @@ use quorumpay_sansio::Backoff;
 
 use super::{
     ActionResult, InFlight, Obstacle, RestorePolicy, RestoreState, WalletMachine,
-    state::StoredStatus, survey::Findings,
+    state::StoredStatus, state_query::VerifiedAccountState,
 };
 use crate::{Receipt, Store, WalletError};
 
@@ -30,9 +30,16 @@ impl<S: Store> WalletMachine<S> {
                 self.is_submission_due = false;
                 self.handle_outcome(now, outcome)
             }
-            (Some(InFlight::Survey { survey, queue_end }), ActionResult::Survey(replies)) => {
+            (
+                Some(InFlight::QueryState { state_query, queue_end }),
+                ActionResult::QueryState(replies),
+            ) => {
                 self.is_submission_due = true;
-                self.handle_findings(now, survey.verify_replies(&self.network, replies), queue_end)
+                self.handle_findings(
+                    now,
+                    state_query.verify_replies(&self.network, replies),
+                    queue_end,
+                )
             }
             (Some(InFlight::Deliver { received_count }), ActionResult::Deliver(results)) => {
                 return self.handle_acknowledgments(now, received_count, &results);
@@ -65,20 +72,20 @@ impl<S: Store> WalletMachine<S> {
     fn handle_findings(
         &mut self,
         now: Duration,
-        findings: Findings,
+        verified: VerifiedAccountState,
         queue_end: u64,
     ) -> Result<(), Obstacle> {
-        let Findings { certificates, transfers, reply_count, balances } = findings;
+        let VerifiedAccountState { certificates, transfers, reply_count, balances } = verified;
         if !certificates.is_empty() {
             certificates.into_values().for_each(|(id, proof)| self.close_slot(now, id, proof));
-            self.needs_survey = true;
+            self.needs_state_query = true;
             return Ok(());
         }
         self.adopt_unknown_transfer(transfers);
         let committee = self.network.get_committee();
         let (quorum, validator_count) = (committee.get_quorum(), committee.get_size());
         if balances.len() < quorum {
-            self.needs_survey = true;
+            self.needs_state_query = true;
             return Err(Obstacle::TooFewReplies { reply_count: balances.len(), quorum });
         }
         if self.state.get_pending().is_some() {
@@ -114,7 +121,7 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// Refuses the leading payments that exceed `balance`. A payment that arrived during the survey
+    /// Refuses the leading payments that exceed `balance`. A payment that arrived during the state query
     /// may rely on a later credit, so it waits for the next one.
     fn refuse_unfunded_payments(&mut self, balance: Amount, queue_end: u64) {
         while self.state.get_queue_numbers().start < queue_end

@@ -108,7 +108,9 @@ impl Model {
     pub fn perform_action(&mut self, action: Action) -> ActionResult {
         match action {
             Action::Submit(signed) => ActionResult::Submit(self.submit_transfer(signed)),
-            Action::Survey(survey) => ActionResult::Survey(self.answer_survey(&survey)),
+            Action::QueryState(state_query) => {
+                ActionResult::QueryState(self.answer_state_query(&state_query))
+            }
             Action::Deliver(certificates) => {
                 let results = certificates.into_iter().map(|proof| self.deliver_certificate(proof));
                 ActionResult::Deliver(results.collect())
@@ -166,23 +168,28 @@ impl Model {
         }
     }
 
-    pub fn answer_survey(&mut self, survey: &Survey) -> BTreeMap<ValidatorIndex, SurveyReply> {
+    pub fn answer_state_query(
+        &mut self,
+        state_query: &StateQuery,
+    ) -> BTreeMap<ValidatorIndex, StateReply> {
         let indexes = self.reachable.clone();
         indexes
-            .map(|index| (ValidatorIndex(index as u8), self.query_validator(index, survey)))
+            .map(|index| (ValidatorIndex(index as u8), self.query_validator(index, state_query)))
             .collect()
     }
 
-    fn query_validator(&mut self, index: usize, survey: &Survey) -> SurveyReply {
-        let requests =
-            [Request::Read(survey.read.clone()), Request::QuerySlots(vec![survey.slot.into()])];
+    fn query_validator(&mut self, index: usize, state_query: &StateQuery) -> StateReply {
+        let requests = [
+            Request::Read(state_query.read.clone()),
+            Request::QuerySlots(vec![state_query.slot.into()]),
+        ];
         let responses = requests.map(|each| self.cluster.send_intercepted_request(index, each));
         let [Some(Response::Read(read)), Some(Response::Slots(mut statuses))] = responses else {
-            panic!("validator {index} did not answer the survey: {responses:?}");
+            panic!("validator {index} did not answer the state_query: {responses:?}");
         };
-        let slot = survey.get_certificate_slot(&read.body);
+        let slot = state_query.get_certificate_slot(&read.body);
         let certificate = slot.and_then(|slot| self.fetch_certificate(index, slot));
-        SurveyReply { read, status: statuses.remove(0), certificate }
+        StateReply { read, status: statuses.remove(0), certificate }
     }
 
     fn fetch_certificate(&mut self, index: usize, slot: Slot) -> Option<Box<Certificate>> {

@@ -114,24 +114,24 @@ fn liars_cannot_stop_a_funded_payment() {
 fn repeated_or_stale_replies_prove_nothing() {
     let (mut model, _, mut machine) = open_wallet(100);
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
-    let mut poll_survey = |machine: &mut WalletMachine<_>| {
+    let mut poll_state_query = |machine: &mut WalletMachine<_>| {
         model.now += std::time::Duration::from_secs(10);
-        let Some(Action::Survey(survey)) = machine.poll(model.now).unwrap().action else {
+        let Some(Action::QueryState(state_query)) = machine.poll(model.now).unwrap().action else {
             panic!()
         };
-        (model.now, model.answer_survey(&survey))
+        (model.now, model.answer_state_query(&state_query))
     };
-    let (now, first_replies) = poll_survey(&mut machine);
+    let (now, first_replies) = poll_state_query(&mut machine);
     let copies =
         first_replies.keys().map(|index| (*index, first_replies[&ValidatorIndex(0)].clone()));
-    machine.handle_result(now, ActionResult::Survey(copies.collect()));
+    machine.handle_result(now, ActionResult::QueryState(copies.collect()));
     assert_eq!(
         machine.get_progress().obstacle,
         Some(Obstacle::TooFewReplies { reply_count: 1, quorum: 5 })
     );
 
-    let (now, _) = poll_survey(&mut machine);
-    machine.handle_result(now, ActionResult::Survey(first_replies));
+    let (now, _) = poll_state_query(&mut machine);
+    machine.handle_result(now, ActionResult::QueryState(first_replies));
     assert_eq!(
         machine.get_progress().obstacle,
         Some(Obstacle::TooFewReplies { reply_count: 0, quorum: 5 })
@@ -152,10 +152,10 @@ fn balance_of_an_earlier_sequence_funds_nothing() {
 }
 
 #[test]
-fn payment_is_not_refused_by_a_survey_that_preceded_it() {
+fn payment_is_not_refused_by_a_state_query_that_preceded_it() {
     let (mut model, _, mut machine) = open_wallet(1);
-    let survey = machine.poll(model.now).unwrap().action.unwrap();
-    let stale_result = model.perform_action(survey);
+    let state_query = machine.poll(model.now).unwrap().action.unwrap();
+    let stale_result = model.perform_action(state_query);
     model.credit_wallet(49);
     machine.enqueue(&[build_payment("a", 50)]).unwrap();
     machine.handle_result(model.now, stale_result);

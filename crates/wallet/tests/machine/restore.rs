@@ -29,7 +29,7 @@ fn outdated_copy_signs_nothing_until_it_is_restored() {
     let mut original = model.open_machine(store.clone()).unwrap();
     pay_each(&mut model, &mut original, &["a"]);
     original.enqueue(&[build_payment("b", 1)]).unwrap();
-    original.request_survey();
+    original.request_state_query();
     model.run_actions(&mut original, 1).unwrap();
     let backup = store.copy_contents();
     pay_each(&mut model, &mut original, &["b", "c"]);

@@ -11,16 +11,16 @@ const MAGIC: [u8; 4] = *b"QPRC";
 
 /// States that an archive with the prefix `own_cursor` covers these prefixes of the peers' archives.
 ///
-/// Chain hashes identify all the prefixes, so a checkpoint that is stale, or from another validator
+/// Chain hashes identify all the prefixes, so a cursor set that is stale, or from another validator
 /// or network, is detected and costs only time. The default one states nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Checkpoint {
+pub struct CatchUpCursors {
     pub(crate) own_cursor: ArchiveCursor,
     pub(crate) peer_cursors: Vec<ArchiveCursor>,
 }
 
-impl Checkpoint {
-    /// Returns the saved checkpoint, or the default one if the file is absent or unusable.
+impl CatchUpCursors {
+    /// Returns the saved cursor set, or the default one if the file is absent or unusable.
     pub fn load(disk: &dyn Disk) -> Self {
         let contents = read_file(disk, FILE_NAME).transpose();
         let result = contents.map(|contents| decode_envelope(MAGIC, FILE_NAME, &contents?));
@@ -30,7 +30,7 @@ impl Checkpoint {
         })
     }
 
-    /// Replaces the saved checkpoint atomically.
+    /// Replaces the saved cursor set atomically.
     pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
         replace_file(disk, FILE_NAME, &encode_envelope(MAGIC, self))
     }
@@ -52,23 +52,26 @@ mod tests {
         OsDisk::open(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1")).unwrap()
     }
 
-    fn build_checkpoint() -> Checkpoint {
+    fn build_cursors() -> CatchUpCursors {
         let build_cursor = |byte: u8| ArchiveCursor {
             record_count: 1000 * u64::from(byte),
             chain: ChainHash([byte; 32]),
         };
-        Checkpoint { own_cursor: build_cursor(9), peer_cursors: (0..4).map(build_cursor).collect() }
+        CatchUpCursors {
+            own_cursor: build_cursor(9),
+            peer_cursors: (0..4).map(build_cursor).collect(),
+        }
     }
 
     #[test]
-    fn checkpoint_of_format_version_1_loads() {
-        assert_eq!(Checkpoint::load(&open_fixture()), build_checkpoint());
+    fn cursors_of_format_version_1_load() {
+        assert_eq!(CatchUpCursors::load(&open_fixture()), build_cursors());
     }
 
     #[test]
     #[ignore = "replaces the committed fixture"]
     fn write_fixture() {
-        build_checkpoint().save(&open_fixture()).unwrap();
-        checkpoint_of_format_version_1_loads();
+        build_cursors().save(&open_fixture()).unwrap();
+        cursors_of_format_version_1_load();
     }
 }

@@ -1,4 +1,4 @@
-//! Surveys: what the validators know about the account's next slot, reduced to what is proven.
+//! State queries: what the validators know about the account's next slot, reduced to what is proven.
 //!
 //! A liar can withhold evidence but cannot invent it. A later sequence counts only with its
 //! certificate, a lock only with the account's own signature, and a balance only if f + 1 signed
@@ -14,7 +14,7 @@ use quorumpay_protocol::{
 
 /// Queries to send to every validator.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Survey {
+pub struct StateQuery {
     /// The body of `Request::Read`.
     pub read: ReadRequest,
     /// The slot for `Request::QuerySlots`.
@@ -23,18 +23,18 @@ pub struct Survey {
     pub grace_period: Duration,
 }
 
-/// One validator's unverified answers to a [`Survey`].
+/// One validator's unverified answers to a [`StateQuery`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SurveyReply {
+pub struct StateReply {
     pub read: Signed<ReadReply>,
     pub status: SlotStatus,
-    /// The answer to `Request::GetCertificate` for [`Survey::get_certificate_slot`].
+    /// The answer to `Request::GetCertificate` for [`StateQuery::get_certificate_slot`].
     pub certificate: Option<Box<Certificate>>,
 }
 
-/// What a survey proves.
+/// What a state query proves.
 #[derive(Default)]
-pub(super) struct Findings {
+pub(super) struct VerifiedAccountState {
     /// Verified certificates of the account for the slot or a later one, by sequence.
     pub certificates: BTreeMap<u64, (TransferId, Certificate)>,
     /// The distinct, validly signed transfers for the slot, the one with the most locks first.
@@ -45,8 +45,8 @@ pub(super) struct Findings {
     pub balances: Vec<Amount>,
 }
 
-impl Survey {
-    /// Returns the slot whose certificate a validator must show, if `read` is past the survey's.
+impl StateQuery {
+    /// Returns the slot whose certificate a validator must show, if `read` is past the state query's.
     pub fn get_certificate_slot(&self, read: &ReadReply) -> Option<Slot> {
         let sequence = read.accounts.first()?.next_sequence.checked_sub(1)?;
         (sequence >= self.slot.sequence).then_some(Slot { sequence, ..self.slot })
@@ -55,15 +55,15 @@ impl Survey {
     pub(super) fn verify_replies(
         &self,
         network: &Network,
-        replies: BTreeMap<ValidatorIndex, SurveyReply>,
-    ) -> Findings {
-        let mut findings = Findings::default();
+        replies: BTreeMap<ValidatorIndex, StateReply>,
+    ) -> VerifiedAccountState {
+        let mut verified = VerifiedAccountState::default();
         let mut evidence =
             SlotEvidence { max_transfers: usize::MAX, ..SlotEvidence::new(self.slot) };
         let read_hash = self.read.compute_hash();
-        for (validator, SurveyReply { read, status, certificate }) in replies {
+        for (validator, StateReply { read, status, certificate }) in replies {
             if let Some(certificate) = certificate {
-                self.add_certificate(network, *certificate, &mut findings);
+                self.add_certificate(network, *certificate, &mut verified);
             }
             if let [account] = read.body.accounts[..]
                 && account.next_sequence <= self.slot.sequence
@@ -71,9 +71,9 @@ impl Survey {
                 && read.signer == validator
                 && read.verify(network.get_committee(), &read_hash)
             {
-                findings.reply_count += 1;
+                verified.reply_count += 1;
                 if account.next_sequence == self.slot.sequence {
-                    findings.balances.push(account.balance);
+                    verified.balances.push(account.balance);
                 }
             }
             SlotEvidence::add_statuses(network.get_id(), [(&mut evidence, status)]);
@@ -84,24 +84,24 @@ impl Survey {
                 known.signed.transfer.compute_id(network.get_id()),
             )
         });
-        findings.transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
-        findings.balances.sort_by_key(|balance| Reverse(*balance));
-        findings
+        verified.transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
+        verified.balances.sort_by_key(|balance| Reverse(*balance));
+        verified
     }
 
     fn add_certificate(
         &self,
         network: &Network,
         certificate: Certificate,
-        findings: &mut Findings,
+        verified: &mut VerifiedAccountState,
     ) {
         let Slot { sender, sequence } = *certificate.transfer.get_slot();
         if sender == self.slot.sender
             && sequence >= self.slot.sequence
-            && !findings.certificates.contains_key(&sequence)
+            && !verified.certificates.contains_key(&sequence)
             && let Ok(id) = certificate.verify(network)
         {
-            findings.certificates.insert(sequence, (id, certificate));
+            verified.certificates.insert(sequence, (id, certificate));
         }
     }
 }

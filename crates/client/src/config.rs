@@ -1,0 +1,36 @@
+//! A client's settings.
+
+use std::time::Duration;
+
+use quorumpay_protocol::SigningKey;
+
+/// How operations reach the validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// Through the gateways of the network file, with failover.
+    Gateways,
+    /// To every validator, without a gateway.
+    Direct,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    pub route: Route,
+    /// How long an operation is resent, unchanged, before its last non-terminal reply is returned.
+    pub timeout: Duration,
+    /// The key that servers see. `None` is anonymous.
+    pub identity: Option<SigningKey>,
+    /// The index of the gateway that gets every operation while it answers. With `None`, each
+    /// account's address selects its gateway, which then has that account's recent certificates.
+    pub home_gateway: Option<usize>,
+    /// With `false`, a gateway's `overloaded` is returned at once, for a caller that has its own
+    /// retry budget.
+    pub resend_overloaded: bool,
+}
+
+impl ClientConfig {
+    pub fn new(route: Route) -> Self {
+        let timeout = Duration::from_secs(10);
+        Self { route, timeout, identity: None, home_gateway: None, resend_overloaded: true }
+    }
+}

@@ -1,0 +1,19 @@
+//! What a pipeline needs from a route.
+
+use crate::{Completion, stream::TaggedOperation};
+
+pub trait Backend: Send + 'static {
+    fn submit_operations(&mut self, operations: Vec<TaggedOperation>);
+
+    /// Returns when a poll is due. Cancel-safe.
+    fn wait_for_input(&mut self) -> impl Future<Output = ()> + Send;
+
+    /// Sends what is due, and returns the new completions, verified.
+    fn poll(&mut self) -> Vec<Completion>;
+
+    /// Returns the number of operations that await their last reply.
+    fn get_open_count(&self) -> usize;
+
+    /// Returns whether a gateway, or on the direct route a quorum of validators, is connected.
+    fn is_connected(&self) -> bool;
+}
