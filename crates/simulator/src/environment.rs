@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use foldhash::HashMap;
-use quorumpay_client::{Operation, Reply};
+use quorumpay_driver::{Operation, Reply};
 use quorumpay_protocol::Certificate;
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use quorumpay_client::{Operation, Outcome, PendingReason, Reply};
+use quorumpay_driver::{Operation, Outcome, PendingReason, Reply};
 use quorumpay_protocol::{Certificate, SignedTransfer, Slot};
 use rand::Rng;
 

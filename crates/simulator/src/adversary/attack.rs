@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use quorumpay_client::Operation;
+use quorumpay_driver::Operation;
 use quorumpay_protocol::{
     Ballot, Batch, BatchCertificate, BatchTree, CertificateError, IndexSet, Record, SignedTransfer,
     View, Vote, codec,

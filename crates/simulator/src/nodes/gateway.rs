@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use quorumpay_client::{
-    Completion, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
-    driver::{Driver, DriverConfig, SpareVotes},
-    verify_operations,
+use quorumpay_driver::{
+    Completion, Driver, DriverConfig, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
+    SpareVotes, verify_operations,
 };
 use quorumpay_protocol::{Address, Certificate, Slot};
 use quorumpay_validator::Role;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, time::Duration};
 
-use quorumpay_client::{Failure, Operation, Outcome, PendingReason, Reply};
+use quorumpay_driver::{Failure, Operation, Outcome, PendingReason, Reply};
 use quorumpay_protocol::{
     Certificate, Signed, ValidatorIndex,
     access::SlotQuery,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quorumpay_client::{Failure, Outcome, PendingReason, Refusal};
+use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal};
 use quorumpay_protocol::{Amount, Certificate, SignedTransfer, ValidatorIndex};
 
 use super::{StateQuery, StateReply};

@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_client::{Failure, Outcome};
+use quorumpay_driver::{Failure, Outcome};
 use quorumpay_protocol::{Amount, Certificate, SignedTransfer, TransferId};
 use quorumpay_sansio::Backoff;
 
