@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use quorumpay_service::write_key_file;
 use serde_json::Value;
 use tokio::net::TcpSocket;
 
@@ -140,4 +141,37 @@ fn balances_must_be_unambiguous_and_have_the_expected_total() {
     assert!(shell.expect_error(3, &format!("{build} --expected-total 4")).contains("4200.500000"));
     assert!(!shell.get_path("public").exists());
     shell.run_command(&format!("{build} --expected-total 4200.50"));
+}
+
+#[test]
+fn old_descriptor_stays_readable_and_does_not_revert_an_endpoint() {
+    let shell = Shell::new();
+    // Release 0.1.0 signed the fixture with this key.
+    fs::create_dir(shell.get_path("keys-0")).unwrap();
+    write_key_file(&shell.get_path("keys-0/validator.key"), &[1; 32]).unwrap();
+    shell.write_file("v1.toml", include_str!("../fixtures/descriptor-v1.toml"));
+    (0..4)
+        .for_each(|index| drop(describe_operator(&shell, index, &format!("{index}.example:7000"))));
+    shell.write_file(
+        "balances.csv",
+        format!("address,amount\n{},1\n", create_address(&shell, "treasury")),
+    );
+    shell.run_command(&format!("{BUILD} --output-directory a v1.toml 1.toml 2.toml 3.toml"));
+
+    let update = "genesis update --network a/network.toml";
+    shell.write_file("old.toml", shell.read_file("0.toml"));
+    describe_operator(&shell, 0, "moved.example:7000");
+    for name in ["v1.toml", "old.toml", "0.toml", "0.toml"] {
+        shell.run_command(&format!("{update} {name}"));
+    }
+    shell.write_file(
+        "redated.toml",
+        shell.read_file("old.toml").replace("signed_at_ms = ", "signed_at_ms = 9"),
+    );
+    for (name, cause) in
+        [("v1.toml", "not newer"), ("old.toml", "not newer"), ("redated.toml", "has not signed")]
+    {
+        assert!(shell.expect_error(4, &format!("{update} {name}")).contains(cause));
+    }
+    assert!(shell.read_file("a/network.toml").contains("moved.example"));
 }

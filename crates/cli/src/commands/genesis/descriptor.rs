@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use quorumpay_crypto::{SignedDigest, verify_signature};
 use quorumpay_protocol::{
-    Domain, GatewayEntry, Hash, Signature, SigningKey, ValidatorEntry, codec,
+    Domain, GatewayEntry, Hash, NetworkFile, Signature, SigningKey, ValidatorEntry, codec,
 };
 use quorumpay_service::load_toml;
 use serde::{Deserialize, Serialize};
@@ -91,6 +91,16 @@ impl Descriptor {
         let actual = &self.network_name;
         ensure!(actual == network_name, "it is for network {actual:?}, expected {network_name:?}");
         Ok(())
+    }
+
+    /// Returns whether `file` has these keys, names and endpoints, whenever they were signed.
+    pub fn is_contained_in(&self, file: &NetworkFile) -> bool {
+        let signed_at_ms = self.validator.signed_at_ms;
+        let is_equal = |entry: &ValidatorEntry| {
+            ValidatorEntry { signed_at_ms, ..entry.clone() } == self.validator
+        };
+        file.validators.iter().any(is_equal)
+            && self.gateway.as_ref().is_none_or(|entry| file.gateways.contains(entry))
     }
 
     fn compute_digest(&self) -> Hash {

@@ -140,10 +140,7 @@ pub fn verify_network(arguments: VerifyArguments, console: Console) -> CommandRe
         return fail(format!("the network id is {id}, expected {expected}"));
     }
     for path in &arguments.descriptors {
-        let Descriptor { validator, gateway, .. } = Descriptor::load(path, &file.name)?;
-        if !file.validators.contains(&validator)
-            || gateway.is_some_and(|entry| !file.gateways.contains(&entry))
-        {
+        if !Descriptor::load(path, &file.name)?.is_contained_in(file) {
             return fail(format!("the network file lacks or alters descriptor {}", path.display()));
         }
     }
@@ -159,14 +156,27 @@ pub fn verify_network(arguments: VerifyArguments, console: Console) -> CommandRe
 pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandResult {
     let network = load_network(&arguments.network)?;
     let mut file = network.get_file().clone();
-    let Descriptor { validator, gateway, .. } =
-        Descriptor::load(&arguments.descriptor, &file.name)?;
+    let descriptor = Descriptor::load(&arguments.descriptor, &file.name)?;
+    let is_applied = descriptor.is_contained_in(&file);
+    let Descriptor { validator, gateway, .. } = descriptor;
     let index = network.get_committee().find_index(&validator.public_key).ok_or_else(|| {
         let message =
             format!("the key of {} is not in the committee", arguments.descriptor.display());
         CommandError::new(ErrorKind::VerificationFailed, message)
     })?;
-    file.validators[usize::from(index)] = validator;
+    let entry = &mut file.validators[usize::from(index)];
+    if validator.signed_at_ms > entry.signed_at_ms {
+        *entry = validator;
+    } else if !is_applied {
+        let message = format!(
+            "descriptor {} is not newer than the network file's entry for {:?} at {:?}; to change that, \
+             its operator runs `genesis describe` again",
+            arguments.descriptor.display(),
+            entry.name,
+            entry.endpoint
+        );
+        return Err(CommandError::new(ErrorKind::VerificationFailed, message));
+    }
     if let Some(gateway) = gateway {
         match file.gateways.iter_mut().find(|entry| entry.public_key == gateway.public_key) {
             Some(entry) => *entry = gateway,
