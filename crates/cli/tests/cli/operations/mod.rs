@@ -3,6 +3,7 @@
 mod configuration;
 mod deployment;
 mod double_signing;
+mod listed_gateways;
 mod metrics;
 mod missing_files;
 mod payments;
