@@ -13,7 +13,7 @@ use super::Generator;
 
 impl Generator<'_> {
     pub fn generate_request(&mut self) -> Request {
-        match self.choose_index(29) {
+        match self.choose_index(31) {
             0..2 => Request::Vote(self.generate_batch()),
             2 => {
                 let batch = self.generate_batch();
@@ -67,6 +67,7 @@ impl Generator<'_> {
                     signature,
                 })
             }
+            25 | 26 => Request::DoubleSigning(self.generate_double_signing_request()),
             _ => Request::Recover(self.generate_recovery_input()),
         }
     }

@@ -76,10 +76,10 @@ impl Generator<'_> {
             }
             Request::Recover(_) => Response::Task(self.generate_task()),
             Request::SubmitProofs(_) | Request::Announce(_) => Response::Done,
+            Request::DoubleSigning(request) => self.generate_double_signing_response(request),
             Request::GetStatus
             | Request::Audit { .. }
             | Request::Authorize(_)
-            | Request::DoubleSigning(_)
             | Request::GetDelegation { .. } => self.generate_rejection(),
         }
     }

@@ -13,6 +13,7 @@ use quorumpay_protocol::{
     ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::{AccountIndex, CompactRecord},
+    evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
     message::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
         Rejection, Request, Response, SlotStatus, Status, VoteReply,
@@ -31,6 +32,10 @@ const SIGNER: ValidatorIndex = ValidatorIndex(2);
 const CHALLENGE: Challenge = Challenge { subject: SIGNER, nonce: [3; 16] };
 const QUERY: SlotProof = SlotProof::Query(AccountQuery { expires_at: 8, signature: [9; 64] });
 const DELEGATION: DelegationBody = DelegationBody { public_key: [6; 32], expires_at: 8 };
+const HEARTBEAT: Heartbeat = Heartbeat {
+    instance: InstanceId { started_at_ms: 1, nonce: [3; 16] },
+    observed: Some(InstanceId { started_at_ms: 2, nonce: [4; 16] }),
+};
 const STATE: AccountState =
     AccountState { balance: Amount(300), next_sequence: 1, credit_count: 2 };
 
@@ -55,10 +60,24 @@ fn encode_compact(certificate: &Certificate) -> CompactRecord {
     certificate.to_record().unwrap().encode_compact(&[Some(AccountIndex(0)), None])
 }
 
+fn list_evidence(signed: &SignedTransfer, certificate: &Certificate) -> [Evidence; 2] {
+    let acceptances = [0, 1].map(|index| Acceptance {
+        header: signed.transfer.get_header(),
+        output_root: [5; 32],
+        leaf_count: 2,
+        index,
+        path: vec![[6; 32]],
+        vote: certificate.proof.votes[0].clone(),
+    });
+    let heartbeats = [HEARTBEAT, Heartbeat { observed: None, ..HEARTBEAT }].map(wrap_statement);
+    [Evidence::DoubleVote(acceptances.into()), Evidence::DuplicateInstance(heartbeats.into())]
+}
+
 fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Request> {
     let (slot, votes) = (*signed.transfer.get_slot(), certificate.proof.votes.clone());
     let announcements = vec![wrap_statement(Incarnation(1))];
     let ids = vec![RecordId([5; 32])];
+    let [double_vote, duplicate_instance] = list_evidence(signed, certificate);
     vec![
         Request::Vote(Batch { transfers: vec![signed.clone()] }.into()),
         Request::Certify(BatchCertificate { batch_id: BatchId([4; 32]), votes }),
@@ -85,6 +104,13 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::ApplyCompact(vec![(RecordId([5; 32]), encode_compact(certificate))]),
         Request::Authorize(wrap_statement(DELEGATION)),
         Request::GetDelegation { public_key: DELEGATION.public_key },
+        Request::DoubleSigning(DoubleSigningRequest::SignHeartbeat(Some(wrap_statement(
+            HEARTBEAT,
+        )))),
+        Request::DoubleSigning(DoubleSigningRequest::ExchangeHeartbeat(wrap_statement(HEARTBEAT))),
+        Request::DoubleSigning(DoubleSigningRequest::SubmitEvidence(double_vote)),
+        Request::DoubleSigning(DoubleSigningRequest::SubmitEvidence(duplicate_instance)),
+        Request::DoubleSigning(DoubleSigningRequest::ListEvidence),
     ]
 }
 
@@ -152,6 +178,9 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         }),
         Response::CompactRecords(vec![encode_compact(certificate)]),
         Response::Delegation(wrap_statement(DELEGATION)),
+        Response::Heartbeat(None),
+        Response::Heartbeat(Some(wrap_statement(HEARTBEAT))),
+        Response::Evidence(list_evidence(signed, certificate).into()),
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }
