@@ -36,6 +36,16 @@ fn every_oversized_file_is_refused_with_its_limit() {
 }
 
 #[test]
+fn oversized_bench_input_is_refused_with_its_limit() {
+    let shell = Shell::start_devnet();
+    fs::File::create(shell.get_path("sparse")).unwrap().set_len((1 << 30) + 1).unwrap();
+    for arguments in ["bench merge sparse --network devnet/network.toml", "bench render sparse"] {
+        let message = shell.expect_error(3, arguments);
+        assert!(message.contains("exceeds the limit of"), "{arguments}: {message}");
+    }
+}
+
+#[test]
 fn errors_escape_and_truncate_what_they_quote() {
     let shell = Shell::new();
     let text = format!("\u{9b}2J\u{202e}{}", "x".repeat(100_000));

@@ -1,13 +1,13 @@
 //! `quorumpay bench merge`.
 
-use std::{fs, io, path::PathBuf, time::Duration};
+use std::{fs::File, io, path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use quorumpay_harness::bench::{AUDIT_TIMEOUT, ShardResult};
 use quorumpay_protocol::{Network, ValidatorIndex};
-use quorumpay_service::load_network;
+use quorumpay_service::{load_network, read_to_limit};
 
-use super::{output::OutputArguments, reject_input};
+use super::{MAX_INPUT_BYTES, output::OutputArguments, reject_input};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
@@ -39,17 +39,22 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let honest = list_audited(&network, &[arguments.byzantine, arguments.down].concat())?;
     let mut results = Vec::new();
     if arguments.results.is_empty() {
-        results =
-            ShardResult::decode_lines(&io::read_to_string(io::stdin())?).map_err(reject_input)?;
+        results = read_results(io::stdin()).context("standard input").map_err(reject_input)?;
     }
     for path in &arguments.results {
-        let read = || ShardResult::decode_lines(&fs::read_to_string(path)?);
+        let read = || read_results(File::open(path)?);
         results.extend(read().with_context(|| path.display().to_string()).map_err(reject_input)?);
     }
     let result = ShardResult::merge(results).map_err(reject_input)?;
     let audit = result.audit(&network, &honest, Duration::from_secs(arguments.timeout.into()));
     let report = tokio::runtime::Runtime::new()?.block_on(audit)?;
     arguments.output.publish_report(report, console)
+}
+
+fn read_results(reader: impl io::Read) -> anyhow::Result<Vec<ShardResult>> {
+    let mut bytes = Vec::new();
+    read_to_limit(reader, MAX_INPUT_BYTES, &mut bytes)?;
+    ShardResult::decode_lines(str::from_utf8(&bytes)?)
 }
 
 /// Returns the committee without `excluded`, which must leave a quorum.

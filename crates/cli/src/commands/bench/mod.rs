@@ -15,6 +15,9 @@ use crate::{
     error::{CommandError, CommandResult, ErrorKind},
 };
 
+/// A report or a file of shard results: a day of twenty sources at 500 bytes per second each, rounded up.
+const MAX_INPUT_BYTES: usize = 1 << 30;
+
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Arguments {

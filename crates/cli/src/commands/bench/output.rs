@@ -7,8 +7,9 @@ use std::{
 
 use anyhow::{Context, ensure};
 use quorumpay_harness::{faults::FaultInterval, report::Report};
+use quorumpay_service::read_file;
 
-use super::reject_input;
+use super::{MAX_INPUT_BYTES, reject_input};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
@@ -88,7 +89,8 @@ pub struct RenderArguments {
 
 pub fn render_report(arguments: RenderArguments, console: Console) -> CommandResult {
     let read = || {
-        let report: Report = serde_json::from_slice(&fs::read(&arguments.input)?)?;
+        let report: Report =
+            serde_json::from_slice(&read_file(&arguments.input, MAX_INPUT_BYTES)?)?;
         ensure!(report.version == Report::VERSION, "version {} is unsupported", report.version);
         Ok(report)
     };

@@ -103,3 +103,23 @@ async fn relay_with_the_index_of_another_validator_says_so() {
         .await;
     deployment.wait_for_reason(0, "validator", "waiting for its relay").await;
 }
+
+#[test]
+fn oversized_pem_file_is_refused_with_its_limit() {
+    let deployment = Deployment::install();
+    deployment.shell.write_file("host0/etc/quorumpay/large", "x".repeat((1 << 20) + 1));
+    deployment.shell.write_file("host0/etc/quorumpay/empty", "");
+    for (name, certificate, key) in [("certificate", "large", "empty"), ("key", "empty", "large")] {
+        deployment.edit_config(0, "gateway", |config| {
+            let tls = toml::toml! {
+                certificate = (certificate)
+                key = (key)
+            };
+            config["http"].as_table_mut().unwrap().insert("tls".into(), tls.into());
+        });
+        let message =
+            deployment.shell.expect_error(1, "gateway --config host0/etc/quorumpay/gateway.toml");
+        let expected = format!("(`http.tls.{name}`): the file exceeds the limit of 1048576 bytes");
+        assert!(message.contains(&expected), "{message}");
+    }
+}
