@@ -91,6 +91,7 @@ impl<T: Clone> Driver<T> {
             Component::Lookups => self.transfers.lookups.handle_response(validator, id, body),
             Component::Reads => self.reads.handle_response(now, validator, id, body),
             Component::Activity => self.activity.handle_response(now, validator, &body),
+            Component::DoubleVotes => {}
             Component::Queries => self.queries.handle_response(now, validator, id, body),
         }
     }

@@ -19,6 +19,7 @@ mod batcher;
 mod cache;
 mod config;
 mod delivery;
+mod double_votes;
 mod driver;
 mod health;
 mod lookups;

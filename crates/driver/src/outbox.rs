@@ -61,11 +61,19 @@ pub enum Component {
     Reads,
     Queries,
     Activity,
+    DoubleVotes,
 }
 
 impl Component {
-    const ALL: [Self; 6] =
-        [Self::Voting, Self::Delivery, Self::Lookups, Self::Reads, Self::Queries, Self::Activity];
+    const ALL: [Self; 7] = [
+        Self::Voting,
+        Self::Delivery,
+        Self::Lookups,
+        Self::Reads,
+        Self::Queries,
+        Self::Activity,
+        Self::DoubleVotes,
+    ];
 
     pub fn from_request_id(request_id: u64) -> Self {
         Self::ALL[(request_id % Self::ALL.len() as u64) as usize]

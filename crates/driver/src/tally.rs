@@ -177,6 +177,31 @@ impl Tally {
         collected
     }
 
+    /// Returns the indexes that one validator accepts, and another refuses because it has locked or
+    /// applied their slot. A certified index counts only if `is_slot_contested` returns true for it.
+    pub fn find_contested_indexes(&self, is_slot_contested: impl Fn(usize) -> bool) -> IndexSet {
+        let mut has_hint = Vec::new();
+        for Entry { vote, reasons, .. } in &self.entries {
+            for (index, reason) in vote.body.refused.iter().zip(reasons) {
+                if matches!(reason, RefusalReason::Conflict | RefusalReason::Applied) {
+                    has_hint.resize(self.leaf_count, false);
+                    has_hint[index] = true;
+                }
+            }
+        }
+        (0..has_hint.len())
+            .filter(|index| has_hint[*index])
+            .filter(|index| {
+                self.open_indexes.binary_search(index).is_ok() || is_slot_contested(*index)
+            })
+            .filter(|index| self.iter_votes().any(|vote| !vote.body.refused.contains(*index)))
+            .collect()
+    }
+
+    pub fn into_votes(self) -> Vec<Vote> {
+        self.entries.into_iter().map(|entry| entry.vote).collect()
+    }
+
     fn get_voters(&self) -> ValidatorSet {
         self.iter_votes().map(|vote| vote.signer).collect()
     }

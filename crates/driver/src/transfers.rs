@@ -123,6 +123,7 @@ impl<T: Clone> Transfers<T> {
         for (lookup, result) in self.lookups.poll(now, &self.voting.health, outbox) {
             self.handle_lookup_result(now, lookup, result, outbox);
         }
+        self.voting.double_votes.submit_evidence(self.voting.health.get_connected(), outbox);
         while let Some(batch) = self.batcher.close_batch(now, &self.voting.health) {
             self.voting.start_batch(now, batch, outbox);
         }
@@ -219,9 +220,16 @@ impl<T: Clone> Transfers<T> {
                     let submitters = self.take_submitters(&id);
                     return self.send_earlier_certificate(now, &submitters, certified, outbox);
                 }
+                self.voting.check_double_votes(now, &certified);
                 Outcome::Superseded(certified)
             }
-            LookupResult::Conflict(other) => Outcome::Refused(Refusal::Equivocation(other)),
+            LookupResult::Conflict(other) => {
+                let other_id = other.transfer.compute_id(self.network.get_id());
+                if let Some(certified) = self.cache.find_transfer(&other_id) {
+                    self.voting.check_double_votes(now, &certified);
+                }
+                Outcome::Refused(Refusal::Equivocation(other))
+            }
             LookupResult::NoEvidence | LookupResult::Shed if !lookup.is_confirmed => {
                 self.attempts.entry(id).and_modify(|attempt| attempt.has_lookup = false);
                 return;

@@ -9,8 +9,9 @@ use quorumpay_protocol::{
 };
 
 use crate::{
-    BatchStatistics, ValidatorSet,
+    BatchStatistics, CertifiedTransfer, ValidatorSet,
     batcher::ClosedBatch,
+    double_votes::DoubleVoteDetector,
     health::{Health, MAX_PENALTY},
     outbox::{Component, Outbox},
     round::Round,
@@ -91,6 +92,8 @@ struct FinishedBatch {
     request_id: u64,
     batch_id: BatchId,
     supported: IndexSet,
+    /// At most one for each validator, including those that no certificate holds.
+    votes: Vec<Vote>,
 }
 
 pub struct Voting {
@@ -101,12 +104,14 @@ pub struct Voting {
     /// Ascending by request id.
     batches: Vec<OpenBatch>,
     finished: VecDeque<FinishedBatch>,
+    pub double_votes: DoubleVoteDetector,
 }
 
 impl Voting {
     pub fn new(network: Arc<Network>, health: Health, sends_coordinate_hints: bool) -> Self {
         let announcements = Announcements::default();
         Self {
+            double_votes: DoubleVoteDetector::new(network.clone()),
             network,
             health,
             sends_coordinate_hints,
@@ -169,11 +174,15 @@ impl Voting {
                 }
             }
             Err(_) => {
-                let finished = self.finished.iter().rfind(|batch| batch.request_id == request_id);
+                let finished =
+                    self.finished.iter_mut().rfind(|batch| batch.request_id == request_id);
                 if let (Some(finished), Response::Vote(reply)) = (finished, response)
                     && reply.vote.signer == validator
                 {
                     finished.assess_vote(now, &self.network, &reply.vote, &mut self.health);
+                    if finished.votes.iter().all(|vote| vote.signer != validator) {
+                        finished.votes.push(reply.vote);
+                    }
                 }
             }
         }
@@ -212,6 +221,19 @@ impl Voting {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.batches.iter().map(|batch| batch.round.get_next_timeout()).min()
+    }
+
+    /// Compares the known votes on `certified` with those on the other transfers of its slot.
+    pub fn check_double_votes(&mut self, now: Duration, certified: &CertifiedTransfer) {
+        if self.double_votes.has_slot(certified.get_transfer().get_slot()) {
+            let batch_id = certified.record.tree.get_batch_id();
+            let finished = self.finished.iter().rfind(|batch| batch.batch_id == batch_id);
+            self.double_votes.check_certified(
+                now,
+                certified,
+                finished.map_or(&[], |batch| &batch.votes),
+            );
+        }
     }
 
     fn add_vote(
@@ -290,12 +312,20 @@ impl Voting {
             is_broadcast: batch.round.is_broadcast(),
             duration: now.saturating_sub(batch.start_time),
         });
+        let contested = batch.tally.find_contested_indexes(|index| {
+            self.double_votes.has_slot(batch.batch.transfers[index].transfer.get_slot())
+        });
+        if !contested.is_empty() {
+            let votes = batch.tally.iter_votes().cloned().collect();
+            self.double_votes.add_contested(now, batch.build_record(contested, votes));
+        }
         let finished = FinishedBatch {
             request_id: batch.round.get_id(),
             batch_id: batch.tree.get_batch_id(),
             supported: batch.tally.get_supported_indexes(self.network.get_committee()),
+            votes: batch.tally.into_votes(),
         };
-        for vote in batch.tally.iter_votes() {
+        for vote in &finished.votes {
             finished.assess_vote(now, &self.network, vote, &mut self.health);
         }
         if self.finished.len() == MAX_FINISHED_BATCHES {

@@ -12,7 +12,7 @@ use crate::{
     shell::{EXECUTABLE, expect_exit_code},
 };
 
-async fn run_tool(test: &TestCluster, arguments: &str, exit_code: i32) -> Value {
+pub async fn run_tool(test: &TestCluster, arguments: &str, exit_code: i32) -> Value {
     let mut command = Command::new(EXECUTABLE);
     command.args(arguments.split(' ')).args(["--json", "--network"]);
     command.arg(test.cluster.get_network_path());

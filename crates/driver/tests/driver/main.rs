@@ -2,6 +2,7 @@
 
 mod behavior;
 mod delivery;
+mod double_votes;
 mod faults;
 mod hints;
 mod reads;

@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use quorumpay_client::Route;
 use quorumpay_harness::workload::{Behavior, FaultKind};
 use quorumpay_protocol::{
     BatchTree,
@@ -16,7 +17,8 @@ use super::{
     read_repository_file,
 };
 use crate::{
-    network::{TestCluster, wait_until},
+    audit::run_tool,
+    network::{TestCluster, settle_transfer, wait_until},
     shell::EXECUTABLE,
 };
 
@@ -98,4 +100,28 @@ async fn validator_that_votes_for_both_transfers_of_an_equivocation_is_named() {
         Some(status["double_signers"].clone()).filter(|signers| *signers != json!([]))
     });
     assert_eq!(signers.await, json!([{"index": 3, "name": "validator-3", "kind": "double_vote"}]));
+}
+
+#[tokio::test]
+async fn gateway_submits_the_evidence_of_a_double_vote() {
+    let behavior = Behavior::SignEverything;
+    let faults = [(FaultKind::Byzantine { behavior }, 2)];
+    let test = TestCluster::start_with_faults(4, &[1_000_000], &faults).await;
+    test.cluster.set_behavior(2, Some(behavior)).unwrap();
+    let (client, mut sequence) = (test.connect_client(Route::Gateways), 0);
+    // The behavior starts asynchronously, and a gateway does not wait for a slow validator's vote.
+    wait_until(async || {
+        let [first, second] =
+            [1, 2].map(|amount| test.keys.sign_transfer(0, sequence, &[(1, amount)]));
+        settle_transfer(&client, first).await;
+        client.submit(second).await;
+        sequence += 1;
+        (run_tool(&test, "status", 0).await["double_signers"] != json!([])).then_some(())
+    })
+    .await;
+    test.assert_converges(sequence).await;
+    let expected = json!([{"index": 2, "name": "validator-2", "kind": "double_vote"}]);
+    for tool in ["status", "audit"] {
+        assert_eq!(run_tool(&test, tool, 0).await["double_signers"], expected, "{tool}");
+    }
 }

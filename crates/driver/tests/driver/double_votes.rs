@@ -1,0 +1,93 @@
+//! Validators that accept both transfers of an equivocation.
+
+use quorumpay_protocol::{
+    SignedTransfer,
+    evidence::DoubleSigningRequest,
+    message::{Request, Response},
+};
+
+use crate::{behavior::Behavior, simulation::Simulation};
+
+fn sign_equivocation(simulation: &Simulation, sender: usize) -> [SignedTransfer; 2] {
+    [1, 2].map(|amount| simulation.sign_transfer(sender, 0, &[(1, amount)]))
+}
+
+/// Returns the accused validator of each submission, ascending. All evidence must be valid.
+fn list_accused(simulation: &Simulation) -> Vec<usize> {
+    let mut accused = Vec::new();
+    for (validators, request) in &simulation.requests {
+        if let Request::DoubleSigning(DoubleSigningRequest::SubmitEvidence(evidence)) = request {
+            assert!(evidence.verify(&simulation.cluster.test.network));
+            assert_eq!(*validators, simulation.driver.get_connected());
+            accused.push(evidence.get_accusation().validator.into());
+        }
+    }
+    accused.sort_unstable();
+    accused
+}
+
+#[test]
+fn each_double_voter_is_accused_once() {
+    let mut simulation = Simulation::new(10);
+    simulation.set_behavior(0..3, Behavior::AcceptEverything);
+    for sender in 10..30 {
+        for transfer in sign_equivocation(&simulation, sender) {
+            simulation.submit_transfer(&transfer);
+        }
+        simulation.run_for(200);
+    }
+    simulation.run_until_idle();
+    assert_eq!(list_accused(&simulation), [0, 1, 2]);
+    let request = Request::DoubleSigning(DoubleSigningRequest::ListEvidence);
+    let response = simulation.cluster.send_intercepted_request(9, request);
+    assert!(matches!(response, Some(Response::Evidence(list)) if list.len() == 3));
+}
+
+#[test]
+fn vote_outside_the_certificate_is_found_without_another_vote_request() {
+    let [honest, faulty] = [Behavior::Honest, Behavior::AcceptEverything].map(|behavior| {
+        let mut simulation = Simulation::new(4);
+        simulation.set_behavior(3..4, behavior);
+        simulation.set_round_trip(3..4, 3);
+        let [tag, _] = sign_equivocation(&simulation, 0).map(|transfer| {
+            let tag = simulation.submit_transfer(&transfer);
+            simulation.run_until_idle();
+            tag
+        });
+        let votes = simulation.get_certificate(tag).proof.votes;
+        assert!(votes.iter().all(|vote| usize::from(vote.signer) != 3));
+        let vote_request_count =
+            simulation.count_requests(|request| matches!(request, Request::Vote(_)));
+        (list_accused(&simulation), vote_request_count)
+    });
+    assert_eq!([honest, faulty], [(vec![], 8), (vec![3], 8)]);
+}
+
+#[test]
+fn double_voter_is_accused_although_neither_transfer_is_certified() {
+    for (behavior, expected) in [(Behavior::Honest, vec![]), (Behavior::AcceptEverything, vec![0])]
+    {
+        let mut simulation = Simulation::new(10);
+        simulation.set_behavior(0..1, behavior);
+        let [first, second] = sign_equivocation(&simulation, 0);
+        simulation.lock_transfer(0..5, &first);
+        simulation.lock_transfer(5..10, &second);
+        for transfer in [first, second] {
+            simulation.submit_transfer(&transfer);
+            simulation.run_until_idle();
+        }
+        assert_eq!(simulation.get_applied_counts(), [0; 10]);
+        assert_eq!(list_accused(&simulation), expected);
+    }
+}
+
+#[test]
+fn certificate_of_another_driver_supplies_the_first_vote() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_behavior(1..2, Behavior::AcceptEverything);
+    let [first, second] = sign_equivocation(&simulation, 0);
+    simulation.apply_transfer(0..4, &first);
+    simulation.submit_transfer(&second);
+    simulation.run_until_idle();
+    assert_eq!(list_accused(&simulation), [1]);
+}
