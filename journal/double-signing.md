@@ -36,11 +36,30 @@ transfer to each validator that showed a lock. It named a validator that signs e
 But it broke the tested rule that a relay never offers a transfer of an equivocation, and a liar could avoid it by hiding
 its locks. We removed it. Validators accept such evidence from anyone who holds both votes.
 
+The quorum driver now compares the votes that it receives anyway.
+
+| option | result |
+| --- | --- |
+| Index every voted transfer by slot. | One insertion for each transfer on the critical path. Not built. |
+| Keep recent batches, and scan them after a conflict hint. | At 200,000 transfers/s, half a second is 100,000 probes for each of 200 batches/s. Not built. |
+| Compare only with the other transfer's certificate. | It holds q votes, so it can lack the signer's, and a split slot has none. Not enough alone. |
+| **Retain the transfers with a `Conflict` or `Applied` hint, and compare them with each other and with the certificate that their lookup finds.** | No work for each transfer without a hint. Chosen. |
+
+The first transfer often has no hint. Its certificate names its batch, and the driver's 128 latest finished batches now
+keep their votes, including spare and late ones. A certified transfer with a hint is retained only if its slot already is,
+so a liar that refuses everything cannot fill the table.
+
+Signatures are verified only for a pair that would be evidence. Invalid evidence suspends the checks of its signer for
+1 s, and valid evidence ends them. Retained batches leave in FIFO order at an estimated 32 MiB. We did not measure the
+cost under load.
+
 Two votes count only in one incarnation. After a disk loss, an honest validator may vote for another transfer.
 
 ## Limits
 
 - The pair can sign conflicting votes until the handshake ends. The survivor needs a recovery, which the runbook prescribes.
 - A clone of a running virtual machine has the same id, and a copy without a relay sends no heartbeats.
-- No process detects double votes by itself.
+- A driver misses a double vote if another driver received one of the votes and left it out of the certificate, or if the
+  vote on an uncertified transfer arrives after its batch has finished. A forged pair hides its signer for 1 s.
+- A driver submits evidence once. It is lost if no honest validator accepts that request.
 - Evidence is public. It shows the equivocating sender, the sequence and hashes of the outputs.
