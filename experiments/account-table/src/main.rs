@@ -92,7 +92,9 @@ fn main() {
                 NetworkFile { genesis, ..TestNetwork::new(4, &[]).network.get_file().clone() };
             let network = Arc::new(Network::new(file).unwrap());
             let build = || (Ledger::from_genesis(network, &bytes[..]).unwrap(), None);
-            measure_table("ledger", &addresses, build, Ledger::read_accounts);
+            measure_table("ledger", &addresses, build, |ledger, batch| {
+                ledger.get_accounts().read_states(batch)
+            });
         }
     }
 }
