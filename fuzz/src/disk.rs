@@ -7,7 +7,7 @@ use quorumpay_ledger::{
     HashedBatch, Ledger, LedgerLoader, RecordConverter, RecordSource, decode_lock_entry,
 };
 use quorumpay_protocol::{
-    Batch, SignedTransfer, Slot, ValidatorIndex, codec,
+    ArchivePosition, Batch, LogPosition, Sequence, SignedTransfer, Slot, ValidatorIndex, codec,
     genesis::{read_genesis, write_genesis},
     limits::MAX_ARCHIVE_LENGTH,
     recovery::ArchiveCursor,
@@ -74,9 +74,10 @@ pub fn check_ledger(input: &[u8]) {
         && (payload.is_empty() || loader.replay_payload(payload).is_ok())
         && let Ok(mut ledger) = loader.finish_replay()
     {
-        let slots = [0, 1, 2, 3].map(|account| Slot { sender: get_address(account), sequence: 0 });
+        let slots = [0, 1, 2, 3]
+            .map(|account| Slot { sender: get_address(account), sequence: Sequence::ZERO });
         ledger.get_locks().locate_slots(&slots);
-        ledger.get_locks().list_locks(quorumpay_ledger::AccountIndex(0), 16, u64::MAX);
+        ledger.get_locks().list_locks(quorumpay_ledger::AccountIndex(0), 16, LogPosition(u64::MAX));
         use_ledger(&mut ledger, vec![TEST.sign_transfer(2, 0, &[(0, 3)])]);
         let page = ledger.get_accounts().compute_audit_page(0, 0, None);
         assert_eq!(page.balance_sum, TEST.network.get_file().genesis.supply);
@@ -132,7 +133,8 @@ pub fn check_cursors(input: &[u8]) {
 
 pub fn generate_cursors_seeds() -> Vec<Vec<u8>> {
     let encode = |[own, peer]: [u64; 2]| {
-        let cursor = |record_count| ArchiveCursor { record_count, ..Default::default() };
+        let cursor =
+            |count| ArchiveCursor { position: ArchivePosition(count), ..Default::default() };
         codec::encode(&(cursor(own), vec![cursor(peer); 4]))
     };
     [[0, 0], [1, 1], [0, MAX_ARCHIVE_LENGTH], [MAX_ARCHIVE_LENGTH, 0]].map(encode).into()

@@ -11,7 +11,8 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Certificate, Network, SignedTransfer, Slot, access::SlotProof,
+    AccountState, Address, Amount, Certificate, Network, Sequence, SignedTransfer, Slot,
+    access::SlotProof,
 };
 use tokio::{
     sync::oneshot,
@@ -38,6 +39,23 @@ struct ClientState {
     next_tag: AtomicU64,
     callers: Arc<Mutex<HashMap<u64, oneshot::Sender<Reply>>>>,
     _dispatch_task: AbortOnDropHandle<()>,
+}
+
+/// A [`Sequence`] from a reply, or the `u64` that an application keeps in its own database.
+pub trait IntoSequence {
+    fn into_sequence(self) -> Sequence;
+}
+
+impl IntoSequence for Sequence {
+    fn into_sequence(self) -> Sequence {
+        self
+    }
+}
+
+impl IntoSequence for u64 {
+    fn into_sequence(self) -> Sequence {
+        Sequence(self)
+    }
 }
 
 impl Client {
@@ -81,8 +99,9 @@ impl Client {
     pub async fn read_account(
         &self,
         address: Address,
-        min_sequence: u64,
+        min_sequence: impl IntoSequence,
     ) -> Result<AccountState, Failure> {
+        let min_sequence = min_sequence.into_sequence();
         match self.execute(Operation::Read { address, min_sequence }).await {
             Reply::Account(state) => Ok(state),
             reply => Err(get_failure(&reply)),
@@ -91,7 +110,12 @@ impl Client {
 
     /// Returns an amount that the transfer at `sequence` can certainly spend: f + 1 validators, and
     /// so an honest one, have signed a balance at least this high at exactly that sequence.
-    pub async fn prove_balance(&self, address: Address, sequence: u64) -> Result<Amount, Failure> {
+    pub async fn prove_balance(
+        &self,
+        address: Address,
+        sequence: impl IntoSequence,
+    ) -> Result<Amount, Failure> {
+        let sequence = sequence.into_sequence();
         let max_faulty = self.0.network.get_committee().get_max_faulty();
         let deadline = Instant::now() + self.0.timeout;
         loop {

@@ -32,7 +32,7 @@ mod route;
 pub mod stream;
 mod validator_connection;
 
-pub use client::Client;
+pub use client::{Client, IntoSequence};
 pub use config::{ClientConfig, Route};
 pub use connected_driver::ConnectedDriver;
 pub use credential::{

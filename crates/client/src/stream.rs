@@ -168,7 +168,7 @@ pub fn decode_frame<M: BorshDeserialize>(mut frame: &[u8]) -> Result<Vec<M>, Dec
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::Address;
+    use quorumpay_protocol::{Address, Sequence};
 
     use super::*;
     use crate::{Failure, PendingReason};
@@ -177,7 +177,7 @@ mod tests {
     #[test]
     fn messages_have_their_documented_bytes() {
         let mut builder = FrameBuilder::default();
-        let read = Operation::Read { address: Address([9; 32]), min_sequence: 3 };
+        let read = Operation::Read { address: Address([9; 32]), min_sequence: Sequence(3) };
         builder.push_operation(7, &read);
         let expected = [&7u64.to_le_bytes()[..], &[1], &[9; 32], &3u64.to_le_bytes()].concat();
         assert_eq!(builder.take_frames(), [&expected]);

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, Certificate, CoordinateHint, MISSING_HINT, Network, SenderSignatures, SignedTransfer,
-    Slot, TransferId,
+    Address, Certificate, CoordinateHint, MISSING_HINT, Network, SenderSignatures, Sequence,
+    SignedTransfer, Slot, TransferId,
     access::{SlotProof, SlotQuery},
     compute_transfer_ids,
     message::ReadRequest,
@@ -24,10 +24,10 @@ pub enum Operation {
     Submit { transfer: SignedTransfer, notify_spendable: bool },
     /// A quorum read among the validators whose next sequence for `address` is at least
     /// `min_sequence`. Answered by [`Reply::Account`].
-    Read { address: Address, min_sequence: u64 },
+    Read { address: Address, min_sequence: Sequence },
     /// Collects signed replies for `address`, until 2f + 1 show exactly `sequence` or no more are
     /// expected. The caller draws `nonce` at random. Answered by [`Reply::SignedAccounts`].
-    ReadSigned { address: Address, sequence: u64, nonce: [u8; 16] },
+    ReadSigned { address: Address, sequence: Sequence, nonce: [u8; 16] },
     /// Asks every validator about a slot. Answered by [`Reply::Slot`].
     QuerySlot { slot: Slot, proof: SlotProof },
     /// Hands a certificate to every validator. Answered by [`Reply::Acknowledged`].
@@ -78,11 +78,11 @@ pub(crate) enum Verified {
     },
     Read {
         address: Address,
-        min_sequence: u64,
+        min_sequence: Sequence,
     },
     ReadSigned {
         request: ReadRequest,
-        sequence: u64,
+        sequence: Sequence,
     },
     QuerySlot(SlotQuery),
     SubmitCertificate(CertifiedTransfer),

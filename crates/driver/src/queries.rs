@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, Signed, SlotEvidence, ValidatorIndex,
+    Network, Sequence, Signed, SlotEvidence, ValidatorIndex,
     access::SlotQuery,
     message::{ReadReply, ReadRequest, Request, Response},
 };
@@ -25,7 +25,7 @@ const SIGNED_READ_WAIT: Duration = Duration::from_millis(50);
 const SLOT_QUERY_WAIT: Duration = Duration::from_secs(1);
 
 enum Answers {
-    SignedRead { sequence: u64, replies: Vec<Signed<ReadReply>> },
+    SignedRead { sequence: Sequence, replies: Vec<Signed<ReadReply>> },
     Slot(SlotEvidence),
 }
 
@@ -92,7 +92,7 @@ impl<T: Clone> Queries<T> {
         now: Duration,
         tag: T,
         request: ReadRequest,
-        sequence: u64,
+        sequence: Sequence,
         outbox: &mut Outbox<T>,
     ) {
         let answers = Answers::SignedRead { sequence, replies: Vec::new() };

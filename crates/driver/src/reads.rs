@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    AccountState, Address, ValidatorIndex,
+    AccountState, Address, Sequence, ValidatorIndex,
     message::{ReadRequest, Request, Response},
 };
 
@@ -21,7 +21,7 @@ use crate::{
 struct Read<T> {
     tag: T,
     address: Address,
-    min_sequence: u64,
+    min_sequence: Sequence,
     deadline: Duration,
     retry_count: u8,
 }
@@ -70,7 +70,7 @@ fn compute_medians(states: &mut [AccountState]) -> AccountState {
     };
     AccountState {
         balance: find_median(|state| state.balance.0).balance,
-        next_sequence: find_median(|state| state.next_sequence).next_sequence,
+        next_sequence: find_median(|state| state.next_sequence.0).next_sequence,
         credit_count: find_median(|state| state.credit_count).credit_count,
     }
 }
@@ -90,7 +90,7 @@ impl<T: Clone> Reads<T> {
         Self { health, timeout: config.timeout, batcher, batches: Vec::new() }
     }
 
-    pub fn submit_read(&mut self, now: Duration, tag: T, address: Address, min_sequence: u64) {
+    pub fn submit_read(&mut self, now: Duration, tag: T, address: Address, min_sequence: Sequence) {
         let read =
             Read { tag, address, min_sequence, deadline: now + self.timeout, retry_count: 0 };
         self.batcher.push_item(now, read, 1, 0);

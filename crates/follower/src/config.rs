@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
+    ArchivePosition,
     limits::MAX_LIST_LENGTH,
     message::{Request, Response},
 };
@@ -55,7 +56,7 @@ pub enum RecordForm {
 }
 
 impl RecordForm {
-    pub(crate) fn build_request(self, positions: Vec<u64>) -> Request {
+    pub(crate) fn build_request(self, positions: Vec<ArchivePosition>) -> Request {
         match self {
             Self::Compact => Request::FetchCompactRecords(positions),
             Self::Full => Request::FetchRecords(positions),

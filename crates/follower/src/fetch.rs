@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    RecordId, ValidatorIndex,
+    ArchivePosition, RecordId, ValidatorIndex,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
 };
 use quorumpay_sansio::Timer;
@@ -46,7 +46,7 @@ pub struct Chunk {
 
 pub(crate) struct Fetcher {
     /// No record below this position of the source's archive is in [`Stage::Listed`].
-    pub(crate) position: u64,
+    pub(crate) position: ArchivePosition,
     available_fetch_count: usize,
     hedge_delay: Duration,
     max_hedge_delay: Duration,
@@ -63,7 +63,7 @@ pub(crate) struct Fetcher {
 impl Fetcher {
     pub(crate) fn new(config: &FollowerConfig) -> Self {
         Self {
-            position: 0,
+            position: ArchivePosition::ZERO,
             available_fetch_count: config.max_fetches_per_source,
             hedge_delay: MIN_HEDGE_DELAY,
             max_hedge_delay: config.max_hedge_delay,
@@ -96,9 +96,9 @@ impl Fetcher {
         timer: &mut Timer,
         missing: &mut MissingRecords,
         listing: &Listing,
-        head_position: u64,
+        head_position: ArchivePosition,
         sync_time: Duration,
-    ) -> Option<(Chunk, Vec<u64>)> {
+    ) -> Option<(Chunk, Vec<ArchivePosition>)> {
         let source = listing.source;
         let budget_time = self.duplicate_refill_time.saturating_sub(DUPLICATE_BURST);
         if self.available_fetch_count == 0
@@ -135,7 +135,7 @@ impl Fetcher {
         if chunk.is_empty() {
             return None;
         }
-        let (positions, ids): (Vec<u64>, Vec<RecordId>) =
+        let (positions, ids): (Vec<ArchivePosition>, Vec<RecordId>) =
             chunk.into_iter().map(|(position, id)| (position, *id)).unzip();
         for id in &ids {
             missing.set_stage(id, Stage::Requested { server: source, time: timer.now });

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_protocol::{
-    Committee, RecordId, ValidatorIndex,
+    ArchivePosition, Committee, RecordId, ValidatorIndex,
     message::{ApplyResult, RecordIds, Response},
     recovery::ArchiveCursor,
 };
@@ -23,7 +23,7 @@ struct Source {
     listing: Listing,
     fetcher: Fetcher,
     /// Every record below this position of the source's archive is sent or applied.
-    head_position: u64,
+    head_position: ArchivePosition,
     /// Until it ends, neither the source's records nor their order are used.
     suspension: BackoffTimer,
     is_paused: bool,
@@ -32,8 +32,8 @@ struct Source {
 impl Source {
     /// Makes the next poll scan the queue from its first record.
     fn rewind_positions(&mut self) {
-        self.head_position = 0;
-        self.fetcher.position = 0;
+        self.head_position = ArchivePosition::ZERO;
+        self.fetcher.position = ArchivePosition::ZERO;
     }
 }
 
@@ -67,7 +67,7 @@ impl ArchiveFollower {
         let create_source = |index| Source {
             listing: Listing::new(&config, index, now),
             fetcher: Fetcher::new(&config),
-            head_position: 0,
+            head_position: ArchivePosition::ZERO,
             suspension: BackoffTimer::new(config.fault_backoff),
             is_paused: false,
         };
@@ -233,7 +233,9 @@ impl ArchiveFollower {
         self.effects.push(Effect::Fetched { record_count: records.len(), byte_count });
         let fetcher = &mut self.sources[usize::from(source)].fetcher;
         if fetcher.handle_records(now, &mut self.missing, chunk, records) {
-            self.sources.iter_mut().for_each(|source| source.fetcher.position = 0);
+            self.sources
+                .iter_mut()
+                .for_each(|source| source.fetcher.position = ArchivePosition::ZERO);
         }
     }
 

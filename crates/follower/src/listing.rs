@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use quorumpay_protocol::{
-    RecordId, ValidatorIndex,
+    ArchivePosition, RecordId, ValidatorIndex,
     message::{RecordIds, Request},
     recovery::ArchiveCursor,
 };
@@ -18,7 +18,7 @@ use crate::{
 const MIN_BACKLOG_LIST_LENGTH: usize = 256;
 
 pub(crate) struct QueuedRecord {
-    /// The cursor just before the record, so `record_count` is its position.
+    /// The cursor just before the record.
     pub(crate) cursor: ArchiveCursor,
     pub(crate) id: RecordId,
 }
@@ -44,8 +44,8 @@ pub struct Listing {
     progress_time: Duration,
     /// The end of the listed ids.
     cursor: ArchiveCursor,
-    /// The archive's length, as the source last claimed it.
-    claimed_count: u64,
+    /// The archive's end, as the source last claimed it.
+    claimed_end: ArchivePosition,
     max_queue_length: usize,
     min_interval: Duration,
     /// Each reset lets a source have its whole archive listed again.
@@ -63,7 +63,7 @@ impl Listing {
             request_time: Duration::ZERO,
             progress_time: now,
             cursor: ArchiveCursor::default(),
-            claimed_count: 0,
+            claimed_end: ArchivePosition::ZERO,
             max_queue_length: config.max_queued_pages * PAGE_LENGTH,
             min_interval: config.min_list_interval,
             reset_backoff: BackoffTimer::new(config.fault_backoff),
@@ -80,13 +80,13 @@ impl Listing {
         self.progress_time
     }
 
-    pub fn get_listed_count(&self) -> u64 {
-        self.cursor.record_count
+    pub fn get_listed_end(&self) -> ArchivePosition {
+        self.cursor.position
     }
 
     /// Returns how many records the source claims beyond the covered cursor.
     pub fn get_lag(&self) -> u64 {
-        self.claimed_count.saturating_sub(self.get_covered_cursor().record_count)
+        self.get_covered_cursor().position.count_records_until(self.claimed_end)
     }
 
     pub fn has_queued_records(&self) -> bool {
@@ -98,9 +98,12 @@ impl Listing {
     }
 
     /// Iterates over the queued records from `position` of the archive.
-    pub(crate) fn iter_from(&self, position: u64) -> impl Iterator<Item = (u64, &RecordId)> {
-        let index = self.queue.partition_point(|record| record.cursor.record_count < position);
-        self.queue.range(index..).map(|record| (record.cursor.record_count, &record.id))
+    pub(crate) fn iter_from(
+        &self,
+        position: ArchivePosition,
+    ) -> impl Iterator<Item = (ArchivePosition, &RecordId)> {
+        let index = self.queue.partition_point(|record| record.cursor.position < position);
+        self.queue.range(index..).map(|record| (record.cursor.position, &record.id))
     }
 
     pub(crate) fn pop_covered_records(&mut self, missing: &MissingRecords, now: Duration) {
@@ -129,7 +132,7 @@ impl Listing {
         self.is_request_pending = true;
         self.has_backlog = false;
         self.request_time = now;
-        Request::ListRecords { start: self.cursor.record_count, limit: PAGE_LENGTH as u16 }
+        Request::ListRecords { start: self.cursor.position, limit: PAGE_LENGTH as u16 }
     }
 
     pub(crate) fn handle_list(
@@ -140,7 +143,7 @@ impl Listing {
         is_stored: impl Fn(&RecordId) -> bool,
         missing: &mut MissingRecords,
     ) -> ListOutcome {
-        self.claimed_count = list.record_count;
+        self.claimed_end = list.archive_end;
         if list.start != self.cursor {
             self.reset_backoff.record_failure(now);
             return ListOutcome::CursorReset;
@@ -158,9 +161,9 @@ impl Listing {
         }
         // Stored ids never fill the queue, so this is what stops an endless list of them. An honest
         // archive that is this much longer than the sink's is still listed in its turn.
-        let plausible_count = 2 * sink.record_count + self.max_queue_length as u64;
+        let plausible_end = ArchivePosition(2 * sink.record_count + self.max_queue_length as u64);
         self.has_backlog = list.ids.len() >= MIN_BACKLOG_LIST_LENGTH
-            && self.cursor.record_count < list.record_count.min(plausible_count);
+            && self.cursor.position < list.archive_end.min(plausible_end);
         if self.queue.len() > old_length {
             ListOutcome::RecordsQueued
         } else {

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::{RecordId, ValidatorIndex, limits::MAX_LIST_LENGTH};
+use quorumpay_protocol::{ArchivePosition, RecordId, ValidatorIndex, limits::MAX_LIST_LENGTH};
 use quorumpay_sansio::Timer;
 
 use crate::{
@@ -51,7 +51,7 @@ impl ApplyPipeline {
         timer: &mut Timer,
         missing: &mut MissingRecords,
         listing: &Listing,
-        head_position: &mut u64,
+        head_position: &mut ArchivePosition,
         mut send_batch: impl FnMut(Vec<(RecordId, Vec<u8>)>, ApplyBatch),
     ) {
         if self.batch_count == 0 && self.resume_time.is_some_and(|time| timer.poll_deadline(time)) {
@@ -61,7 +61,7 @@ impl ApplyPipeline {
         if let Some(first) = listing.queue.front()
             && missing.get_stage(&first.id).is_some_and(|stage| !stage.is_sent_or_applied())
         {
-            *head_position = first.cursor.record_count;
+            *head_position = first.cursor.position;
         }
         loop {
             let has_capacity =

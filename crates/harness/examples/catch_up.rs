@@ -20,8 +20,8 @@ use quorumpay_harness::{
 };
 use quorumpay_monitor::status::request_status;
 use quorumpay_protocol::{
-    Address, Amount, Ballot, BatchTree, EncodedRecord, Memo, Network, Output, Record, SigningKey,
-    Slot, Transfer, ValidatorIndex, Vote, compute_transfer_ids,
+    Address, Amount, Ballot, BatchTree, EncodedRecord, Memo, Network, Output, Record, Sequence,
+    SigningKey, Slot, Transfer, ValidatorIndex, Vote, compute_transfer_ids,
     message::{Request, Response},
 };
 use rayon::prelude::*;
@@ -153,7 +153,7 @@ impl Traffic {
         recipient: u64,
         amount: Amount,
     ) -> Transfer {
-        let slot = Slot { sender: self.get_address(sender), sequence };
+        let slot = Slot { sender: self.get_address(sender), sequence: Sequence(sequence) };
         let output =
             Output { recipient: self.get_address(recipient), amount, memo: Memo::default() };
         Transfer::new(slot, [output]).expect("the amount is positive")

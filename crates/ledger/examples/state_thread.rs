@@ -10,8 +10,8 @@ use std::{
 
 use quorumpay_ledger::{AccountIndex, HashedBatch, Ledger, RecordConverter, RecordSource};
 use quorumpay_protocol::{
-    Address, Amount, Batch, BatchTree, Memo, Network, Output, SignedTransfer, Slot, Transfer,
-    genesis::write_genesis, message::ApplyResult, testing::TestNetwork,
+    Address, Amount, Batch, BatchTree, Memo, Network, Output, Sequence, SignedTransfer, Slot,
+    Transfer, genesis::write_genesis, message::ApplyResult, testing::TestNetwork,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -52,7 +52,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let draw_transfer = |number: usize| {
             // A prime multiplier scatters the senders, and repeats none within a batch.
             let sender = number * 2_654_435_761 % account_count;
-            let slot = Slot { sender: make_address(sender), sequence: sequences[sender] };
+            let slot = Slot { sender: make_address(sender), sequence: Sequence(sequences[sender]) };
             sequences[sender] += 1;
             let recipient = make_address(random.random_range(0..account_count));
             let output = Output { recipient, amount: Amount(1_000_000), memo: Memo::default() };

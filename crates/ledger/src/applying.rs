@@ -105,7 +105,7 @@ impl<'a> RecordApplier<'a> {
             return decision;
         }
         let sender = sender.expect("a sender with a positive balance has an account");
-        accounts.debit_account(sender, transfer, log.get_archive_cursor().record_count);
+        accounts.debit_account(sender, transfer, log.get_archive_cursor().position);
         locks.clear_slot(accounts, sender);
         deferred.handle_debit(accounts, sender, transfer.get_slot(), &mut self.retry_queue);
         for (output, recipient) in transfer.get_outputs().iter().zip(resolved.recipients) {

@@ -42,7 +42,7 @@ pub use crate::{
     ledger::{Counts, Ledger},
     loader::LedgerLoader,
     local::{
-        change_log::{ArchiveEntry, ChangeLog, Changes},
+        change_log::{ArchiveEntry, ChangeLog, Changes, LockArchiveCursor},
         incarnations::IncarnationTable,
         locks::{LockReader, RecentLock, SlotLocation, TransferLocation},
     },

@@ -5,7 +5,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use quorumpay_protocol::{
-    Batch, BatchId, NetworkId, Record, SignedTransfer, compact::AccountIndex,
+    ArchivePosition, Batch, BatchId, LogPosition, NetworkId, Record, SignedTransfer,
+    compact::AccountIndex,
 };
 
 use crate::{
@@ -94,7 +95,7 @@ impl LedgerLoader {
         accounts.check_totals(network.get_file().genesis.supply)?;
         let counters = [
             ("applied count", accounts.get_applied_count()),
-            ("log position", local.log.get_position()),
+            ("log position", local.log.get_position().0),
         ];
         match counters.into_iter().find(|(_, value)| *value > MAX_COUNTER) {
             Some((name, value)) => Err(Inconsistency::CounterTooLarge { name, value }.into()),
@@ -136,7 +137,7 @@ impl LedgerLoader {
         for (index, row) in rows.drain(..) {
             let account = accounts.get_account_mut(index);
             account.set_state(&row.state);
-            account.set_last_record(row.last_record);
+            account.set_last_record(ArchivePosition(row.last_record));
         }
     }
 
@@ -228,7 +229,7 @@ impl LedgerLoader {
                 index: index as u16,
                 account,
                 locked_at: Duration::ZERO,
-                log_position: 0,
+                log_position: LogPosition::ZERO,
             };
             if local.locks.get_state(accounts, account) != LockState::Unlocked {
                 let slot = *lock.get_transfer().transfer.get_slot();

@@ -5,7 +5,7 @@ use std::{mem, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    AccountState, Address, HashedRecord, NetworkId, Record, SignedTransfer,
+    AccountState, Address, HashedRecord, NetworkId, Record, Sequence, SignedTransfer,
     codec::{self, read_varint, write_varint},
     compact::AccountIndex,
 };
@@ -130,9 +130,9 @@ fn write_accounts(
             codec::encode_into(&SnapshotItem::Address(index, *address), chunk);
         }
         let state = account.get_state();
-        if state.next_sequence > 0 || state.credit_count > 0 {
+        if state.next_sequence > Sequence::ZERO || state.credit_count > 0 {
             let index_delta = index.0.wrapping_sub(mem::replace(&mut previous_index, index.0));
-            let row = AccountRow { index_delta, state, last_record: account.get_last_record() };
+            let row = AccountRow { index_delta, state, last_record: account.get_last_record().0 };
             codec::encode_into(&SnapshotItem::Account(row), chunk);
         }
         if account.annotations.has_flag(Flag::HasArchivedSlot) {

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Transfer, message::compute_audit_checksum,
+    AccountState, Address, Amount, Sequence, Transfer, message::compute_audit_checksum,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,13 +51,8 @@ impl LedgerSummary {
         }
     }
 
-    fn add_state(
-        &mut self,
-        address: &Address,
-        balance: u64,
-        next_sequence: u64,
-        credit_count: u64,
-    ) {
+    fn add_state(&mut self, address: &Address, balance: u64, debit_count: u64, credit_count: u64) {
+        let next_sequence = Sequence(debit_count);
         let state = AccountState { balance: Amount(balance), next_sequence, credit_count };
         let (bucket, checksum) = compute_audit_checksum(self.seed, address, &state);
         let sum = &mut self.checksums[usize::from(bucket)];

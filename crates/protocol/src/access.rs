@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::{HashBatch, SignedDigest, SigningKey};
 
 use crate::{
-    Address, Committee, Domain, Hash, NetworkId, Signature, Signed, SignedTransfer, Slot,
+    Address, Committee, Domain, Hash, NetworkId, Sequence, Signature, Signed, SignedTransfer, Slot,
     Statement, TransferHeader, codec,
 };
 
@@ -56,7 +56,7 @@ pub enum QueryScope {
     /// The account's transfers, and the outputs that pay it, at an indexer.
     History,
     /// The account's transfers with this sequence.
-    Slot(u64),
+    Slot(Sequence),
 }
 
 /// An account's permission to read its transfers. Whoever holds it can use it until it expires.
@@ -179,7 +179,12 @@ pub enum SlotProof {
 
 impl SlotProof {
     /// Signs a query for slot `sequence` of `key`'s account.
-    pub fn sign(network_id: &NetworkId, key: &SigningKey, sequence: u64, now: Duration) -> Self {
+    pub fn sign(
+        network_id: &NetworkId,
+        key: &SigningKey,
+        sequence: Sequence,
+        now: Duration,
+    ) -> Self {
         Self::Query(AccountQuery::sign(network_id, key, QueryScope::Slot(sequence), now))
     }
 
@@ -234,7 +239,12 @@ pub struct SlotQuery {
 
 impl SlotQuery {
     /// Returns the query of `key`'s account for its own slot `sequence`.
-    pub fn sign(network_id: &NetworkId, key: &SigningKey, sequence: u64, now: Duration) -> Self {
+    pub fn sign(
+        network_id: &NetworkId,
+        key: &SigningKey,
+        sequence: Sequence,
+        now: Duration,
+    ) -> Self {
         let slot = Slot { sender: Address::from(key), sequence };
         Self { slot, proof: Some(SlotProof::sign(network_id, key, sequence, now)) }
     }

@@ -8,8 +8,8 @@ use quorumpay_crypto::SigningKey;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount,
-    codec::{read_varint, write_varint},
+    Amount, Sequence,
+    codec::{read_sequence, read_varint, write_sequence, write_varint},
 };
 
 /// The first byte of an address's payload: one Ed25519 key owns the account.
@@ -50,8 +50,8 @@ impl fmt::Debug for Address {
 )]
 pub struct AccountState {
     pub balance: Amount,
-    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
-    pub next_sequence: u64,
+    #[borsh(serialize_with = "write_sequence", deserialize_with = "read_sequence")]
+    pub next_sequence: Sequence,
     /// The number of outputs that the account has received. A genesis balance is not one.
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub credit_count: u64,

@@ -6,7 +6,10 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::{MAX_ARCHIVE_LENGTH, MAX_LIST_LENGTH, MAX_VALIDATORS};
+use crate::{
+    ArchivePosition, LockPosition, LogPosition, Sequence,
+    limits::{MAX_ARCHIVE_LENGTH, MAX_LIST_LENGTH, MAX_VALIDATORS},
+};
 
 /// Bytes that are not the canonical encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,8 +80,37 @@ pub fn read_varint<T: TryFrom<u64>>(reader: &mut impl Read) -> Result<T> {
     Err(reject("varint is padded or longer than 64 bits"))
 }
 
-/// Reads an archive position or length of at most [`MAX_ARCHIVE_LENGTH`].
-pub fn read_position(reader: &mut impl Read) -> Result<u64> {
+/// Writes a sequence as a varint.
+#[inline]
+pub(crate) fn write_sequence(sequence: &Sequence, writer: &mut impl Write) -> Result<()> {
+    write_varint(&sequence.0, writer)
+}
+
+#[inline]
+pub(crate) fn read_sequence(reader: &mut impl Read) -> Result<Sequence> {
+    read_varint(reader).map(Sequence)
+}
+
+/// Writes a log position as a varint.
+pub(crate) fn write_log_position(position: &LogPosition, writer: &mut impl Write) -> Result<()> {
+    write_varint(&position.0, writer)
+}
+
+pub(crate) fn read_log_position(reader: &mut impl Read) -> Result<LogPosition> {
+    read_varint(reader).map(LogPosition)
+}
+
+/// Reads a record archive's position of at most [`MAX_ARCHIVE_LENGTH`].
+pub fn read_position(reader: &mut impl Read) -> Result<ArchivePosition> {
+    read_archive_length(reader).map(ArchivePosition)
+}
+
+/// Reads a lock archive's position of at most [`MAX_ARCHIVE_LENGTH`].
+pub fn read_lock_position(reader: &mut impl Read) -> Result<LockPosition> {
+    read_archive_length(reader).map(LockPosition)
+}
+
+fn read_archive_length(reader: &mut impl Read) -> Result<u64> {
     match u64::deserialize_reader(reader)? {
         position @ ..=MAX_ARCHIVE_LENGTH => Ok(position),
         position => {

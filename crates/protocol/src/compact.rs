@@ -16,8 +16,8 @@ use crate::{
     Address, Amount, Hash, IndexSet, Memo, Output, Outputs, Record, Slot, Transfer, Vote,
     batch::check_output_total,
     codec::{
-        self, DecodeError, encode_into, read_list, read_validator_list, read_varint, reject,
-        write_varint,
+        self, DecodeError, encode_into, read_list, read_sequence, read_validator_list, read_varint,
+        reject, write_varint,
     },
 };
 
@@ -103,7 +103,7 @@ pub fn push_transfer(
     };
     let (slot, outputs) = (transfer.get_slot(), transfer.get_outputs());
     push_account(&slot.sender, bytes);
-    push_varint(slot.sequence, bytes);
+    push_varint(slot.sequence.0, bytes);
     push_varint(outputs.len() as u64, bytes);
     for output in outputs {
         push_account(&output.recipient, bytes);
@@ -120,7 +120,7 @@ pub fn read_transfer(
     accounts: &mut AccountIndexes,
 ) -> io::Result<Transfer> {
     let sender = read_account(bytes, account_count, accounts)?;
-    let sequence = read_varint(bytes)?;
+    let sequence = read_sequence(bytes)?;
     let mut outputs = Outputs::new();
     for _ in 0..read_varint::<u16>(bytes)? {
         let recipient = read_account(bytes, account_count, accounts)?;

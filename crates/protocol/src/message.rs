@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountState, Address, Amount, Announcement, Batch, BatchCertificate, Certificate, Domain,
-    EncodedRecord, EquivocationProof, Hash, HintedBatch, Incarnation, RecordId, Signed,
-    SignedTransfer, Slot, Statement, Vote,
+    AccountState, Address, Amount, Announcement, ArchivePosition, Batch, BatchCertificate,
+    Certificate, Domain, EncodedRecord, EquivocationProof, Hash, HintedBatch, Incarnation,
+    LockPosition, RecordId, Signed, SignedTransfer, Slot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
@@ -50,13 +50,13 @@ pub enum Request {
     /// Stores the proofs that are valid and for an open slot. Answered by [`Response::Done`].
     SubmitProofs(#[borsh(deserialize_with = "read_list")] Vec<EquivocationProof>),
     /// Lists up to `limit` record ids from position `start`. Answered by [`Response::RecordIds`].
-    ListRecords { start: u64, limit: u16 },
+    ListRecords { start: ArchivePosition, limit: u16 },
     /// Reads the records at these positions. Answered by [`Response::Records`].
-    FetchRecords(#[borsh(deserialize_with = "read_list")] Vec<u64>),
+    FetchRecords(#[borsh(deserialize_with = "read_list")] Vec<ArchivePosition>),
     /// Lists the slots that have been locked for over a second and have no equivocation proof, in
     /// the order in which they were locked, from a cursor that starts at 0. Answered by
     /// [`Response::Locks`].
-    ListLocks { cursor: u64 },
+    ListLocks { cursor: LockPosition },
     /// Records announcements in the view. Answered by [`Response::Done`].
     Announce(#[borsh(deserialize_with = "read_validator_list")] Vec<Announcement>),
     /// Answered by [`Response::Attestation`].
@@ -78,7 +78,7 @@ pub enum Request {
     /// [`Request::Vote`] with coordinate hints, which never affect the response.
     HintedVote(HintedBatch),
     /// [`Request::FetchRecords`] in the compact form. Answered by [`Response::CompactRecords`].
-    FetchCompactRecords(#[borsh(deserialize_with = "read_list")] Vec<u64>),
+    FetchCompactRecords(#[borsh(deserialize_with = "read_list")] Vec<ArchivePosition>),
     /// [`Request::Apply`] in the compact form, accepted from the validator's own relay only. A record
     /// whose id differs from the one beside it is invalid.
     ApplyCompact(#[borsh(deserialize_with = "read_list")] Vec<(RecordId, CompactRecord)>),
@@ -109,7 +109,7 @@ pub enum Response {
         slots: Vec<Slot>,
         /// The cursor of the next request. It equals the request's at the end of the list, and is 0
         /// if the request's was beyond the end.
-        cursor: u64,
+        cursor: LockPosition,
         /// Whether the list continues at `cursor`.
         has_more: bool,
     },
@@ -243,9 +243,9 @@ pub struct RecordIds {
     pub start: ArchiveCursor,
     #[borsh(deserialize_with = "read_list")]
     pub ids: Vec<RecordId>,
-    /// The length of the archive.
+    /// The end of the archive.
     #[borsh(deserialize_with = "read_position")]
-    pub record_count: u64,
+    pub archive_end: ArchivePosition,
 }
 
 /// A validator's own, unsigned description of itself, for monitoring.
@@ -289,7 +289,7 @@ pub fn compute_audit_checksum(seed: u64, address: &Address, state: &AccountState
     let (low, high) = (hash as u64, (hash >> 64) as u64);
     let terms = [
         (low, state.balance.0),
-        (high, state.next_sequence),
+        (high, state.next_sequence.0),
         (low.rotate_left(32) ^ high, state.credit_count),
     ];
     let products = terms.map(|(weight, value)| (weight | 1).wrapping_mul(value));

@@ -6,8 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Announcement, BatchId, ChainHash, Domain, IndexSet, RecordId, Signed, SignedTransfer,
-    Statement, ValidatorIndex, Vote,
+    Announcement, ArchivePosition, BatchId, ChainHash, Domain, IndexSet, RecordId, Signed,
+    SignedTransfer, Statement, ValidatorIndex, Vote,
     codec::{read_list, read_position, read_validator_list},
 };
 
@@ -58,14 +58,19 @@ impl Statement for Attestation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveCursor {
     #[borsh(deserialize_with = "read_position")]
-    pub record_count: u64,
-    /// The chain hash of the first `record_count` record ids.
+    pub position: ArchivePosition,
+    /// The chain hash of the record ids before `position`.
     pub chain: ChainHash,
 }
 
 impl ArchiveCursor {
+    /// Returns the number of records before the cursor.
+    pub fn get_record_count(&self) -> u64 {
+        self.position.0
+    }
+
     pub fn advance(&mut self, record_id: &RecordId) {
-        *self = Self { record_count: self.record_count + 1, chain: self.chain.extend(record_id) };
+        *self = Self { position: self.position + 1, chain: self.chain.extend(record_id) };
     }
 }
 
@@ -121,9 +126,9 @@ pub enum ReportStep {
     /// The reporter's record ids from position `start`, up to `end`.
     Chain {
         #[borsh(deserialize_with = "read_position")]
-        start: u64,
+        start: ArchivePosition,
         #[borsh(deserialize_with = "read_position")]
-        end: u64,
+        end: ArchivePosition,
         /// Offsets from `start` of the records, among the ids submitted last, that the validator has
         /// not applied in full. Hand those over, and then submit the ids again.
         missing: IndexSet,
@@ -138,7 +143,7 @@ pub enum RecoveryInput {
     Page(Signed<ReportPage>),
     Chain {
         reporter: ValidatorIndex,
-        start: u64,
+        start: ArchivePosition,
         #[borsh(deserialize_with = "read_list")]
         ids: Vec<RecordId>,
     },

@@ -6,8 +6,8 @@ use quorumpay_crypto::{SigningKey, sha256};
 
 use crate::{
     Address, AddressPrefix, Amount, Ballot, BatchId, BatchTree, Certificate, Memo, Network,
-    NetworkFile, Output, Record, SignedTransfer, Slot, Transfer, ValidatorEntry, ValidatorIndex,
-    Vote, compute_transfer_ids, genesis::write_genesis,
+    NetworkFile, Output, Record, Sequence, SignedTransfer, Slot, Transfer, ValidatorEntry,
+    ValidatorIndex, Vote, compute_transfer_ids, genesis::write_genesis,
 };
 
 /// Equal parameters give equal keys, ids and signatures.
@@ -68,9 +68,12 @@ impl TestNetwork {
             amount: Amount(*units),
             memo: Memo::default(),
         });
-        Transfer::new(Slot { sender: Address::from(&key), sequence }, outputs.collect::<Vec<_>>())
-            .expect("the outputs are valid")
-            .sign(self.network.get_id(), &key)
+        Transfer::new(
+            Slot { sender: Address::from(&key), sequence: Sequence(sequence) },
+            outputs.collect::<Vec<_>>(),
+        )
+        .expect("the outputs are valid")
+        .sign(self.network.get_id(), &key)
     }
 
     pub fn sign_vote(&self, validator: usize, batch_id: &BatchId, ballot: Ballot) -> Vote {

@@ -7,8 +7,8 @@ use quorumpay_crypto::{CoordinateHint, HashBatch, SignedDigest, SigningKey};
 use smallvec::SmallVec;
 
 use crate::{
-    Address, Amount, Domain, Hash, NetworkId, Signature, TransferId,
-    codec::{read_varint, reject, write_varint},
+    Address, Amount, Domain, Hash, NetworkId, Sequence, Signature, TransferId,
+    codec::{read_sequence, read_varint, reject, write_sequence, write_varint},
     limits::{MAX_MEMO_BYTES, MAX_OUTPUTS},
     merkle::MerkleTree,
 };
@@ -37,8 +37,8 @@ pub enum TransferError {
 )]
 pub struct Slot {
     pub sender: Address,
-    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
-    pub sequence: u64,
+    #[borsh(serialize_with = "write_sequence", deserialize_with = "read_sequence")]
+    pub sequence: Sequence,
 }
 
 /// Up to [`MAX_MEMO_BYTES`] opaque bytes for the recipient.
@@ -234,7 +234,7 @@ impl TransferHeader {
             &network_id.0,
             &[PAYMENT_KIND],
             &self.slot.sender.0,
-            &self.slot.sequence.to_le_bytes(),
+            &self.slot.sequence.0.to_le_bytes(),
             &self.output_count.to_le_bytes(),
             output_root,
         ]);

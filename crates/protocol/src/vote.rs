@@ -6,8 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::PreparedSignature;
 
 use crate::{
-    BatchId, CertificateError, Committee, Domain, Incarnation, IndexSet, Signed, Statement, View,
-    codec::{read_validator_list, read_varint, write_varint},
+    BatchId, CertificateError, Committee, Domain, Incarnation, IndexSet, LogPosition, Signed,
+    Statement, View,
+    codec::{
+        read_log_position, read_validator_list, read_varint, write_log_position, write_varint,
+    },
 };
 
 /// A validator's decision on a batch: it accepts, and has locked, each transfer outside `refused`.
@@ -18,8 +21,8 @@ pub struct Ballot {
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub timestamp_ms: u64,
     /// The number of lock entries in the voter's log: evidence against a later rollback.
-    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
-    pub log_position: u64,
+    #[borsh(serialize_with = "write_log_position", deserialize_with = "read_log_position")]
+    pub log_position: LogPosition,
     pub view: View,
 }
 
@@ -38,7 +41,7 @@ impl Vote {
     }
 
     /// Returns the incarnation and log position, which order the votes of one validator.
-    pub fn get_progress(&self) -> (Incarnation, u64) {
+    pub fn get_progress(&self) -> (Incarnation, LogPosition) {
         (self.get_incarnation(), self.body.log_position)
     }
 }

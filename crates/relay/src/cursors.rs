@@ -43,7 +43,7 @@ impl CatchUpCursors {
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::ChainHash;
+    use quorumpay_protocol::{ArchivePosition, ChainHash};
     use quorumpay_storage::OsDisk;
 
     use super::*;
@@ -54,7 +54,7 @@ mod tests {
 
     fn build_cursors() -> CatchUpCursors {
         let build_cursor = |byte: u8| ArchiveCursor {
-            record_count: 1000 * u64::from(byte),
+            position: ArchivePosition(1000 * u64::from(byte)),
             chain: ChainHash([byte; 32]),
         };
         CatchUpCursors {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use quorumpay_follower::{ApplyBatch, ArchiveFollower, Chunk, Effect, FollowerConfig};
 use quorumpay_protocol::{
-    ValidatorIndex,
+    ArchivePosition, ValidatorIndex,
     limits::MAX_LIST_LENGTH,
     message::{ApplyResult, RecordIds, Rejection, Request, Response},
     recovery::{ArchiveCursor, RecoveryInput, RecoveryTask, ReportStep},
@@ -46,7 +46,7 @@ pub(crate) enum RequestKind {
 pub(crate) enum Step {
     Attestation,
     Page { start: u32 },
-    Chain { start: u64, end: u64 },
+    Chain { start: ArchivePosition, end: ArchivePosition },
 }
 
 struct Job {
@@ -88,7 +88,7 @@ impl RecoveryClient {
     pub(crate) fn poll(
         &mut self,
         context: &mut Context<impl From<RequestKind>>,
-        is_catching_up: impl Fn(ValidatorIndex, u64) -> bool,
+        is_catching_up: impl Fn(ValidatorIndex, ArchivePosition) -> bool,
     ) {
         if self.poll_time.is_some_and(|time| context.timer.poll_deadline(time)) {
             self.poll_time = None;
@@ -275,8 +275,8 @@ impl RecoveryClient {
     }
 }
 
-fn get_list_limit(start: u64, end: u64) -> u16 {
-    end.saturating_sub(start).min(MAX_LIST_LENGTH as u64) as u16
+fn get_list_limit(start: ArchivePosition, end: ArchivePosition) -> u16 {
+    start.count_records_until(end).min(MAX_LIST_LENGTH as u64) as u16
 }
 
 /// Returns the input for the own validator, if `response` is what `step` expects from `peer`.
@@ -289,7 +289,7 @@ fn build_input(peer: ValidatorIndex, step: Step, response: Response) -> Option<R
             Some(RecoveryInput::Page(page))
         }
         (Step::Chain { start, end }, Response::RecordIds(list))
-            if list.start.record_count == start
+            if list.start.position == start
                 && list.ids.len() <= get_list_limit(start, end).into() =>
         {
             Some(RecoveryInput::Chain { reporter: peer, start, ids: list.ids })

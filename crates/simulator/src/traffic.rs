@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use quorumpay_driver::{Operation, Outcome, PendingReason, Reply};
-use quorumpay_protocol::{Certificate, SignedTransfer, Slot};
+use quorumpay_protocol::{Certificate, Sequence, SignedTransfer, Slot};
 use rand::Rng;
 
 use crate::{
@@ -98,7 +98,7 @@ pub fn schedule_traffic(environment: &mut Environment) -> Vec<Sender> {
         }
         for account in scheduler.random.draw_items(&accounts, 3) {
             let address = scenario.addresses[account];
-            let min_sequence = scheduler.random.draw_item(&[0, 0, sequences[account]]);
+            let min_sequence = Sequence(scheduler.random.draw_item(&[0, 0, sequences[account]]));
             let event = Event::Operation {
                 gateway: scheduler.random.random_range(0..scenario.gateway_count),
                 tag: Tag::Read { address, min_sequence },

@@ -25,7 +25,7 @@ use crate::format::{Magic, compute_checksum, decode_envelope, encode_envelope};
 use crate::log::{
     FILE_PREFIXES, FrameReader, HEADER_NAME, WATERMARK_NAME, get_segment_name, open_start,
 };
-use crate::{Disk, File, LogDisks, LogPosition, OpenMode, Result, SnapshotReader, StorageError};
+use crate::{CommitPosition, Disk, File, LogDisks, OpenMode, Result, SnapshotReader, StorageError};
 
 const MANIFEST_NAME: &str = "backup.manifest";
 const MAGIC: Magic = *b"QPBK";
@@ -148,7 +148,7 @@ fn verify_backup(backup: &dyn Disk) -> Result<Manifest> {
 fn copy_log(
     data: &Arc<dyn Disk>,
     destination: &dyn Disk,
-) -> Result<(Option<SnapshotReader>, LogPosition)> {
+) -> Result<(Option<SnapshotReader>, CommitPosition)> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         let attempt = open_start(&**data).and_then(|(snapshot, start)| {
             let end = copy_frames(data, start, destination)?;
@@ -168,9 +168,9 @@ fn copy_log(
 
 fn copy_frames(
     data: &Arc<dyn Disk>,
-    start: LogPosition,
+    start: CommitPosition,
     destination: &dyn Disk,
-) -> Result<LogPosition> {
+) -> Result<CommitPosition> {
     let mut frames = FrameReader::open(data.clone(), start)?;
     let mut end = start;
     let mut segment: Option<Box<dyn File>> = None;

@@ -46,7 +46,7 @@ pub use disk::{DiskImage, MemoryDisk, MemoryMachine};
 pub use error::{Result, StorageError};
 pub use format::{MAX_PAYLOAD_SIZE, Magic, decode_envelope, encode_envelope};
 pub use log::{
-    Durable, Integrity, Log, LogConfig, LogDisks, LogPosition, LossReason, Replay,
+    CommitPosition, Durable, Integrity, Log, LogConfig, LogDisks, LossReason, Replay,
     SegmentAllocator, Uncommitted, WATERMARK_NAME,
 };
 pub use snapshot::{SnapshotReader, SnapshotWriter};

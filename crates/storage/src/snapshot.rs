@@ -10,7 +10,7 @@ use crate::format::{
     format_numbered_name,
 };
 use crate::{
-    Disk, File, LogPosition, MAX_PAYLOAD_SIZE, OpenMode, Result, SegmentAllocator, StorageError,
+    CommitPosition, Disk, File, MAX_PAYLOAD_SIZE, OpenMode, Result, SegmentAllocator, StorageError,
 };
 
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot.";
@@ -30,7 +30,7 @@ fn chain_checksum(previous: u64, length: u32, chunk: &[u8]) -> u64 {
 }
 
 /// Removes an unfinished snapshot and the snapshots before `position`.
-pub(crate) fn remove_obsolete_snapshots(disk: &dyn Disk, position: LogPosition) -> Result<()> {
+pub(crate) fn remove_obsolete_snapshots(disk: &dyn Disk, position: CommitPosition) -> Result<()> {
     if disk.list_files()?.iter().any(|name| name == TEMPORARY_NAME) {
         disk.remove_file(TEMPORARY_NAME)?;
     }
@@ -44,7 +44,7 @@ pub(crate) fn remove_obsolete_snapshots(disk: &dyn Disk, position: LogPosition) 
 /// space; that is also the only way to continue after an error.
 pub struct SnapshotWriter {
     allocator: SegmentAllocator,
-    position: LogPosition,
+    position: CommitPosition,
     /// `None` after a failed write or sync.
     file: Option<Box<dyn File>>,
     file_length: u64,
@@ -54,7 +54,7 @@ pub struct SnapshotWriter {
 
 impl SnapshotWriter {
     /// Starts the snapshot of the state at `position`, in the directory of `allocator`'s log.
-    pub fn create(allocator: &SegmentAllocator, position: LogPosition) -> Result<Self> {
+    pub fn create(allocator: &SegmentAllocator, position: CommitPosition) -> Result<Self> {
         if allocator.set_snapshot_in_progress(true) {
             return Err(StorageError::SnapshotInProgress);
         }
@@ -122,7 +122,7 @@ impl Drop for SnapshotWriter {
 pub struct SnapshotReader {
     pub(crate) name: String,
     pub(crate) file: Box<dyn File>,
-    position: LogPosition,
+    position: CommitPosition,
     offset: u64,
     checksum: u64,
     chunk: Vec<u8>,
@@ -137,7 +137,7 @@ impl SnapshotReader {
         let file = disk.open_file(&name, OpenMode::Read)?;
         let mut header = [0; HEADER_SIZE];
         let is_complete = try_read_at(&*file, &mut header, 0)?;
-        let position: LogPosition = decode_envelope(MAGIC, &name, &header)?;
+        let position: CommitPosition = decode_envelope(MAGIC, &name, &header)?;
         if !is_complete || position.get_commit_count() != count {
             return Err(StorageError::new_corrupt(&name, 0));
         }
@@ -146,7 +146,7 @@ impl SnapshotReader {
     }
 
     /// Returns the log position whose state the snapshot holds.
-    pub fn get_position(&self) -> LogPosition {
+    pub fn get_position(&self) -> CommitPosition {
         self.position
     }
 

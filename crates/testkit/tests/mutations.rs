@@ -1,7 +1,7 @@
 //! A mutation that changed nothing, or left an invalid signature, would weaken every test that uses it.
 
 use quorumpay_protocol::{
-    Amount, Incarnation, ValidatorIndex,
+    Amount, ArchivePosition, Incarnation, Sequence, ValidatorIndex,
     compact::AccountIndex,
     message::{ReadRequest, RefusalReason, Request, Response, SlotStatus},
     recovery::Challenge,
@@ -85,7 +85,7 @@ fn read_mutations_change_the_response_and_sign_it() {
     let mutations = [
         ReplaceAccounts(Default::default()),
         ReplaceBalances(Amount(1)),
-        ReplaceSequences(9),
+        ReplaceSequences(Sequence(9)),
         Randomize,
     ];
     check_mutations(&mut cluster, Request::Read(read), mutations);
@@ -109,19 +109,23 @@ fn archive_mutations_change_the_response() {
     let mut cluster = start_cluster();
     let mutations =
         [Reverse, OmitAll, OmitRandomly, AppendRandomId, Flood, CorruptIds, CorruptChain];
-    check_mutations(&mut cluster, Request::ListRecords { start: 0, limit: 100 }, mutations);
+    check_mutations(
+        &mut cluster,
+        Request::ListRecords { start: ArchivePosition::ZERO, limit: 100 },
+        mutations,
+    );
 
     let mutations =
         [Truncate(1), OmitFirst, Shuffle, ReplaceBytes(vec![7]), FlipBit, Substitute, Invalidate];
     check_mutations(
         &mut cluster,
-        Request::FetchRecords((0..RECORD_COUNT).collect()),
+        Request::FetchRecords((0..RECORD_COUNT).map(ArchivePosition).collect()),
         mutations.clone(),
     );
     let mutations = mutations.into_iter().chain([ReplaceRecipient(AccountIndex(3))]);
     check_mutations(
         &mut cluster,
-        Request::FetchCompactRecords((0..RECORD_COUNT).collect()),
+        Request::FetchCompactRecords((0..RECORD_COUNT).map(ArchivePosition).collect()),
         mutations,
     );
 }

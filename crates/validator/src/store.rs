@@ -3,9 +3,9 @@
 use std::{io, sync::Arc, thread};
 
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, LoadError, get_loader_count};
-use quorumpay_protocol::{Network, recovery::ArchiveCursor};
+use quorumpay_protocol::{ChainHash, Network};
 use quorumpay_storage::{
-    Archive, ArchiveReader, Disk, Integrity, Log, LogConfig, LogDisks, LogPosition, StorageError,
+    Archive, ArchiveReader, CommitPosition, Disk, Integrity, Log, LogConfig, LogDisks, StorageError,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -53,17 +53,23 @@ impl Disks {
         // The first start creates the archives, before its first commit.
         if watermark.get_commit_count() > 0 {
             for (_, name) in self.get_archives() {
-                self.check_archive(name, ArchiveCursor::default())?;
+                self.check_archive(name, 0, ChainHash::default())?;
             }
         }
         Ok(())
     }
 
-    /// Checks that the archive `name` contains the `end` that the snapshot has recorded.
-    fn check_archive(&self, name: &str, end: ArchiveCursor) -> Result<(), OpenError> {
+    /// Checks that the archive `name` has the `length` entries, with the hash `expected_chain`, that
+    /// the snapshot has recorded.
+    fn check_archive(
+        &self,
+        name: &str,
+        length: u64,
+        expected_chain: ChainHash,
+    ) -> Result<(), OpenError> {
         let directory = Directory::Archive;
-        match Archive::check_files(self.archive.clone(), name, end.record_count) {
-            Ok(Some(chain)) if chain != end.chain.0 => {
+        match Archive::check_files(self.archive.clone(), name, length) {
+            Ok(Some(chain)) if chain != expected_chain.0 => {
                 let reason = format!("archive {name} does not belong to the snapshot");
                 Err(OpenError::Incomplete { directory, reason })
             }
@@ -135,7 +141,7 @@ pub struct Committed {
 
 /// The ledger has started a snapshot of the state with this log position and these archive lengths.
 pub struct SnapshotRequest {
-    pub(crate) position: LogPosition,
+    pub(crate) position: CommitPosition,
     pub(crate) archives: [(ArchiveReader, u64); 2],
 }
 
@@ -222,16 +228,18 @@ impl Store {
             loader.check_snapshot()?;
             tracing::info!("loaded the snapshot");
         }
+        let record_end = loader.get_log().get_archive_cursor();
+        let lock_end = loader.get_log().get_lock_archive_cursor();
         let ends = [
-            (RECORD_ARCHIVE, loader.get_log().get_archive_cursor()),
-            (LOCK_ARCHIVE, loader.get_log().get_lock_archive_cursor()),
+            (RECORD_ARCHIVE, record_end.position.0, record_end.chain),
+            (LOCK_ARCHIVE, lock_end.position.0, lock_end.chain),
         ];
         // Opening an archive is the first modification, so both are checked before it.
-        for (name, end) in ends.into_iter().filter(|(_, end)| end.record_count > 0) {
-            disks.check_archive(name, end)?;
+        for (name, length, chain) in ends.into_iter().filter(|(_, length, _)| *length > 0) {
+            disks.check_archive(name, length, chain)?;
         }
         let [records, locks] =
-            ends.map(|(name, end)| Archive::open(disks.archive.clone(), name, end.record_count));
+            ends.map(|(name, length, _)| Archive::open(disks.archive.clone(), name, length));
         let (mut records, mut locks) = (records?, locks?);
         let mut log_bytes = 0;
         while let Some(payload) = replay.read_payload()? {

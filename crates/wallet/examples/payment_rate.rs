@@ -47,7 +47,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let rate = payment_count as f64 / start.elapsed().as_secs_f64();
 
     wallet.deliver_certificates().await?;
-    let transfer_count = wallet.get_progress()?.next_sequence - first_sequence;
+    let transfer_count = wallet.get_progress()?.next_sequence.0 - first_sequence.0;
     wallet.close().await;
     let credit_count = client.read_account(recipient, 0).await?.credit_count;
     if credit_count != payment_count {

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use quorumpay_storage::{
-    Disk, File, Log, LogConfig, LogDisks, LogPosition, MemoryMachine, OpenMode, OsDisk,
+    Disk, File, Log, LogConfig, LogDisks, CommitPosition, MemoryMachine, OpenMode, OsDisk,
     SegmentAllocator, SnapshotWriter, Uncommitted,
 };
 use rustix::fs::OFlags;
@@ -29,7 +29,7 @@ const BACKGROUND_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct ProductLog {
     log: Log,
-    background: Option<(mpsc::Sender<LogPosition>, JoinHandle<Result<()>>)>,
+    background: Option<(mpsc::Sender<CommitPosition>, JoinHandle<Result<()>>)>,
 }
 
 pub fn open_variant(name: &str, directory: &Path) -> Result<ProductLog> {
@@ -60,7 +60,7 @@ pub fn open_variant(name: &str, directory: &Path) -> Result<ProductLog> {
 
 fn run_background(
     allocator: &SegmentAllocator,
-    positions: &mpsc::Receiver<LogPosition>,
+    positions: &mpsc::Receiver<CommitPosition>,
 ) -> Result<()> {
     loop {
         match positions.recv_timeout(BACKGROUND_INTERVAL) {

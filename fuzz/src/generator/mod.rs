@@ -13,9 +13,9 @@ use std::{sync::Arc, time::Duration};
 
 use arbitrary::Unstructured;
 use quorumpay_protocol::{
-    Address, Amount, Announcement, Ballot, Batch, BatchId, BatchTree, Certificate, ChainHash,
-    EquivocationProof, Incarnation, IndexSet, Memo, Output, Record, RecordId, Signed,
-    SignedTransfer, Slot, Statement, Transfer, ValidatorIndex, Vote,
+    Address, Amount, Announcement, ArchivePosition, Ballot, Batch, BatchId, BatchTree, Certificate,
+    ChainHash, EquivocationProof, Incarnation, IndexSet, LogPosition, Memo, Output, Record,
+    RecordId, Sequence, Signed, SignedTransfer, Slot, Statement, Transfer, ValidatorIndex, Vote,
     compact::{AccountIndex, CompactRecord},
     limits::{MAX_BATCH_TRANSFERS, MAX_MEMO_BYTES, MAX_OUTPUTS},
     recovery::{ArchiveCursor, Challenge},
@@ -85,6 +85,10 @@ impl<'a> Generator<'a> {
         }
     }
 
+    fn generate_position(&mut self) -> ArchivePosition {
+        ArchivePosition(self.generate_integer())
+    }
+
     pub fn generate_delay(&mut self) -> Duration {
         Duration::from_millis(self.choose_item(&[20, 0, 1, 20, 60, 300, 1100, 4000]))
     }
@@ -98,7 +102,7 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_slot(&mut self) -> Slot {
-        Slot { sender: self.generate_address(), sequence: self.generate_integer() }
+        Slot { sender: self.generate_address(), sequence: Sequence(self.generate_integer()) }
     }
 
     fn generate_indexes(&mut self, length: usize) -> IndexSet {
@@ -175,7 +179,7 @@ impl<'a> Generator<'a> {
             ballot = Ballot {
                 refused: self.generate_indexes(tree.get_leaf_count().into()),
                 timestamp_ms: self.generate_integer(),
-                log_position: self.generate_integer(),
+                log_position: LogPosition(self.generate_integer()),
                 view: announcements.iter().map(|signed| (signed.signer, signed.body)).collect(),
             };
         }
@@ -260,7 +264,7 @@ impl<'a> Generator<'a> {
         let length = self.choose_index(4);
         self.record_ids.iter().take(length).for_each(|id| cursor.advance(id));
         match self.choose_index(8) {
-            5..7 => cursor.record_count = self.generate_integer(),
+            5..7 => cursor.position = self.generate_position(),
             7 => cursor.chain = ChainHash([1; 32]),
             _ => {}
         }

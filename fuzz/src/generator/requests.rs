@@ -2,7 +2,7 @@
 
 use quorumpay_client::Operation;
 use quorumpay_protocol::{
-    Announcement, BatchCertificate, HintedBatch, Signed, Slot, ValidatorIndex,
+    Announcement, BatchCertificate, HintedBatch, LockPosition, Signed, Slot, ValidatorIndex,
     access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
@@ -37,11 +37,11 @@ impl Generator<'_> {
                 this.generate_proof(slot)
             })),
             12 => Request::ListRecords {
-                start: self.generate_integer(),
+                start: self.generate_position(),
                 limit: self.generate_integer() as u16,
             },
-            13 => Request::FetchRecords(self.generate_long_list(Self::generate_integer)),
-            14 => Request::ListLocks { cursor: self.generate_integer() },
+            13 => Request::FetchRecords(self.generate_long_list(Self::generate_position)),
+            14 => Request::ListLocks { cursor: LockPosition(self.generate_integer()) },
             15 => Request::Announce(self.generate_list(Self::generate_announcement)),
             16 => Request::Attest(self.generate_challenge()),
             17 => Request::Report {
@@ -55,7 +55,7 @@ impl Generator<'_> {
                 seed: self.generate_integer(),
                 bucket: self.generate_option(|this| this.generate_address().0[0]),
             },
-            20 => Request::FetchCompactRecords(self.generate_long_list(Self::generate_integer)),
+            20 => Request::FetchCompactRecords(self.generate_long_list(Self::generate_position)),
             21 | 22 => Request::ApplyCompact(self.generate_list(Self::generate_compact_record)),
             23 => Request::GetDelegation { public_key: self.generate_address().0 },
             24 => {
@@ -168,7 +168,7 @@ impl Generator<'_> {
             }
             _ => RecoveryInput::Chain {
                 reporter: signer,
-                start: self.generate_integer(),
+                start: self.generate_position(),
                 ids: self.generate_long_list(Self::generate_record_id),
             },
         }

@@ -1,7 +1,8 @@
 //! The responses of a dishonest validator.
 
 use quorumpay_protocol::{
-    AccountState, Amount, HintedBatch, Slot, ValidatorIndex,
+    AccountState, Amount, ArchivePosition, HintedBatch, LockPosition, Sequence, Slot,
+    ValidatorIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{
         ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Request, Response, SlotStatus,
@@ -48,14 +49,15 @@ impl Generator<'_> {
             Request::ListRecords { start, .. } => {
                 let mut cursor = self.generate_cursor();
                 if !self.choose_rarely(4) {
-                    cursor.record_count = *start;
+                    cursor.position = *start;
                 }
                 let ids = self.generate_long_list(Self::generate_record_id);
-                let end = cursor.record_count.wrapping_add(ids.len() as u64);
+                let end = cursor.get_record_count().wrapping_add(ids.len() as u64);
                 let record_count = end.saturating_add(self.generate_integer());
                 let record_count =
                     self.choose_item(&[record_count, record_count, 0, MAX_ARCHIVE_LENGTH]);
-                Response::RecordIds(RecordIds { start: cursor, ids, record_count })
+                let archive_end = ArchivePosition(record_count);
+                Response::RecordIds(RecordIds { start: cursor, ids, archive_end })
             }
             Request::FetchRecords(_) => {
                 Response::Records(self.generate_list(|this| this.generate_record().encode()))
@@ -65,7 +67,7 @@ impl Generator<'_> {
             ),
             Request::ListLocks { .. } => Response::Locks {
                 slots: self.generate_list(Self::generate_slot),
-                cursor: self.generate_integer(),
+                cursor: LockPosition(self.generate_integer()),
                 has_more: self.choose_rarely(2),
             },
             Request::Attest(challenge) => {
@@ -111,7 +113,11 @@ impl Generator<'_> {
 
     fn generate_state(&mut self) -> AccountState {
         let [balance, next_sequence, credit_count] = [(); 3].map(|()| self.generate_integer());
-        AccountState { balance: Amount(balance), next_sequence, credit_count }
+        AccountState {
+            balance: Amount(balance),
+            next_sequence: Sequence(next_sequence),
+            credit_count,
+        }
     }
 
     fn generate_slot_status(&mut self, slot: Slot) -> SlotStatus {
@@ -146,6 +152,10 @@ impl Generator<'_> {
         if self.choose_rarely(2) {
             return ReportStep::Page { start: start as u32 };
         }
-        ReportStep::Chain { start, end: self.generate_integer(), missing: self.generate_indexes(4) }
+        ReportStep::Chain {
+            start: ArchivePosition(start),
+            end: self.generate_position(),
+            missing: self.generate_indexes(4),
+        }
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use quorumpay_client::{ConnectionError, DelegateCredential, ValidatorConnection, sign_delegation};
 use quorumpay_protocol::{
-    Amount, Memo, Output, SignedTransfer, SigningKey, Slot, Transfer, ValidatorIndex,
+    Amount, ArchivePosition, LockPosition, Memo, Output, Sequence, SignedTransfer, SigningKey,
+    Slot, Transfer, ValidatorIndex,
     access::{AccessError, SlotQuery},
     limits::{MAX_MEMO_BYTES, MAX_OUTPUTS},
     message::{Rejection, Request, Response},
@@ -23,10 +24,10 @@ const UNAUTHORIZED: Response = Response::Rejected(Rejection::Unauthorized);
 fn list_private_requests(slot: Slot) -> [Request; 8] {
     let challenge = Challenge { subject: ValidatorIndex(1), nonce: [0; 16] };
     [
-        Request::ListRecords { start: 0, limit: 1 },
-        Request::FetchRecords(vec![0]),
-        Request::FetchCompactRecords(vec![0]),
-        Request::ListLocks { cursor: 0 },
+        Request::ListRecords { start: ArchivePosition::ZERO, limit: 1 },
+        Request::FetchRecords(vec![ArchivePosition::ZERO]),
+        Request::FetchCompactRecords(vec![ArchivePosition::ZERO]),
+        Request::ListLocks { cursor: LockPosition::ZERO },
         Request::Report { challenge, announcements: Vec::new(), start: 0 },
         Request::Audit { start: 0, seed: 0, bucket: Some(slot.sender.0[0]) },
         Request::QuerySlots(vec![slot.into()]),
@@ -96,7 +97,10 @@ async fn delegation_serves_only_its_key_and_expires_on_an_open_connection() {
     })
     .await;
     wait_until(async || {
-        let response = connection.send_request(Request::ListLocks { cursor: 0 }).await.unwrap();
+        let response = connection
+            .send_request(Request::ListLocks { cursor: LockPosition::ZERO })
+            .await
+            .unwrap();
         (response == UNAUTHORIZED).then_some(())
     })
     .await;
@@ -114,18 +118,21 @@ async fn senders_signature_opens_one_slot() {
         SlotQuery::sign(test.get_network().get_id(), &key, sequence, Clock::new().now())
     };
 
-    for query in [(&second).into(), sign_query(0, 1)] {
+    for query in [(&second).into(), sign_query(0, Sequence(1))] {
         let response = test.send_request(0, Request::GetCertificate(query)).await;
         assert!(
             matches!(response, Response::Certificate(Some(found)) if found.transfer == second.transfer)
         );
     }
     // The sender's proofs for another slot, and the recipient's query.
-    for SlotQuery { proof, .. } in [(&first).into(), sign_query(0, 0), sign_query(1, 1)] {
+    for SlotQuery { proof, .. } in
+        [(&first).into(), sign_query(0, Sequence::ZERO), sign_query(1, Sequence(1))]
+    {
         let query = SlotQuery { slot: *second.transfer.get_slot(), proof };
-        for request in
-            [Request::GetCertificate(query), Request::QuerySlots(vec![sign_query(1, 0), query])]
-        {
+        for request in [
+            Request::GetCertificate(query),
+            Request::QuerySlots(vec![sign_query(1, Sequence::ZERO), query]),
+        ] {
             let expected = Rejection::InvalidProof(AccessError::InvalidSignature);
             assert_eq!(test.send_request(0, request).await, Response::Rejected(expected));
         }
@@ -136,7 +143,7 @@ fn sign_largest_transfer(test: &TestCluster, account: usize) -> SignedTransfer {
     let sender = TestNetwork::derive_address(account);
     let memo = Memo::new(&[0; MAX_MEMO_BYTES]).unwrap();
     let outputs = vec![Output { recipient: sender, amount: Amount(1), memo }; MAX_OUTPUTS];
-    let transfer = Transfer::new(Slot { sender, sequence: 0 }, outputs).unwrap();
+    let transfer = Transfer::new(Slot { sender, sequence: Sequence::ZERO }, outputs).unwrap();
     transfer.sign(test.get_network().get_id(), &TestNetwork::derive_account_key(account))
 }
 
@@ -182,7 +189,7 @@ async fn wallet_and_catch_up_complete_during_floods_of_queries_for_the_largest_l
     };
     let scenario = async {
         tokio::select! {
-            () = flood_validator(&test, Some(&credential), Request::ListLocks { cursor: 0 }) => {}
+            () = flood_validator(&test, Some(&credential), Request::ListLocks { cursor: LockPosition::ZERO }) => {}
             () = flood_validator(&test, None, own_lock) => {}
             () = honest_clients => {}
         }

@@ -82,7 +82,7 @@ async fn payments_and_reads_are_right_under_every_behavior() {
             let state =
                 client.read_account(TestNetwork::derive_address(0), sequence).await.unwrap();
             let expected = (Amount(100 - sequence), sequence);
-            assert_eq!((state.balance, state.next_sequence), expected, "{behavior}");
+            assert_eq!((state.balance, state.next_sequence.0), expected, "{behavior}");
         }
     }
     test.cluster.set_behavior(0, None).unwrap();

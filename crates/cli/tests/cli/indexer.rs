@@ -9,7 +9,7 @@ use quorumpay_harness::{
     process_id::ProcessId,
 };
 use quorumpay_indexer::{ClientError, Config, Credential, IndexerClient};
-use quorumpay_protocol::{Slot, Transfer, ValidatorIndex, testing::TestNetwork};
+use quorumpay_protocol::{Sequence, Slot, Transfer, ValidatorIndex, testing::TestNetwork};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
@@ -219,8 +219,10 @@ async fn pages_of_payroll_credits_cost_only_their_entries() {
     let (network, key) = (test.get_network(), TestNetwork::derive_account_key(0));
     let payer = test.connect_client(Route::Gateways);
     for sequence in 0..PAYROLL_COUNT as u64 {
-        let transfer =
-            Transfer::new(Slot { sequence, ..*payroll.get_slot() }, payroll.get_outputs());
+        let transfer = Transfer::new(
+            Slot { sequence: Sequence(sequence), ..*payroll.get_slot() },
+            payroll.get_outputs(),
+        );
         settle_transfer(&payer, transfer.unwrap().sign(network.get_id(), &key)).await;
     }
     let mut employee = Merchant::new(&test);

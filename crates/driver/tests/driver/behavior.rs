@@ -1,7 +1,7 @@
 //! The behaviors that these tests assign to validators, in terms of the testkit's mutations.
 
 use quorumpay_protocol::{
-    AccountState, Amount, HintedBatch,
+    AccountState, Amount, HintedBatch, Sequence,
     message::{ApplyResult, RefusalReason, Rejection, Request, Response},
 };
 use quorumpay_testkit::{
@@ -92,7 +92,7 @@ impl Behavior {
             (Self::FalseReads(value), _) => {
                 let state = AccountState {
                     balance: Amount(value),
-                    next_sequence: value,
+                    next_sequence: Sequence(value),
                     credit_count: value,
                 };
                 return mutator.into_interceptor(ReadMutation::ReplaceAccounts(state))(

@@ -2,7 +2,7 @@
 
 use quorumpay_driver::{Failure, Operation, Reply, SlotReport};
 use quorumpay_protocol::{
-    AccountState, Amount, access::SlotProof, message::Request, testing::TestNetwork,
+    AccountState, Amount, Sequence, access::SlotProof, message::Request, testing::TestNetwork,
 };
 use quorumpay_testkit::byzantine::ReadMutation;
 
@@ -10,11 +10,15 @@ use crate::{behavior::Behavior, simulation::Simulation};
 
 fn submit_read(simulation: &mut Simulation, account: usize, min_sequence: u64) -> usize {
     let address = TestNetwork::derive_address(account);
-    simulation.submit_operation(Operation::Read { address, min_sequence })
+    simulation.submit_operation(Operation::Read { address, min_sequence: Sequence(min_sequence) })
 }
 
 fn create_state(balance: u64, next_sequence: u64) -> AccountState {
-    AccountState { balance: Amount(balance), next_sequence, credit_count: 0 }
+    AccountState {
+        balance: Amount(balance),
+        next_sequence: Sequence(next_sequence),
+        credit_count: 0,
+    }
 }
 
 #[test]
@@ -59,13 +63,16 @@ fn signed_read_waits_for_a_quorum_at_its_sequence() {
     simulation.set_behavior(0..1, Behavior::FalseReads(5));
     simulation.set_round_trip(3..4, 30);
     let address = TestNetwork::derive_address(0);
-    let tag =
-        simulation.submit_operation(Operation::ReadSigned { address, sequence: 0, nonce: [7; 16] });
+    let tag = simulation.submit_operation(Operation::ReadSigned {
+        address,
+        sequence: Sequence::ZERO,
+        nonce: [7; 16],
+    });
     simulation.run_until_idle();
     let Reply::SignedAccounts(replies) = simulation.get_reply(tag) else { panic!("no replies") };
     let sequences: Vec<_> =
         replies.iter().map(|reply| reply.body.accounts[0].next_sequence).collect();
-    assert_eq!(sequences, [5, 0, 0, 0]);
+    assert_eq!(sequences, [5, 0, 0, 0].map(Sequence));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use quorumpay_driver::{DriverConfig, SpareVotes};
 use quorumpay_protocol::{
-    Batch, HintedBatch, MISSING_HINT, SenderSignatures, ValidatorIndex,
+    Batch, HintedBatch, MISSING_HINT, SenderSignatures, Sequence, ValidatorIndex,
     limits::{MAX_BATCH_OUTPUTS, MAX_OUTPUTS},
     message::Request,
     testing::TestNetwork,
@@ -93,7 +93,8 @@ fn batch_closes_at_the_output_limit() {
     let template = simulation.sign_transfer(0, 0, &[(1, 1)]).transfer;
     let outputs = vec![template.get_outputs()[0].clone(); MAX_OUTPUTS];
     for sequence in 0..5 {
-        let slot = quorumpay_protocol::Slot { sequence, ..*template.get_slot() };
+        let slot =
+            quorumpay_protocol::Slot { sequence: Sequence(sequence), ..*template.get_slot() };
         let transfer = quorumpay_protocol::Transfer::new(slot, outputs.clone()).unwrap();
         let key = TestNetwork::derive_account_key(0);
         simulation.submit_transfer(&transfer.sign(simulation.cluster.test.network.get_id(), &key));

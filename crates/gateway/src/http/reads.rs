@@ -18,7 +18,7 @@ use hex::FromHex;
 use quorumpay_client::{Operation, Reply};
 use quorumpay_http::{Problem, ProblemCode};
 use quorumpay_protocol::{
-    Address, Slot,
+    Address, Sequence, Slot,
     access::{AccountQuery, SlotProof},
 };
 use serde::{Deserialize, Deserializer, de};
@@ -78,7 +78,8 @@ pub async fn read_account(
     parameters: Result<Query<ReadParameters>, QueryRejection>,
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
-    let (address, min_sequence) = (parse_address(&client, &address?)?, parameters?.min_sequence.0);
+    let (address, min_sequence) =
+        (parse_address(&client, &address?)?, Sequence::from(parameters?.min_sequence));
     let account =
         execute_operation(
             &client,
@@ -114,8 +115,8 @@ pub async fn read_signed_account(
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
     let address = parse_address(&client, &address?)?;
-    let Query(SignedReadParameters { sequence: Integer(sequence), nonce }) = parameters?;
-    let operation = Operation::ReadSigned { address, sequence, nonce };
+    let Query(SignedReadParameters { sequence, nonce }) = parameters?;
+    let operation = Operation::ReadSigned { address, sequence: sequence.into(), nonce };
     let replies = execute_operation(&client, operation, |reply| match reply {
         Reply::SignedAccounts(replies) => replies.into_iter().map(SignedAccount::new).collect(),
         _ => None,
@@ -143,8 +144,8 @@ pub async fn query_slot(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
-    let Path((address, Integer(sequence))) = path?;
-    let slot = Slot { sender: parse_address(&client, &address)?, sequence };
+    let Path((address, sequence)) = path?;
+    let slot = Slot { sender: parse_address(&client, &address)?, sequence: sequence.into() };
     let proof = SlotProof::Query(parse_account_query(&headers)?);
     let convert_transfer = |signed| SignedTransfer::new(client.handle.get_network(), &signed);
     let report =

@@ -7,7 +7,7 @@ use quorumpay_client::{
     Route, ValidatorConnection,
 };
 use quorumpay_protocol::{
-    Amount, Slot, ValidatorIndex,
+    Amount, Sequence, Slot, ValidatorIndex,
     access::{AccessError, SlotProof},
     message::{Request, Response},
     recovery::Phase,
@@ -32,7 +32,7 @@ async fn check_every_operation(cluster: &Cluster, client: &Client) {
     assert_eq!(client.prove_balance(sender, 1).await, Ok(remainder));
     assert_eq!(client.prove_balance(sender, 0).await, Err(Failure::SequenceNotReached));
     let (slot, proof) = (*payment.transfer.get_slot(), SlotProof::Transfer((&payment).into()));
-    let other_slot = client.query_slot(Slot { sequence: 1, ..slot }, proof).await;
+    let other_slot = client.query_slot(Slot { sequence: Sequence(1), ..slot }, proof).await;
     assert_eq!(other_slot, Err(Failure::InvalidProof(AccessError::InvalidSignature)));
     let report = client.query_slot(slot, proof).await.unwrap();
     assert!(report.applied_count >= 3 && report.applied_count <= report.reply_count);

@@ -7,7 +7,7 @@ use quorumpay_gateway::{
     http::{HttpConfig, build_openapi_document, schema},
 };
 use quorumpay_protocol::{
-    Batch, SignedTransfer,
+    Batch, Sequence, SignedTransfer,
     access::{AccountQuery, QueryScope},
     message::Request,
     testing::TestNetwork,
@@ -46,7 +46,12 @@ impl Api {
     async fn query_first_slot(&self, signer: usize) -> (u16, Value) {
         let (network_id, key) =
             (self.cluster.test.network.get_id(), TestNetwork::derive_account_key(signer));
-        let query = AccountQuery::sign(network_id, &key, QueryScope::Slot(0), Clock::new().now());
+        let query = AccountQuery::sign(
+            network_id,
+            &key,
+            QueryScope::Slot(Sequence::ZERO),
+            Clock::new().now(),
+        );
         let url = self.build_url(&format!("{}/slots/0", self.build_account_path(0)));
         send_until_answered(
             self.client.get(url).header("authorization", format!("QuorumPay {query}")),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
+    Sequence,
     access::{AccountQuery, QueryScope, TransferProof},
     testing::TestNetwork,
 };
@@ -14,7 +15,7 @@ use crate::{check_file, create_network, encode_hex};
 fn authorization_vectors_are_unchanged() {
     let (test, key) = (create_network(), TestNetwork::derive_account_key(0));
     let queries = [None, Some(0), Some(300), Some(u64::MAX)].map(|sequence| {
-        let scope = sequence.map_or(QueryScope::History, QueryScope::Slot);
+        let scope = sequence.map(Sequence).map_or(QueryScope::History, QueryScope::Slot);
         let now = Duration::from_secs(1_800_000_000);
         let query = AccountQuery::sign(test.network.get_id(), &key, scope, now);
         json!({

@@ -2,8 +2,8 @@
 
 use quorumpay_gateway::http::schema;
 use quorumpay_protocol::{
-    Amount, Ballot, BatchTree, Certificate, CertificateFile, Incarnation, Memo, Network,
-    NetworkFile, PaymentCertificate, Transfer, TransferId, ValidatorIndex, Vote, codec,
+    Amount, Ballot, BatchTree, Certificate, CertificateFile, Incarnation, LogPosition, Memo,
+    Network, NetworkFile, PaymentCertificate, Transfer, TransferId, ValidatorIndex, Vote, codec,
     testing::TestNetwork,
 };
 use serde_json::{Value, json};
@@ -66,7 +66,12 @@ impl Fixture {
 fn build_ballot(refused: &[usize], view: &[(u8, u32)]) -> Ballot {
     let view = view.iter().map(|(index, number)| (ValidatorIndex(*index), Incarnation(*number)));
     let refused = refused.iter().copied().collect();
-    Ballot { refused, timestamp_ms: 1_800_000_000_000, log_position: 300, view: view.collect() }
+    Ballot {
+        refused,
+        timestamp_ms: 1_800_000_000_000,
+        log_position: LogPosition(300),
+        view: view.collect(),
+    }
 }
 
 fn list_valid(fixture: &Fixture) -> Vec<Value> {

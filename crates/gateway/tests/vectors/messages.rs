@@ -8,9 +8,9 @@ use quorumpay_client::{
     stream::{FinalTransfers, GatewayMessage},
 };
 use quorumpay_protocol::{
-    AccountState, Amount, Batch, BatchCertificate, BatchId, Certificate, EquivocationProof,
-    HintedBatch, Incarnation, IndexSet, RecordId, Signed, SignedTransfer, TransferId,
-    ValidatorIndex,
+    AccountState, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
+    EquivocationProof, HintedBatch, Incarnation, IndexSet, LockPosition, RecordId, Sequence,
+    Signed, SignedTransfer, TransferId, ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::{AccountIndex, CompactRecord},
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
@@ -37,7 +37,7 @@ const HEARTBEAT: Heartbeat = Heartbeat {
     observed: Some(InstanceId { started_at_ms: 2, nonce: [4; 16] }),
 };
 const STATE: AccountState =
-    AccountState { balance: Amount(300), next_sequence: 1, credit_count: 2 };
+    AccountState { balance: Amount(300), next_sequence: Sequence(1), credit_count: 2 };
 
 /// Returns a statement with a placeholder signature: these vectors cover only the encoding.
 fn wrap_statement<T>(body: T) -> Signed<T> {
@@ -86,21 +86,21 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::QuerySlots(vec![slot.into(), signed.into()]),
         Request::GetCertificate(SlotQuery { slot, proof: Some(QUERY) }),
         Request::SubmitProofs(vec![EquivocationProof([signed.clone(), signed.clone()])]),
-        Request::ListRecords { start: 1, limit: 2 },
-        Request::FetchRecords(vec![1, 2]),
-        Request::ListLocks { cursor: 1 },
+        Request::ListRecords { start: ArchivePosition(1), limit: 2 },
+        Request::FetchRecords([1, 2].map(ArchivePosition).into()),
+        Request::ListLocks { cursor: LockPosition(1) },
         Request::Announce(announcements.clone()),
         Request::Attest(CHALLENGE),
         Request::Report { challenge: CHALLENGE, announcements, start: 1 },
         Request::Recover(RecoveryInput::Poll),
-        Request::Recover(RecoveryInput::Chain { reporter: SIGNER, start: 1, ids }),
+        Request::Recover(RecoveryInput::Chain { reporter: SIGNER, start: ArchivePosition(1), ids }),
         Request::GetStatus,
         Request::Audit { start: 1, seed: 2, bucket: Some(3) },
         Request::HintedVote(HintedBatch {
             batch: Batch { transfers: vec![signed.clone()] }.into(),
             hints: vec![[6; 64]],
         }),
-        Request::FetchCompactRecords(vec![1, 2]),
+        Request::FetchCompactRecords([1, 2].map(ArchivePosition).into()),
         Request::ApplyCompact(vec![(RecordId([5; 32]), encode_compact(certificate))]),
         Request::Authorize(wrap_statement(DELEGATION)),
         Request::GetDelegation { public_key: DELEGATION.public_key },
@@ -130,7 +130,11 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
     };
     let locks = vec![signed.clone()];
     let page = ReportPage { start: 1, next: Some(2), announcements: vec![], locks, archive };
-    let chain_step = ReportStep::Chain { start: 1, end: 2, missing: IndexSet::from_iter([0]) };
+    let chain_step = ReportStep::Chain {
+        start: ArchivePosition(1),
+        end: ArchivePosition(2),
+        missing: IndexSet::from_iter([0]),
+    };
     let steps = vec![(ValidatorIndex(0), ReportStep::Page { start: 1 }), (SIGNER, chain_step)];
     let rejections = [
         Overloaded,
@@ -150,9 +154,13 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Read(wrap_statement(ReadReply { accounts: vec![STATE] })),
         Response::Slots(vec![SlotStatus::Applied, SlotStatus::SequenceGap, open]),
         Response::Certificate(Some(certificate.clone().into())),
-        Response::RecordIds(RecordIds { start: archive, ids: vec![id], record_count: 2 }),
+        Response::RecordIds(RecordIds {
+            start: archive,
+            ids: vec![id],
+            archive_end: ArchivePosition(2),
+        }),
         Response::Records(vec![certificate.to_record().unwrap().encode()]),
-        Response::Locks { slots: vec![slot], cursor: 1, has_more: true },
+        Response::Locks { slots: vec![slot], cursor: LockPosition(1), has_more: true },
         Response::Attestation(wrap_statement(attestation).into()),
         Response::Report(wrap_statement(page)),
         Response::Task(RecoveryTask::Idle),
@@ -225,8 +233,8 @@ fn message_vectors_are_unchanged() {
     let (certificate, slot) = (test.certify_transfer(&signed), *signed.transfer.get_slot());
     let operations = [
         Operation::Submit { transfer: signed.clone(), notify_spendable: true },
-        Operation::Read { address: slot.sender, min_sequence: 1 },
-        Operation::ReadSigned { address: slot.sender, sequence: 1, nonce: [3; 16] },
+        Operation::Read { address: slot.sender, min_sequence: Sequence(1) },
+        Operation::ReadSigned { address: slot.sender, sequence: Sequence(1), nonce: [3; 16] },
         Operation::QuerySlot { slot, proof: QUERY },
         Operation::SubmitCertificate(certificate.clone().into()),
     ];

@@ -2,8 +2,8 @@
 
 use quorumpay_gateway::http::schema;
 use quorumpay_protocol::{
-    AccountState, Amount, Memo, Output, Signed, SignedTransfer, Slot, Transfer, ValidatorIndex,
-    codec,
+    AccountState, Amount, Memo, Output, Sequence, Signed, SignedTransfer, Slot, Transfer,
+    ValidatorIndex, codec,
     message::{ReadReply, ReadRequest},
     testing::TestNetwork,
 };
@@ -18,7 +18,7 @@ pub fn sign_outputs(test: &TestNetwork, sequence: u64, outputs: &[(u64, &[u8])])
         amount: Amount(*units),
         memo: Memo::new(memo).unwrap(),
     });
-    let slot = Slot { sender: TestNetwork::derive_address(0), sequence };
+    let slot = Slot { sender: TestNetwork::derive_address(0), sequence: Sequence(sequence) };
     let transfer = Transfer::new(slot, outputs.collect::<Vec<_>>()).unwrap();
     transfer.sign(test.network.get_id(), &TestNetwork::derive_account_key(0))
 }
@@ -76,7 +76,8 @@ fn read_vectors_are_unchanged() {
     let test = create_network();
     let (committee, address) = (test.network.get_committee(), TestNetwork::derive_address(1));
     let request = ReadRequest { nonce: *b"0123456789abcdef", addresses: vec![address] };
-    let state = AccountState { balance: Amount(12_500_000), next_sequence: 300, credit_count: 2 };
+    let state =
+        AccountState { balance: Amount(12_500_000), next_sequence: Sequence(300), credit_count: 2 };
     let sign_reply = |signer, request: &ReadRequest| {
         let (body, key) = (ReadReply { accounts: vec![state] }, &test.validator_keys[3]);
         Signed::sign(committee, ValidatorIndex(signer), key, &request.compute_hash(), body)

@@ -12,7 +12,7 @@ use quorumpay_monitor::{
     status::{fetch_network_status, is_voting, query_validator},
 };
 use quorumpay_protocol::{
-    AccountState, Address, Network, Slot, ValidatorIndex,
+    AccountState, Address, Network, Sequence, Slot, ValidatorIndex,
     access::SlotProof,
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request, Response},
@@ -140,7 +140,7 @@ async fn fetch_senders(
     let mut reads = stream::iter(reads).buffered(CONCURRENT_READS);
     let mut senders = Vec::with_capacity(indexes.len());
     while let Some(states) = reads.try_next().await? {
-        senders.extend(states.iter().map(|state| (state.balance.0, state.next_sequence)));
+        senders.extend(states.iter().map(|state| (state.balance.0, state.next_sequence.0)));
     }
     Ok(senders)
 }
@@ -175,7 +175,7 @@ async fn count_used_senders(
 ) -> Result<u32> {
     let client = Client::connect(network.clone(), ClientConfig::new(Route::Direct));
     let is_used = async |account| {
-        let slot = Slot { sender: accounts.get_address(account), sequence: 0 };
+        let slot = Slot { sender: accounts.get_address(account), sequence: Sequence::ZERO };
         let key = accounts.derive_signing_key(account);
         let proof = SlotProof::sign(network.get_id(), &key, slot.sequence, Clock::new().now());
         let report = client.query_slot(slot, proof).await?;

@@ -11,7 +11,7 @@ use std::{
 use anyhow::Result;
 use quorumpay_client::{Completion, Operation, Outcome, Reply, Route};
 use quorumpay_protocol::{
-    SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, limits::MAX_VALIDATORS,
+    Sequence, SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, limits::MAX_VALIDATORS,
 };
 use rand::seq::SliceRandom;
 
@@ -287,7 +287,7 @@ impl Plan {
     pub(super) fn get_attacked_slot(&self, sender: u32) -> Slot {
         Slot {
             sender: self.accounts.get_address(sender),
-            sequence: self.sender_states.get_initial_state(sender).1,
+            sequence: Sequence(self.sender_states.get_initial_state(sender).1),
         }
     }
 }

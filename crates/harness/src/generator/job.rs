@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
 use quorumpay_client::{Failure, Operation, Outcome, Reply};
-use quorumpay_protocol::{Address, SignedTransfer, SigningKey};
+use quorumpay_protocol::{Address, Sequence, SignedTransfer, SigningKey};
 use smallvec::SmallVec;
 
 use super::{recorder::ArrivalResult, schedule::Arrival};
@@ -31,7 +31,7 @@ pub enum Task {
     Spendable,
     Read {
         address: Address,
-        min_sequence: u64,
+        min_sequence: Sequence,
     },
     /// A transfer that must not be certified: an overdraft or a forgery.
     Invalid(SignedTransfer),

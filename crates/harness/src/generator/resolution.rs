@@ -10,7 +10,7 @@ use anyhow::{Result, bail};
 use futures::future::join_all;
 use quorumpay_client::{Operation, Outcome, Reply, Route, ValidatorConnection};
 use quorumpay_protocol::{
-    EquivocationProof,
+    EquivocationProof, Sequence,
     access::SlotQuery,
     message::{Request, Response, SlotStatus},
 };
@@ -132,7 +132,7 @@ async fn apply_completed(
         // By position in the chunk, the next operation of each slot that is not resolved.
         let mut operations = Vec::from_iter(chunk.iter().map(|slot| {
             let address = plan.accounts.get_address(slot.arrival.sender);
-            Some(Operation::Read { address, min_sequence: 0 })
+            Some(Operation::Read { address, min_sequence: Sequence::ZERO })
         }));
         for attempt in 0.. {
             let mut outstanding_count = 0;

@@ -15,7 +15,7 @@ use std::{
     },
 };
 
-use quorumpay_protocol::{AccountState, Amount};
+use quorumpay_protocol::{AccountState, Amount, Sequence};
 use rayon::prelude::*;
 
 use super::Partition;
@@ -78,9 +78,9 @@ impl SenderStates {
     }
 
     /// Returns the sequence after a sender's last certified transfer.
-    pub fn get_next_sequence(&self, sender: u32) -> u64 {
+    pub fn get_next_sequence(&self, sender: u32) -> Sequence {
         let certified_count = self.get_activity(sender).certified_count.load(Relaxed);
-        self.get_initial_state(sender).1 + u64::from(certified_count)
+        Sequence(self.get_initial_state(sender).1 + u64::from(certified_count))
     }
 
     /// Records a transfer that is about to be signed, unless certificates do not fund it.
@@ -115,7 +115,7 @@ impl SenderStates {
     }
 
     /// Returns the range of states that an honest validator can report for `sender` now.
-    pub fn get_read_bounds(&self, sender: u32, min_sequence: u64) -> ReadBounds {
+    pub fn get_read_bounds(&self, sender: u32, min_sequence: Sequence) -> ReadBounds {
         let (activity, (balance, sequence)) =
             (self.get_activity(sender), self.get_initial_state(sender));
         let max_balance = match &self.signed_credits {
@@ -123,7 +123,8 @@ impl SenderStates {
             None => self.accounts.get_summary().supply.0,
         };
         ReadBounds {
-            sequences: min_sequence..=sequence + u64::from(activity.signed_count.load(Relaxed)),
+            sequences: min_sequence
+                ..=Sequence(sequence) + u64::from(activity.signed_count.load(Relaxed)),
             balances: balance.saturating_sub(activity.signed_debit.load(Relaxed))..=max_balance,
         }
     }
@@ -137,7 +138,7 @@ impl SenderStates {
 /// every signed credit and no debit.
 #[derive(Debug)]
 pub struct ReadBounds {
-    sequences: RangeInclusive<u64>,
+    sequences: RangeInclusive<Sequence>,
     balances: RangeInclusive<u64>,
 }
 
@@ -163,8 +164,8 @@ mod tests {
 
         assert!(sender_states.try_debit(8, Amount(7)));
         sender_states.add_signed_credit(8, Amount(5));
-        let bounds = sender_states.get_read_bounds(8, 0);
-        assert_eq!((bounds.balances, bounds.sequences), (3..=15, 0..=1));
+        let bounds = sender_states.get_read_bounds(8, Sequence::ZERO);
+        assert_eq!((bounds.balances, bounds.sequences), (3..=15, Sequence::ZERO..=Sequence(1)));
         assert!(!sender_states.try_debit(8, Amount(4)));
         sender_states.add_certified_credit(8, Amount(5));
         assert!(!sender_states.try_debit(8, Amount(9)));

@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use quorumpay_protocol::{Address, BatchTree, Network, Slot, Transfer, TransferId};
+use quorumpay_protocol::{Address, BatchTree, Network, Sequence, Slot, Transfer, TransferId};
 use rayon::prelude::*;
 
 use super::{Check, Entry, Event, Verdict, reads::check_reads, slots::SlotTable};
@@ -21,7 +21,7 @@ struct Checker<'a> {
     entries: &'a [Entry],
     network: Network,
     /// `(balance, next_sequence)` before the run.
-    accounts: HashMap<Address, (u64, u64)>,
+    accounts: HashMap<Address, (u64, Sequence)>,
     /// The transfers with valid signatures, each with its first attempt.
     sent: HashMap<TransferId, SentTransfer>,
     certified: HashMap<TransferId, &'a Transfer>,
@@ -157,7 +157,8 @@ impl Checker<'_> {
                 continue;
             };
             open.remove(&slot);
-            (*balance, *sequence) = (*balance - transfer.get_total().0, sequence.saturating_add(1));
+            (*balance, *sequence) =
+                (*balance - transfer.get_total().0, Sequence(sequence.0.saturating_add(1)));
             candidates.push(sender);
             for output in transfer.get_outputs() {
                 let (balance, _) = accounts.entry(output.recipient).or_default();

@@ -26,8 +26,8 @@ use parking_lot::Mutex;
 use quorumpay_client::{CertifiedTransfer, Outcome, Reply};
 use quorumpay_monitor::expectation::LedgerSummary;
 use quorumpay_protocol::{
-    AccountState, Address, HashedRecord, Record, SignedTransfer, TransferId, ValidatorIndex, Vote,
-    codec,
+    AccountState, Address, HashedRecord, Record, Sequence, SignedTransfer, TransferId,
+    ValidatorIndex, Vote, codec,
 };
 use quorumpay_service::Clock;
 pub use verdict::{Check, Verdict, Violation};
@@ -49,7 +49,7 @@ pub enum Event {
     /// The state of all accounts before the run.
     Baseline(LedgerSummary),
     /// One account before the run. A sender without this event did not exist.
-    Account { address: Address, balance: u64, next_sequence: u64 },
+    Account { address: Address, balance: u64, next_sequence: Sequence },
     /// A transfer before its first attempt. An honest one is funded and alone in its slot.
     Sent { signed: SignedTransfer, is_honest: bool },
     /// A result of an attempt other than `final`. A certificate is given by its transfer id.
@@ -59,7 +59,7 @@ pub enum Event {
     /// Votes on a batch of one, which an equivocating sender collected and kept to itself.
     Votes { id: TransferId, votes: Vec<Vote> },
     /// A read, at the time of its reply.
-    Read { address: Address, min_sequence: u64, state: AccountState },
+    Read { address: Address, min_sequence: Sequence, state: AccountState },
     /// Validators that were dishonest at some time, or that the audit left out.
     Byzantine(Vec<ValidatorIndex>),
     /// An honest validator's state after the run.
@@ -122,7 +122,11 @@ impl<'a> HistoryBuffer<'a> {
     /// Records an account's state before the run, unless it is recorded.
     pub fn record_account(&mut self, address: Address, (balance, next_sequence): (u64, u64)) {
         if self.recorded_accounts.insert(address) {
-            self.record_event(Event::Account { address, balance, next_sequence });
+            self.record_event(Event::Account {
+                address,
+                balance,
+                next_sequence: Sequence(next_sequence),
+            });
         }
     }
 

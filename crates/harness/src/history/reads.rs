@@ -4,13 +4,13 @@
 //! the sums of the certified transfers that had been sent, and need not equal any one state.
 
 use foldhash::HashMap;
-use quorumpay_protocol::{AccountState, Address, Transfer};
+use quorumpay_protocol::{AccountState, Address, Sequence, Transfer};
 
 use super::{Check, Entry, Event, Verdict};
 
 enum Step<'a> {
     Transfer(&'a Transfer),
-    Read { address: &'a Address, min_sequence: u64, state: &'a AccountState },
+    Read { address: &'a Address, min_sequence: Sequence, state: &'a AccountState },
 }
 
 #[derive(Default)]
@@ -24,7 +24,7 @@ struct AccountTotals {
 /// transfer with the earliest time at which it can have been applied.
 pub fn check_reads<'a>(
     entries: &'a [Entry],
-    accounts: &HashMap<Address, (u64, u64)>,
+    accounts: &HashMap<Address, (u64, Sequence)>,
     certified: impl Iterator<Item = (u64, &'a Transfer)>,
     verdict: &mut Verdict,
 ) {
@@ -52,8 +52,8 @@ pub fn check_reads<'a>(
                 let (balance, sequence) = accounts.get(address).copied().unwrap_or_default();
                 let (balance, sums) = (u128::from(balance), sums.entry(*address).or_default());
                 let balances = balance.saturating_sub(sums.debit)..=balance + sums.credit;
-                let sequences =
-                    min_sequence.max(sequence)..=sequence.saturating_add(sums.debit_count);
+                let sequences = min_sequence.max(sequence)
+                    ..=Sequence(sequence.0.saturating_add(sums.debit_count));
                 let is_consistent = balances.contains(&state.balance.0.into())
                     && sequences.contains(&state.next_sequence);
                 verdict.record_check(Check::ConsistentReads, is_consistent, || {

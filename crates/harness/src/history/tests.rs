@@ -1,6 +1,6 @@
 //! Each test breaks a correct history in one way, and expects exactly the checks that must fail.
 
-use quorumpay_protocol::{Amount, Ballot, BatchTree, testing::TestNetwork};
+use quorumpay_protocol::{Amount, Ballot, BatchTree, Sequence, testing::TestNetwork};
 use strum::IntoEnumIterator;
 
 use super::*;
@@ -26,7 +26,7 @@ impl History {
         events.extend(addresses.map(|address| Event::Account {
             address,
             balance: 100,
-            next_sequence: 0,
+            next_sequence: Sequence::ZERO,
         }));
         let mut history = Self { network, events, expected };
         history.add_read(0, 0, (100, 0));
@@ -59,10 +59,14 @@ impl History {
         min_sequence: u64,
         (balance, next_sequence): (u64, u64),
     ) {
-        let state = AccountState { balance: Amount(balance), next_sequence, credit_count: 0 };
+        let state = AccountState {
+            balance: Amount(balance),
+            next_sequence: Sequence(next_sequence),
+            credit_count: 0,
+        };
         self.events.push(Event::Read {
             address: TestNetwork::derive_address(account),
-            min_sequence,
+            min_sequence: Sequence(min_sequence),
             state,
         });
     }

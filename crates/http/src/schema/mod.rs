@@ -10,7 +10,7 @@ use std::{fmt::Display, sync::Arc};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use borsh::BorshDeserialize;
 use quorumpay_protocol::{
-    self as protocol, Vote,
+    self as protocol, Sequence, Vote,
     codec::{self, read_validator_list},
 };
 pub use reads::{Account, NetworkDescription, SignedAccount, SignedAccounts, SlotReport};
@@ -40,6 +40,18 @@ impl FieldError {
 #[serde(try_from = "String", into = "String")]
 #[schema(value_type = String, pattern = "^[0-9]{1,20}$", example = "7")]
 pub struct Integer(pub u64);
+
+impl From<Sequence> for Integer {
+    fn from(sequence: Sequence) -> Self {
+        Self(sequence.0)
+    }
+}
+
+impl From<Integer> for Sequence {
+    fn from(integer: Integer) -> Self {
+        Self(integer.0)
+    }
+}
 
 impl TryFrom<String> for Integer {
     type Error = String;

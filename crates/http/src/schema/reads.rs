@@ -19,7 +19,7 @@ impl From<AccountState> for Account {
     fn from(state: AccountState) -> Self {
         Self {
             balance: Amount(state.balance),
-            next_sequence: Integer(state.next_sequence),
+            next_sequence: state.next_sequence.into(),
             credit_count: Integer(state.credit_count),
         }
     }
@@ -27,7 +27,11 @@ impl From<AccountState> for Account {
 
 impl From<Account> for AccountState {
     fn from(Account { balance, next_sequence, credit_count }: Account) -> Self {
-        Self { balance: balance.0, next_sequence: next_sequence.0, credit_count: credit_count.0 }
+        Self {
+            balance: balance.0,
+            next_sequence: next_sequence.into(),
+            credit_count: credit_count.0,
+        }
     }
 }
 

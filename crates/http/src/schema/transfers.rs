@@ -42,7 +42,7 @@ impl Transfer {
         });
         let Slot { sender, sequence } = transfer.get_slot();
         let sender = network.format_address(sender);
-        Self { sender, sequence: Integer(*sequence), outputs: outputs.collect() }
+        Self { sender, sequence: Integer::from(*sequence), outputs: outputs.collect() }
     }
 
     pub fn parse(&self, network: &Network) -> Result<protocol::Transfer, FieldError> {
@@ -60,7 +60,7 @@ impl Transfer {
             })
         });
         let outputs: protocol::Outputs = outputs.collect::<Result<_, _>>()?;
-        protocol::Transfer::new(Slot { sender, sequence: self.sequence.0 }, outputs)
+        protocol::Transfer::new(Slot { sender, sequence: self.sequence.into() }, outputs)
             .map_err(|error| FieldError::new("transfer.outputs", error))
     }
 }

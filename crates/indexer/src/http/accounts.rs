@@ -170,7 +170,7 @@ pub async fn read_counts(
         }
     };
     let sequence = api.store.run_blocking(move |store| store.find_next_sequence(&account)).await?;
-    Ok(Json(AccountCounts { next_sequence: Integer(sequence), credit_count }))
+    Ok(Json(AccountCounts { next_sequence: sequence.into(), credit_count }))
 }
 
 /// Counts a page against the client's rate, and returns its length.

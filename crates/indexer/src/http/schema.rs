@@ -37,7 +37,7 @@ impl Payment {
             transfer_id: Bytes32(payment.transfer_id.0),
             output_index: payment.output_index,
             sender: network.format_address(&payment.slot.sender),
-            sequence: Integer(payment.slot.sequence),
+            sequence: payment.slot.sequence.into(),
             recipient: network.format_address(&payment.output.recipient),
             amount: Amount(payment.output.amount),
             memo_hex: payment.output.memo.as_bytes().into(),

@@ -82,8 +82,8 @@ pub async fn find_by_slot(
     headers: HeaderMap,
     path: Result<Path<(String, Integer)>, PathRejection>,
 ) -> Result<Json<FinalTransfer>, Problem> {
-    let (api, Path((address, Integer(sequence)))) = (&client.handle, path?);
-    let slot = Slot { sender: api.parse_address(&address)?, sequence };
+    let (api, Path((address, sequence))) = (&client.handle, path?);
+    let slot = Slot { sender: api.parse_address(&address)?, sequence: sequence.into() };
     client.charge_operations(OPERATIONS_PER_LOOKUP)?;
     api.access.authorize_request(&headers, Resource::Slot(slot))?;
     let view = api.store.run_blocking(move |store| store.find_transfer_by_slot(&slot)).await?;

@@ -3,7 +3,7 @@
 //! A stored counter would cost a read and a write for each payment. Instead, credits are counted on
 //! demand, in steps of bounded work, and a cache remembers how far each account has been counted.
 
-use quorumpay_protocol::Address;
+use quorumpay_protocol::{Address, Sequence};
 
 use super::{Position, Result, Store, indexes::AccountHash, table::Order};
 
@@ -17,10 +17,10 @@ pub type CountCache = quick_cache::sync::Cache<AccountHash, (Position, u64)>;
 
 impl Store {
     /// Returns the sequence after the highest of `account` in the store.
-    pub fn find_next_sequence(&self, account: &Address) -> Result<u64> {
+    pub fn find_next_sequence(&self, account: &Address) -> Result<Sequence> {
         let hash = self.indexes.hash_account(account);
         let last = self.indexes.debits.list_entries(hash, 0..=u64::MAX, Order::Descending, 1)?;
-        Ok(last.first().map_or(0, |(sequence, _)| sequence.saturating_add(1)))
+        Ok(Sequence(last.first().map_or(0, |(sequence, _)| sequence.saturating_add(1))))
     }
 
     /// Counts one step of the credits of `account`, and returns their number if none remains.

@@ -94,7 +94,7 @@ impl Indexes {
 
     /// Returns the key of each slot in [`Self::debits`].
     pub fn build_slot_keys<'a>(&self, slots: impl Iterator<Item = &'a Slot>) -> Vec<Key> {
-        self.build_keys(slots.map(|slot| (&slot.sender, slot.sequence)))
+        self.build_keys(slots.map(|slot| (&slot.sender, slot.sequence.0)))
     }
 
     fn build_keys<'a>(&self, items: impl Iterator<Item = (&'a Address, u64)>) -> Vec<Key> {

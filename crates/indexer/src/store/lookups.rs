@@ -53,7 +53,7 @@ impl Store {
     }
 
     pub fn find_transfer_by_slot(&self, slot: &Slot) -> Result<Option<TransferView>> {
-        let key = Key { hash: self.indexes.hash_account(&slot.sender), number: slot.sequence };
+        let key = Key { hash: self.indexes.hash_account(&slot.sender), number: slot.sequence.0 };
         self.find_transfer(&self.indexes.debits, key)
     }
 

@@ -145,11 +145,11 @@ impl Store {
             _lock: lock,
         };
         let end = store.indexes.load_checkpoint()?;
-        if store.log.read_chain(end.record_count)? != Some(end.chain) {
-            return Err(StoreError::ForeignIndexes(end.record_count));
+        if store.log.read_chain(end.get_record_count())? != Some(end.chain) {
+            return Err(StoreError::ForeignIndexes(end.get_record_count()));
         }
         let mut writer = Writer { end, flush_thread: None };
-        while let Some(entry) = store.log.read_entry(writer.end.record_count)? {
+        while let Some(entry) = store.log.read_entry(writer.end.get_record_count())? {
             let mut end = writer.end;
             end.advance(&entry.record.compute_id());
             store.index_entries(&mut writer, &[entry], end)?;
@@ -224,7 +224,7 @@ impl Store {
         entries: &[LogEntry],
         end: ArchiveCursor,
     ) -> Result<()> {
-        let (indexes, first_number) = (&*self.indexes, writer.end.record_count);
+        let (indexes, first_number) = (&*self.indexes, writer.end.get_record_count());
         let records: Vec<_> = (entries.par_iter().enumerate())
             .map(|(offset, entry)| indexes.build_entries(first_number + offset as u64, entry))
             .collect();

@@ -7,7 +7,7 @@ use std::{
 
 use quorumpay_indexer::{Config, Credential};
 use quorumpay_protocol::{
-    CertificateFile, SignedTransfer, TransferId,
+    CertificateFile, Sequence, SignedTransfer, TransferId,
     access::{AccountQuery, QueryScope},
     testing::TestNetwork,
 };
@@ -91,12 +91,12 @@ async fn each_credential_opens_only_its_scope() {
     let cases = [
         (format!("bearer {TOKEN}"), 8),
         (payroll.sign_query(EMPLOYER, QueryScope::History), 6),
-        (payroll.sign_query(EMPLOYER, QueryScope::Slot(0)), 1),
+        (payroll.sign_query(EMPLOYER, QueryScope::Slot(Sequence::ZERO)), 1),
         (Credential::Transfer((&payroll.signed).into()).to_string(), 1),
         (prove_transfer(EMPLOYER, 0), 1),
         (prove_transfer(EMPLOYER, 1), 0),
         (prove_transfer(STRANGER, 0), 0),
-        (payroll.sign_query(EMPLOYER, QueryScope::Slot(1)), 0),
+        (payroll.sign_query(EMPLOYER, QueryScope::Slot(Sequence(1))), 0),
         (payroll.sign_query(MERCHANT, QueryScope::History), 0),
         (payroll.sign_query_at(EMPLOYER, QueryScope::History, now - hour), 0),
         (payroll.sign_query_at(EMPLOYER, QueryScope::History, now + hour), 0),

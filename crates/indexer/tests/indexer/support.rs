@@ -39,7 +39,7 @@ pub struct Archive {
 impl Archive {
     fn intercept_response(&mut self, request: &Request, response: Response) -> Option<Response> {
         match request {
-            Request::ListRecords { start, .. } => self.list_start = *start,
+            Request::ListRecords { start, .. } => self.list_start = start.0,
             Request::FetchRecords(positions) => self.fetched_count += positions.len(),
             Request::Authorize(_) => {}
             request => panic!("an indexer does not send {request:?}"),

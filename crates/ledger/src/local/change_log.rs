@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Hash, RecordId, SignedTransfer, TransferId, codec, recovery::ArchiveCursor,
+    ChainHash, Hash, LockPosition, LogPosition, RecordId, SignedTransfer, TransferId, codec,
+    recovery::ArchiveCursor,
 };
 
 use crate::format::{FORMAT_VERSION, LogEntry, encode_lock_entry};
@@ -32,13 +33,21 @@ impl Changes {
     }
 }
 
+/// A position in the lock archive.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct LockArchiveCursor {
+    #[borsh(deserialize_with = "codec::read_lock_position")]
+    pub position: LockPosition,
+    /// The chain hash of the transfer ids before `position`.
+    pub chain: ChainHash,
+}
+
 /// The part of a [`ChangeLog`] that a snapshot stores.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct EndPositions {
-    log_position: u64,
+    log_position: LogPosition,
     record_archive: ArchiveCursor,
-    /// Its chain hash covers the transfer ids of the entries.
-    lock_archive: ArchiveCursor,
+    lock_archive: LockArchiveCursor,
 }
 
 /// Collects [`Changes`]. Its positions include the changes that are not durable yet.
@@ -50,7 +59,7 @@ pub struct ChangeLog {
 
 impl ChangeLog {
     /// Returns the number of lock entries in the log, which each vote signs.
-    pub fn get_position(&self) -> u64 {
+    pub fn get_position(&self) -> LogPosition {
         self.ends.log_position
     }
 
@@ -60,7 +69,7 @@ impl ChangeLog {
     }
 
     /// Returns the end of the lock archive. Its entries after a snapshot may differ after a restart.
-    pub fn get_lock_archive_cursor(&self) -> ArchiveCursor {
+    pub fn get_lock_archive_cursor(&self) -> LockArchiveCursor {
         self.ends.lock_archive
     }
 
@@ -103,11 +112,16 @@ impl ChangeLog {
     }
 
     /// Appends `transfer` to the lock archive, and returns its position there.
-    pub(crate) fn archive_transfer(&mut self, id: TransferId, transfer: &SignedTransfer) -> u64 {
-        let archive = &mut self.ends.lock_archive;
-        archive.advance(&RecordId(id.0));
+    pub(crate) fn archive_transfer(
+        &mut self,
+        id: TransferId,
+        transfer: &SignedTransfer,
+    ) -> LockPosition {
+        let LockArchiveCursor { position, chain } = self.ends.lock_archive;
+        let chain = chain.extend(&RecordId(id.0));
+        self.ends.lock_archive = LockArchiveCursor { position: position + 1, chain };
         let payload = encode_lock_entry(transfer);
-        self.changes.locks.push(ArchiveEntry { id: id.0, chain: archive.chain.0, payload });
-        archive.record_count - 1
+        self.changes.locks.push(ArchiveEntry { id: id.0, chain: chain.0, payload });
+        position
     }
 }

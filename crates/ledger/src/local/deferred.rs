@@ -80,7 +80,7 @@ impl DeferredSet {
         let senders = accounts.get_table().find_many(slots.clone().map(|slot| &slot.sender));
         for (offset, (slot, sender)) in slots.zip(senders).enumerate() {
             if let Some(sender) = sender {
-                if slot.sequence < accounts.get_table()[sender].next_sequence {
+                if slot.sequence < accounts.get_table()[sender].get_next_sequence() {
                     continue;
                 }
                 accounts.get_annotations_mut(sender).set_flag(Flag::MayHaveDeferred);
@@ -148,7 +148,7 @@ impl DeferredSet {
     ) -> Option<DeferredPosition> {
         let table = accounts.get_table();
         let sender = *table.get_address(account);
-        self.find_slot(&Slot { sender, sequence: table[account].next_sequence })
+        self.find_slot(&Slot { sender, sequence: table[account].get_next_sequence() })
     }
 
     fn remove_slot(&mut self, slot: &Slot) {

@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Slot, Transfer,
+    AccountState, Address, Amount, ArchivePosition, Slot, Transfer,
     compact::AccountIndex,
     genesis::GenesisSummary,
     limits::MAX_LIST_LENGTH,
@@ -38,9 +38,9 @@ impl AccountStore {
     }
 
     /// Returns the archive position of the record with `slot`, if it is its sender's last debit.
-    pub fn find_last_record(&self, slot: &Slot) -> Option<u64> {
+    pub fn find_last_record(&self, slot: &Slot) -> Option<ArchivePosition> {
         let account = &self.table[self.table.find(&slot.sender)?];
-        (account.next_sequence.checked_sub(1) == Some(slot.sequence))
+        (account.get_next_sequence().get_previous() == Some(slot.sequence))
             .then(|| account.get_last_record())
     }
 
@@ -122,17 +122,17 @@ impl AccountStore {
         &mut self,
         sender: AccountIndex,
         transfer: &Transfer,
-        record_position: u64,
+        record_position: ArchivePosition,
     ) {
         let account = self.get_account_mut(sender);
         assert!(
-            transfer.get_slot().sequence == account.next_sequence
+            transfer.get_slot().sequence == account.get_next_sequence()
                 && transfer.get_total().0 <= account.balance,
             "a debit must have the next sequence and at most the balance of {:?}",
             account.get_state()
         );
         account.balance -= transfer.get_total().0;
-        account.next_sequence += 1;
+        account.advance_sequence();
         account.set_last_record(record_position);
         self.applied_count += 1;
     }
@@ -196,7 +196,7 @@ impl AccountStore {
         let (mut balance_sum, mut sequence_sum) = (0, 0);
         for account in (0..account_count).map(|index| &self.table[AccountIndex(index)]) {
             balance_sum += u128::from(account.balance);
-            sequence_sum += u128::from(account.next_sequence);
+            sequence_sum += u128::from(account.get_next_sequence().0);
         }
         if balance_sum != supply.0.into() {
             return Err(Inconsistency::WrongSupply { balance_sum, supply });

@@ -1,14 +1,14 @@
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Memo, Output, Slot, Transfer, TransferId,
+    AccountState, Address, Amount, Memo, Output, Sequence, Slot, Transfer, TransferId,
     message::RefusalReason::*,
 };
 
 use super::{ApplyDecision::*, LockState::*, VoteDecision::*, *};
 
 const SENDER: AccountState =
-    AccountState { balance: Amount(100), next_sequence: 5, credit_count: 3 };
+    AccountState { balance: Amount(100), next_sequence: Sequence(5), credit_count: 3 };
 const NO_ACCOUNT: AccountState =
-    AccountState { balance: Amount::ZERO, next_sequence: 0, credit_count: 0 };
+    AccountState { balance: Amount::ZERO, next_sequence: Sequence::ZERO, credit_count: 0 };
 
 fn create_transfer(sequence: u64, amounts: &[u64]) -> Transfer {
     let create_output = |amount: &u64| Output {
@@ -17,7 +17,7 @@ fn create_transfer(sequence: u64, amounts: &[u64]) -> Transfer {
         memo: Memo::default(),
     };
     let outputs = Vec::from_iter(amounts.iter().map(create_output));
-    Transfer::new(Slot { sender: Address([1; 32]), sequence }, outputs).unwrap()
+    Transfer::new(Slot { sender: Address([1; 32]), sequence: Sequence(sequence) }, outputs).unwrap()
 }
 
 #[test]

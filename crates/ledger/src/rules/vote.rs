@@ -61,7 +61,7 @@ pub fn precheck_vote(
 
 #[inline]
 fn find_account_refusal(transfer: &Transfer, sender: &AccountState) -> Option<RefusalReason> {
-    match sender.next_sequence.checked_sub(transfer.get_slot().sequence) {
+    match sender.next_sequence.get_distance_from(transfer.get_slot().sequence) {
         None => Some(RefusalReason::SequenceGap),
         Some(0) if transfer.get_total() <= sender.balance => None,
         Some(0) => Some(RefusalReason::InsufficientFunds),

@@ -1,7 +1,7 @@
 //! The state of one account, packed into the half of a cache line that its address leaves.
 
 use bytemuck::{Pod, Zeroable};
-use quorumpay_protocol::{AccountState, Amount};
+use quorumpay_protocol::{AccountState, Amount, ArchivePosition, Sequence};
 
 use super::annotations::Annotations;
 
@@ -9,7 +9,7 @@ use super::annotations::Annotations;
 #[repr(C)]
 pub struct Account {
     pub balance: u64,
-    pub next_sequence: u64,
+    next_sequence: u64,
     /// 48 bits last for 300 years at 30,000 credits per second.
     credit_count: [u8; 6],
     /// 40 bits number more records than a petabyte holds.
@@ -30,13 +30,21 @@ fn narrow<const N: usize>(value: u64) -> [u8; N] {
 impl Account {
     pub fn get_state(&self) -> AccountState {
         let (balance, credit_count) = (Amount(self.balance), widen(self.credit_count));
-        AccountState { balance, next_sequence: self.next_sequence, credit_count }
+        AccountState { balance, next_sequence: self.get_next_sequence(), credit_count }
     }
 
     pub fn set_state(&mut self, state: &AccountState) {
         self.balance = state.balance.0;
-        self.next_sequence = state.next_sequence;
+        self.next_sequence = state.next_sequence.0;
         self.credit_count = narrow(state.credit_count);
+    }
+
+    pub fn get_next_sequence(&self) -> Sequence {
+        Sequence(self.next_sequence)
+    }
+
+    pub fn advance_sequence(&mut self) {
+        self.next_sequence += 1;
     }
 
     pub fn add_credit(&mut self, amount: Amount) {
@@ -45,11 +53,11 @@ impl Account {
     }
 
     /// Returns the archive position of the record with the account's last debit, if it has one.
-    pub fn get_last_record(&self) -> u64 {
-        widen(self.last_record)
+    pub fn get_last_record(&self) -> ArchivePosition {
+        ArchivePosition(widen(self.last_record))
     }
 
-    pub fn set_last_record(&mut self, position: u64) {
-        self.last_record = narrow(position);
+    pub fn set_last_record(&mut self, position: ArchivePosition) {
+        self.last_record = narrow(position.0);
     }
 }

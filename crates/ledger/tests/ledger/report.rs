@@ -22,17 +22,17 @@ fn change_slots(
     for _ in 0..change_count {
         let sender = rng.random_range(0..ACCOUNT_COUNT);
         let sequence = read_states(ledger, ACCOUNT_COUNT)[sender].next_sequence;
-        let pair = [1, 2].map(|amount| network.sign_transfer(sender, sequence, &[(0, amount)]));
+        let pair = [1, 2].map(|amount| network.sign_transfer(sender, sequence.0, &[(0, amount)]));
         match rng.random_range(0..8) {
             0 => ledger.store_proof(pair.into()),
             1 => drop(ledger.archive_old_locks(Duration::MAX)),
             2 | 3 => {
                 apply_batch(network, ledger, &pair[..1]);
-                locked.remove(&(sender as u32, sequence));
+                locked.remove(&(sender as u32, sequence.0));
             }
             _ => {
                 vote_on(ledger, &pair[..rng.random_range(1..=2)]);
-                locked.insert((sender as u32, sequence));
+                locked.insert((sender as u32, sequence.0));
             }
         }
     }

@@ -79,6 +79,6 @@ impl Model {
             self.states[*recipient].credit_count += 1;
         }
         self.states[sender].next_sequence += 1;
-        network.sign_transfer(sender, self.states[sender].next_sequence - 1, &outputs)
+        network.sign_transfer(sender, self.states[sender].next_sequence.0 - 1, &outputs)
     }
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use quorumpay_ledger::SlotLocation;
-use quorumpay_protocol::{message::RefusalReason::*, testing::TestNetwork};
+use quorumpay_protocol::{LogPosition, Sequence, message::RefusalReason::*, testing::TestNetwork};
 
 use crate::support::*;
 
@@ -18,7 +18,10 @@ fn refusals_name_their_rule_and_never_lock() {
         vote_on(&mut ledger, &[settled, gap, overdraft, unknown_sender]),
         [Applied, SequenceGap, InsufficientFunds, InsufficientFunds].map(Some)
     );
-    assert_eq!((ledger.get_counts().locks, ledger.get_log().get_position()), (0, 0));
+    assert_eq!(
+        (ledger.get_counts().locks, ledger.get_log().get_position()),
+        (0, LogPosition::ZERO)
+    );
     assert_eq!(vote_on(&mut ledger, &[network.sign_transfer(0, 0, &[(1, 100)])]), [None]);
 }
 
@@ -98,12 +101,15 @@ fn withheld_account_is_readable_once_its_slot_is_applied_or_proven_equivocated()
         };
         [0, 1, 2].map(|account| read(account).map(|states| states[0].next_sequence))
     };
-    assert_eq!(read_sequences(&ledger), [None, None, Some(0)]);
+    assert_eq!(read_sequences(&ledger), [None, None, Some(Sequence::ZERO)]);
     apply_batch(&network, &mut ledger, &transfers[..1]);
     let later = [(0, 1), (1, 0)]
         .map(|(sender, sequence)| network.sign_transfer(sender, sequence, &[(8, 5)]));
     vote_on(&mut ledger, &later);
-    assert_eq!(read_sequences(&ledger), [Some(1), Some(0), Some(0)]);
+    assert_eq!(
+        read_sequences(&ledger),
+        [Some(Sequence(1)), Some(Sequence::ZERO), Some(Sequence::ZERO)]
+    );
 }
 
 #[test]
@@ -116,7 +122,8 @@ fn conflicting_reports_make_the_validator_abstain() {
         hash_batch(&ledger, &[transfers[0].clone(), transfers[1].clone(), unfunded.clone()]);
     assert_eq!(ledger.adopt_locks(&reported, Duration::ZERO), [unfunded]);
     assert_eq!(vote_on(&mut ledger, &transfers), [Some(Conflict); 2]);
-    let (locks, _) = ledger.get_locks().list_locks(quorumpay_ledger::AccountIndex(0), 10, u64::MAX);
+    let (locks, _) =
+        ledger.get_locks().list_locks(quorumpay_ledger::AccountIndex(0), 10, LogPosition(u64::MAX));
     assert_eq!(locks.iter().map(|(_, transfers)| transfers.len()).collect::<Vec<_>>(), [2]);
 }
 

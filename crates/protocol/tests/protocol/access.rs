@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    NetworkId, Slot, ValidatorIndex,
+    NetworkId, Sequence, Slot, ValidatorIndex,
     access::{AccessError, AccountQuery, Delegation, DelegationBody, QueryScope, SlotQuery},
     testing::TestNetwork,
 };
@@ -11,13 +11,13 @@ const INVALID: Result<(), AccessError> = Err(AccessError::InvalidSignature);
 
 #[test]
 fn account_query_opens_one_scope_of_one_account_on_one_network() {
-    let (network_id, scope) = (NetworkId([1; 32]), QueryScope::Slot(3));
+    let (network_id, scope) = (NetworkId([1; 32]), QueryScope::Slot(Sequence(3)));
     let query = AccountQuery::sign(&network_id, &TestNetwork::derive_account_key(0), scope, NOW);
     let [owner, other] = [0, 1].map(TestNetwork::derive_address);
     assert_eq!(query.verify(&network_id, &owner, scope, NOW), Ok(()));
     assert_eq!(query.verify(&network_id, &other, scope, NOW), INVALID);
     assert_eq!(query.verify(&NetworkId([2; 32]), &owner, scope, NOW), INVALID);
-    assert_eq!(query.verify(&network_id, &owner, QueryScope::Slot(4), NOW), INVALID);
+    assert_eq!(query.verify(&network_id, &owner, QueryScope::Slot(Sequence(4)), NOW), INVALID);
     assert_eq!(query.verify(&network_id, &owner, QueryScope::History, NOW), INVALID);
     let prolonged = AccountQuery { expires_at: query.expires_at + 1, ..query };
     assert_eq!(prolonged.verify(&network_id, &owner, scope, NOW), INVALID);
@@ -44,7 +44,7 @@ fn signed_transfer_opens_its_own_slot_only() {
         let SlotQuery { slot, proof } = SlotQuery::from(&keys.sign_transfer(0, 5, outputs));
         let verify_for = |slot| proof.unwrap().verify(keys.network.get_id(), &slot, NOW);
         assert_eq!(verify_for(slot), Ok(()));
-        assert_eq!(verify_for(Slot { sequence: 4, ..slot }), INVALID);
+        assert_eq!(verify_for(Slot { sequence: Sequence(4), ..slot }), INVALID);
         assert_eq!(verify_for(Slot { sender: TestNetwork::derive_address(1), ..slot }), INVALID);
     }
 }

@@ -74,7 +74,7 @@ proptest! {
 fn archive_position_above_the_limit_does_not_decode() {
     let decode =
         |position: u64| codec::decode::<ArchiveCursor>(&codec::encode(&(position, [0u8; 32])));
-    assert_eq!(decode(MAX_ARCHIVE_LENGTH).unwrap().record_count, MAX_ARCHIVE_LENGTH);
+    assert_eq!(decode(MAX_ARCHIVE_LENGTH).unwrap().get_record_count(), MAX_ARCHIVE_LENGTH);
     assert_eq!(
         decode(MAX_ARCHIVE_LENGTH + 1).unwrap_err().to_string(),
         "malformed encoding: archive position 1099511627777 exceeds 1099511627776"

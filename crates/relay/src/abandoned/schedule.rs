@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_protocol::{
-    Network, Slot, ValidatorIndex,
+    LockPosition, Network, Slot, ValidatorIndex,
     message::{Request, Response},
 };
 use quorumpay_sansio::Timer;
@@ -36,7 +36,7 @@ pub(crate) struct DueSlot {
 }
 
 pub(crate) struct Page {
-    cursor: u64,
+    cursor: LockPosition,
     slots: Vec<Slot>,
     round: u32,
 }
@@ -49,7 +49,7 @@ pub(crate) enum ListKind {
 
 #[derive(Clone, Copy)]
 struct Scan {
-    cursor: u64,
+    cursor: LockPosition,
     /// `None` while a request is in flight.
     list_time: Option<Duration>,
 }
@@ -74,7 +74,7 @@ impl Schedule {
             position: validators.iter().filter(|entry| entry.public_key < own_key).count() as u64,
             validator_count: validators.len() as u64,
             scans: [now, now + RESCAN_INTERVAL]
-                .map(|time| Scan { cursor: 0, list_time: Some(time) }),
+                .map(|time| Scan { cursor: LockPosition::ZERO, list_time: Some(time) }),
             pages: VecDeque::new(),
             relisting_count: 0,
         }
@@ -123,7 +123,7 @@ impl Schedule {
         scan.list_time = Some(now + if is_rescan { RESCAN_INTERVAL } else { LIST_INTERVAL });
         let Some(Response::Locks { slots, cursor, has_more }) = response else { return Vec::new() };
         let page = Page { cursor: scan.cursor, slots, round: 0 };
-        scan.cursor = if is_rescan && !has_more { 0 } else { cursor };
+        scan.cursor = if is_rescan && !has_more { LockPosition::ZERO } else { cursor };
         if has_more && !is_rescan {
             scan.list_time = Some(now + BACKLOG_INTERVAL);
         }
@@ -163,7 +163,7 @@ impl Schedule {
     fn compute_rank(&self, slot: &Slot) -> u64 {
         let [a, b, c, d, ..] = slot.sender.0;
         let hash =
-            u64::from(u32::from_le_bytes([a, b, c, d])) + slot.sequence % self.validator_count;
+            u64::from(u32::from_le_bytes([a, b, c, d])) + slot.sequence.0 % self.validator_count;
         (hash + self.position) % self.validator_count
     }
 }

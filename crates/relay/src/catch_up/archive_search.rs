@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use quorumpay_follower::{ArchiveFollower, Listing, PAGE_LENGTH};
 use quorumpay_protocol::{
-    RecordId, ValidatorIndex,
+    ArchivePosition, RecordId, ValidatorIndex,
     message::{Request, Response},
 };
 use quorumpay_sansio::Timer;
@@ -25,7 +25,7 @@ pub(super) struct ArchiveSearch {
     /// The highest own page in which the last search matched.
     aligned_page: Option<u64>,
     /// The peer's records below this position have had a search of the whole history.
-    searched_count: u64,
+    searched_end: ArchivePosition,
 }
 
 struct Search {
@@ -39,7 +39,7 @@ struct Search {
 
 impl ArchiveSearch {
     pub(super) fn new(peer: ValidatorIndex) -> Self {
-        Self { peer, search: None, aligned_page: None, searched_count: 0 }
+        Self { peer, search: None, aligned_page: None, searched_end: ArchivePosition::ZERO }
     }
 
     /// The peer is neither listed nor fetched from during a search.
@@ -49,15 +49,16 @@ impl ArchiveSearch {
 
     /// Follows a reset of the peer's cursor.
     pub(super) fn reset_positions(&mut self) {
-        (self.aligned_page, self.searched_count) = (None, 0);
+        self.aligned_page = None;
+        self.searched_end = ArchivePosition::ZERO;
     }
 
     /// Searches everything below `window_start`, at most once for each of the peer's records.
-    pub(super) fn start_full_search(&mut self, listing: &Listing, window_start: u64) {
-        let is_new = listing.get_covered_cursor().record_count >= self.searched_count;
-        if is_new && window_start > 0 && !self.is_running() {
-            self.searched_count = listing.get_listed_count();
-            self.start_search(listing, (window_start - 1) / PAGE_LENGTH as u64, 0);
+    pub(super) fn start_full_search(&mut self, listing: &Listing, window_start: ArchivePosition) {
+        let is_new = listing.get_covered_cursor().position >= self.searched_end;
+        if is_new && window_start > ArchivePosition::ZERO && !self.is_running() {
+            self.searched_end = listing.get_listed_end();
+            self.start_search(listing, (window_start.0 - 1) / PAGE_LENGTH as u64, 0);
         }
     }
 
@@ -87,7 +88,8 @@ impl ArchiveSearch {
             return None;
         }
         search.read_time = None;
-        let (start, limit) = (search.page * PAGE_LENGTH as u64, PAGE_LENGTH as u16);
+        let (start, limit) =
+            (ArchivePosition(search.page * PAGE_LENGTH as u64), PAGE_LENGTH as u16);
         Some(Request::ListRecords { start, limit })
     }
 

@@ -15,7 +15,7 @@ use quorumpay_follower::{
     PAGE_INTERVAL, SinkState,
 };
 use quorumpay_protocol::{
-    RecordId, ValidatorIndex,
+    ArchivePosition, RecordId, ValidatorIndex,
     message::{ApplyResult, Response},
 };
 use rand::{Rng, seq::SliceRandom};
@@ -89,11 +89,11 @@ impl CatchUp {
     pub(crate) fn is_approaching(
         &self,
         peer: ValidatorIndex,
-        position: u64,
+        position: ArchivePosition,
         now: Duration,
     ) -> bool {
         let listing = self.follower.get_listing(peer);
-        listing.get_covered_cursor().record_count < position
+        listing.get_covered_cursor().position < position
             && now < listing.get_progress_time() + PROGRESS_TIMEOUT
     }
 
@@ -108,7 +108,8 @@ impl CatchUp {
         if self.own_archive.get_sync_time().is_none() {
             return;
         }
-        self.polling.update_sample(self.own_archive.get_cursor().record_count, context.timer.now);
+        self.polling
+            .update_sample(self.own_archive.get_cursor().get_record_count(), context.timer.now);
         self.update_sink_state();
         let search_count = self.searches.iter().filter(|search| search.is_running()).count();
         for search in &mut self.searches {
@@ -219,7 +220,7 @@ impl CatchUp {
 
     fn update_sink_state(&mut self) {
         self.follower.set_sink_state(SinkState {
-            record_count: self.own_archive.get_cursor().record_count,
+            record_count: self.own_archive.get_cursor().get_record_count(),
             grace_period: self.polling.get_grace_period(),
             sync_time: self.own_archive.get_sync_time().unwrap_or_default(),
         });

@@ -96,9 +96,9 @@ impl OwnArchive {
         let is_in_grace = self.grace_end_time > timer.now;
         self.list_time = if is_in_grace { self.grace_end_time } else { timer.now + IDLE_INTERVAL };
         let (start, limit) = match self.phase {
-            Phase::Verifying => (self.cursor.record_count, 0),
-            Phase::Loading(cursor) => (cursor.record_count, PAGE_LENGTH as u16),
-            Phase::Following(_) => (self.cursor.record_count, PAGE_LENGTH as u16),
+            Phase::Verifying => (self.cursor.position, 0),
+            Phase::Loading(cursor) => (cursor.position, PAGE_LENGTH as u16),
+            Phase::Following(_) => (self.cursor.position, PAGE_LENGTH as u16),
         };
         Some((Request::ListRecords { start, limit }, mem::take(&mut self.acknowledged)))
     }
@@ -110,32 +110,32 @@ impl OwnArchive {
         reply: Reply,
     ) -> Result<(), ArchiveRebuilt> {
         self.is_listing = false;
-        let Some(Response::RecordIds(RecordIds { start, ids, record_count })) = reply.response
+        let Some(Response::RecordIds(RecordIds { start, ids, archive_end })) = reply.response
         else {
             self.acknowledged.extend(acknowledged);
             self.list_time = reply.send_time + RETRY_INTERVAL;
             return Ok(());
         };
         let is_continuous = match self.phase {
-            Phase::Loading(cursor) => start.record_count == cursor.record_count,
+            Phase::Loading(cursor) => start.position == cursor.position,
             Phase::Verifying | Phase::Following(_) => start == self.cursor,
         };
         if !is_continuous {
             return Err(ArchiveRebuilt);
         }
         if let Phase::Verifying = self.phase {
-            let record_count = self.window.restart(record_count);
-            self.phase = Phase::Loading(ArchiveCursor { record_count, ..start });
+            let position = self.window.restart(archive_end);
+            self.phase = Phase::Loading(ArchiveCursor { position, ..start });
             self.list_time = Duration::ZERO;
             return Ok(());
         }
         let mut cursor = start;
         for id in &ids {
-            self.window.insert(id, cursor.record_count);
+            self.window.insert(id, cursor.position);
             follower.mark_stored(id);
             cursor.advance(id);
         }
-        if cursor.record_count < record_count {
+        if cursor.position < archive_end {
             match &mut self.phase {
                 Phase::Loading(loaded) => *loaded = cursor,
                 _ => self.cursor = cursor,
@@ -147,7 +147,7 @@ impl OwnArchive {
         }
         (self.phase, self.cursor) = (Phase::Following(reply.send_time), cursor);
         for id in &acknowledged {
-            self.window.insert(id, cursor.record_count);
+            self.window.insert(id, cursor.position);
             follower.mark_stored(id);
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::{hash::BuildHasher, mem};
 
 use foldhash::{HashSet, quality::FixedState};
-use quorumpay_protocol::RecordId;
+use quorumpay_protocol::{ArchivePosition, RecordId};
 
 /// Holds the last `capacity` to `2 * capacity` ids, in two generations.
 ///
@@ -19,8 +19,8 @@ pub(super) struct IdWindow {
 #[derive(Default)]
 struct Generation {
     fingerprints: HashSet<u64>,
-    /// The length of the own archive when the generation began.
-    start_position: u64,
+    /// The end of the own archive when the generation began.
+    start_position: ArchivePosition,
 }
 
 impl IdWindow {
@@ -29,10 +29,10 @@ impl IdWindow {
         Self { capacity, hasher, current: Generation::default(), previous: Generation::default() }
     }
 
-    /// Empties the window, and returns the position from which to fill it from an archive of
-    /// `record_count` records.
-    pub(super) fn restart(&mut self, record_count: u64) -> u64 {
-        let start_position = record_count.saturating_sub(self.capacity as u64);
+    /// Empties the window, and returns the position from which to fill it from an archive that ends
+    /// at `archive_end`.
+    pub(super) fn restart(&mut self, archive_end: ArchivePosition) -> ArchivePosition {
+        let start_position = archive_end.saturating_sub(self.capacity as u64);
         for generation in [&mut self.current, &mut self.previous] {
             *generation = Generation { start_position, ..Generation::default() };
         }
@@ -40,7 +40,7 @@ impl IdWindow {
     }
 
     /// Adds `id`, once every id below `position` of the own archive has been added.
-    pub(super) fn insert(&mut self, id: &RecordId, position: u64) {
+    pub(super) fn insert(&mut self, id: &RecordId, position: ArchivePosition) {
         if self.current.fingerprints.len() >= self.capacity {
             mem::swap(&mut self.current, &mut self.previous);
             self.current.fingerprints.clear();
@@ -55,7 +55,7 @@ impl IdWindow {
     }
 
     /// Returns the position from which the window holds every id of the own archive.
-    pub(super) fn get_start_position(&self) -> u64 {
+    pub(super) fn get_start_position(&self) -> ArchivePosition {
         self.previous.start_position
     }
 }

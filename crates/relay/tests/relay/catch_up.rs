@@ -136,7 +136,7 @@ fn restarted_relay_continues_from_its_cursors() {
     cluster.wait_until_applied(SECOND, 0..1, 60);
     let to_peers = cluster.requests.iter().filter(|sent| sent.relay == 0 && sent.validator != 0);
     let starts = to_peers.filter_map(|sent| match sent.request {
-        Request::ListRecords { start, .. } => Some(start),
+        Request::ListRecords { start, .. } => Some(start.0),
         _ => None,
     });
     assert_eq!(starts.min(), Some(50));
@@ -153,7 +153,7 @@ fn cursors_are_reset_when_the_own_archive_is_rolled_back() {
     cluster.apply_records(0..4, &cluster.build_records(1, 0..50, 1));
     cluster.run_for(SECOND);
     let cursors = cluster.get_relay(0).get_cursors();
-    assert_eq!(cursors.get_peer_cursor(ValidatorIndex(1)).record_count, 50);
+    assert_eq!(cursors.get_peer_cursor(ValidatorIndex(1)).get_record_count(), 50);
     cluster.stop_validator(0);
     old_images.iter().for_each(|(disk, image)| disk.load_image(image));
     // Without attestations there is no recovery, so only catch-up can restore the records.

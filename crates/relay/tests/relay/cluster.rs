@@ -8,7 +8,7 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    Record, SignedTransfer, Slot, ValidatorIndex, codec,
+    Record, Sequence, SignedTransfer, Slot, ValidatorIndex, codec,
     message::{Envelope, Request, Response},
     recovery::Phase,
     testing::TestNetwork,
@@ -260,6 +260,6 @@ impl Cluster {
             // A record omits the sender's signature.
             self.test.certify_batch(&[SignedTransfer { transfer, signature: [0; 64] }])
         };
-        sequences.map(build_record).collect()
+        sequences.map(Sequence).map(build_record).collect()
     }
 }

@@ -2,7 +2,7 @@
 //! responses it edits. Its own relay keeps that validator current, so its lies are plausible.
 
 use quorumpay_protocol::{
-    AccountState, Amount, RecordId,
+    AccountState, Amount, RecordId, Sequence,
     limits::MAX_ARCHIVE_LENGTH,
     message::{ApplyResult, Request, Response, SlotStatus},
 };
@@ -124,7 +124,7 @@ fn forge_response(
             let value = random.draw_item(&[0, 1, u64::MAX]);
             Box::new(ReadMutation::ReplaceAccounts(AccountState {
                 balance: Amount(random.draw_item(&[0, u64::MAX])),
-                next_sequence: value,
+                next_sequence: Sequence(value),
                 credit_count: value,
             }))
         }

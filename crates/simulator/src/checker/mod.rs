@@ -10,8 +10,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashMap;
 use quorumpay_ledger::{AccountIndex, Ledger, RecordConverter, SlotLocation};
 use quorumpay_protocol::{
-    Address, Batch, Memo, Network, Signature, Signed, SignedTransfer, Slot, Transfer, TransferId,
-    ValidatorIndex, View, Vote, recovery::ReportPage,
+    Address, Batch, LogPosition, Memo, Network, Sequence, Signature, Signed, SignedTransfer, Slot,
+    Transfer, TransferId, ValidatorIndex, View, Vote, recovery::ReportPage,
 };
 
 use self::{
@@ -89,7 +89,7 @@ struct ValidatorState {
     /// The transfers that were applied or deferred at its last commit.
     stored_count: u64,
     /// For each account, the highest sequence that it has reported since its last disk loss.
-    reported_sequences: HashMap<Address, u64>,
+    reported_sequences: HashMap<Address, Sequence>,
 }
 
 /// The state of a validator at the start of a commit.
@@ -290,7 +290,8 @@ impl Checker {
             );
         }
         // A report lists two transfers for a slot on which the validator abstains.
-        let (accounts, _) = ledger.get_locks().list_locks(AccountIndex(0), ACCOUNT_COUNT, u64::MAX);
+        let (accounts, _) =
+            ledger.get_locks().list_locks(AccountIndex(0), ACCOUNT_COUNT, LogPosition(u64::MAX));
         let abstentions = accounts.iter().filter(|(_, transfers)| transfers.len() > 1);
         self.coverage.add(Counter::Abstentions, abstentions.count() as u64);
         self.coverage.increment(Counter::RecoveriesCompleted);

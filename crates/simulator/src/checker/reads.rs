@@ -1,6 +1,6 @@
 //! Checks of what validators and gateways tell clients about accounts.
 
-use quorumpay_protocol::{AccountState, Address, Slot, message::ReadRequest};
+use quorumpay_protocol::{AccountState, Address, Sequence, Slot, message::ReadRequest};
 
 use super::{Checked, Checker, require};
 use crate::Counter;
@@ -35,7 +35,7 @@ impl Checker {
     pub fn check_quorum_read(
         &mut self,
         address: &Address,
-        min_sequence: u64,
+        min_sequence: Sequence,
         read: &AccountState,
     ) -> Checked {
         let maxima = || self.validators.iter().map(|state| state.history.get_maxima(address));

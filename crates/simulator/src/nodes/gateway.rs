@@ -6,7 +6,7 @@ use quorumpay_driver::{
     Completion, Driver, DriverConfig, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
     SpareVotes, verify_operations,
 };
-use quorumpay_protocol::{Address, Certificate, Slot};
+use quorumpay_protocol::{Address, Certificate, Sequence, Slot};
 use quorumpay_validator::Role;
 use rand::Rng;
 
@@ -33,7 +33,7 @@ pub enum Tag {
     },
     Read {
         address: Address,
-        min_sequence: u64,
+        min_sequence: Sequence,
     },
     Attack,
 }

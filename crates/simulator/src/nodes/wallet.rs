@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use quorumpay_driver::{Failure, Operation, Outcome, PendingReason, Reply};
 use quorumpay_protocol::{
-    Certificate, Signed, ValidatorIndex,
+    Certificate, Sequence, Signed, ValidatorIndex,
     access::SlotQuery,
     message::{Envelope, ReadReply, Rejection, Request, Response, SlotStatus},
 };
@@ -297,7 +297,7 @@ impl WalletNode {
     fn sign_query(
         &self,
         environment: &Environment,
-        sequence: u64,
+        sequence: Sequence,
         validator_time: Option<Duration>,
     ) -> SlotQuery {
         let (scenario, now) = (

@@ -1,6 +1,6 @@
 //! Types that keep outputs inside the process until the state that they depend on is durable.
 
-use super::LogPosition;
+use super::CommitPosition;
 
 /// Outputs that depend on state that is not yet durable. Only [`Log::commit`](super::Log::commit)
 /// gives access to them.
@@ -18,7 +18,7 @@ impl<T> Uncommitted<T> {
         Self(outputs)
     }
 
-    pub(super) fn mark_durable(self, position: LogPosition) -> Durable<T> {
+    pub(super) fn mark_durable(self, position: CommitPosition) -> Durable<T> {
         Durable { outputs: self.0, position }
     }
 }
@@ -50,12 +50,12 @@ impl<T> Uncommitted<Vec<T>> {
 #[derive(Debug)]
 pub struct Durable<T> {
     outputs: T,
-    position: LogPosition,
+    position: CommitPosition,
 }
 
 impl<T> Durable<T> {
     /// Returns the position just after the commit.
-    pub fn get_position(&self) -> LogPosition {
+    pub fn get_position(&self) -> CommitPosition {
         self.position
     }
 

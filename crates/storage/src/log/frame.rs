@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::LogPosition;
+use super::CommitPosition;
 use super::segments::get_segment_name;
 use crate::disk::{AlignedBuffer, open_if_present, try_read_at};
 use crate::format::{Magic, check_payload_size, compute_checksum};
@@ -37,7 +37,7 @@ fn get_frame_size(payload_length: usize) -> usize {
 /// Encodes the commit that follows `previous`. Returns the frame and its checksum.
 pub(super) fn encode_frame<'a>(
     buffer: &'a mut AlignedBuffer,
-    previous: LogPosition,
+    previous: CommitPosition,
     nonce: u64,
     payload: &[u8],
 ) -> Result<(&'a [u8], u64)> {
@@ -61,7 +61,7 @@ pub(super) fn encode_frame<'a>(
 /// A verified frame.
 pub(crate) struct Frame<'a> {
     /// The position just after the frame.
-    pub(crate) end: LogPosition,
+    pub(crate) end: CommitPosition,
     /// The offset of the frame in the segment `end.segment`.
     pub(crate) offset: u64,
     /// The header and the payload, without the padding.
@@ -77,7 +77,7 @@ impl<'a> Frame<'a> {
 /// Reads the chain of intact frames that follows a position.
 pub(crate) struct FrameReader {
     disk: Arc<dyn Disk>,
-    position: LogPosition,
+    position: CommitPosition,
     /// The segment that holds `position`, if it exists.
     segment: Option<Box<dyn File>>,
     buffer: Vec<u8>,
@@ -86,12 +86,12 @@ pub(crate) struct FrameReader {
 }
 
 impl FrameReader {
-    pub(crate) fn open(disk: Arc<dyn Disk>, position: LogPosition) -> Result<Self> {
+    pub(crate) fn open(disk: Arc<dyn Disk>, position: CommitPosition) -> Result<Self> {
         let segment = open_if_present(&*disk, &get_segment_name(position.segment), OpenMode::Read)?;
         Ok(Self { disk, position, segment, buffer: Vec::new(), damaged_frame: None })
     }
 
-    pub(super) fn get_position(&self) -> LogPosition {
+    pub(super) fn get_position(&self) -> CommitPosition {
         self.position
     }
 
@@ -126,7 +126,7 @@ impl FrameReader {
     fn load_frame(
         &mut self,
         next_segment: Option<&dyn File>,
-        start: LogPosition,
+        start: CommitPosition,
     ) -> Result<Option<u64>> {
         let Some(file) = next_segment.or(self.segment.as_deref()) else { return Ok(None) };
         let mut header_bytes = [0; HEADER_SIZE];

@@ -67,7 +67,7 @@ impl Default for LogConfig {
 
 /// A commit boundary of one particular log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LogPosition {
+pub struct CommitPosition {
     commit_count: u64,
     /// Chained over the log id and all frames up to here.
     checksum: u64,
@@ -75,7 +75,7 @@ pub struct LogPosition {
     offset: u64,
 }
 
-impl LogPosition {
+impl CommitPosition {
     /// Returns the number of non-empty commits since the log was created or reset.
     pub fn get_commit_count(&self) -> u64 {
         self.commit_count
@@ -106,7 +106,7 @@ pub struct Log {
     /// The segment that holds `position`, if it exists.
     segment: Option<Box<dyn File>>,
     segment_size: u64,
-    position: LogPosition,
+    position: CommitPosition,
     nonce: u64,
     buffer: AlignedBuffer,
     is_poisoned: bool,
@@ -152,7 +152,7 @@ impl Log {
     }
 
     /// Returns the position in the watermark on `disk`. It modifies nothing.
-    pub fn read_watermark(disk: &dyn Disk) -> Result<LogPosition> {
+    pub fn read_watermark(disk: &dyn Disk) -> Result<CommitPosition> {
         open_required(disk, WATERMARK_NAME, OpenMode::Read)?;
         let position = read_watermark(disk)?.map(|stored| stored.position);
         position.ok_or_else(|| StorageError::new_corrupt(WATERMARK_NAME, 0))
@@ -160,7 +160,7 @@ impl Log {
 
     /// Checks that the segments from the newest snapshot to `watermark` have no gap, which a missing
     /// segment or snapshot leaves and an old copy of the directory does not. It modifies nothing.
-    pub fn check_segments(disk: &dyn Disk, watermark: LogPosition) -> Result<()> {
+    pub fn check_segments(disk: &dyn Disk, watermark: CommitPosition) -> Result<()> {
         // Listed first, because a running validator recycles segments after each snapshot.
         let numbers = list_numbered_files(disk, SEGMENT_PREFIX)?;
         let end = numbers.last().map_or(0, |last| watermark.segment.min(*last));
@@ -190,7 +190,7 @@ impl Log {
         let watermark = read_watermark(&*disks.watermark)?;
         discard_files(&*disks.data, &FILE_PREFIXES)?;
         replace_file(&*disks.data, HEADER_NAME, &encode_envelope(HEADER_MAGIC, &nonce))?;
-        Self::resume(disks, config, nonce, watermark, 0, LogPosition::new_initial(nonce))
+        Self::resume(disks, config, nonce, watermark, 0, CommitPosition::new_initial(nonce))
     }
 
     fn resume(
@@ -199,7 +199,7 @@ impl Log {
         nonce: u64,
         watermark: Option<StoredWatermark>,
         first_required_segment: u64,
-        position: LogPosition,
+        position: CommitPosition,
     ) -> Result<Self> {
         let segment_size = config.segment_size.max(1).next_multiple_of(BLOCK_SIZE as u64);
         let config = LogConfig { segment_size, ..config };
@@ -235,7 +235,7 @@ impl Log {
     }
 
     /// Writes and syncs the next frame, and returns the position after it.
-    fn write_frame(&mut self, payload: &[u8]) -> Result<LogPosition> {
+    fn write_frame(&mut self, payload: &[u8]) -> Result<CommitPosition> {
         let mut start = self.position;
         let (frame, checksum) = frame::encode_frame(&mut self.buffer, start, self.nonce, payload)?;
         let segment = match &mut self.segment {
@@ -255,7 +255,7 @@ impl Log {
     }
 
     /// Returns the position after the last commit.
-    pub fn get_position(&self) -> LogPosition {
+    pub fn get_position(&self) -> CommitPosition {
         self.position
     }
 
@@ -266,8 +266,8 @@ impl Log {
 }
 
 /// Returns the newest snapshot and the position at which replay starts. Modifies nothing.
-pub(crate) fn open_start(disk: &dyn Disk) -> Result<(Option<SnapshotReader>, LogPosition)> {
-    let initial = LogPosition::new_initial(read_log_id(disk)?);
+pub(crate) fn open_start(disk: &dyn Disk) -> Result<(Option<SnapshotReader>, CommitPosition)> {
+    let initial = CommitPosition::new_initial(read_log_id(disk)?);
     let snapshot = SnapshotReader::open_newest(disk)?;
     let start = snapshot.as_ref().map_or(initial, SnapshotReader::get_position);
     Ok((snapshot, start))

@@ -1,7 +1,7 @@
 //! Replay of the log, and the verdict on whether it holds every commit that released an output.
 
 use super::watermark::{StoredWatermark, read_watermark};
-use super::{FrameReader, Log, LogConfig, LogDisks, LogPosition, get_segment_name};
+use super::{CommitPosition, FrameReader, Log, LogConfig, LogDisks, get_segment_name};
 use crate::snapshot::remove_obsolete_snapshots;
 use crate::{OpenMode, Result};
 
@@ -64,7 +64,7 @@ pub struct Replay {
     disks: LogDisks,
     config: LogConfig,
     nonce: u64,
-    start: LogPosition,
+    start: CommitPosition,
     frames: FrameReader,
     watermark: Option<StoredWatermark>,
     /// Whether the log has passed through the watermark's position.
@@ -78,7 +78,7 @@ impl Replay {
         disks: &LogDisks,
         config: LogConfig,
         nonce: u64,
-        start: LogPosition,
+        start: CommitPosition,
     ) -> Result<Self> {
         let watermark = read_watermark(&*disks.watermark)?;
         Ok(Self {
@@ -122,7 +122,7 @@ impl Replay {
 
     /// Only the last frame can be unsynced. A sync alone would not do: after a failed `fdatasync`,
     /// Linux keeps the pages readable but marks them clean.
-    fn rewrite_last_frame(&self, end: LogPosition) -> Result<()> {
+    fn rewrite_last_frame(&self, end: CommitPosition) -> Result<()> {
         let Some(offset) = self.last_frame_offset else { return Ok(()) };
         let segment = self.disks.data.open_file(&get_segment_name(end.segment), OpenMode::Write)?;
         let length = end.offset.min(segment.get_length()?).saturating_sub(offset);
@@ -132,7 +132,7 @@ impl Replay {
         Ok(segment.sync()?)
     }
 
-    fn find_loss(&self, end: LogPosition) -> Option<LossReason> {
+    fn find_loss(&self, end: CommitPosition) -> Option<LossReason> {
         let Some(stored) = self.watermark else { return Some(LossReason::MissingWatermark) };
         let (snapshot, log) = (self.start.commit_count, end.commit_count);
         let watermark = stored.position.commit_count;

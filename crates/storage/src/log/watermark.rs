@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use super::LogPosition;
+use super::CommitPosition;
 use crate::disk::{AlignedBuffer, read_file, replace_file};
 use crate::format::{Magic, decode_envelope, encode_envelope};
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result};
@@ -20,14 +20,14 @@ const COPY_COUNT: usize = 2;
 #[derive(Clone, Copy)]
 pub(super) struct StoredWatermark {
     generation: u64,
-    pub(super) position: LogPosition,
+    pub(super) position: CommitPosition,
     pub(super) is_other_copy_damaged: bool,
 }
 
 /// Returns `None` if the file is missing or has no intact copy.
 pub(super) fn read_watermark(disk: &dyn Disk) -> Result<Option<StoredWatermark>> {
     let contents = read_file(disk, WATERMARK_NAME)?.unwrap_or_default();
-    let mut copies: Vec<(u64, LogPosition)> = Vec::new();
+    let mut copies: Vec<(u64, CommitPosition)> = Vec::new();
     for block in contents.chunks(BLOCK_SIZE).take(COPY_COUNT) {
         match decode_envelope(MAGIC, WATERMARK_NAME, block) {
             Err(error) if error.is_data_loss() => {}
@@ -60,7 +60,7 @@ impl WatermarkWriter {
     }
 
     /// Makes `position` the durable watermark.
-    pub(super) fn write_position(&mut self, position: LogPosition) -> Result<()> {
+    pub(super) fn write_position(&mut self, position: CommitPosition) -> Result<()> {
         let Some(file) = &self.file else { return self.create_file(position) };
         self.generation = self.generation.wrapping_add(1);
         let block = self.buffer.get_slice(BLOCK_SIZE);
@@ -69,7 +69,7 @@ impl WatermarkWriter {
         Ok(file.sync()?)
     }
 
-    fn create_file(&mut self, position: LogPosition) -> Result<()> {
+    fn create_file(&mut self, position: CommitPosition) -> Result<()> {
         let mut contents = [0; COPY_COUNT * BLOCK_SIZE];
         for (generation, block) in (0..).zip(contents.chunks_mut(BLOCK_SIZE)) {
             encode_copy(block, generation, position);
@@ -80,7 +80,7 @@ impl WatermarkWriter {
     }
 }
 
-fn encode_copy(block: &mut [u8], generation: u64, position: LogPosition) {
+fn encode_copy(block: &mut [u8], generation: u64, position: CommitPosition) {
     let envelope = encode_envelope(MAGIC, &(generation, position));
     block[..envelope.len()].copy_from_slice(&envelope);
 }

@@ -1,7 +1,7 @@
 //! False history, for relays and indexers: lists of record ids, records, and lists of locks.
 
 use quorumpay_protocol::{
-    Address, EncodedRecord, Record, RecordId, Slot,
+    Address, ArchivePosition, EncodedRecord, Record, RecordId, Sequence, Slot,
     compact::{AccountIndex, CompactRecord},
     limits::{MAX_ARCHIVE_LENGTH, MAX_LIST_LENGTH},
     message::Response,
@@ -41,12 +41,12 @@ impl Mutation for IdListMutation {
             Self::OmitRandomly => list.ids.retain(|_| random.random()),
             Self::AppendRandomId => {
                 list.ids.push(RecordId(random.random()));
-                let record_counts = [list.record_count + 1, MAX_ARCHIVE_LENGTH];
-                list.record_count = *record_counts.choose(random).expect("the list is not empty");
+                let archive_ends = [list.archive_end + 1, ArchivePosition(MAX_ARCHIVE_LENGTH)];
+                list.archive_end = *archive_ends.choose(random).expect("the list is not empty");
             }
             Self::Flood => {
                 list.ids.resize_with(MAX_LIST_LENGTH, || RecordId(random.random()));
-                list.record_count = MAX_ARCHIVE_LENGTH;
+                list.archive_end = ArchivePosition(MAX_ARCHIVE_LENGTH);
             }
             Self::CorruptIds => list.ids.iter_mut().for_each(|id| id.0[0] ^= 1),
             Self::CorruptChain => list.start.chain.0[0] ^= 1,
@@ -193,7 +193,7 @@ impl Mutation for LockListMutation {
             Self::Flood => {
                 slots.resize_with(MAX_LIST_LENGTH, || Slot {
                     sender: Address(random.random()),
-                    sequence: 0,
+                    sequence: Sequence::ZERO,
                 });
                 *cursor += MAX_LIST_LENGTH as u64;
             }

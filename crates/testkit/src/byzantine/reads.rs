@@ -1,7 +1,8 @@
 //! False answers about the current state.
 
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Certificate, EquivocationProof, SignedTransfer, Transfer,
+    AccountState, Address, Amount, Certificate, EquivocationProof, Sequence, SignedTransfer,
+    Transfer,
     message::{Response, SlotStatus},
 };
 use rand::{Rng, RngCore};
@@ -15,7 +16,7 @@ pub enum ReadMutation {
     /// Reports this balance for every account, with its true sequence.
     ReplaceBalances(Amount),
     /// Reports this next sequence for every account, with its true balance.
-    ReplaceSequences(u64),
+    ReplaceSequences(Sequence),
     /// Reports this status for every slot.
     ReplaceSlots(SlotStatus),
     /// Answers for at most this many slots.

@@ -1,7 +1,7 @@
 //! False attestations and reports, for a validator that starts or recovers.
 
 use quorumpay_protocol::{
-    Announcement, Ballot, BatchId, ChainHash, Incarnation,
+    Announcement, ArchivePosition, Ballot, BatchId, ChainHash, Incarnation, LogPosition,
     limits::MAX_ARCHIVE_LENGTH,
     message::Response,
     recovery::{ArchiveCursor, Attestation, Phase},
@@ -31,7 +31,7 @@ impl Mutation for AttestationMutation {
         let SigningContext::Challenge(challenge) = signing else { return };
         // Evidence about the mutator's own validator would have valid signatures.
         let is_forged = *self == Self::ForgeEvidence && challenge.subject != mutator.index;
-        let body = Ballot { log_position: u64::MAX, ..Ballot::default() };
+        let body = Ballot { log_position: LogPosition(u64::MAX), ..Ballot::default() };
         let (subject, batch_id) = (challenge.subject, BatchId(random.random()));
         attestation.body = Attestation {
             phase: Phase::Active,
@@ -67,7 +67,7 @@ impl Mutation for ReportMutation {
             }
             Self::NeverEnd => {
                 page.next = page.start.checked_add(1);
-                page.archive.record_count = MAX_ARCHIVE_LENGTH;
+                page.archive.position = ArchivePosition(MAX_ARCHIVE_LENGTH);
             }
             Self::Corrupt => {
                 for lock in &mut page.locks {
@@ -77,7 +77,7 @@ impl Mutation for ReportMutation {
             }
             Self::Replace { next, record_count, announcements } => {
                 page.next = *next;
-                page.archive.record_count = *record_count;
+                page.archive.position = ArchivePosition(*record_count);
                 page.announcements.clone_from(announcements);
             }
         }

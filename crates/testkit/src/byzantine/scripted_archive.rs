@@ -1,7 +1,7 @@
 //! An archive whose content a test chooses.
 
 use quorumpay_protocol::{
-    EncodedRecord, RecordId,
+    ArchivePosition, EncodedRecord, RecordId,
     compact::CompactRecord,
     message::{RecordIds, Request, Response},
     recovery::ArchiveCursor,
@@ -16,20 +16,21 @@ pub fn serve_archive(
     get_entry: impl Fn(u64) -> (RecordId, Vec<u8>) + Send + 'static,
 ) -> Interceptor {
     let mut cursor = ArchiveCursor::default();
+    let archive_end = ArchivePosition(record_count);
     Box::new(move |request, response| {
         let read_entry =
-            |position: &u64| (*position < record_count).then(|| get_entry(*position).1);
+            |position: &ArchivePosition| (*position < archive_end).then(|| get_entry(position.0).1);
         Some(match request {
             Request::ListRecords { start, limit } => {
-                if *start < cursor.record_count {
+                if *start < cursor.position {
                     cursor = ArchiveCursor::default();
                 }
-                while cursor.record_count < record_count.min(*start) {
-                    cursor.advance(&get_entry(cursor.record_count).0);
+                while cursor.position < archive_end.min(*start) {
+                    cursor.advance(&get_entry(cursor.position.0).0);
                 }
-                let positions = *start..record_count.min(start + u64::from(*limit));
+                let positions = start.0..record_count.min(start.0 + u64::from(*limit));
                 let ids = positions.map(|position| get_entry(position).0).collect();
-                Response::RecordIds(RecordIds { start: cursor, ids, record_count })
+                Response::RecordIds(RecordIds { start: cursor, ids, archive_end })
             }
             Request::FetchRecords(positions) => Response::Records(
                 positions.iter().map_while(read_entry).map(EncodedRecord).collect(),

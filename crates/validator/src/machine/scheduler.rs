@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, vec};
 
 use quorumpay_protocol::{
-    SignedTransfer, Slot,
+    LockPosition, SignedTransfer, Slot,
     message::{ApplyResult, Request},
 };
 
@@ -26,7 +26,7 @@ pub(crate) enum Task {
     Certify(AdmissionPermit, PendingCertificate),
     Apply(ApplyTask),
     /// The slots of consecutive entries of the lock archive, and the number of the first.
-    FilterLocks(AdmissionPermit, u64, Vec<Slot>),
+    FilterLocks(AdmissionPermit, LockPosition, Vec<Slot>),
     /// For each proof, its verified transfers other than the slot's lock.
     StoreProofs(AdmissionPermit, Vec<Vec<SignedTransfer>>),
     AdoptPage(AdmissionPermit, Option<VerifiedPage>),

@@ -165,7 +165,7 @@ impl Validator {
             incarnation: ledger.get_incarnations().get_incarnation(signer.index),
             is_disk_full: self.is_disk_full,
             account_count: counts.accounts,
-            record_count: ledger.get_log().get_archive_cursor().record_count,
+            record_count: ledger.get_log().get_archive_cursor().get_record_count(),
             applied_count: counts.applied_transfers,
             deferred_count: counts.deferred_transfers,
             lock_count: counts.locks,

@@ -1,7 +1,7 @@
 //! Records in the compact form, between validators that number their later accounts differently.
 
 use quorumpay_protocol::{
-    Record, RecordId,
+    ArchivePosition, Record, RecordId,
     compact::{AccountIndex, CompactRecord},
     message::{ApplyResult, Rejection, Request, Response},
 };
@@ -44,13 +44,14 @@ fn exported_record_has_indexes_for_genesis_accounts_only_and_applies_elsewhere()
     cluster.send_request(0, Request::Apply(vec![record.encode()]));
 
     let exported = record.encode_compact(&[None, Some(AccountIndex(2))]);
-    let response = cluster.send_request(0, Request::FetchCompactRecords(vec![2, 3, 0]));
+    let response = cluster
+        .send_request(0, Request::FetchCompactRecords([2, 3, 0].map(ArchivePosition).into()));
     assert_eq!(response, Response::CompactRecords(vec![exported.clone()]));
 
     let id = compute_id(&cluster, &record);
     assert_eq!(apply_compact(&mut cluster, id, exported.clone()), ApplyResult::Applied(id));
     assert_eq!(apply_compact(&mut cluster, id, exported), ApplyResult::Duplicate(id));
-    let response = cluster.send_request(1, Request::FetchRecords(vec![2]));
+    let response = cluster.send_request(1, Request::FetchRecords(vec![ArchivePosition(2)]));
     assert_eq!(response, Response::Records(vec![record.encode()]));
     let audit = Request::Audit { start: 0, seed: 1, bucket: None };
     assert_eq!(cluster.send_request(0, audit.clone()), cluster.send_request(1, audit));

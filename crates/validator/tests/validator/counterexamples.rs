@@ -2,7 +2,7 @@
 //! transfers, `a` and `b`, for one slot when that rule is removed (journal/recovery-model.md).
 
 use quorumpay_protocol::{
-    Incarnation, RecordId, ValidatorIndex,
+    ArchivePosition, Incarnation, RecordId, ValidatorIndex,
     message::{Rejection, Request, Response},
     recovery::{Phase, RecoveryInput, RecoveryTask, ReportStep},
 };
@@ -84,13 +84,16 @@ fn relay_cannot_substitute_the_record_ids_of_a_report() {
     for source in [2, 1] {
         let page = cluster.fetch_page(0, 2, 0);
         cluster.submit_input(0, RecoveryInput::Page(page));
-        let ids: Vec<RecordId> =
-            match cluster.send_request(source, Request::ListRecords { start: 0, limit: 1 }) {
-                Response::RecordIds(list) => list.ids,
-                response => panic!("expected record ids, got {response:?}"),
-            };
-        cluster
-            .submit_input(0, RecoveryInput::Chain { reporter: ValidatorIndex(2), start: 0, ids });
+        let ids: Vec<RecordId> = match cluster
+            .send_request(source, Request::ListRecords { start: ArchivePosition::ZERO, limit: 1 })
+        {
+            Response::RecordIds(list) => list.ids,
+            response => panic!("expected record ids, got {response:?}"),
+        };
+        cluster.submit_input(
+            0,
+            RecoveryInput::Chain { reporter: ValidatorIndex(2), start: ArchivePosition::ZERO, ids },
+        );
         assert_eq!(cluster.get_phase(0), Phase::Recovering);
     }
 }

@@ -5,8 +5,8 @@
 use std::{fs, path::PathBuf};
 
 use quorumpay_protocol::{
-    AccountState, Amount, Announcement, EquivocationProof, Incarnation, Record, Signed,
-    SignedTransfer, ValidatorIndex,
+    AccountState, Amount, Announcement, ArchivePosition, EquivocationProof, Incarnation, Record,
+    Signed, SignedTransfer, ValidatorIndex,
     message::{ReadRequest, Request, Response, SlotStatus, Status},
     recovery::Phase,
     testing::TestNetwork,
@@ -72,7 +72,7 @@ fn read_accounts(cluster: &mut Cluster) -> Vec<(u64, u64, u64)> {
     let request = Request::Read(ReadRequest { nonce: [0; 16], addresses });
     let Response::Read(reply) = cluster.send_request(0, request) else { panic!("no read reply") };
     let to_tuple = |AccountState { balance: Amount(units), next_sequence, credit_count }| {
-        (units, next_sequence, credit_count)
+        (units, next_sequence.0, credit_count)
     };
     reply.body.accounts.into_iter().map(to_tuple).collect()
 }
@@ -106,7 +106,7 @@ fn directories_of_format_version_1_open_with_their_whole_state() {
     assert_eq!(read_accounts(&mut cluster), [&senders[..], &senders, &[payee; 2]].concat());
     let records = rounds.iter().map(|round| round.applied.encode()).collect();
     assert_eq!(
-        cluster.send_request(0, Request::FetchRecords(vec![0, 1])),
+        cluster.send_request(0, Request::FetchRecords([0, 1].map(ArchivePosition).into())),
         Response::Records(records)
     );
 

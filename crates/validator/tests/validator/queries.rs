@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use quorumpay_protocol::{
-    Amount, Memo, SignedTransfer, Slot, Transfer,
+    Amount, LockPosition, Memo, Sequence, SignedTransfer, Slot, Transfer,
     codec::get_encoded_length,
     limits::{MAX_MEMO_BYTES, TARGET_LIST_BYTES},
     message::{Envelope, Request, Response},
@@ -24,7 +24,7 @@ fn lock_large_transfer(cluster: &mut Cluster, account: usize) -> SignedTransfer 
         quorumpay_protocol::Output { recipient: sender, amount: Amount(1), memo };
         BALANCE as usize
     ];
-    let transfer = Transfer::new(Slot { sender, sequence: 0 }, actions).unwrap();
+    let transfer = Transfer::new(Slot { sender, sequence: Sequence::ZERO }, actions).unwrap();
     let signed =
         transfer.sign(cluster.test.network.get_id(), &TestNetwork::derive_account_key(account));
     cluster.send_request(0, build_vote_request(vec![signed.clone()]));
@@ -60,10 +60,11 @@ fn lock_list_is_paged_by_bytes() {
 
     let page_length = TARGET_LIST_BYTES.div_ceil(get_encoded_length(&locks[0]));
     for (range, has_more) in [(0..page_length, true), (page_length..150, false)] {
-        let response = cluster.send_request(0, Request::ListLocks { cursor: range.start as u64 });
+        let response = cluster
+            .send_request(0, Request::ListLocks { cursor: LockPosition(range.start as u64) });
         let cursor = range.end as u64;
         let slots = locks[range].iter().map(|lock| *lock.transfer.get_slot()).collect();
-        assert_eq!(response, Response::Locks { slots, cursor, has_more });
+        assert_eq!(response, Response::Locks { slots, cursor: LockPosition(cursor), has_more });
     }
 }
 

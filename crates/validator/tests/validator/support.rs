@@ -6,8 +6,8 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    Announcement, Ballot, BatchId, BatchTree, EquivocationProof, Incarnation, Signed,
-    SignedTransfer, Statement, ValidatorIndex, Vote,
+    Announcement, ArchivePosition, Ballot, BatchId, BatchTree, EquivocationProof, Incarnation,
+    Signed, SignedTransfer, Statement, ValidatorIndex, Vote,
     message::{Request, Response},
     recovery::{Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage, ReportStep},
     testing::TestNetwork,
@@ -270,7 +270,7 @@ impl Cluster {
                         RecoveryInput::Page(self.fetch_page(subject, reporter, start))
                     }
                     ReportStep::Chain { start, end, .. } => {
-                        self.copy_records(subject, reporter, start..end)
+                        self.copy_records(subject, reporter, start.0..end.0)
                     }
                 };
                 self.submit_input(subject, input);
@@ -286,13 +286,23 @@ impl Cluster {
     ) -> RecoveryInput {
         let start = positions.start;
         let (Response::RecordIds(list), Response::Records(records)) = (
-            self.send_request(reporter, Request::ListRecords { start, limit: u16::MAX }),
-            self.send_request(reporter, Request::FetchRecords(positions.collect())),
+            self.send_request(
+                reporter,
+                Request::ListRecords { start: ArchivePosition(start), limit: u16::MAX },
+            ),
+            self.send_request(
+                reporter,
+                Request::FetchRecords(positions.map(ArchivePosition).collect()),
+            ),
         ) else {
             panic!("validator {reporter} does not serve its archive");
         };
         self.send_request(subject, Request::Apply(records));
-        RecoveryInput::Chain { reporter: ValidatorIndex(reporter as u8), start, ids: list.ids }
+        RecoveryInput::Chain {
+            reporter: ValidatorIndex(reporter as u8),
+            start: ArchivePosition(start),
+            ids: list.ids,
+        }
     }
 
     pub fn deliver_byzantine_reports(&mut self, subject: usize) {

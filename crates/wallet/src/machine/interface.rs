@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal};
-use quorumpay_protocol::{Amount, Certificate, SignedTransfer, ValidatorIndex};
+use quorumpay_protocol::{Amount, Certificate, Sequence, SignedTransfer, ValidatorIndex};
 
 use super::{StateQuery, StateReply};
 use crate::{IdempotencyKey, Receipt, WalletError};
@@ -77,7 +77,7 @@ pub enum Obstacle {
 /// A summary of a wallet's state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Progress {
-    pub next_sequence: u64,
+    pub next_sequence: Sequence,
     /// A lower bound of the balance, before the unfinished payments.
     pub proven_balance: Amount,
     pub unfinished_count: usize,

@@ -11,7 +11,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, Amount, Certificate, NetworkId, SignedTransfer, TransferId, codec,
+    Address, Amount, Certificate, NetworkId, Sequence, SignedTransfer, TransferId, codec,
 };
 
 use crate::{IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError, WriteBatch};
@@ -40,7 +40,7 @@ enum StoreKey<'a> {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) enum StoredStatus {
     Unfinished,
-    Final { sequence: u64, output_index: u16 },
+    Final { sequence: Sequence, output_index: u16 },
     Indeterminate,
 }
 
@@ -59,7 +59,7 @@ pub(super) struct Header {
     /// Set on first use, because a treasury's wallet is older than its network.
     pub network_id: Option<NetworkId>,
     /// One more than the sequence of the last certificate. Only a certificate advances it.
-    pub next_sequence: u64,
+    pub next_sequence: Sequence,
     /// A lower bound of the balance at `next_sequence`.
     pub proven_balance: Amount,
     /// Whether the last certificate awaits acknowledgment. Earlier ones need none: the quorum that
@@ -80,7 +80,7 @@ pub fn initialize_store(
     let header = Header {
         address,
         network_id: None,
-        next_sequence: 0,
+        next_sequence: Sequence::ZERO,
         proven_balance: Amount::ZERO,
         is_last_undelivered: false,
         needs_restore: origin == KeyOrigin::Imported,
@@ -251,13 +251,13 @@ impl<S: Store> State<S> {
 
     fn read_certificate(
         &self,
-        sequence: u64,
+        sequence: Sequence,
     ) -> Result<(TransferId, Arc<Certificate>), WalletError> {
-        self.staged.read_required(&self.store, StoreKey::Certificate(sequence.to_be_bytes()))
+        self.staged.read_required(&self.store, StoreKey::Certificate(sequence.0.to_be_bytes()))
     }
 
     pub fn read_last_certificate(&self) -> Result<Option<Arc<Certificate>>, WalletError> {
-        let sequence = self.header.next_sequence.checked_sub(1);
+        let sequence = self.header.next_sequence.get_previous();
         sequence.map(|sequence| Ok(self.read_certificate(sequence)?.1)).transpose()
     }
 
@@ -265,7 +265,7 @@ impl<S: Store> State<S> {
     pub fn record_certificate(&mut self, transfer_id: TransferId, certificate: &Certificate) {
         let sequence = certificate.transfer.get_slot().sequence;
         self.staged
-            .write(StoreKey::Certificate(sequence.to_be_bytes()), &(transfer_id, certificate));
+            .write(StoreKey::Certificate(sequence.0.to_be_bytes()), &(transfer_id, certificate));
         self.staged.remove(StoreKey::Pending);
         self.pending = None;
         self.header.next_sequence = sequence + 1;

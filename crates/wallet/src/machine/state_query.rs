@@ -7,7 +7,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use quorumpay_protocol::{
-    Amount, Certificate, Network, Signed, SignedTransfer, Slot, SlotEvidence, TransferId,
+    Amount, Certificate, Network, Sequence, Signed, SignedTransfer, Slot, SlotEvidence, TransferId,
     ValidatorIndex,
     message::{ReadReply, ReadRequest, SlotStatus},
 };
@@ -36,7 +36,7 @@ pub struct StateReply {
 #[derive(Default)]
 pub(super) struct VerifiedAccountState {
     /// Verified certificates of the account for the slot or a later one, by sequence.
-    pub certificates: BTreeMap<u64, (TransferId, Certificate)>,
+    pub certificates: BTreeMap<Sequence, (TransferId, Certificate)>,
     /// The distinct, validly signed transfers for the slot, the one with the most locks first.
     pub transfers: Vec<SignedTransfer>,
     /// Validators that are at the slot or before it.
@@ -48,7 +48,7 @@ pub(super) struct VerifiedAccountState {
 impl StateQuery {
     /// Returns the slot whose certificate a validator must show, if `read` is past the state query's.
     pub fn get_certificate_slot(&self, read: &ReadReply) -> Option<Slot> {
-        let sequence = read.accounts.first()?.next_sequence.checked_sub(1)?;
+        let sequence = read.accounts.first()?.next_sequence.get_previous()?;
         (sequence >= self.slot.sequence).then_some(Slot { sequence, ..self.slot })
     }
 

@@ -121,7 +121,7 @@ impl Model {
     /// Also asserts the wallet's main guarantee: one transfer for each slot.
     pub fn submit_transfer(&mut self, signed: SignedTransfer) -> Outcome {
         let (transfer, sequence) = (&signed.transfer, signed.transfer.get_slot().sequence);
-        assert_eq!(self.sent.entry(sequence).or_insert(transfer.clone()), transfer);
+        assert_eq!(self.sent.entry(sequence.0).or_insert(transfer.clone()), transfer);
         let mut votes = Vec::new();
         for index in self.reachable.clone() {
             if let Some(applied) = self.fetch_certificate(index, *transfer.get_slot())
@@ -142,7 +142,7 @@ impl Model {
         }
         let mut certificate = self.cluster.test.certify_transfer(&signed);
         certificate.proof.votes = votes[..QUORUM].into();
-        self.certified.insert(sequence, certificate.clone());
+        self.certified.insert(sequence.0, certificate.clone());
         if self.distributes_certificates {
             self.apply_certificates();
         }
@@ -162,7 +162,7 @@ impl Model {
     pub fn apply_certificates(&mut self) {
         for index in self.reachable.clone() {
             let next_sequence = self.cluster.read_account(index, 0).next_sequence;
-            let missing = self.certified.range(next_sequence..);
+            let missing = self.certified.range(next_sequence.0..);
             let records = Vec::from_iter(missing.map(|(_, each)| each.to_record().unwrap()));
             self.cluster.apply_records(index..index + 1, &records);
         }

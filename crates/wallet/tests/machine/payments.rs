@@ -2,7 +2,7 @@
 
 use quorumpay_client::{Outcome, PendingReason};
 use quorumpay_protocol::{
-    Amount, ValidatorIndex,
+    Amount, Sequence, ValidatorIndex,
     limits::MAX_OUTPUTS,
     message::{RefusalReason, SlotStatus},
     testing::TestNetwork,
@@ -103,8 +103,10 @@ fn liars_cannot_stop_a_funded_payment() {
     machine.enqueue(&[build_payment("a", 100)]).unwrap();
     let refusal = VoteMutation::RefuseAll(RefusalReason::InsufficientFunds);
     model.cluster.set_mutation(0, (refusal.clone(), ReadMutation::ReplaceBalances(Amount::ZERO)));
-    let false_reads =
-        [ReadMutation::ReplaceSequences(9), ReadMutation::ReplaceSlots(SlotStatus::Applied)];
+    let false_reads = [
+        ReadMutation::ReplaceSequences(Sequence(9)),
+        ReadMutation::ReplaceSlots(SlotStatus::Applied),
+    ];
     model.cluster.set_mutation(1, (refusal, false_reads));
     model.run_actions(&mut machine, 2).unwrap();
     assert_eq!(model.get_paid_memos(), ["a"]);

@@ -1,6 +1,6 @@
 //! Outdated copies of a wallet, and wallets that have only the key.
 
-use quorumpay_protocol::{message::SlotStatus, testing::TestNetwork};
+use quorumpay_protocol::{Sequence, message::SlotStatus, testing::TestNetwork};
 use quorumpay_testkit::byzantine::ReadMutation::*;
 use quorumpay_wallet::*;
 
@@ -37,7 +37,7 @@ fn outdated_copy_signs_nothing_until_it_is_restored() {
     // The two liars hide the later transfers, and two honest validators are unreachable.
     for liar in 0..2 {
         let status = SlotStatus::Open { lock: None, proof: None };
-        model.cluster.set_mutation(liar, [ReplaceSequences(1), ReplaceSlots(status)]);
+        model.cluster.set_mutation(liar, [ReplaceSequences(Sequence(1)), ReplaceSlots(status)]);
     }
     model.set_down_count(2);
     let results = model.run_machine(&mut model.open_machine(backup.clone()).unwrap());
@@ -98,7 +98,7 @@ fn liars_cannot_set_the_restored_sequence() {
     ];
     for (liar, certificate) in false_certificates.into_iter().enumerate() {
         let mutations = [
-            ReplaceSequences(9),
+            ReplaceSequences(Sequence(9)),
             ReplaceSlots(SlotStatus::Applied),
             ReplaceCertificate(certificate.into()),
         ];
@@ -112,5 +112,5 @@ fn liars_cannot_set_the_restored_sequence() {
     machine.request_restore(RestorePolicy::Quorum);
     model.run_machine(&mut machine);
     let progress = machine.get_progress();
-    assert_eq!((progress.restore, progress.next_sequence), (RestoreState::NotNeeded, 2));
+    assert_eq!((progress.restore, progress.next_sequence), (RestoreState::NotNeeded, Sequence(2)));
 }

@@ -19,8 +19,8 @@ use quorumpay_monitor::{
     status::{fetch_network_status, wait_until_current},
 };
 use quorumpay_protocol::{
-    Address, Amount, Batch, Certificate, CertificateFile, Memo, Network, Output, SignedTransfer,
-    SigningKey, Slot, Transfer, ValidatorIndex,
+    Address, Amount, Batch, Certificate, CertificateFile, Memo, Network, Output, Sequence,
+    SignedTransfer, SigningKey, Slot, Transfer, ValidatorIndex,
     message::{Request, Response},
 };
 use quorumpay_wallet::{IdempotencyKey, Payment, Receipt, Wallet, WalletDirectory, generate_key};
@@ -149,7 +149,7 @@ impl Scenario<'_> {
             "Double-spend: Mallory pays {STAKE} to Alice, then reuses the sequence number for Bob"
         );
         self.printer.begin_step(title)?;
-        let [first, second] = self.sign_conflicting_transfers(0)?;
+        let [first, second] = self.sign_conflicting_transfers(Sequence::ZERO)?;
         let certificate = match self.client.submit(first).await {
             Outcome::Final(certificate) => certificate,
             outcome => bail!("Mallory's first transfer is not final: {outcome:?}"),
@@ -172,7 +172,7 @@ impl Scenario<'_> {
             .begin_step("Double-spend: Mallory shows two transfers to different halves at once")?;
         let committee = self.network.get_committee();
         let (size, quorum) = (committee.get_size(), committee.get_quorum());
-        let [first, second] = self.sign_conflicting_transfers(1)?;
+        let [first, second] = self.sign_conflicting_transfers(Sequence(1))?;
         tokio::try_join!(
             self.collect_acceptances(&first, 0..size / 2),
             self.collect_acceptances(&second, size / 2..size)
@@ -234,7 +234,7 @@ impl Scenario<'_> {
     }
 
     /// Returns Mallory's transfers to Alice and to Bob, both for `sequence`.
-    fn sign_conflicting_transfers(&self, sequence: u64) -> Result<[SignedTransfer; 2]> {
+    fn sign_conflicting_transfers(&self, sequence: Sequence) -> Result<[SignedTransfer; 2]> {
         let slot = Slot { sender: Address::from(&self.mallory), sequence };
         let sign = |recipient| -> Result<SignedTransfer> {
             let transfer = Transfer::new(slot, vec![build_output(recipient, STAKE)])?;

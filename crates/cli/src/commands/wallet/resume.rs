@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use quorumpay_protocol::{Network, TransferId};
+use quorumpay_protocol::{Network, Sequence, TransferId};
 use quorumpay_wallet::{IdempotencyKey, Payment, Receipt, RestoreState, Wallet, WalletError};
 use serde::Serialize;
 use serde_json::json;
@@ -28,7 +28,7 @@ pub struct PaymentView {
 #[derive(Serialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
 enum Status {
-    Final { transfer_id: TransferId, sequence: u64, output_index: usize },
+    Final { transfer_id: TransferId, sequence: Sequence, output_index: usize },
     Failed { reason: String },
 }
 

@@ -9,7 +9,7 @@ use std::{
 
 use quorumpay_client::ValidatorConnection;
 use quorumpay_protocol::{
-    ValidatorIndex,
+    ArchivePosition, ValidatorIndex,
     message::{Rejection, Request, Response},
 };
 use quorumpay_service::{load_key_file, load_network};
@@ -243,7 +243,7 @@ async fn send_request(deployment: &Deployment, request: Request) -> Response {
 }
 
 async fn fetch_first_record(deployment: &Deployment) -> Response {
-    send_request(deployment, Request::FetchRecords(vec![0])).await
+    send_request(deployment, Request::FetchRecords(vec![ArchivePosition::ZERO])).await
 }
 
 #[tokio::test]

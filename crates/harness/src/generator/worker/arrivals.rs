@@ -3,7 +3,8 @@
 use std::{collections::hash_map::Entry, time::Duration};
 
 use quorumpay_protocol::{
-    Address, Amount, Outputs, SignedTransfer, SigningKey, Slot, Transfer, limits::MAX_OUTPUTS,
+    Address, Amount, Outputs, Sequence, SignedTransfer, SigningKey, Slot, Transfer,
+    limits::MAX_OUTPUTS,
 };
 use rand::Rng;
 use smallvec::SmallVec;
@@ -191,7 +192,8 @@ impl Worker<'_> {
     ) {
         let mut outputs = Outputs::from(previous.signed.transfer.get_outputs());
         let recipient_key = Some(self.redirect_to_new_account(&mut outputs));
-        let transfer = Transfer::new(Slot { sender: Address::from(key), sequence: 0 }, outputs);
+        let transfer =
+            Transfer::new(Slot { sender: Address::from(key), sequence: Sequence::ZERO }, outputs);
         let payment = Payment {
             signed: transfer.expect("the output was valid").sign(self.plan.network.get_id(), key),
             sender: None,

@@ -112,7 +112,8 @@ impl RecordLog {
     ) -> Result<ArchiveCursor> {
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         for LogEntry { record: hashed, new_transfers } in entries {
-            let (id, number, record) = (hashed.compute_id(), end.record_count, &hashed.record);
+            let (id, number, record) =
+                (hashed.compute_id(), end.get_record_count(), &hashed.record);
             batch.insert(&self.record_ids, id.0, []);
             if new_transfers.is_empty() {
                 continue;

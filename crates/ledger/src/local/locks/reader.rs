@@ -3,7 +3,8 @@
 use std::cmp::Ordering;
 
 use quorumpay_protocol::{
-    AccountState, Address, EquivocationProof, Slot, TransferId, compact::AccountIndex,
+    AccountState, Address, EquivocationProof, LockPosition, LogPosition, Sequence, Slot,
+    TransferId, compact::AccountIndex,
 };
 
 use super::{slot::TransferLocation, table::LockTable};
@@ -47,8 +48,8 @@ impl LockReader<'_> {
 
     /// `slots` belong to consecutive entries of the lock archive, from the position `start`. Returns
     /// those that are still locked on their entry and have no proof.
-    pub fn filter_pending_locks(&self, start: u64, slots: &[Slot]) -> Vec<Slot> {
-        let entries = (start..).zip(slots).zip(self.find_senders(slots));
+    pub fn filter_pending_locks(&self, start: LockPosition, slots: &[Slot]) -> Vec<Slot> {
+        let entries = (0..).map(|offset| start + offset).zip(slots).zip(self.find_senders(slots));
         let pending = entries.filter_map(|((position, slot), sender)| {
             let sender = sender.filter(|sender| !self.has_proof(*sender))?;
             let archived = self.locks.get_archived_slot(self.accounts, sender)?;
@@ -66,7 +67,7 @@ impl LockReader<'_> {
         let senders = self.find_senders(proofs.iter().map(EquivocationProof::get_slot));
         let select_proof = |(proof, sender): (EquivocationProof, Option<AccountIndex>)| {
             let sender = sender.filter(|sender| !self.has_proof(*sender))?;
-            if self.accounts.get_table()[sender].next_sequence != proof.get_slot().sequence {
+            if self.accounts.get_table()[sender].get_next_sequence() != proof.get_slot().sequence {
                 return None;
             }
             match self.locks.get_state(self.accounts, sender) {
@@ -84,7 +85,7 @@ impl LockReader<'_> {
         &self,
         start: AccountIndex,
         limit: usize,
-        cutoff: u64,
+        cutoff: LogPosition,
     ) -> (Vec<(AccountIndex, Vec<TransferLocation>)>, Option<AccountIndex>) {
         let mut archived = self.locks.iter_archived_slots(start);
         let mut locks: Vec<_> = (archived.by_ref().take(MAX_SCANNED_SLOTS))
@@ -125,7 +126,8 @@ impl LockReader<'_> {
 
     fn locate_slot(&self, slot: &Slot, sender: Option<AccountIndex>) -> SlotLocation {
         let Self { locks, accounts } = self;
-        let next_sequence = sender.map_or(0, |sender| accounts.get_table()[sender].next_sequence);
+        let next_sequence = sender
+            .map_or(Sequence::ZERO, |sender| accounts.get_table()[sender].get_next_sequence());
         match slot.sequence.cmp(&next_sequence) {
             Ordering::Less => SlotLocation::Applied,
             Ordering::Greater => SlotLocation::SequenceGap,

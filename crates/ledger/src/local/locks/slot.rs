@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_protocol::{SignedTransfer, TransferId, compact::AccountIndex};
+use quorumpay_protocol::{
+    LockPosition, LogPosition, SignedTransfer, TransferId, compact::AccountIndex,
+};
 
 use crate::{batch::HashedBatch, rules::LockState};
 
@@ -16,7 +18,7 @@ pub struct RecentLock {
     pub(crate) account: AccountIndex,
     pub(crate) locked_at: Duration,
     /// The log position of the first vote for the transfer, or 0 if it predates the last start.
-    pub(crate) log_position: u64,
+    pub(crate) log_position: LogPosition,
 }
 
 impl RecentLock {
@@ -35,14 +37,14 @@ pub struct ArchivedSlot {
     /// A recent lock takes precedence over `Unlocked`.
     pub state: LockState,
     /// The archive position of the transfer that was locked.
-    pub entry: Option<u64>,
+    pub entry: Option<LockPosition>,
     /// The archive positions of two conflicting transfers. A slot with an abstention always has
     /// them, and both are funded.
-    pub proof: Option<[u64; 2]>,
+    pub proof: Option<[LockPosition; 2]>,
     /// The [`RecentLock::log_position`] before archiving, or 0. It only shortens reports, so it is
     /// not stored.
     #[borsh(skip)]
-    pub log_position: u64,
+    pub log_position: LogPosition,
 }
 
 impl ArchivedSlot {
@@ -60,5 +62,5 @@ impl ArchivedSlot {
 pub enum TransferLocation {
     Memory(RecentLock),
     /// A position in the lock archive.
-    Archive(u64),
+    Archive(LockPosition),
 }

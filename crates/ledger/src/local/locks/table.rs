@@ -165,7 +165,7 @@ impl LockTable {
             ConflictKind::Abstention => archived.state == LockState::Abstaining,
             ConflictKind::Proof => archived.proof.is_some(),
         };
-        if accounts.get_table()[account].next_sequence != slot.sequence
+        if accounts.get_table()[account].get_next_sequence() != slot.sequence
             || self.get_archived_slot(accounts, account).is_some_and(is_known)
         {
             return;

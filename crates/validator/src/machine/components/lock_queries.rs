@@ -1,7 +1,7 @@
 //! The requests about open slots: slot queries, the list of old locks, and equivocation proofs.
 
 use quorumpay_protocol::{
-    EquivocationProof, SignedTransfer, Slot,
+    EquivocationProof, LockPosition, SignedTransfer, Slot,
     access::{AccessError, SlotQuery, verify_slot_proofs},
     codec::get_encoded_length,
     limits::TARGET_LIST_BYTES,
@@ -59,11 +59,11 @@ pub(crate) fn list_locks(
     context: &mut Context,
     server: &mut ArchiveServer,
     permit: AdmissionPermit,
-    cursor: u64,
+    cursor: LockPosition,
 ) {
-    let length = server.get_archives().locks.get_length();
-    if cursor >= length {
-        let cursor = if cursor == length { cursor } else { 0 };
+    let end = server.get_archives().get_lock_archive_end();
+    if cursor >= end {
+        let cursor = if cursor == end { cursor } else { LockPosition::ZERO };
         let response = Response::Locks { slots: Vec::new(), cursor, has_more: false };
         return context.outbox.queue_reply_after_commit(permit, response);
     }
@@ -79,12 +79,12 @@ pub(crate) fn filter_locks(
     context: &mut Context,
     server: &ArchiveServer,
     permit: AdmissionPermit,
-    start: u64,
+    start: LockPosition,
     slots: &[Slot],
 ) {
     let cursor = start + slots.len() as u64;
     let slots = context.ledger.get_locks().filter_pending_locks(start, slots);
-    let has_more = cursor < server.get_archives().locks.get_length();
+    let has_more = cursor < server.get_archives().get_lock_archive_end();
     context.outbox.queue_reply_after_commit(permit, Response::Locks { slots, cursor, has_more });
 }
 

@@ -2,7 +2,7 @@
 
 use quorumpay_ledger::{Ledger, LoadError, RecordConverter};
 use quorumpay_protocol::{
-    EncodedRecord,
+    ArchivePosition, EncodedRecord,
     access::SlotQuery,
     compact::CompactRecord,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
@@ -52,7 +52,7 @@ impl RecordFormat {
 pub(crate) fn list_records(
     server: &mut ArchiveServer,
     permit: AdmissionPermit,
-    start: u64,
+    start: ArchivePosition,
     limit: u16,
 ) {
     let limit = usize::from(limit).min(MAX_LIST_LENGTH);
@@ -66,15 +66,15 @@ pub(crate) fn fetch_records(
     ledger: &Ledger,
     server: &mut ArchiveServer,
     permit: AdmissionPermit,
-    positions: Vec<u64>,
+    positions: Vec<ArchivePosition>,
     format: RecordFormat,
 ) {
     let converter = RecordConverter::new(ledger.get_accounts());
     // A later record may have accounts that the converter does not know.
-    let record_count = ledger.get_log().get_archive_cursor().record_count;
+    let end = ledger.get_log().get_archive_cursor().position;
     let read = move |archives: &mut MeteredArchives| {
         let (mut records, mut reply_bytes) = (Vec::new(), 0);
-        for position in positions.into_iter().take_while(|position| *position < record_count) {
+        for position in positions.into_iter().take_while(|position| *position < end) {
             let Some(payload) = archives.read_record(position)? else { break };
             let record = format.encode_record(&converter, &payload)?;
             reply_bytes += record.len();

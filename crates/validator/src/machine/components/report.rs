@@ -9,7 +9,7 @@ use std::{mem, sync::Arc};
 use foldhash::HashSet;
 use quorumpay_ledger::HashedBatch;
 use quorumpay_protocol::{
-    Batch, Incarnation, IndexSet, RecordId, SenderSignatures, SignedTransfer,
+    ArchivePosition, Batch, Incarnation, IndexSet, RecordId, SenderSignatures, SignedTransfer,
     recovery::{ArchiveCursor, ReportStep},
 };
 
@@ -23,8 +23,8 @@ pub(super) struct Report {
     incarnation: Option<Incarnation>,
     /// The start of the next page, or `None` after the last.
     next_page: Option<u32>,
-    /// The length of the reporter's archive on the previous page.
-    reported_length: u64,
+    /// The end of the reporter's archive on the previous page.
+    reported_end: ArchivePosition,
     /// The end of the prefix of the reporter's archive that is applied here.
     applied_prefix: ArchiveCursor,
     catch_up: Option<CatchUp>,
@@ -43,7 +43,7 @@ impl Default for Report {
         Self {
             incarnation: None,
             next_page: Some(0),
-            reported_length: 0,
+            reported_end: ArchivePosition::ZERO,
             applied_prefix: ArchiveCursor::default(),
             catch_up: None,
         }
@@ -55,8 +55,8 @@ impl Report {
     pub fn get_step(&self) -> Option<ReportStep> {
         match &self.catch_up {
             Some(CatchUp { target, missing, .. }) => Some(ReportStep::Chain {
-                start: self.applied_prefix.record_count,
-                end: target.record_count,
+                start: self.applied_prefix.position,
+                end: target.position,
                 missing: missing.clone(),
             }),
             None => self.next_page.map(|start| ReportStep::Page { start }),
@@ -95,9 +95,9 @@ impl Report {
         let incarnation = view.get_incarnation(*reporter);
         // The relay chooses the order in which pages are signed. The last page's archive position
         // must follow every page's locks, or a slot that was applied in between would be missed.
-        let previous_length = mem::replace(&mut self.reported_length, page.archive.record_count);
+        let previous_end = mem::replace(&mut self.reported_end, page.archive.position);
         if *self.incarnation.get_or_insert(incarnation) != incarnation
-            || page.archive.record_count < previous_length
+            || page.archive.position < previous_end
         {
             *self = Self::default();
             return;
@@ -107,7 +107,7 @@ impl Report {
         if page.next.is_none() || !locks.is_empty() {
             self.catch_up =
                 Some(CatchUp { target: page.archive, locks, missing: IndexSet::default() });
-            self.extend_chain(context, applied_ids, self.applied_prefix.record_count, &[]);
+            self.extend_chain(context, applied_ids, self.applied_prefix.position, &[]);
         }
     }
 
@@ -117,14 +117,14 @@ impl Report {
         &mut self,
         context: &mut Context,
         applied_ids: &HashSet<RecordId>,
-        start: u64,
+        start: ArchivePosition,
         ids: &[RecordId],
     ) {
         let Some(catch_up) = &mut self.catch_up else { return };
-        if start != self.applied_prefix.record_count {
+        if start != self.applied_prefix.position {
             return;
         }
-        let remaining = catch_up.target.record_count.saturating_sub(start);
+        let remaining = start.count_records_until(catch_up.target.position);
         let ids = &ids[..remaining.min(ids.len() as u64) as usize];
         let (prefix, rest) =
             ids.split_at(ids.iter().take_while(|id| applied_ids.contains(id)).count());
@@ -137,7 +137,7 @@ impl Report {
             let locks = HashedBatch::new(locks, context.signer.network.get_id());
             context.ledger.adopt_locks(&locks, context.now);
             self.catch_up = None;
-        } else if self.applied_prefix.record_count >= catch_up.target.record_count {
+        } else if self.applied_prefix.position >= catch_up.target.position {
             *self = Self::default();
         }
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_ledger::AccountIndex;
 use quorumpay_protocol::{
-    Announcement, Incarnation,
+    Announcement, Incarnation, LogPosition,
     codec::get_encoded_length,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     message::{Rejection, Response},
@@ -24,7 +24,7 @@ const CUTOFF_LIFETIME: Duration = Duration::from_secs(10);
 /// senders that lock slots faster than the pages advance would keep a recovery from ending.
 struct Cutoff {
     scope: CutoffScope,
-    log_position: u64,
+    log_position: LogPosition,
     expires_at: Duration,
 }
 
@@ -111,7 +111,7 @@ impl ReportServer {
         context: &Context,
         connection: ConnectionId,
         challenge: Challenge,
-    ) -> u64 {
+    ) -> LogPosition {
         let incarnations = context.ledger.get_incarnations();
         let scope = CutoffScope {
             challenge,

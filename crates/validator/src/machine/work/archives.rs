@@ -2,7 +2,7 @@
 
 use quorumpay_ledger::{SlotLocation, TransferLocation, decode_lock_entry};
 use quorumpay_protocol::{
-    ChainHash, EquivocationProof, RecordId, SignedTransfer, Slot,
+    ArchivePosition, ChainHash, EquivocationProof, LockPosition, RecordId, SignedTransfer, Slot,
     codec::get_encoded_length,
     limits::TARGET_LIST_BYTES,
     message::{RecordIds, SlotStatus},
@@ -18,6 +18,12 @@ const MAX_LISTED_ENTRIES: usize = 2048;
 pub(crate) struct Archives {
     pub records: ArchiveReader,
     pub locks: ArchiveReader,
+}
+
+impl Archives {
+    pub fn get_lock_archive_end(&self) -> LockPosition {
+        LockPosition(self.locks.get_length())
+    }
 }
 
 /// The archives for one job, with the number of payload bytes that it has read.
@@ -38,7 +44,7 @@ impl MeteredArchives {
     pub fn read_transfer(&mut self, location: TransferLocation) -> anyhow::Result<SignedTransfer> {
         let transfer = match location {
             TransferLocation::Memory(lock) => lock.get_transfer().clone(),
-            TransferLocation::Archive(number) => {
+            TransferLocation::Archive(LockPosition(number)) => {
                 let entry = self.archives.locks.read_entry(number)?;
                 let entry = entry.ok_or_else(|| anyhow::anyhow!("lock {number} is not written"))?;
                 decode_lock_entry(&entry.payload)?
@@ -49,10 +55,10 @@ impl MeteredArchives {
     }
 
     /// Returns the slots of one page of the lock archive, from entry `start`.
-    pub fn read_locked_slots(&mut self, start: u64) -> anyhow::Result<Vec<Slot>> {
+    pub fn read_locked_slots(&mut self, start: LockPosition) -> anyhow::Result<Vec<Slot>> {
         let mut slots = Vec::new();
         self.archives.locks.visit_payloads(
-            start,
+            start.0,
             MAX_LISTED_ENTRIES,
             TARGET_LIST_BYTES,
             |payload| {
@@ -64,8 +70,8 @@ impl MeteredArchives {
         Ok(slots)
     }
 
-    pub fn read_record(&mut self, position: u64) -> anyhow::Result<Option<Vec<u8>>> {
-        let payload = self.archives.records.read_entry(position)?.map(|entry| entry.payload);
+    pub fn read_record(&mut self, position: ArchivePosition) -> anyhow::Result<Option<Vec<u8>>> {
+        let payload = self.archives.records.read_entry(position.0)?.map(|entry| entry.payload);
         self.read_bytes += payload.as_ref().map_or(0, Vec::len);
         Ok(payload)
     }
@@ -90,20 +96,25 @@ impl MeteredArchives {
         })
     }
 
-    pub fn read_record_ids(&self, start: u64, limit: usize) -> Result<RecordIds, StorageError> {
+    pub fn read_record_ids(
+        &self,
+        start: ArchivePosition,
+        limit: usize,
+    ) -> Result<RecordIds, StorageError> {
         let archive = &self.archives.records;
-        let record_count = archive.get_length();
-        let start = start.min(record_count);
-        let limit = limit.min((record_count - start) as usize);
+        let archive_end = ArchivePosition(archive.get_length());
+        let start = start.min(archive_end);
+        let limit = limit.min(start.count_records_until(archive_end) as usize);
         // The entry before `start` holds the chain hash at `start`.
         let first = start.saturating_sub(1);
-        let mut entries = archive.read_index(first, limit + (start - first) as usize)?.into_iter();
+        let entry_count = first.count_records_until(start) as usize + limit;
+        let mut entries = archive.read_index(first.0, entry_count)?.into_iter();
         let chain =
-            if start > 0 { entries.next().map(|(_, chain)| ChainHash(chain)) } else { None };
+            if start > first { entries.next().map(|(_, chain)| ChainHash(chain)) } else { None };
         Ok(RecordIds {
-            start: ArchiveCursor { record_count: start, chain: chain.unwrap_or_default() },
+            start: ArchiveCursor { position: start, chain: chain.unwrap_or_default() },
             ids: entries.map(|(id, _)| RecordId(id)).collect(),
-            record_count,
+            archive_end,
         })
     }
 }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use quorumpay_indexer::http::schema::{Direction, HistoryEntry};
-use quorumpay_protocol::{Address, Amount, Memo, Network, TransferId};
+use quorumpay_protocol::{Address, Amount, Memo, Network, Sequence, TransferId};
 use serde::Serialize;
 use serde_json::json;
 use tempfile::NamedTempFile;
@@ -55,7 +55,7 @@ struct Row {
     memo_hex: String,
     transfer_id: TransferId,
     output_index: u16,
-    sequence: u64,
+    sequence: Sequence,
     #[serde(skip)]
     memo_bytes: Memo,
 }
@@ -77,7 +77,7 @@ impl Row {
             memo_hex: hex::encode(&payment.memo_hex),
             transfer_id: TransferId(payment.transfer_id.0),
             output_index: payment.output_index,
-            sequence: payment.sequence.0,
+            sequence: payment.sequence.into(),
             memo_bytes: Memo::new(&payment.memo_hex)?,
         })
     }

@@ -148,7 +148,7 @@ impl<'a> HistoryReader<'a> {
 
     fn check_counts(&self, transfer_count: u64, credit_count: u64) -> Result<(), ReadError> {
         let expected = &self.expected;
-        if transfer_count >= expected.next_sequence && credit_count >= expected.credit_count {
+        if transfer_count >= expected.next_sequence.0 && credit_count >= expected.credit_count {
             return Ok(());
         }
         Err(ReadError::Indexer(anyhow!(
