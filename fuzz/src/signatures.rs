@@ -14,7 +14,7 @@ fn build_signature(&[fields, edge, ref bytes @ ..]: &[u8; 34]) -> SignedDigest {
     let key = &ACCOUNT_KEYS[usize::from(edge) % ACCOUNT_KEYS.len()];
     let signature = key.sign(bytes);
     let [commitment, response] = signature.as_chunks::<32>().0.try_into().expect("64 bytes");
-    let mut values = [key.public_key(), commitment, response];
+    let mut values = [key.get_public_key(), commitment, response];
     for (index, value) in values.iter_mut().enumerate() {
         let mut replace_with_edge = |low_byte: u8, fill: u8| {
             *value = [fill; 32];

@@ -57,7 +57,7 @@ impl DelegateCredential {
         }
         let body = DelegationBody { public_key, expires_at };
         let delegation = Delegation { signer: validator, body, signature };
-        match delegation.check_access(committee, &key.public_key(), Clock::new().now()) {
+        match delegation.check_access(committee, &key.get_public_key(), Clock::new().now()) {
             Ok(()) => Ok(Self { key, delegation }),
             Err(error) => Err(CredentialError::Invalid { path, error }),
         }
@@ -76,7 +76,7 @@ pub fn sign_delegation(
     public_key: [u8; 32],
     lifetime: Duration,
 ) -> Option<Delegation> {
-    let signer = committee.find_index(&validator_key.public_key())?;
+    let signer = committee.find_index(&validator_key.get_public_key())?;
     let body = DelegationBody { public_key, expires_at: (Clock::new().now() + lifetime).as_secs() };
     Some(Delegation::sign(committee, signer, validator_key, &(), body))
 }

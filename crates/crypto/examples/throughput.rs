@@ -67,7 +67,7 @@ fn report_distinct_keys(backend: Backend, keys: &[SigningKey]) {
         .enumerate()
         .map(|(index, key)| {
             let digest = derive_bytes("digest", index);
-            SignedDigest { public_key: key.public_key(), digest, signature: key.sign(&digest) }
+            SignedDigest { public_key: key.get_public_key(), digest, signature: key.sign(&digest) }
         })
         .collect();
     let sizes = [1, 8, 32, 64, 128, 256, 512, 1024, 2048, 4096];
@@ -104,7 +104,7 @@ fn report_distinct_keys(backend: Backend, keys: &[SigningKey]) {
 }
 
 fn report_prepared_keys(backend: Backend, keys: &[SigningKey]) {
-    let public_keys: Vec<_> = keys.iter().map(SigningKey::public_key).collect();
+    let public_keys: Vec<_> = keys.iter().map(SigningKey::get_public_key).collect();
     let prepared_keys = PreparedKeys::with_backend(backend, &public_keys);
     let pool: Vec<_> = (0..POOL_SIZE / 4)
         .map(|index| {

@@ -30,12 +30,12 @@ impl SigningKey {
     }
 
     /// The secret seed.
-    pub fn seed(&self) -> &[u8; 32] {
+    pub fn get_seed(&self) -> &[u8; 32] {
         &self.seed
     }
 
     /// The encoded public key.
-    pub fn public_key(&self) -> [u8; 32] {
+    pub fn get_public_key(&self) -> [u8; 32] {
         self.public_key
     }
 
@@ -49,7 +49,7 @@ impl fmt::Debug for SigningKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter
             .debug_struct("SigningKey")
-            .field("public_key", &format_args!("{}", hex::encode(self.public_key())))
+            .field("public_key", &format_args!("{}", hex::encode(self.get_public_key())))
             .finish_non_exhaustive()
     }
 }

@@ -17,7 +17,7 @@ fn create_rng() -> StdRng {
 
 fn sign_random_digest(key: &SigningKey, rng: &mut StdRng) -> SignedDigest {
     let digest = rng.random();
-    SignedDigest { public_key: key.public_key(), digest, signature: key.sign(&digest) }
+    SignedDigest { public_key: key.get_public_key(), digest, signature: key.sign(&digest) }
 }
 
 fn create_valid_batch(size: usize) -> Vec<SignedDigest> {
@@ -156,8 +156,8 @@ fn signing_matches_the_reference() {
         let (seed, digest): ([u8; 32], [u8; 32]) = rng.random();
         let (key, reference) =
             (SigningKey::from_seed(&seed), ed25519_consensus::SigningKey::from(seed));
-        assert_eq!(key.seed(), &seed);
-        assert_eq!(key.public_key(), reference.verification_key().to_bytes());
+        assert_eq!(key.get_seed(), &seed);
+        assert_eq!(key.get_public_key(), reference.verification_key().to_bytes());
         assert_eq!(key.sign(&digest), reference.sign(&digest).to_bytes());
     }
 }
@@ -165,7 +165,8 @@ fn signing_matches_the_reference() {
 #[test]
 fn debug_output_of_a_signing_key_shows_only_the_public_key() {
     let key = SigningKey::from_seed(&[7; 32]);
-    let expected = format!("SigningKey {{ public_key: {}, .. }}", hex::encode(key.public_key()));
+    let expected =
+        format!("SigningKey {{ public_key: {}, .. }}", hex::encode(key.get_public_key()));
     assert_eq!(format!("{key:?}"), expected);
 }
 
@@ -317,7 +318,7 @@ fn many_signatures_by_few_keys_verify() {
         (0..300).map(|index| sign_random_digest(&keys[index % 3], &mut rng)).collect();
     batch.extend_from_within(..10);
     assert_invalid_indices(&batch, &[]);
-    batch[4].public_key = keys[0].public_key();
+    batch[4].public_key = keys[0].get_public_key();
     assert_invalid_indices(&batch, &[4]);
 }
 
@@ -379,7 +380,7 @@ fn missing_and_undecodable_prepared_keys_affect_only_their_own_signatures() {
 
 #[test]
 fn valid_public_keys_decode_and_have_large_order() {
-    assert!(is_valid_public_key(&SigningKey::from_seed(&[0; 32]).public_key()));
+    assert!(is_valid_public_key(&SigningKey::from_seed(&[0; 32]).get_public_key()));
     assert!(!is_valid_public_key(&UNDECODABLE_KEY));
     assert!(!list_small_order_encodings().iter().any(is_valid_public_key));
 }

@@ -40,7 +40,7 @@ mod voting;
 pub use config::{DriverConfig, SpareVotes};
 pub use driver::Driver;
 pub use operation::{Operation, VerifiedOperation, build_read_request, verify_operations};
-pub use outbox::{BatchStatistics, DriverOutput, Frame};
+pub use outbox::{BatchStatistics, DriverOutput, RequestFrame};
 pub use reply::{
     CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
 };

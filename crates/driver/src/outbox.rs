@@ -12,7 +12,7 @@ use crate::{Completion, Reply, ValidatorSet};
 
 /// One encoded request for a set of validators. Frames must be sent in order on each connection.
 #[derive(Clone, Debug)]
-pub struct Frame {
+pub struct RequestFrame {
     pub validators: ValidatorSet,
     /// The id inside `bytes`. If a send queue is full, pass the driver a
     /// [`Rejection::Overloaded`](quorumpay_protocol::message::Rejection) with this id.
@@ -21,7 +21,7 @@ pub struct Frame {
     pub bytes: Bytes,
 }
 
-impl Frame {
+impl RequestFrame {
     /// Returns whether the frame holds a certificate. A validator that misses one falls behind.
     pub fn is_delivery(&self) -> bool {
         matches!(Component::from_request_id(self.request_id), Component::Delivery)
@@ -41,7 +41,7 @@ pub struct BatchStatistics {
 /// Everything that the driver produced since the last poll.
 #[derive(Debug)]
 pub struct DriverOutput<T> {
-    pub frames: Vec<Frame>,
+    pub frames: Vec<RequestFrame>,
     pub completions: Vec<Completion<T>>,
     pub batches: Vec<BatchStatistics>,
 }
@@ -115,7 +115,7 @@ impl<T> Outbox<T> {
     pub fn send_request(&mut self, validators: ValidatorSet, request: &EncodedRequest) {
         if !validators.is_empty() {
             let (request_id, bytes) = (request.id, request.bytes.clone());
-            self.output.frames.push(Frame { validators, request_id, bytes });
+            self.output.frames.push(RequestFrame { validators, request_id, bytes });
         }
     }
 

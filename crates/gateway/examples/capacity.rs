@@ -21,7 +21,7 @@ use quorumpay_client::{
 };
 use quorumpay_gateway::{Config, SpareVotes};
 use quorumpay_protocol::{
-    Ballot, BatchId, BatchTree, GatewayEntry, HintedBatch, Network, RecordId, SignedTransfer,
+    BatchId, BatchTree, GatewayEntry, HintedBatch, Network, RecordId, SignedTransfer, VoteBody,
     codec,
     message::{ApplyResult, Envelope, Request, Response, VoteReply},
     testing::TestNetwork,
@@ -91,7 +91,7 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
         tokio::spawn(serve_mock_validator(listener, index, test.clone(), batch_ids.clone()));
     }
     let listen = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
-    let public_key = generate_key_file(&key_path)?.public_key();
+    let public_key = generate_key_file(&key_path)?.get_public_key();
     file.gateways.push(GatewayEntry { public_key, endpoint: listen.to_string(), http_url: None });
     fs::write(&network_path, file.to_toml())?;
     let mut config = Config::new(network_path, key_path, listen);
@@ -197,7 +197,7 @@ async fn serve_mock_validator(
                 }) => BatchTree::build(&batch.compute_ids(test.network.get_id())).get_batch_id(),
                 other => panic!("request variant {variant} is not a vote request: {other:?}"),
             });
-            let vote = test.sign_vote(index, batch_id, Ballot::default());
+            let vote = test.sign_vote(index, batch_id, VoteBody::default());
             Response::Vote(VoteReply { vote, reasons: Vec::new(), announcements: Vec::new() })
         } else {
             Response::Applied(vec![ApplyResult::Applied(RecordId::default())])

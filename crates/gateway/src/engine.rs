@@ -9,7 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     admission::ADJUSTMENT_INTERVAL,
-    session::{GatewayState, Ticket},
+    session::{AdmissionPermit, GatewayState},
     verifier::VerifiedJob,
 };
 
@@ -17,7 +17,7 @@ use crate::{
 const MAX_JOBS_PER_POLL: usize = 16;
 
 pub struct Engine {
-    pub driver: ConnectedDriver<Ticket>,
+    pub driver: ConnectedDriver<AdmissionPermit>,
     pub jobs: mpsc::UnboundedReceiver<VerifiedJob>,
     pub state: Arc<GatewayState>,
     pub quorum: usize,

@@ -85,7 +85,7 @@ impl Session {
 
 /// An admitted operation. Its weight is released with its last reply.
 #[derive(Clone)]
-pub struct Ticket {
+pub struct AdmissionPermit {
     pub session: Arc<Session>,
     pub arrival_time: Instant,
     tag: u64,
@@ -94,7 +94,7 @@ pub struct Ticket {
 }
 
 /// The admitted operations of one frame or call, at least one.
-pub type VerificationJob = Vec<(Ticket, Operation)>;
+pub type VerificationJob = Vec<(AdmissionPermit, Operation)>;
 
 /// What the gateway's threads share.
 pub struct GatewayState {
@@ -132,13 +132,13 @@ impl GatewayState {
             let weight = get_weight(&operation) as u32;
             let notify_spendable = operation.is_spendable_requested();
             let session = session.clone();
-            (Ticket { session, arrival_time, tag, weight, notify_spendable }, operation)
+            (AdmissionPermit { session, arrival_time, tag, weight, notify_spendable }, operation)
         });
         (admitted_count > 0).then(|| job.collect())
     }
 
     /// Sends each session its replies together, in their original order.
-    pub fn send_completions(&self, mut completions: Vec<Completion<Ticket>>) {
+    pub fn send_completions(&self, mut completions: Vec<Completion<AdmissionPermit>>) {
         let is_final = |reply: &Reply| matches!(reply, Reply::Outcome(Outcome::Final(_)));
         // The interval spans calls, so that it does not favor replies that leave alone.
         let earlier_count = self.reply_count.fetch_add(completions.len(), Ordering::Relaxed);

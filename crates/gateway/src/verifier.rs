@@ -17,7 +17,7 @@ use quorumpay_protocol::Network;
 use quorumpay_service::Clock;
 use tokio::sync::mpsc;
 
-use crate::session::{GatewayState, Ticket, VerificationJob};
+use crate::session::{AdmissionPermit, GatewayState, VerificationJob};
 
 /// Larger batches are hardly cheaper per signature, and would leave other threads idle.
 const TARGET_BATCH_SIZE: usize = 512;
@@ -25,7 +25,7 @@ const TARGET_BATCH_SIZE: usize = 512;
 /// once; a busy one adds half of this on average, and avoids the cost of tiny batches.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
-pub type VerifiedJob = Vec<(Ticket, VerifiedOperation)>;
+pub type VerifiedJob = Vec<(AdmissionPermit, VerifiedOperation)>;
 
 struct JobQueue {
     jobs: Receiver<VerificationJob>,

@@ -20,8 +20,8 @@ use quorumpay_harness::{
 };
 use quorumpay_monitor::status::request_status;
 use quorumpay_protocol::{
-    Address, Amount, Ballot, BatchTree, EncodedRecord, Memo, Network, Output, Record, Sequence,
-    SigningKey, Slot, Transfer, ValidatorIndex, Vote, compute_transfer_ids,
+    Address, Amount, BatchTree, EncodedRecord, Memo, Network, Output, Record, Sequence, SigningKey,
+    Slot, Transfer, ValidatorIndex, Vote, VoteBody, compute_transfer_ids,
     message::{Request, Response},
 };
 use rayon::prelude::*;
@@ -202,7 +202,7 @@ fn certify_transfers(
     let committee = network.get_committee();
     let voters = committee.iter_indexes().zip(keys).take(committee.get_quorum());
     let votes = voters.map(|(signer, key)| {
-        Vote::sign(committee, signer, key, &tree.get_batch_id(), Ballot::default())
+        Vote::sign(committee, signer, key, &tree.get_batch_id(), VoteBody::default())
     });
     let (leaf_count, indexes) = (tree.get_leaf_count(), (0..transfers.len()).collect());
     Record { leaf_count, indexes, cover: Vec::new(), votes: votes.collect(), transfers }.encode()

@@ -59,7 +59,7 @@ impl KeySource {
                     write_key_file(&path, &secret)?;
                 }
                 let key = load_key_file(&path)?;
-                let is_matching = key.public_key() == derive_public_key(seed, process);
+                let is_matching = key.get_public_key() == derive_public_key(seed, process);
                 ensure!(is_matching, "{} is not the key of {process}, seed {seed}", path.display());
                 Ok(key)
             }
@@ -69,7 +69,7 @@ impl KeySource {
 
 /// Returns the public key that [`KeySource::Seed`] gives to `process`.
 pub fn derive_public_key(seed: u64, process: ProcessId) -> [u8; 32] {
-    derive_key(seed, process.get_role_name(), process.index as u64).public_key()
+    derive_key(seed, process.get_role_name(), process.index as u64).get_public_key()
 }
 
 /// Returns an auditor's credential for a network whose keys come from [`KeySource::Seed`].
@@ -102,7 +102,7 @@ fn delegate_to_key(
     let delegation = sign_delegation(
         network.get_committee(),
         validator_key,
-        key.public_key(),
+        key.get_public_key(),
         DELEGATION_LIFETIME,
     );
     let delegation =

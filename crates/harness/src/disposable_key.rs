@@ -45,7 +45,7 @@ mod tests {
         let test = TestNetwork::new(4, &[1]);
         let (key, expected) =
             (TestNetwork::derive_account_key(0), test.sign_transfer(0, 0, &[(1, 1)]));
-        let disposable_key = DisposableKey::new(*key.seed(), Address::from(&key));
+        let disposable_key = DisposableKey::new(*key.get_seed(), Address::from(&key));
         let actual = disposable_key.sign_transfer(test.network.get_id(), expected.transfer.clone());
         assert_eq!(actual, expected);
     }

@@ -15,7 +15,7 @@ use crate::{
 pub const REFILL_TIME: Duration = Duration::from_secs(1);
 
 /// What the connections from one address share. The listener attaches it to each request.
-pub struct Client<H> {
+pub struct ClientContext<H> {
     /// The client's entry point into the process that serves the API.
     pub handle: H,
     max_rate: NonZeroU32,
@@ -23,7 +23,7 @@ pub struct Client<H> {
     connection_permits: Arc<Semaphore>,
 }
 
-impl<H> Client<H> {
+impl<H> ClientContext<H> {
     /// Counts `operation_count` operations against the client's rate.
     pub fn charge_operations(&self, operation_count: usize) -> Result<(), Problem> {
         let Some(count) = NonZeroU32::new(operation_count as u32) else { return Ok(()) };
@@ -43,7 +43,7 @@ pub struct Clients<H> {
     max_rate: NonZeroU32,
     max_client_connections: usize,
     /// Each client, and whether it has been without a connection since the last sweep.
-    clients: HashMap<IpAddr, (Arc<Client<H>>, bool)>,
+    clients: HashMap<IpAddr, (Arc<ClientContext<H>>, bool)>,
 }
 
 impl<H> Clients<H> {
@@ -60,9 +60,9 @@ impl<H> Clients<H> {
     pub fn admit_connection(
         &mut self,
         address: IpAddr,
-    ) -> Option<(Arc<Client<H>>, OwnedSemaphorePermit)> {
+    ) -> Option<(Arc<ClientContext<H>>, OwnedSemaphorePermit)> {
         let (client, is_idle) = self.clients.entry(identify_source(address)).or_insert_with(|| {
-            let client = Client {
+            let client = ClientContext {
                 handle: (self.create_handle)(),
                 max_rate: self.max_rate,
                 limiter: RateLimiter::direct(Quota::per_second(self.max_rate)),

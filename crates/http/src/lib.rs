@@ -12,7 +12,7 @@ mod router;
 pub mod schema;
 
 pub use body::BodyReader;
-pub use clients::Client;
+pub use clients::ClientContext;
 pub use config::{HttpConfig, TlsConfig};
 pub use listener::HttpListener;
 pub use problem::{Problem, ProblemCode};

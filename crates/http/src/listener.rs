@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     HttpConfig, TlsConfig,
-    clients::{Client, Clients, REFILL_TIME},
+    clients::{ClientContext, Clients, REFILL_TIME},
     metering::serve_metered_request,
 };
 
@@ -35,7 +35,7 @@ const MAX_BUFFER_BYTES: usize = 16 << 10;
 /// A chain of RSA certificates has about 2 KiB for each, and a bundle of all public roots 250 KiB.
 const MAX_PEM_BYTES: usize = 1 << 20;
 
-/// A bound socket. Each request carries its `Arc<Client<H>>` as an extension.
+/// A bound socket. Each request carries its `Arc<ClientContext<H>>` as an extension.
 pub struct HttpListener<H> {
     socket: TcpListener,
     address: SocketAddr,
@@ -128,7 +128,7 @@ impl Server {
     async fn serve_socket<H: Send + Sync + 'static>(
         &self,
         socket: TcpStream,
-        client: Arc<Client<H>>,
+        client: Arc<ClientContext<H>>,
         meter: Arc<Meter>,
     ) -> anyhow::Result<()> {
         socket.set_nodelay(true)?;
@@ -147,7 +147,7 @@ impl Server {
     async fn serve_requests<H: Send + Sync + 'static>(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        client: Arc<Client<H>>,
+        client: Arc<ClientContext<H>>,
         meter: Arc<Meter>,
     ) -> anyhow::Result<()> {
         let service = service_fn(|mut request: Request<Incoming>| {

@@ -9,7 +9,7 @@ use quorumpay_protocol::{
 };
 use rayon::prelude::*;
 
-use crate::store::{Store, StoreError};
+use crate::store::{HistoryStore, StoreError};
 
 /// The listed id and the unverified bytes of a record.
 type FetchedRecord = (RecordId, Vec<u8>);
@@ -35,7 +35,11 @@ impl IngestJob {
     }
 
     /// Commits the valid records of all batches with one sync.
-    pub fn execute(self, network: &Network, store: &Store) -> Result<IngestResult, StoreError> {
+    pub fn execute(
+        self,
+        network: &Network,
+        store: &HistoryStore,
+    ) -> Result<IngestResult, StoreError> {
         let verify_batch = |(batch, records): (_, Vec<_>)| {
             let (results, valid): (Vec<_>, Vec<_>) =
                 records.into_par_iter().map(|record| verify_record(network, record)).unzip();

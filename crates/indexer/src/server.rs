@@ -18,7 +18,7 @@ use crate::{
     follower::Follower,
     http::{Api, access::AccessPolicy, build_router},
     sources::Sources,
-    store::{Store, StoreError},
+    store::{HistoryStore, StoreError},
 };
 
 /// Verification and duplicate detection take under two cores at the peak rate. The other threads
@@ -72,7 +72,7 @@ impl Indexer {
             .set(credential.delegation.body.expires_at as f64);
         let validators = config.list_sources(network.get_committee())?;
         let access = AccessPolicy::load(config, *network.get_id())?;
-        let store = Store::open(config, *network.get_id()).with_context(|| {
+        let store = HistoryStore::open(config, *network.get_id()).with_context(|| {
             format!("cannot open {} (`data_directory`)", config.data_directory.display())
         })?;
         let (store, draining) = (Arc::new(store), CancellationToken::new());

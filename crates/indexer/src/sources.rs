@@ -10,14 +10,14 @@ use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::Readiness;
 use tokio::time::Instant;
 
-use crate::store::Store;
+use crate::store::HistoryStore;
 
 /// A source is current for this long after it listed only records that the store now holds.
 const CURRENT_DURATION: Duration = Duration::from_secs(10);
 
 pub struct Sources {
     pub network: Arc<Network>,
-    pub store: Arc<Store>,
+    pub store: Arc<HistoryStore>,
     pub credential: DelegateCredential,
     /// Among f + 1 validators one is honest.
     required_count: usize,
@@ -30,7 +30,7 @@ pub struct Sources {
 impl Sources {
     pub fn new(
         network: Arc<Network>,
-        store: Arc<Store>,
+        store: Arc<HistoryStore>,
         credential: DelegateCredential,
         source_count: usize,
         readiness: Readiness,

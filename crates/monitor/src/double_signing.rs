@@ -70,7 +70,7 @@ async fn fetch_evidence(network: &Network, validator: ValidatorIndex) -> Result<
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::{Ballot, BatchTree, evidence::Acceptance, testing::TestNetwork};
+    use quorumpay_protocol::{BatchTree, VoteBody, evidence::Acceptance, testing::TestNetwork};
 
     use super::*;
 
@@ -82,7 +82,7 @@ mod tests {
                 let transfer = test.sign_transfer(0, 0, &[(0, amount)]).transfer;
                 let tree = BatchTree::build(&[transfer.compute_id(test.network.get_id())]);
                 let mut vote =
-                    test.sign_vote(actual_signer, &tree.get_batch_id(), Ballot::default());
+                    test.sign_vote(actual_signer, &tree.get_batch_id(), VoteBody::default());
                 vote.signer = ValidatorIndex(accused);
                 Acceptance::new(&transfer, &tree, 0, vote)
             })))

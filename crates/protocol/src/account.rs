@@ -24,7 +24,7 @@ pub struct Address(pub [u8; 32]);
 
 impl From<&SigningKey> for Address {
     fn from(key: &SigningKey) -> Self {
-        Self(key.public_key())
+        Self(key.get_public_key())
     }
 }
 

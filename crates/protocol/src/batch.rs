@@ -44,7 +44,7 @@ impl BorshDeserialize for HintedBatch {
         let hints: Vec<CoordinateHint> = codec::read_list(reader)?;
         let (hint_count, transfer_count) = (hints.len(), batch.transfers.len());
         if hint_count != transfer_count {
-            return Err(codec::reject(format!(
+            return Err(codec::build_decode_error(format!(
                 "batch has {hint_count} coordinate hints for {transfer_count} transfers"
             )));
         }
@@ -62,7 +62,7 @@ pub(crate) fn check_batch_size<'a>(
 pub(crate) fn check_output_total(output_count: usize) -> io::Result<()> {
     match output_count {
         1..=MAX_BATCH_OUTPUTS => Ok(()),
-        count => Err(codec::reject(format!(
+        count => Err(codec::build_decode_error(format!(
             "batch has {count} outputs, expected 1 to {MAX_BATCH_OUTPUTS}"
         ))),
     }

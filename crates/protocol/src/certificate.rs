@@ -162,7 +162,7 @@ impl CertificateFile {
             Some([version, ..]) => format!("certificate file version {version} is unsupported"),
             _ => "not a certificate file".into(),
         };
-        Err(codec::reject(reason).into())
+        Err(codec::build_decode_error(reason).into())
     }
 
     pub fn verify(&self, network: &Network) -> Result<TransferId, CertificateError> {

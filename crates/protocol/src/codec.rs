@@ -46,7 +46,7 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> std::result::Result<T, Decod
 
 /// Builds the error that a decoder returns for a violated rule.
 #[cold]
-pub fn reject(reason: impl ToString) -> Error {
+pub fn build_decode_error(reason: impl ToString) -> Error {
     Error::new(ErrorKind::InvalidData, reason.to_string())
 }
 
@@ -74,10 +74,11 @@ pub fn read_varint<T: TryFrom<u64>>(reader: &mut impl Read) -> Result<T> {
             if (byte == 0 && shift > 0) || (shift == 63 && byte > 1) {
                 break;
             }
-            return T::try_from(value).map_err(|_| reject(format!("varint {value} is too large")));
+            return T::try_from(value)
+                .map_err(|_| build_decode_error(format!("varint {value} is too large")));
         }
     }
-    Err(reject("varint is padded or longer than 64 bits"))
+    Err(build_decode_error("varint is padded or longer than 64 bits"))
 }
 
 /// Writes a sequence as a varint.
@@ -113,9 +114,9 @@ pub fn read_lock_position(reader: &mut impl Read) -> Result<LockPosition> {
 fn read_archive_length(reader: &mut impl Read) -> Result<u64> {
     match u64::deserialize_reader(reader)? {
         position @ ..=MAX_ARCHIVE_LENGTH => Ok(position),
-        position => {
-            Err(reject(format!("archive position {position} exceeds {MAX_ARCHIVE_LENGTH}")))
-        }
+        position => Err(build_decode_error(format!(
+            "archive position {position} exceeds {MAX_ARCHIVE_LENGTH}"
+        ))),
     }
 }
 
@@ -134,7 +135,7 @@ pub fn read_validator_list<T: BorshDeserialize, C: From<Vec<T>>>(
 fn read_bounded_list<T: BorshDeserialize>(reader: &mut impl Read, limit: usize) -> Result<Vec<T>> {
     let length = u32::deserialize_reader(reader)? as usize;
     if length > limit {
-        return Err(reject(format!("list has {length} items, the limit is {limit}")));
+        return Err(build_decode_error(format!("list has {length} items, the limit is {limit}")));
     }
     let mut items = Vec::with_capacity(length);
     for _ in 0..length {

@@ -16,8 +16,8 @@ use crate::{
     Address, Amount, Hash, IndexSet, Memo, Output, Outputs, Record, Slot, Transfer, Vote,
     batch::check_output_total,
     codec::{
-        self, DecodeError, encode_into, read_list, read_sequence, read_validator_list, read_varint,
-        reject, write_varint,
+        self, DecodeError, build_decode_error, encode_into, read_list, read_sequence,
+        read_validator_list, read_varint, write_varint,
     },
 };
 
@@ -78,7 +78,11 @@ impl Record {
             check_output_total(accounts.len() - transfers.len())?;
         }
         if !bytes.is_empty() {
-            return Err(reject(format!("{} bytes follow the last transfer", bytes.len())).into());
+            return Err(build_decode_error(format!(
+                "{} bytes follow the last transfer",
+                bytes.len()
+            ))
+            .into());
         }
         Ok((Self { leaf_count, indexes, cover, votes, transfers }, accounts))
     }
@@ -127,7 +131,7 @@ pub fn read_transfer(
         let (amount, memo) = (Amount::deserialize(bytes)?, Memo::deserialize(bytes)?);
         outputs.push(Output { recipient: Address(*recipient), amount, memo });
     }
-    Transfer::new(Slot { sender: Address(*sender), sequence }, outputs).map_err(reject)
+    Transfer::new(Slot { sender: Address(*sender), sequence }, outputs).map_err(build_decode_error)
 }
 
 /// Returns the address by reference, because moving it out of a `Result` stalls store forwarding.
@@ -146,7 +150,7 @@ fn read_account<'a>(
             Ok(address)
         }
         Some(index) if index < account_count => Ok(&[0; 32]),
-        Some(index) => Err(reject(format!(
+        Some(index) => Err(build_decode_error(format!(
             "account index {index} is not below the account count {account_count}"
         ))),
     }

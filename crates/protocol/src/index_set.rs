@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    codec::{read_varint, reject, write_varint},
+    codec::{build_decode_error, read_varint, write_varint},
     limits::MAX_BATCH_TRANSFERS,
 };
 
@@ -88,7 +88,7 @@ impl BorshDeserialize for IndexSet {
             let start = set.get_end() + gap;
             let end = start + length;
             if length == 0 || (gap == 0 && !set.is_empty()) || end > MAX_BATCH_TRANSFERS {
-                return Err(reject(format!(
+                return Err(build_decode_error(format!(
                     "index run {start}..{end} is empty, adjacent or too high"
                 )));
             }

@@ -16,6 +16,7 @@ pub mod compact;
 pub mod evidence;
 pub mod genesis;
 mod hash;
+mod incarnation;
 mod index_set;
 pub mod limits;
 mod merkle;
@@ -29,7 +30,6 @@ mod statement;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transfer;
-mod view;
 mod vote;
 
 pub use account::{AccountState, Address, AddressError, AddressPrefix};
@@ -40,6 +40,7 @@ pub use certificate::{
 };
 pub use committee::{Committee, ValidatorIndex};
 pub use hash::{BatchId, ChainHash, CommitteeId, Domain, Hash, NetworkId, RecordId, TransferId};
+pub use incarnation::{Announcement, Incarnation, IncarnationVector};
 pub use index_set::IndexSet;
 pub use network::{GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry};
 pub use position::{ArchivePosition, LockPosition, LogPosition, Sequence};
@@ -51,5 +52,4 @@ pub use transfer::{
     EquivocationProof, Memo, Output, Outputs, SenderSignatures, SignedTransfer, Slot, Transfer,
     TransferError, TransferHeader, compute_transfer_ids,
 };
-pub use view::{Announcement, Incarnation, View};
-pub use vote::{Ballot, BatchCertificate, Vote, get_certified_indexes, verify_votes};
+pub use vote::{BatchCertificate, Vote, VoteBody, get_certified_indexes, verify_votes};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use quorumpay_crypto::{SigningKey, sha256};
 
 use crate::{
-    Address, AddressPrefix, Amount, Ballot, BatchId, BatchTree, Certificate, Memo, Network,
-    NetworkFile, Output, Record, Sequence, SignedTransfer, Slot, Transfer, ValidatorEntry,
-    ValidatorIndex, Vote, compute_transfer_ids, genesis::write_genesis,
+    Address, AddressPrefix, Amount, BatchId, BatchTree, Certificate, Memo, Network, NetworkFile,
+    Output, Record, Sequence, SignedTransfer, Slot, Transfer, ValidatorEntry, ValidatorIndex, Vote,
+    VoteBody, compute_transfer_ids, genesis::write_genesis,
 };
 
 /// Equal parameters give equal keys, ids and signatures.
@@ -30,7 +30,7 @@ impl TestNetwork {
         let validators = validator_keys.iter().enumerate().map(|(index, key)| ValidatorEntry {
             signed_at_ms: None,
             name: format!("validator-{index}"),
-            public_key: key.public_key(),
+            public_key: key.get_public_key(),
             endpoint: "127.0.0.1:0".into(),
         });
         let file = NetworkFile {
@@ -76,9 +76,9 @@ impl TestNetwork {
         .sign(self.network.get_id(), &key)
     }
 
-    pub fn sign_vote(&self, validator: usize, batch_id: &BatchId, ballot: Ballot) -> Vote {
+    pub fn sign_vote(&self, validator: usize, batch_id: &BatchId, vote_body: VoteBody) -> Vote {
         let (signer, key) = (ValidatorIndex(validator as u8), &self.validator_keys[validator]);
-        Vote::sign(self.network.get_committee(), signer, key, batch_id, ballot)
+        Vote::sign(self.network.get_committee(), signer, key, batch_id, vote_body)
     }
 
     /// Certifies `transfers` as one batch, with the votes of the first quorum of validators.
@@ -86,7 +86,7 @@ impl TestNetwork {
         let transfers: Vec<_> = transfers.iter().map(|signed| signed.transfer.clone()).collect();
         let tree = BatchTree::build(&compute_transfer_ids(self.network.get_id(), &transfers));
         let votes = (0..self.network.get_committee().get_quorum())
-            .map(|validator| self.sign_vote(validator, &tree.get_batch_id(), Ballot::default()));
+            .map(|validator| self.sign_vote(validator, &tree.get_batch_id(), VoteBody::default()));
         Record {
             leaf_count: tree.get_leaf_count(),
             indexes: (0..transfers.len()).collect(),

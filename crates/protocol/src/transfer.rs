@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Address, Amount, Domain, Hash, NetworkId, Sequence, Signature, TransferId,
-    codec::{read_sequence, read_varint, reject, write_sequence, write_varint},
+    codec::{build_decode_error, read_sequence, read_varint, write_sequence, write_varint},
     limits::{MAX_MEMO_BYTES, MAX_OUTPUTS},
     merkle::MerkleTree,
 };
@@ -76,7 +76,7 @@ impl BorshDeserialize for Memo {
                 reader.read_exact(&mut bytes)?;
                 Ok(Self(bytes))
             }
-            length => Err(reject(TransferError::MemoTooLong(length))),
+            length => Err(build_decode_error(TransferError::MemoTooLong(length))),
         }
     }
 }
@@ -214,7 +214,7 @@ impl BorshDeserialize for Transfer {
         for _ in 0..header.output_count {
             outputs.push(Output::deserialize_reader(reader)?);
         }
-        Self::new(header.slot, outputs).map_err(reject)
+        Self::new(header.slot, outputs).map_err(build_decode_error)
     }
 }
 
@@ -254,11 +254,11 @@ impl BorshDeserialize for TransferHeader {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let kind = u8::deserialize_reader(reader)?;
         if kind != PAYMENT_KIND {
-            return Err(reject(TransferError::UnknownKind(kind)));
+            return Err(build_decode_error(TransferError::UnknownKind(kind)));
         }
         let slot = Slot::deserialize_reader(reader)?;
         let output_count: u16 = read_varint(reader)?;
-        check_output_count(output_count.into()).map_err(reject)?;
+        check_output_count(output_count.into()).map_err(build_decode_error)?;
         Ok(Self { slot, output_count })
     }
 }

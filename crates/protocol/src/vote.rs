@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::PreparedSignature;
 
 use crate::{
-    BatchId, CertificateError, Committee, Domain, Incarnation, IndexSet, LogPosition, Signed,
-    Statement, View,
+    BatchId, CertificateError, Committee, Domain, Incarnation, IncarnationVector, IndexSet,
+    LogPosition, Signed, Statement,
     codec::{
         read_log_position, read_validator_list, read_varint, write_log_position, write_varint,
     },
@@ -15,7 +15,7 @@ use crate::{
 
 /// A validator's decision on a batch: it accepts, and has locked, each transfer outside `refused`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Ballot {
+pub struct VoteBody {
     pub refused: IndexSet,
     /// The voter's clock in milliseconds since the Unix epoch. No rule depends on it.
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
@@ -23,16 +23,16 @@ pub struct Ballot {
     /// The number of lock entries in the voter's log: evidence against a later rollback.
     #[borsh(serialize_with = "write_log_position", deserialize_with = "read_log_position")]
     pub log_position: LogPosition,
-    pub view: View,
+    pub view: IncarnationVector,
 }
 
-impl Statement for Ballot {
+impl Statement for VoteBody {
     const DOMAIN: Domain = Domain::Vote;
     type Context = BatchId;
 }
 
-/// A signed ballot for one batch id.
-pub type Vote = Signed<Ballot>;
+/// A signed vote body for one batch id.
+pub type Vote = Signed<VoteBody>;
 
 impl Vote {
     /// Returns the incarnation in which the signer voted.
@@ -82,7 +82,7 @@ pub(crate) fn prepare_votes(
     if let Some([_, vote]) = votes.array_windows().find(|[a, b]| a.signer >= b.signer) {
         return Err(CertificateError::RepeatedSigner(vote.signer));
     }
-    let highest: View = votes.iter().flat_map(|vote| vote.body.view.iter()).collect();
+    let highest: IncarnationVector = votes.iter().flat_map(|vote| vote.body.view.iter()).collect();
     let mut signatures = Vec::with_capacity(votes.len());
     for vote in votes {
         if vote.get_incarnation() < highest.get_incarnation(vote.signer) {

@@ -41,13 +41,13 @@ impl Options {
 
 /// An encoded `Envelope<Request>` for a validator. If it cannot be sent, close the connection.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Frame {
+pub struct OutgoingFrame {
     pub validator: ValidatorIndex,
     pub bytes: Bytes,
 }
 
 /// The end of a request. Every request has exactly one.
-pub(crate) struct Reply {
+pub(crate) struct RequestResult {
     pub(crate) validator: ValidatorIndex,
     pub(crate) send_time: Duration,
     /// `None` after a timeout or a disconnection.
@@ -62,7 +62,7 @@ pub(crate) struct Context<K> {
     pub(crate) random: ChaCha8Rng,
     pub(crate) statistics: Statistics,
     pub(crate) timer: Timer,
-    pub(crate) frames: Vec<Frame>,
+    pub(crate) frames: Vec<OutgoingFrame>,
     is_connected: Vec<bool>,
     next_request_id: u64,
     /// The kind and the send time of each request. Each component bounds its own requests.
@@ -122,7 +122,7 @@ impl<K> Context<K> {
         if self.is_connected(validator) {
             deadline += if validator == self.own_validator { OWN_TIMEOUT } else { PEER_TIMEOUT };
             let bytes = codec::encode(&Envelope { id, body: request }).into();
-            self.frames.push(Frame { validator, bytes });
+            self.frames.push(OutgoingFrame { validator, bytes });
         }
         self.requests.insert_request(id, validator, deadline, (kind.into(), now));
     }
@@ -142,17 +142,17 @@ impl<K> Context<K> {
         &mut self,
         validator: ValidatorIndex,
         response: Envelope<Response>,
-    ) -> Option<(K, Reply)> {
+    ) -> Option<(K, RequestResult)> {
         let (kind, send_time) = self.requests.match_response(response.id, validator)?;
-        Some((kind, Reply { validator, send_time, response: Some(response.body) }))
+        Some((kind, RequestResult { validator, send_time, response: Some(response.body) }))
     }
 
     /// Fails the requests whose deadline has passed or whose connection is closed.
-    pub(crate) fn take_failed_requests(&mut self) -> Vec<(K, Reply)> {
+    pub(crate) fn take_failed_requests(&mut self) -> Vec<(K, RequestResult)> {
         let expired = self.requests.take_expired(self.timer.now).into_iter();
         let replies = expired.map(|request| {
             let (kind, send_time) = request.state;
-            (kind, Reply { validator: request.peer, send_time, response: None })
+            (kind, RequestResult { validator: request.peer, send_time, response: None })
         });
         replies.collect()
     }

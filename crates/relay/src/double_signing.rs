@@ -11,7 +11,7 @@ use quorumpay_protocol::{
     message::{Request, Response},
 };
 
-use crate::context::{Context, Reply};
+use crate::context::{Context, RequestResult};
 
 /// With 40 validators, an idle relay sends three requests per second.
 const ROUND_INTERVAL: Duration = Duration::from_secs(5);
@@ -63,7 +63,7 @@ impl DoubleSigningMonitor {
         &mut self,
         context: &mut Context<impl From<RequestKind>>,
         kind: RequestKind,
-        reply: Reply,
+        reply: RequestResult,
     ) {
         match (kind, reply.response) {
             (RequestKind::SignHeartbeat { peer }, Some(Response::Heartbeat(Some(heartbeat)))) => {

@@ -22,7 +22,7 @@ mod server;
 mod statistics;
 
 pub use config::Config;
-pub use context::{Frame, Options};
+pub use context::{Options, OutgoingFrame};
 pub use cursors::CatchUpCursors;
 pub use relay::Relay;
 pub use server::{ServerError, run, serve};

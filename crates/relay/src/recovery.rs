@@ -19,7 +19,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_sansio::{Backoff, BackoffTimer};
 
-use crate::context::{Context, Reply};
+use crate::context::{Context, RequestResult};
 
 /// An active validator can start a recovery at any time, when it sees a later signature of its own.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -49,12 +49,12 @@ pub(crate) enum Step {
     Chain { start: ArchivePosition, end: ArchivePosition },
 }
 
-struct Job {
+struct RetryState {
     is_busy: bool,
     backoff: BackoffTimer,
 }
 
-impl Job {
+impl RetryState {
     const IDLE: Self = Self { is_busy: false, backoff: BackoffTimer::new(JOB_BACKOFF) };
 }
 
@@ -63,7 +63,7 @@ pub(crate) struct RecoveryClient {
     task: Option<RecoveryTask>,
     /// `None` while a poll is in flight.
     poll_time: Option<Duration>,
-    jobs: Vec<Job>,
+    jobs: Vec<RetryState>,
     follower: ArchiveFollower,
 }
 
@@ -74,7 +74,7 @@ impl RecoveryClient {
         Self {
             task: None,
             poll_time: Some(Duration::ZERO),
-            jobs: committee.iter_indexes().map(|_| Job::IDLE).collect(),
+            jobs: committee.iter_indexes().map(|_| RetryState::IDLE).collect(),
             follower: ArchiveFollower::new(now, FollowerConfig::default(), committee, sources),
         }
     }
@@ -184,7 +184,7 @@ impl RecoveryClient {
         &mut self,
         context: &mut Context<impl From<RequestKind>>,
         kind: RequestKind,
-        reply: Reply,
+        reply: RequestResult,
     ) {
         let (peer, now) = (reply.validator, context.timer.now);
         match (kind, reply.response) {
@@ -254,7 +254,7 @@ impl RecoveryClient {
     fn finish_step(&mut self, now: Duration, peer: ValidatorIndex, has_progress: bool) {
         let job = &mut self.jobs[usize::from(peer)];
         if has_progress {
-            *job = Job::IDLE;
+            *job = RetryState::IDLE;
         } else {
             job.is_busy = false;
             job.backoff.record_failure(now);

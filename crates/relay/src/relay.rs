@@ -12,7 +12,7 @@ use crate::{
     CatchUpCursors, Statistics,
     abandoned::{self, StaleLockResolver},
     catch_up::{self, CatchUp},
-    context::{Context, FIRST_REQUEST_ID, Frame, Options, Reply},
+    context::{Context, FIRST_REQUEST_ID, Options, OutgoingFrame, RequestResult},
     double_signing::{self, DoubleSigningMonitor},
     recovery::{self, RecoveryClient},
 };
@@ -86,7 +86,7 @@ impl Relay {
     }
 
     /// Returns the frames to send, in order.
-    pub fn poll(&mut self, now: Duration) -> Vec<Frame> {
+    pub fn poll(&mut self, now: Duration) -> Vec<OutgoingFrame> {
         self.context.timer = Timer::new(now);
         self.fail_requests();
         let context = &mut self.context;
@@ -146,7 +146,7 @@ impl Relay {
         }
     }
 
-    fn dispatch_reply(&mut self, kind: RequestKind, reply: Reply) {
+    fn dispatch_reply(&mut self, kind: RequestKind, reply: RequestResult) {
         let context = &mut self.context;
         match kind {
             RequestKind::Recovery(kind) => self.recovery.handle_reply(context, kind, reply),

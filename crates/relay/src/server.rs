@@ -17,7 +17,7 @@ use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer, TransportEr
 use tokio::sync::watch;
 
 use crate::{
-    CatchUpCursors, Config, Frame, Options, Relay,
+    CatchUpCursors, Config, Options, OutgoingFrame, Relay,
     delegation::{DELEGATION_REQUEST_ID, DelegationClient, DelegationEffect},
 };
 
@@ -88,7 +88,7 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
         Relay::new(network.clone(), Options::new(config.validator, rand::random()), &cursors);
     let (cursors_sender, cursor_sets) = watch::channel(cursors);
     let save_task = tokio::spawn(save_cursors(Arc::new(disk), cursor_sets));
-    let mut delegations = DelegationClient::new(config.validator, key.public_key());
+    let mut delegations = DelegationClient::new(config.validator, key.get_public_key());
     let clock = Clock::new();
     let (mut report_time, mut save_time) = (clock.now(), clock.now() + CURSOR_SAVE_INTERVAL);
     let mut shutdown = pin!(shutdown);
@@ -108,7 +108,7 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
         for effect in delegations.poll(now) {
             match effect {
                 DelegationEffect::Send(validator, request) => {
-                    let frame = Frame { validator, bytes: codec::encode(&request).into() };
+                    let frame = OutgoingFrame { validator, bytes: codec::encode(&request).into() };
                     send_frame(&links, config.validator, frame);
                 }
                 DelegationEffect::Authorized(validator) => relay.handle_connected(now, validator),
@@ -224,7 +224,11 @@ fn handle_event(
     }
 }
 
-fn send_frame(links: &Links, own_validator: ValidatorIndex, Frame { validator, bytes }: Frame) {
+fn send_frame(
+    links: &Links,
+    own_validator: ValidatorIndex,
+    OutgoingFrame { validator, bytes }: OutgoingFrame,
+) {
     let Some(sender) = links.get_sender(validator.into()) else { return };
     let is_stalled = validator != own_validator && sender.get_queued_bytes() > MAX_PEER_QUEUE_BYTES;
     if is_stalled || sender.try_send(bytes).is_err() {

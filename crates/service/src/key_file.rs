@@ -82,7 +82,7 @@ pub fn load_or_generate_key_file(path: &Path) -> Result<SigningKey, KeyFileError
 /// Durably creates `path` with mode 0600. It fails if `path` exists, and a crash leaves either the
 /// whole file or none.
 pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> Result<(), KeyFileError> {
-    let public_key = SigningKey::from_seed(seed).public_key();
+    let public_key = SigningKey::from_seed(seed).get_public_key();
     let contents = Contents { version: FORMAT_VERSION, public_key, seed: *seed };
     let text = toml::to_string(&contents).expect("an integer and two strings are valid TOML");
     create_private_file(path, &text).map_err(|error| match error.kind() {
@@ -108,7 +108,7 @@ pub fn load_key_file(path: &Path) -> Result<SigningKey, KeyFileError> {
     }
     let contents: Contents = parse_toml(&bytes).map_err(parse_error)?;
     let key = SigningKey::from_seed(&contents.seed);
-    if key.public_key() != contents.public_key {
+    if key.get_public_key() != contents.public_key {
         return Err(KeyFileError::KeyMismatch { path: path.into() });
     }
     Ok(key)

@@ -28,16 +28,19 @@ fn generated_key_is_private_unique_and_never_overwritten() {
     let key = generate_key_file(&path).unwrap();
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
     assert!(matches!(generate_key_file(&path), Err(KeyFileError::AlreadyExists { .. })));
-    assert_eq!(load_key_file(&path).unwrap().seed(), key.seed());
+    assert_eq!(load_key_file(&path).unwrap().get_seed(), key.get_seed());
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
-    assert_ne!(generate_key_file(&directory.path().join("second.key")).unwrap().seed(), key.seed());
+    assert_ne!(
+        generate_key_file(&directory.path().join("second.key")).unwrap().get_seed(),
+        key.get_seed()
+    );
 }
 
 #[test]
 fn version_1_format_is_stable() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("node.key");
-    write_key_file(&path, load_text(VERSION_1_TEXT, 0o400).unwrap().seed()).unwrap();
+    write_key_file(&path, load_text(VERSION_1_TEXT, 0o400).unwrap().get_seed()).unwrap();
     assert_eq!(fs::read_to_string(path).unwrap(), VERSION_1_TEXT);
 }
 

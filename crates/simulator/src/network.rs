@@ -12,7 +12,7 @@ use quorumpay_protocol::{
     codec,
     message::{Envelope, Request, Response},
 };
-use quorumpay_validator::{Client, ConnectionId, Role};
+use quorumpay_validator::{ConnectionId, RequestSource, Role};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
@@ -45,7 +45,7 @@ pub enum LinkEvent {
 
 /// What a link event hands to a node.
 pub enum Delivery {
-    ToValidator { validator: usize, sender: ClientId, client: Client, frame: Bytes },
+    ToValidator { validator: usize, sender: ClientId, client: RequestSource, frame: Bytes },
     ToClient { client: ClientId, validator: usize, input: ClientInput },
 }
 
@@ -274,7 +274,7 @@ impl Links {
         let link = self.get_link(client, validator);
         let input = match frame {
             Some((Direction::ToValidator, frame)) => {
-                let (sender, client) = (client, Client { connection: id, role: link.role });
+                let (sender, client) = (client, RequestSource { connection: id, role: link.role });
                 return is_accepted.then_some(Delivery::ToValidator {
                     validator,
                     sender,

@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     message::{Envelope, Rejection, Request, Response},
     recovery::Phase,
 };
-use quorumpay_validator::{Client, Role};
+use quorumpay_validator::{RequestSource, Role};
 use rand::{Rng, SeedableRng};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -193,7 +193,7 @@ impl Simulation {
     fn deliver_request(
         &mut self,
         validator: usize,
-        client: Client,
+        client: RequestSource,
         request: Envelope<Request>,
     ) -> Checked {
         let scenario = &self.environment.scenario;

@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     recovery::Phase,
     testing::TestNetwork,
 };
-use quorumpay_validator::{Client, Reply, Role};
+use quorumpay_validator::{RequestSource, Role, RoutedResponse};
 
 use crate::{
     byzantine::{Mutation, ResponseMutator},
@@ -68,8 +68,8 @@ impl Cluster {
     pub fn exchange_requests(
         &mut self,
         index: usize,
-        requests: Vec<(Client, Request)>,
-    ) -> Vec<Reply> {
+        requests: Vec<(RequestSource, Request)>,
+    ) -> Vec<RoutedResponse> {
         let replies = self.get_node(index).exchange_requests(requests);
         self.now = self.nodes[index].get_time();
         replies
@@ -86,7 +86,7 @@ impl Cluster {
     pub fn send_intercepted_request(&mut self, index: usize, body: Request) -> Option<Response> {
         let node = self.get_node(index);
         node.submit_request(
-            Client { connection: 0, role: Role::Gateway },
+            RequestSource { connection: 0, role: Role::Gateway },
             Envelope { id: 0, body },
         );
         Some(node.wait_for_replies().pop()?.response.body)

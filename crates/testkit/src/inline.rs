@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use quorumpay_storage::StorageError;
-use quorumpay_validator::{Action, Effect, Event, Reply, ValidatorComponents};
+use quorumpay_validator::{Action, Effect, Event, RoutedResponse, ValidatorComponents};
 
 /// Does all the work that is due at `now`, and returns the replies.
 pub fn run_until_idle(
     components: &mut ValidatorComponents,
     now: Duration,
-) -> Result<Vec<Reply>, StorageError> {
+) -> Result<Vec<RoutedResponse>, StorageError> {
     let ValidatorComponents { validator, store, maintenance } = components;
     let mut replies = Vec::new();
     validator.handle_event(now, Event::DiskFull(maintenance.is_disk_full()?));

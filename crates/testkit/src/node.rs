@@ -11,8 +11,8 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{MemoryDisk, MemoryMachine};
 use quorumpay_validator::{
-    Client, Disks, Event, IncomingRequest, MissingFiles, Reply, Role, Settings, Store,
-    ValidatorComponents,
+    Disks, Event, IncomingRequest, LedgerStore, MissingFiles, RequestSource, Role, RoutedResponse,
+    Settings, ValidatorComponents,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -49,8 +49,8 @@ pub struct Node {
     /// `None` while the node is stopped.
     components: Option<ValidatorComponents>,
     /// The requests of [`Self::submit_request`] whose replies have not been polled.
-    open_requests: VecDeque<(Client, Envelope<Request>)>,
-    replies: Vec<Reply>,
+    open_requests: VecDeque<(RequestSource, Envelope<Request>)>,
+    replies: Vec<RoutedResponse>,
 }
 
 /// The life cycle.
@@ -76,7 +76,7 @@ impl Node {
             open_requests: VecDeque::new(),
             replies: Vec::new(),
         };
-        Store::create(&node.get_disks(), index as u64).expect("the disks are empty");
+        LedgerStore::create(&node.get_disks(), index as u64).expect("the disks are empty");
         node
     }
 
@@ -93,7 +93,7 @@ impl Node {
     pub fn start(&mut self) {
         let (network, settings, seed) =
             (self.network.clone(), self.settings.clone(), self.random.random());
-        let opened = Store::open(
+        let opened = LedgerStore::open(
             network,
             || Ok(&self.genesis[..]),
             &self.get_disks(),
@@ -166,17 +166,17 @@ impl Node {
     }
 
     /// Queues a request, whose reply comes from [`Self::poll_replies`].
-    pub fn submit_request(&mut self, client: Client, request: Envelope<Request>) {
+    pub fn submit_request(&mut self, client: RequestSource, request: Envelope<Request>) {
         self.open_requests.push_back((client, request.clone()));
         self.queue_request(client, request);
     }
 
     /// Does the work that is due, and returns the replies that the interceptors let through.
-    pub fn poll_replies(&mut self) -> Vec<Reply> {
+    pub fn poll_replies(&mut self) -> Vec<RoutedResponse> {
         self.run_due_work();
         let mut replies = Vec::new();
         for mut reply in mem::take(&mut self.replies) {
-            let is_answered = |(client, request): &(Client, Envelope<Request>)| {
+            let is_answered = |(client, request): &(RequestSource, Envelope<Request>)| {
                 (client.connection, request.id) == (reply.connection, reply.response.id)
             };
             let index = self.open_requests.iter().position(is_answered);
@@ -196,20 +196,24 @@ impl Node {
     }
 
     /// Advances the clock until every open request is answered, and then polls the replies.
-    pub fn wait_for_replies(&mut self) -> Vec<Reply> {
+    pub fn wait_for_replies(&mut self) -> Vec<RoutedResponse> {
         self.wait_until(|node| node.replies.len() >= node.open_requests.len());
         self.poll_replies()
     }
 
     /// Submits `requests` together, with the ids 0, 1 and so on, and advances the clock until each is
     /// answered. Returns the validator's own replies, in their order of departure.
-    pub fn exchange_requests(&mut self, requests: Vec<(Client, Request)>) -> Vec<Reply> {
+    pub fn exchange_requests(
+        &mut self,
+        requests: Vec<(RequestSource, Request)>,
+    ) -> Vec<RoutedResponse> {
         let connections = Vec::from_iter(requests.iter().map(|(client, _)| client.connection));
         for (id, (client, body)) in (0..).zip(requests) {
             self.queue_request(client, Envelope { id, body });
         }
-        let is_awaited =
-            |reply: &Reply| connections.get(reply.response.id as usize) == Some(&reply.connection);
+        let is_awaited = |reply: &RoutedResponse| {
+            connections.get(reply.response.id as usize) == Some(&reply.connection)
+        };
         self.wait_until(|node| {
             node.replies.iter().filter(|reply| is_awaited(reply)).count() >= connections.len()
         });
@@ -218,7 +222,7 @@ impl Node {
 
     /// [`Self::exchange_requests`] for one request, on a connection that is reserved for `role`.
     pub fn send_request(&mut self, role: Role, request: Request) -> Response {
-        let client = Client { connection: u64::MAX - role as u64, role };
+        let client = RequestSource { connection: u64::MAX - role as u64, role };
         self.exchange_requests(vec![(client, request)]).remove(0).response.body
     }
 
@@ -232,7 +236,7 @@ impl Node {
         }
     }
 
-    fn queue_request(&mut self, client: Client, request: Envelope<Request>) {
+    fn queue_request(&mut self, client: RequestSource, request: Envelope<Request>) {
         let (now, frame_bytes) = (self.now, get_encoded_length(&request));
         let request = IncomingRequest::new(&self.network, client, request, frame_bytes);
         self.get_components().validator.handle_event(now, Event::Request(request));

@@ -7,7 +7,7 @@ use quorumpay_client::VALIDATOR_OPTIONS;
 use quorumpay_protocol::{Network, codec, testing::TestNetwork};
 use quorumpay_service::Clock;
 use quorumpay_transport::{AcceptedConnection, FrameSender, Listener, ListenerOptions};
-use quorumpay_validator::{Client, Role};
+use quorumpay_validator::{RequestSource, Role};
 use tokio::task::JoinSet;
 
 use crate::node::Node;
@@ -52,7 +52,7 @@ async fn serve_node(node: Arc<Mutex<Node>>, mut listener: Listener, role: Role, 
     loop {
         tokio::select! {
             AcceptedConnection { mut receiver, sender, .. } = listener.accept() => {
-                let (node, client) = (node.clone(), Client { connection: senders.len() as u64, role });
+                let (node, client) = (node.clone(), RequestSource { connection: senders.len() as u64, role });
                 senders.push(sender);
                 connections.spawn(async move {
                     while let Ok(frame) = receiver.receive().await {

@@ -58,7 +58,7 @@ async fn open_connections(connection_count: usize) -> Vec<FrameSender> {
     let mut senders = Vec::new();
     for _ in 0..connection_count {
         let (receiver, sender) =
-            connect(&endpoint, identity.public_key(), None, OPTIONS).await.unwrap();
+            connect(&endpoint, identity.get_public_key(), None, OPTIONS).await.unwrap();
         for mut receiver in [receiver, listener.accept().await.receiver] {
             tokio::spawn(async move { while receiver.receive().await.is_ok() {} });
         }

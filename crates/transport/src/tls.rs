@@ -109,10 +109,10 @@ pub(crate) fn classify_handshake_error(
 }
 
 fn convert_identity(identity: &SigningKey) -> Arc<CertifiedKey> {
-    let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, identity.seed()].concat());
+    let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, identity.get_seed()].concat());
     let signer =
         aws_lc_rs::sign::any_eddsa_type(&private_key).expect("any 32 bytes are an Ed25519 seed");
-    let public_key = [PUBLIC_KEY_PREFIX, &identity.public_key()].concat();
+    let public_key = [PUBLIC_KEY_PREFIX, &identity.get_public_key()].concat();
     Arc::new(CertifiedKey::new(vec![public_key.into()], signer))
 }
 

@@ -41,5 +41,7 @@ async fn listener_survives_descriptor_exhaustion() {
     result.expect("`accept` fails with EMFILE");
 
     let endpoint = listener.local_address().to_string();
-    connect(&endpoint, identity.public_key(), None, options).await.expect("the listener accepts");
+    connect(&endpoint, identity.get_public_key(), None, options)
+        .await
+        .expect("the listener accepts");
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quorumpay_protocol::genesis::{GenesisError, read_genesis};
 use quorumpay_storage::{BackupSummary, Disk, FileLock, Log, OsDisk, StorageError};
 
-use crate::{Config, Disks, OpenError, Store, directories::Directories};
+use crate::{Config, Disks, LedgerStore, OpenError, directories::Directories};
 
 /// What the directories of a valid configuration hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -63,7 +63,7 @@ pub fn initialize(config: &Config, max_log_bytes: u64) -> Result<()> {
     // The log also grows while the snapshot that releases it is written.
     let log_bytes = interval.saturating_add(interval / 3).min(max_log_bytes);
     let (disks, _locks) = create_locked_disks(config)?;
-    Store::create_preallocated(&disks, rand::random(), log_bytes).context(
+    LedgerStore::create_preallocated(&disks, rand::random(), log_bytes).context(
         "cannot initialize the validator; one that has run before needs only `validator run`, \
          even with an empty data directory",
     )

@@ -94,9 +94,9 @@ impl Config {
         );
         let key = load_key_file(&self.key).context("configuration key `key`")?;
         ensure!(
-            network.get_committee().find_index(&key.public_key()).is_some(),
+            network.get_committee().find_index(&key.get_public_key()).is_some(),
             "configuration key `key`: the public key {} of {} belongs to no validator in {}",
-            hex::encode(key.public_key()),
+            hex::encode(key.get_public_key()),
             self.key.display(),
             self.network.display()
         );

@@ -1,6 +1,6 @@
 //! The QuorumPay validator. It only listens: it never opens a connection.
 //!
-//! [`Validator`] is the logic, without I/O. [`Store`] makes its commits durable, and
+//! [`Validator`] is the logic, without I/O. [`LedgerStore`] makes its commits durable, and
 //! [`Maintenance`] does the slow disk work beside that. [`run`] gives each of them a thread;
 //! the testkit calls them in turn.
 
@@ -18,13 +18,13 @@ pub use admin::{
 };
 pub use config::{Config, PublicKey, choose_worker_count};
 pub use machine::{
-    Action, Client, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, Reply,
-    Role, Settings, TrafficClass, Validator,
+    Action, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, RequestSource,
+    Role, RoutedResponse, Settings, TrafficClass, Validator,
 };
 pub use maintenance::Maintenance;
 pub use server::{DuplicateInstanceError, run};
 pub use standby::Standby;
 pub use store::{
-    Committed, Directory, Disks, MissingFiles, OpenError, SnapshotRequest, Store,
+    Committed, Directory, Disks, LedgerStore, MissingFiles, OpenError, SnapshotRequest,
     ValidatorComponents,
 };

@@ -15,7 +15,7 @@ use quorumpay_protocol::{
     recovery::{Attestation, Challenge, Phase, RecoveryInput, RecoveryTask},
 };
 
-use crate::{IncomingRequest, Reply, Role, machine::Signer};
+use crate::{IncomingRequest, Role, RoutedResponse, machine::Signer};
 
 /// A validator without a state, as a state machine without I/O.
 pub struct Standby {
@@ -57,13 +57,13 @@ impl Standby {
         self.active.len() >= self.signer.network.get_committee().get_quorum()
     }
 
-    pub fn handle_request(&mut self, now: Duration, request: IncomingRequest) -> Reply {
+    pub fn handle_request(&mut self, now: Duration, request: IncomingRequest) -> RoutedResponse {
         let (client, Envelope { id, body }) = request.into_parts();
         let body = match body {
             Some(request) => self.serve_request(now, client.role, request),
             None => Response::Rejected(Rejection::NotActive),
         };
-        Reply { connection: client.connection, response: Envelope { id, body } }
+        RoutedResponse { connection: client.connection, response: Envelope { id, body } }
     }
 
     fn serve_request(&mut self, now: Duration, role: Role, request: Request) -> Response {

@@ -109,7 +109,7 @@ impl From<StorageError> for OpenError {
     }
 }
 
-/// What [`Store::open`] does if a file is missing or unusable.
+/// What [`LedgerStore::open`] does if a file is missing or unusable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MissingFiles {
     /// Fails with [`OpenError::Incomplete`].
@@ -121,12 +121,12 @@ pub enum MissingFiles {
 /// The three parts of a running validator.
 pub struct ValidatorComponents {
     pub validator: Validator,
-    pub store: Store,
+    pub store: LedgerStore,
     pub maintenance: Maintenance,
 }
 
 /// The writer of the log and the archives.
-pub struct Store {
+pub struct LedgerStore {
     log: Log,
     records: Archive,
     locks: Archive,
@@ -146,9 +146,9 @@ pub struct SnapshotRequest {
 }
 
 /// A ledger and its store, with the number of log bytes that were replayed.
-type Loaded = (Ledger, Store, u64);
+type Loaded = (Ledger, LedgerStore, u64);
 
-impl Store {
+impl LedgerStore {
     /// Creates the empty log of a new validator. `nonce` is random.
     pub fn create(disks: &Disks, nonce: u64) -> Result<(), StorageError> {
         Self::create_preallocated(disks, nonce, 0)
@@ -179,7 +179,7 @@ impl Store {
         missing_files: MissingFiles,
         seed: [u8; 32],
     ) -> Result<ValidatorComponents, OpenError> {
-        let index = network.get_committee().find_index(&settings.key.public_key());
+        let index = network.get_committee().find_index(&settings.key.get_public_key());
         let index = index.ok_or(OpenError::UnknownKey)?;
         if missing_files == MissingFiles::Refuse {
             disks.check_files()?;

@@ -45,7 +45,7 @@ impl KeyFile {
         key: &SigningKey,
         passphrase: Option<&str>,
     ) -> Result<(), WalletError> {
-        let pair = KeypairBytes { secret_key: *key.seed(), public_key: None };
+        let pair = KeypairBytes { secret_key: *key.get_seed(), public_key: None };
         let pem = match passphrase {
             Some(passphrase) => encrypt_key(&pair, passphrase),
             None => pair.to_pkcs8_pem(LineEnding::LF),

@@ -41,7 +41,7 @@ fn encrypted_key_needs_its_passphrase_and_a_private_mode() {
     assert!(matches!(KeyFile::create(&path, &key, None), Err(WalletError::AlreadyExists(_))));
 
     let file = KeyFile::read(&path).unwrap();
-    assert_eq!(file.decode_key(Some("correct")).unwrap().seed(), key.seed());
+    assert_eq!(file.decode_key(Some("correct")).unwrap().get_seed(), key.get_seed());
     assert!(matches!(file.decode_key(Some("wrong")), Err(WalletError::WrongPassphrase(_))));
     assert!(matches!(file.decode_key(None), Err(WalletError::PassphraseRequired(_))));
 

@@ -37,7 +37,7 @@ fn main() {
         let key = SigningKey::read(&mut Copying(&seed)).unwrap();
         library_pool.push((key.verifying_key().to_vec(), digest, key.sign(b"", &digest)));
         let key = quorumpay_crypto::SigningKey::from_seed(&seed);
-        let (public_key, signature) = (key.public_key(), key.sign(&digest));
+        let (public_key, signature) = (key.get_public_key(), key.sign(&digest));
         kernel_pool.push(SignedDigest { public_key, digest, signature });
     }
     // Decoding only copies the bytes: the library decompresses keys during verification.

@@ -13,9 +13,10 @@ use std::{sync::Arc, time::Duration};
 
 use arbitrary::Unstructured;
 use quorumpay_protocol::{
-    Address, Amount, Announcement, ArchivePosition, Ballot, Batch, BatchId, BatchTree, Certificate,
+    Address, Amount, Announcement, ArchivePosition, Batch, BatchId, BatchTree, Certificate,
     ChainHash, EquivocationProof, Incarnation, IndexSet, LogPosition, Memo, Output, Record,
     RecordId, Sequence, Signed, SignedTransfer, Slot, Statement, Transfer, ValidatorIndex, Vote,
+    VoteBody,
     compact::{AccountIndex, CompactRecord},
     limits::{MAX_BATCH_TRANSFERS, MAX_MEMO_BYTES, MAX_OUTPUTS},
     recovery::{ArchiveCursor, Challenge},
@@ -173,17 +174,17 @@ impl<'a> Generator<'a> {
         signer: ValidatorIndex,
         tree: &BatchTree,
     ) -> (Vote, Vec<Announcement>) {
-        let (mut ballot, mut announcements) = (Ballot::default(), Vec::new());
+        let (mut vote_body, mut announcements) = (VoteBody::default(), Vec::new());
         if self.choose_rarely(4) {
             announcements = self.generate_list(Self::generate_announcement);
-            ballot = Ballot {
+            vote_body = VoteBody {
                 refused: self.generate_indexes(tree.get_leaf_count().into()),
                 timestamp_ms: self.generate_integer(),
                 log_position: LogPosition(self.generate_integer()),
                 view: announcements.iter().map(|signed| (signed.signer, signed.body)).collect(),
             };
         }
-        (Self::sign_statement(signer, &tree.get_batch_id(), ballot), announcements)
+        (Self::sign_statement(signer, &tree.get_batch_id(), vote_body), announcements)
     }
 
     fn generate_votes(&mut self, tree: &BatchTree) -> Arc<[Vote]> {

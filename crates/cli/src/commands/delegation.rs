@@ -54,7 +54,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
 }
 
 fn generate_key(KeygenArguments { key }: &KeygenArguments, console: Console) -> CommandResult {
-    let public_key = hex::encode(load_or_generate_key_file(key)?.public_key());
+    let public_key = hex::encode(load_or_generate_key_file(key)?.get_public_key());
     console.print_notice(format_args!(
         "have a validator's operator run `quorumpay delegation sign` for this public key, and save the result as {}",
         get_delegation_path(key).display()

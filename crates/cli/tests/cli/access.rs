@@ -40,7 +40,7 @@ fn create_credential(test: &TestCluster, lifetime: Duration) -> DelegateCredenti
     let (committee, key) =
         (test.get_network().get_committee(), SigningKey::from_seed(&rand::random()));
     let delegation =
-        sign_delegation(committee, &test.keys.validator_keys[3], key.public_key(), lifetime);
+        sign_delegation(committee, &test.keys.validator_keys[3], key.get_public_key(), lifetime);
     DelegateCredential { key, delegation: delegation.unwrap() }
 }
 
@@ -73,7 +73,7 @@ async fn random_key_reads_balances_but_no_transfers_or_account_lists() {
         let response = delegate.send_request(request).await.unwrap();
         assert!(!matches!(response, Response::Rejected(_)), "{response:?}");
     }
-    let renewal = Request::GetDelegation { public_key: credential.key.public_key() };
+    let renewal = Request::GetDelegation { public_key: credential.key.get_public_key() };
     assert_eq!(delegate.send_request(renewal).await.unwrap(), UNAUTHORIZED);
     assert_eq!(test.read_balances(0).await, [70, 30]);
 }

@@ -13,7 +13,7 @@ use quorumpay_harness::{
 };
 use quorumpay_monitor::status::{is_voting, request_status};
 use quorumpay_protocol::{
-    Ballot, Network, NetworkFile, Record, ValidatorIndex, codec,
+    Network, NetworkFile, Record, ValidatorIndex, VoteBody, codec,
     message::{ApplyResult, Envelope, ReadRequest, RefusalReason, Request, Response},
     testing::TestNetwork,
 };
@@ -70,7 +70,7 @@ fn start_lone_validator(directory: &TempDir, ports: &mut Ports) -> (Background, 
     let keys = TestNetwork::new(40, &[100, 100]);
     let validator_keys: Vec<_> = (0..40).map(|index| derive_key(1, "validator", index)).collect();
     let listen = ports.reserve_address().unwrap();
-    let entries = validator_keys.iter().map(|key| (key.public_key(), listen.to_string()));
+    let entries = validator_keys.iter().map(|key| (key.get_public_key(), listen.to_string()));
     let file = build_network_file(keys.network.get_file().genesis, entries, []);
     let [network, genesis, home, data_directory] =
         ["network.toml", "genesis.bin", "validator", "data"]
@@ -85,7 +85,7 @@ fn start_lone_validator(directory: &TempDir, ports: &mut Ports) -> (Background, 
         data_directory,
         archive_directory: None,
         listen,
-        relay_key: derive_key(1, "relay", 0).public_key(),
+        relay_key: derive_key(1, "relay", 0).get_public_key(),
         gateway_keys: Vec::new(),
         colocated_count: 1,
     };
@@ -119,8 +119,8 @@ async fn invalid_certificates_are_rejected() {
         validator_keys: keys.validator_keys.clone(),
         genesis: Vec::new(),
     };
-    let foreign =
-        (0..27).map(|index| other.sign_vote(index, &hashed.tree.get_batch_id(), Ballot::default()));
+    let foreign = (0..27)
+        .map(|index| other.sign_vote(index, &hashed.tree.get_batch_id(), VoteBody::default()));
     let repeated = valid.votes[..26].iter().chain([&valid.votes[25]]).cloned();
     let invalid = [
         ("26 votes", Record { votes: valid.votes[..26].into(), ..valid.clone() }),

@@ -5,11 +5,11 @@ use quorumpay_http::Problem;
 
 use crate::GatewayHandle;
 
-pub type Client = quorumpay_http::Client<GatewayHandle>;
+pub type GatewayContext = quorumpay_http::ClientContext<GatewayHandle>;
 
 /// Executes an operation other than a transfer, and returns what `extract` finds in its reply.
 pub async fn execute_operation<T>(
-    client: &Client,
+    client: &GatewayContext,
     operation: Operation,
     extract: impl FnOnce(Reply) -> Option<T>,
 ) -> Result<T, Problem> {

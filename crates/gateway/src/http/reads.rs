@@ -25,7 +25,7 @@ use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
 
 use super::{
-    client::{Client, execute_operation},
+    client::{GatewayContext, execute_operation},
     schema::{
         Account, FieldError, Integer, NetworkDescription, SignedAccount, SignedAccounts,
         SignedTransfer, SlotReport,
@@ -73,7 +73,7 @@ fn deserialize_nonce<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 
     responses((status = OK, description = "The account", body = Account)),
 )]
 pub async fn read_account(
-    Extension(client): Extension<Arc<Client>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
     address: Result<Path<String>, PathRejection>,
     parameters: Result<Query<ReadParameters>, QueryRejection>,
 ) -> Result<impl IntoResponse, Problem> {
@@ -109,7 +109,7 @@ pub async fn read_account(
     responses((status = OK, description = "The validators' replies", body = SignedAccounts)),
 )]
 pub async fn read_signed_account(
-    Extension(client): Extension<Arc<Client>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
     address: Result<Path<String>, PathRejection>,
     parameters: Result<Query<SignedReadParameters>, QueryRejection>,
 ) -> Result<impl IntoResponse, Problem> {
@@ -139,7 +139,7 @@ pub async fn read_signed_account(
     responses((status = OK, description = "The slot", body = SlotReport)),
 )]
 pub async fn query_slot(
-    Extension(client): Extension<Arc<Client>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
     path: Result<Path<(String, Integer)>, PathRejection>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
@@ -168,7 +168,7 @@ pub async fn query_slot(
     responses((status = OK, description = "The network", body = NetworkDescription)),
 )]
 pub async fn describe_network(
-    Extension(client): Extension<Arc<Client>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
 ) -> Result<Json<NetworkDescription>, Problem> {
     client.charge_operations(1)?;
     Ok(Json(NetworkDescription::new(client.handle.get_network())))
@@ -182,7 +182,7 @@ fn parse_account_query(headers: &HeaderMap) -> Result<AccountQuery, Problem> {
     query.ok_or_else(|| Problem::new(ProblemCode::Unauthorized, detail))
 }
 
-fn parse_address(client: &Client, text: &str) -> Result<Address, FieldError> {
+fn parse_address(client: &GatewayContext, text: &str) -> Result<Address, FieldError> {
     client
         .handle
         .get_network()

@@ -21,7 +21,7 @@ use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    client::{Client, execute_operation},
+    client::{GatewayContext, execute_operation},
     routes::Api,
     schema::{
         BulkRequest, BulkResponse, Bytes32, Certificate, PendingCode, RefusalCode, SignedTransfer,
@@ -64,7 +64,7 @@ pub struct SubmitParameters {
 )]
 pub async fn submit_transfer(
     State(api): State<Arc<Api>>,
-    Extension(client): Extension<Arc<Client>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
     parameters: Result<Query<SubmitParameters>, QueryRejection>,
     request: Request,
 ) -> Result<Json<TransferResult>, Problem> {
@@ -91,7 +91,7 @@ pub async fn submit_transfer(
 )]
 pub async fn submit_transfers(
     State(api): State<Arc<Api>>,
-    Extension(client): Extension<Arc<Client>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
     parameters: Result<Query<SubmitParameters>, QueryRejection>,
     request: Request,
 ) -> Result<Json<BulkResponse>, Problem> {
@@ -120,7 +120,7 @@ pub async fn submit_transfers(
 )]
 pub async fn submit_certificate(
     State(api): State<Arc<Api>>,
-    Extension(client): Extension<Arc<Client>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
     request: Request,
 ) -> Result<StatusCode, Problem> {
     client.charge_operations(1)?;
@@ -143,7 +143,7 @@ pub async fn submit_certificate(
 )]
 pub async fn get_votes(
     State(api): State<Arc<Api>>,
-    Extension(client): Extension<Arc<Client>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
     id: Result<Path<Bytes32>, PathRejection>,
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
@@ -157,7 +157,7 @@ pub async fn get_votes(
 
 async fn execute_transfer(
     api: &Api,
-    client: &Client,
+    client: &GatewayContext,
     signed: &SignedTransfer,
     mode: VotesMode,
 ) -> TransferResult {

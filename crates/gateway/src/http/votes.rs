@@ -60,12 +60,12 @@ impl VoteCache {
 mod tests {
     use std::sync::Arc;
 
-    use quorumpay_protocol::{Ballot, ValidatorIndex};
+    use quorumpay_protocol::{ValidatorIndex, VoteBody};
 
     use super::*;
 
     fn build_votes(timestamp_ms: u64) -> Arc<[Vote]> {
-        let body = Ballot { timestamp_ms, ..Ballot::default() };
+        let body = VoteBody { timestamp_ms, ..VoteBody::default() };
         vec![Vote { signer: ValidatorIndex(0), body, signature: [0; 64] }; 256].into()
     }
 

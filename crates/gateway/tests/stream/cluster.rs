@@ -67,7 +67,7 @@ impl Cluster {
     pub fn build_network(&self, gateways: &[SocketAddr]) -> Arc<Network> {
         let mut file = self.test.network.get_file().clone();
         file.gateways.extend(gateways.iter().map(|address| GatewayEntry {
-            public_key: derive_gateway_key().public_key(),
+            public_key: derive_gateway_key().get_public_key(),
             endpoint: address.to_string(),
             http_url: None,
         }));
@@ -91,6 +91,7 @@ pub fn bind_mock_gateway() -> Listener {
 }
 
 pub async fn connect_stream(gateway: &Gateway) -> (FrameReceiver, FrameSender) {
-    let (endpoint, key) = (gateway.get_address().to_string(), derive_gateway_key().public_key());
+    let (endpoint, key) =
+        (gateway.get_address().to_string(), derive_gateway_key().get_public_key());
     quorumpay_transport::connect(&endpoint, key, None, CLIENT_OPTIONS).await.unwrap()
 }

@@ -20,7 +20,7 @@ fn authorization_vectors_are_unchanged() {
         let query = AccountQuery::sign(test.network.get_id(), &key, scope, now);
         json!({
             "name": format!("{scope:?}"),
-            "seed": hex::encode(key.seed()),
+            "seed": hex::encode(key.get_seed()),
             "sequence": sequence.map(|sequence| sequence.to_string()),
             "expires_at": query.expires_at,
             "authorization": format!("{} {query}", AccountQuery::SCHEME),

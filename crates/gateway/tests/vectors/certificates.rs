@@ -2,8 +2,8 @@
 
 use quorumpay_gateway::http::schema;
 use quorumpay_protocol::{
-    Amount, Ballot, BatchTree, Certificate, CertificateFile, Incarnation, LogPosition, Memo,
-    Network, NetworkFile, PaymentCertificate, Transfer, TransferId, ValidatorIndex, Vote, codec,
+    Amount, BatchTree, Certificate, CertificateFile, Incarnation, LogPosition, Memo, Network,
+    NetworkFile, PaymentCertificate, Transfer, TransferId, ValidatorIndex, Vote, VoteBody, codec,
     testing::TestNetwork,
 };
 use serde_json::{Value, json};
@@ -25,21 +25,21 @@ impl Fixture {
         Self { transfer: sign_outputs(&test, 4, &outputs).transfer, test }
     }
 
-    fn certify_at(&self, leaf_count: usize, index: usize, ballots: &[Ballot]) -> Certificate {
+    fn certify_at(&self, leaf_count: usize, index: usize, vote_bodies: &[VoteBody]) -> Certificate {
         let mut ids: Vec<_> = (0..leaf_count).map(|leaf| TransferId([leaf as u8; 32])).collect();
         ids[index] = self.transfer.compute_id(self.test.network.get_id());
         let tree = BatchTree::build(&ids);
-        let votes = ballots.iter().enumerate().map(|(validator, ballot)| {
-            self.test.sign_vote(validator, &tree.get_batch_id(), ballot.clone())
+        let votes = vote_bodies.iter().enumerate().map(|(validator, vote_body)| {
+            self.test.sign_vote(validator, &tree.get_batch_id(), vote_body.clone())
         });
         Certificate::new(self.transfer.clone(), &tree, index, votes.collect())
     }
 
-    /// Certifies the transfer with `vote_count` votes, of which the first have the given ballots.
-    fn certify(&self, vote_count: usize, first_ballots: &[Ballot]) -> Certificate {
-        let mut ballots = first_ballots.to_vec();
-        ballots.resize(vote_count, build_ballot(&[], &[]));
-        self.certify_at(LEAF_COUNT, INDEX, &ballots)
+    /// Certifies the transfer with `vote_count` votes, of which the first have the given vote bodies.
+    fn certify(&self, vote_count: usize, first_vote_bodies: &[VoteBody]) -> Certificate {
+        let mut vote_bodies = first_vote_bodies.to_vec();
+        vote_bodies.resize(vote_count, build_vote_body(&[], &[]));
+        self.certify_at(LEAF_COUNT, INDEX, &vote_bodies)
     }
 
     fn change_certificate(&self, change: impl FnOnce(&mut Certificate)) -> Certificate {
@@ -63,10 +63,10 @@ impl Fixture {
     }
 }
 
-fn build_ballot(refused: &[usize], view: &[(u8, u32)]) -> Ballot {
+fn build_vote_body(refused: &[usize], view: &[(u8, u32)]) -> VoteBody {
     let view = view.iter().map(|(index, number)| (ValidatorIndex(*index), Incarnation(*number)));
     let refused = refused.iter().copied().collect();
-    Ballot {
+    VoteBody {
         refused,
         timestamp_ms: 1_800_000_000_000,
         log_position: LogPosition(300),
@@ -76,9 +76,9 @@ fn build_ballot(refused: &[usize], view: &[(u8, u32)]) -> Ballot {
 
 fn list_valid(fixture: &Fixture) -> Vec<Value> {
     let network = &fixture.test.network;
-    let refusals = [build_ballot(&[0, 1, 5, 7, 10], &[]), build_ballot(&[5, INDEX, 7], &[])];
-    let views = [build_ballot(&[], &[(1, 2), (6, 1)]), build_ballot(&[], &[(1, 3)])];
-    let plain = vec![Ballot::default(); 5];
+    let refusals = [build_vote_body(&[0, 1, 5, 7, 10], &[]), build_vote_body(&[5, INDEX, 7], &[])];
+    let views = [build_vote_body(&[], &[(1, 2), (6, 1)]), build_vote_body(&[], &[(1, 3)])];
+    let plain = vec![VoteBody::default(); 5];
     let certificates = [
         ("quorum", fixture.certify(5, &[])),
         ("batch of one", fixture.certify_at(1, 0, &plain)),
@@ -115,9 +115,12 @@ fn list_invalid(fixture: &Fixture) -> Vec<Value> {
     let other_transfer = sign_outputs(&fixture.test, 4, &[(1, b"")]).transfer;
     let certificates = [
         ("four votes", fixture.certify(4, &[])),
-        ("one of five votes refuses", fixture.certify(5, &[build_ballot(&[INDEX], &[])])),
-        ("refusal beyond the leaf count", fixture.certify(6, &[build_ballot(&[LEAF_COUNT], &[])])),
-        ("superseded vote", fixture.certify(6, &[build_ballot(&[], &[(1, 1)])])),
+        ("one of five votes refuses", fixture.certify(5, &[build_vote_body(&[INDEX], &[])])),
+        (
+            "refusal beyond the leaf count",
+            fixture.certify(6, &[build_vote_body(&[LEAF_COUNT], &[])]),
+        ),
+        ("superseded vote", fixture.certify(6, &[build_vote_body(&[], &[(1, 1)])])),
         ("another epoch", Fixture::new(other).certify(5, &[])),
         ("repeated signer", fixture.change_votes(|votes| votes[4] = votes[3].clone())),
         ("descending signers", fixture.change_votes(|votes| votes.swap(0, 1))),
@@ -137,7 +140,7 @@ fn list_invalid(fixture: &Fixture) -> Vec<Value> {
         ("leaf count of zero", fixture.change_certificate(|c| c.proof.leaf_count = 0)),
         (
             "index beyond the batch limit",
-            fixture.certify_at(4097, 4096, &[(); 5].map(|()| Ballot::default())),
+            fixture.certify_at(4097, 4096, &[(); 5].map(|()| VoteBody::default())),
         ),
         ("short path", fixture.change_certificate(|c| c.proof.path.truncate(3))),
         ("long path", fixture.change_certificate(|c| c.proof.path.push([0; 32]))),
@@ -161,21 +164,22 @@ fn list_invalid(fixture: &Fixture) -> Vec<Value> {
 
 fn list_malformed(fixture: &Fixture) -> Vec<Value> {
     let file = hex::encode(CertificateFile::Transfer(fixture.certify(5, &[])).encode());
-    let ballot = hex::encode(codec::encode(&build_ballot(&[], &[])));
-    let numbers = &ballot[2..ballot.len() - 2];
-    let replace_ballot =
-        |refused: &str, view: &str| file.replacen(&ballot, &format!("{refused}{numbers}{view}"), 1);
+    let vote_body = hex::encode(codec::encode(&build_vote_body(&[], &[])));
+    let numbers = &vote_body[2..vote_body.len() - 2];
+    let replace_vote_body = |refused: &str, view: &str| {
+        file.replacen(&vote_body, &format!("{refused}{numbers}{view}"), 1)
+    };
     let files = [
         ("another magic", file.replacen("51504346", "51504347", 1)),
         ("another version", file.replacen("5150434601", "5150434602", 1)),
         ("unknown variant", file.replacen("515043460100", "515043460102", 1)),
         ("truncated", file[..file.len() - 2].into()),
         ("trailing byte", format!("{file}00")),
-        ("empty run", replace_ballot("010100", "00")),
-        ("adjacent runs", replace_ballot("0200010001", "00")),
-        ("run beyond the batch limit", replace_ballot("01802001", "00")),
-        ("view entry of zero", replace_ballot("00", "010100000000")),
-        ("repeated view entry", replace_ballot("00", "0201010000000101000000")),
+        ("empty run", replace_vote_body("010100", "00")),
+        ("adjacent runs", replace_vote_body("0200010001", "00")),
+        ("run beyond the batch limit", replace_vote_body("01802001", "00")),
+        ("view entry of zero", replace_vote_body("00", "010100000000")),
+        ("repeated view entry", replace_vote_body("00", "0201010000000101000000")),
     ];
     let describe = |(name, file): (&str, String)| {
         assert!(CertificateFile::decode(&hex::decode(&file).unwrap()).is_err(), "{name}");

@@ -35,7 +35,7 @@ fn check_file(name: &str, mut vectors: Value) {
 fn network_vectors_are_unchanged() {
     let test = create_network();
     let (network, committee) = (&test.network, test.network.get_committee());
-    let seeds: Vec<_> = test.validator_keys.iter().map(|key| hex::encode(key.seed())).collect();
+    let seeds: Vec<_> = test.validator_keys.iter().map(|key| hex::encode(key.get_seed())).collect();
     let vectors = json!({
         "network_file": network.get_file().to_toml(),
         "description": NetworkDescription::new(network),

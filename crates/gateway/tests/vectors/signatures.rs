@@ -54,8 +54,11 @@ fn encode_point(scalar: u64, torsion_index: usize) -> [u8; 32] {
 #[test]
 fn signature_vectors_are_unchanged() {
     let key = SigningKey::from_seed(&[1; 32]);
-    let plain =
-        SignedDigest { public_key: key.public_key(), digest: DIGEST, signature: key.sign(&DIGEST) };
+    let plain = SignedDigest {
+        public_key: key.get_public_key(),
+        digest: DIGEST,
+        signature: key.sign(&DIGEST),
+    };
     let (identity, off_curve) = (encode_point(0, 0), Scalar::from(2u8).to_bytes());
     let mut order = (-Scalar::ONE).to_bytes();
     order[0] += 1;

@@ -67,7 +67,7 @@ fn transfer_vectors_are_unchanged() {
         assert!(result.is_err(), "{name}");
         json!({ "name": name, "encoding": encoding })
     });
-    let seed = hex::encode(TestNetwork::derive_account_key(0).seed());
+    let seed = hex::encode(TestNetwork::derive_account_key(0).get_seed());
     check_file("transfers", json!({ "sender_seed": seed, "valid": valid, "malformed": malformed }));
 }
 

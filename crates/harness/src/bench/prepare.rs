@@ -186,7 +186,7 @@ impl Host<'_> {
             archive_directory: (options.archive_directory.is_some())
                 .then(|| get_subdirectory(&options.archive_directory, "archive")),
             listen,
-            relay_key: keys.load_or_create_key(relay_id, &relay.key_directory)?.public_key(),
+            relay_key: keys.load_or_create_key(relay_id, &relay.key_directory)?.get_public_key(),
             gateway_keys: self
                 .network
                 .get_file()

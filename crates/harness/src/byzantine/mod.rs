@@ -46,8 +46,8 @@ pub fn run(config: Config, schedule: Schedule) -> Result<()> {
         [(); 2].map(|()| SigningKey::from_seed(&rand::random()));
     let private_config = Config {
         listen: ports.reserve_address()?,
-        relay_key: PublicKey(relay_identity.public_key()),
-        gateway_keys: vec![PublicKey(gateway_identity.public_key())],
+        relay_key: PublicKey(relay_identity.get_public_key()),
+        gateway_keys: vec![PublicKey(gateway_identity.get_public_key())],
         ..config.clone()
     };
     let (behavior_sender, behavior) = watch::channel(schedule.read_behavior());

@@ -63,7 +63,7 @@ impl Proxy {
             Some(_) => Some(&self.gateway_identity),
             None => None,
         };
-        let key = self.strategy.mutator.key.public_key();
+        let key = self.strategy.mutator.key.get_public_key();
         let (responses, upstream) =
             connect(&self.upstream, key, identity, VALIDATOR_OPTIONS).await?;
         let open = OpenRequests::default();

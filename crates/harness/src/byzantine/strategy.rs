@@ -68,7 +68,7 @@ pub(super) struct Strategy {
 
 impl Strategy {
     pub fn new(network: Arc<Network>, key: SigningKey) -> Result<Self> {
-        let index = network.get_committee().find_index(&key.public_key());
+        let index = network.get_committee().find_index(&key.get_public_key());
         let index = index.context("the key is not in the committee of the network file")?;
         Ok(Self { mutator: ResponseMutator { network, index, key }, start_time: Instant::now() })
     }

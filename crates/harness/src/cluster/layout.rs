@@ -150,7 +150,7 @@ impl<'a> Layout<'a> {
     }
 
     fn write_validators(&self) -> Result<()> {
-        let gateway_keys = self.gateways.iter().map(|(gateway, _)| gateway.key.public_key());
+        let gateway_keys = self.gateways.iter().map(|(gateway, _)| gateway.key.get_public_key());
         let gateway_keys: Vec<_> = gateway_keys.collect();
         let hosts = self.validators.par_iter().zip(&self.relays);
         hosts.try_for_each(|((validator, listen), relay)| {
@@ -159,7 +159,7 @@ impl<'a> Layout<'a> {
                 data_directory: validator.setup.directory.join("data"),
                 archive_directory: None,
                 listen: *listen,
-                relay_key: relay.key.public_key(),
+                relay_key: relay.key.get_public_key(),
                 gateway_keys: gateway_keys.clone(),
                 colocated_count: self.validators.len(),
             })?;
@@ -173,7 +173,7 @@ impl<'a> Layout<'a> {
         mut resolve_endpoint: impl FnMut(ProcessId, SocketAddr) -> Result<SocketAddr>,
     ) -> Result<NetworkFile> {
         let mut describe = |(member, listen): &(Member, SocketAddr)| {
-            Ok((member.key.public_key(), resolve_endpoint(member.id, *listen)?.to_string()))
+            Ok((member.key.get_public_key(), resolve_endpoint(member.id, *listen)?.to_string()))
         };
         let validators: Vec<_> =
             self.validators.iter().map(&mut describe).collect::<Result<_>>()?;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use quorumpay_client::VALIDATOR_OPTIONS;
 use quorumpay_protocol::{
-    Batch, BatchId, BatchTree, Network, SignedTransfer, TransferId, ValidatorIndex, View, Vote,
-    codec,
+    Batch, BatchId, BatchTree, IncarnationVector, Network, SignedTransfer, TransferId,
+    ValidatorIndex, Vote, codec,
     message::{Envelope, Request, Response},
 };
 use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer};
@@ -127,13 +127,13 @@ impl Acceptances {
         }
         let merge_views =
             |votes: &[&Vote]| votes.iter().flat_map(|vote| vote.body.view.iter()).collect();
-        let highest: View = merge_views(&Vec::from_iter(&self.0));
+        let highest: IncarnationVector = merge_views(&Vec::from_iter(&self.0));
         self.0.iter().map(|vote| &vote.body.view).chain([&highest]).find_map(|limit| {
             let is_within = |vote: &&Vote| {
                 vote.body.view.iter().all(|(index, known)| known <= limit.get_incarnation(index))
             };
             let mut votes: Vec<&Vote> = self.0.iter().filter(is_within).collect();
-            let view: View = merge_views(&votes);
+            let view: IncarnationVector = merge_views(&votes);
             votes.retain(|vote| vote.get_incarnation() >= view.get_incarnation(vote.signer));
             (votes.len() >= quorum).then(|| votes.into_iter().cloned().collect())
         })

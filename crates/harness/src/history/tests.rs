@@ -1,6 +1,6 @@
 //! Each test breaks a correct history in one way, and expects exactly the checks that must fail.
 
-use quorumpay_protocol::{Amount, Ballot, BatchTree, Sequence, testing::TestNetwork};
+use quorumpay_protocol::{Amount, BatchTree, Sequence, VoteBody, testing::TestNetwork};
 use strum::IntoEnumIterator;
 
 use super::*;
@@ -78,7 +78,7 @@ impl History {
         let id = signed.transfer.compute_id(self.network.network.get_id());
         let batch_id = BatchTree::build(&[id]).get_batch_id();
         let sign_vote =
-            |validator: &usize| self.network.sign_vote(*validator, &batch_id, Ballot::default());
+            |validator: &usize| self.network.sign_vote(*validator, &batch_id, VoteBody::default());
         self.events.push(Event::Votes { id, votes: validators.iter().map(sign_vote).collect() });
     }
 

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use utoipa::IntoParams;
 
 use super::{
-    Client, OPERATIONS_PER_LOOKUP,
+    IndexerContext, OPERATIONS_PER_LOOKUP,
     access::Resource,
     schema::{
         AccountCounts, Direction, FeedPage, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH, Payment,
@@ -68,7 +68,7 @@ pub struct HistoryParameters {
     responses((status = OK, description = "The next payments, possibly none", body = FeedPage)),
 )]
 pub async fn read_feed(
-    Extension(client): Extension<Client>,
+    Extension(client): Extension<IndexerContext>,
     headers: HeaderMap,
     address: Result<Path<String>, PathRejection>,
     parameters: Result<Query<FeedParameters>, QueryRejection>,
@@ -121,7 +121,7 @@ pub async fn read_feed(
     responses((status = OK, description = "One page, newest first", body = HistoryPage)),
 )]
 pub async fn read_history(
-    Extension(client): Extension<Client>,
+    Extension(client): Extension<IndexerContext>,
     headers: HeaderMap,
     address: Result<Path<String>, PathRejection>,
     parameters: Result<Query<HistoryParameters>, QueryRejection>,
@@ -156,7 +156,7 @@ pub async fn read_history(
     responses((status = OK, description = "What this indexer holds", body = AccountCounts)),
 )]
 pub async fn read_counts(
-    Extension(client): Extension<Client>,
+    Extension(client): Extension<IndexerContext>,
     headers: HeaderMap,
     address: Result<Path<String>, PathRejection>,
 ) -> Result<Json<AccountCounts>, Problem> {
@@ -174,7 +174,7 @@ pub async fn read_counts(
 }
 
 /// Counts a page against the client's rate, and returns its length.
-fn charge_page(client: &Client, limit: Option<usize>) -> Result<usize, Problem> {
+fn charge_page(client: &IndexerContext, limit: Option<usize>) -> Result<usize, Problem> {
     let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
     if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
         Err(FieldError::new("limit", format!("{limit} is outside 1 to {MAX_PAGE_LENGTH}")))?;

@@ -23,7 +23,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use self::access::AccessPolicy;
 use crate::{
     sources::Sources,
-    store::{CursorError, QueryError, Store, StoreError},
+    store::{CursorError, HistoryStore, QueryError, StoreError},
 };
 
 /// Finding a transfer or counting one step of credits costs at most as much as a page of 100 entries.
@@ -32,14 +32,14 @@ const OPERATIONS_PER_LOOKUP: usize = 5;
 /// What all requests share.
 pub(crate) struct Api {
     pub network: Arc<Network>,
-    pub store: Arc<Store>,
+    pub store: Arc<HistoryStore>,
     pub sources: Arc<Sources>,
     pub access: AccessPolicy,
     /// Ends the long polls.
     pub draining: CancellationToken,
 }
 
-type Client = Arc<quorumpay_http::Client<Arc<Api>>>;
+type IndexerContext = Arc<quorumpay_http::ClientContext<Arc<Api>>>;
 
 impl Api {
     fn parse_address(&self, text: &str) -> Result<Address, FieldError> {

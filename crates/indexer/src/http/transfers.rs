@@ -17,7 +17,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
-    Client, OPERATIONS_PER_LOOKUP,
+    IndexerContext, OPERATIONS_PER_LOOKUP,
     access::Resource,
     schema::{FinalTransfer, Payment},
 };
@@ -56,7 +56,7 @@ pub struct CertificateParameters {
     responses((status = OK, description = "The final transfer", body = FinalTransfer)),
 )]
 pub async fn find_by_id(
-    Extension(client): Extension<Client>,
+    Extension(client): Extension<IndexerContext>,
     headers: HeaderMap,
     id: Result<Path<TransferId>, PathRejection>,
     parameters: Result<Query<TransferParameters>, QueryRejection>,
@@ -78,7 +78,7 @@ pub async fn find_by_id(
     responses((status = OK, description = "The final transfer", body = FinalTransfer)),
 )]
 pub async fn find_by_slot(
-    Extension(client): Extension<Client>,
+    Extension(client): Extension<IndexerContext>,
     headers: HeaderMap,
     path: Result<Path<(String, Integer)>, PathRejection>,
 ) -> Result<Json<FinalTransfer>, Problem> {
@@ -100,7 +100,7 @@ pub async fn find_by_slot(
     responses((status = OK, description = "The file", content_type = "application/octet-stream")),
 )]
 pub async fn download_certificate(
-    Extension(client): Extension<Client>,
+    Extension(client): Extension<IndexerContext>,
     headers: HeaderMap,
     id: Result<Path<TransferId>, PathRejection>,
     parameters: Result<Query<CertificateParameters>, QueryRejection>,
@@ -136,7 +136,7 @@ fn check_output_index(view: &TransferView, output_index: Option<u16>) -> Result<
 
 /// Returns what `account` may see of the transfer `id`, if `headers` allow asking for that account.
 async fn find_view(
-    client: &Client,
+    client: &IndexerContext,
     headers: &HeaderMap,
     id: TransferId,
     account: Option<String>,
@@ -152,7 +152,10 @@ async fn find_view(
 }
 
 /// Counts the outputs of a transfer that was found against the client's rate.
-fn charge_view(client: &Client, view: Option<TransferView>) -> Result<TransferView, Problem> {
+fn charge_view(
+    client: &IndexerContext,
+    view: Option<TransferView>,
+) -> Result<TransferView, Problem> {
     let view =
         view.ok_or_else(|| Problem::new(ProblemCode::NotFound, "the transfer is not indexed"))?;
     client.charge_operations(view.get_output_count() / OUTPUTS_PER_OPERATION)?;
@@ -160,7 +163,7 @@ fn charge_view(client: &Client, view: Option<TransferView>) -> Result<TransferVi
 }
 
 async fn describe_transfer(
-    client: &Client,
+    client: &IndexerContext,
     view: TransferView,
 ) -> Result<Json<FinalTransfer>, Problem> {
     let network = client.handle.network.clone();

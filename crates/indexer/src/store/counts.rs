@@ -5,7 +5,7 @@
 
 use quorumpay_protocol::{Address, Sequence};
 
-use super::{Position, Result, Store, indexes::AccountHash, table::Order};
+use super::{HistoryStore, Position, Result, indexes::AccountHash, table::Order};
 
 /// The credits of one step, which takes about as long as a page of 100 entries.
 const STEP_LENGTH: usize = 4096;
@@ -15,7 +15,7 @@ pub const MAX_CACHED_COUNTS: usize = 1 << 16;
 /// For each account, a position and the number of its credits before that position.
 pub type CountCache = quick_cache::sync::Cache<AccountHash, (Position, u64)>;
 
-impl Store {
+impl HistoryStore {
     /// Returns the sequence after the highest of `account` in the store.
     pub fn find_next_sequence(&self, account: &Address) -> Result<Sequence> {
         let hash = self.indexes.hash_account(account);

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use quorumpay_protocol::{Address, Certificate, Slot, TransferId};
 
 use super::{
-    Payment, Position, Result, Store,
+    HistoryStore, Payment, Position, Result,
     table::{Key, Order, Table},
 };
 
@@ -35,7 +35,7 @@ impl TransferView {
     }
 }
 
-impl Store {
+impl HistoryStore {
     /// Returns the transfer `id` whole, or what `account` has sent or received of it.
     pub fn find_transfer_by_id(
         &self,

@@ -93,7 +93,7 @@ impl From<DecodeError> for StoreError {
     }
 }
 
-pub struct Store {
+pub struct HistoryStore {
     log: RecordLog,
     indexes: Arc<Indexes>,
     waiters: Waiters,
@@ -127,7 +127,7 @@ impl Drop for Writer {
     }
 }
 
-impl Store {
+impl HistoryStore {
     /// Opens or creates the store, and indexes the part of the log after the last checkpoint.
     pub fn open(config: &Config, network_id: NetworkId) -> Result<Self> {
         let directory = &config.data_directory;
@@ -298,7 +298,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
         let config = Config::new("".into(), "".into(), directory.path().into(), http);
-        let store = Arc::new(Store::open(&config, NetworkId([0; 32])).unwrap());
+        let store = Arc::new(HistoryStore::open(&config, NetworkId([0; 32])).unwrap());
         let runtime = Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
         let ((unblock, blocked), (run_sender, runs)) = (mpsc::channel::<()>(), mpsc::channel());
         runtime.spawn_blocking(move || blocked.recv());

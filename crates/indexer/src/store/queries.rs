@@ -5,7 +5,7 @@ use itertools::Itertools;
 use quorumpay_protocol::Address;
 
 use super::{
-    CursorError, Payment, Position, Result, Store, StoreError,
+    CursorError, HistoryStore, Payment, Position, Result, StoreError,
     cursor::{decode_cursor, encode_cursor},
     table::Order,
 };
@@ -50,7 +50,7 @@ struct HistoryState {
 /// An entry of a history page. Only a debit has a sequence.
 type HistoryEntry = (Position, Option<u64>);
 
-impl Store {
+impl HistoryStore {
     /// Returns up to `limit` credits of `account` after `cursor`, oldest first.
     pub fn read_feed(
         &self,

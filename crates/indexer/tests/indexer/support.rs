@@ -109,7 +109,7 @@ impl Fixture {
     /// Starts an indexer, with a new delegation for the network of [`Self::keys`].
     pub fn open_indexer(&self) -> anyhow::Result<Indexer> {
         let TestNetwork { network, validator_keys, .. } = &self.keys;
-        let public_key = load_key_file(&self.config.key).unwrap().public_key();
+        let public_key = load_key_file(&self.config.key).unwrap().get_public_key();
         let delegation =
             sign_delegation(network.get_committee(), &validator_keys[0], public_key, 10 * TIMEOUT);
         write_delegation_file(&get_delegation_path(&self.config.key), &delegation.unwrap())

@@ -3,7 +3,7 @@
 use flate2::read::GzDecoder;
 use jiff::Timestamp;
 use quorumpay_protocol::{
-    Ballot, BatchTree, CertificateFile, Record, Transfer, compute_transfer_ids,
+    BatchTree, CertificateFile, Record, Transfer, VoteBody, compute_transfer_ids,
     testing::TestNetwork,
 };
 
@@ -26,8 +26,8 @@ fn certify_at(
     let tree = BatchTree::build(&compute_transfer_ids(keys.network.get_id(), &transfers));
     let votes = votes.iter().enumerate().map(|(validator, &(timestamp_ms, refused))| {
         let refused = refused.iter().copied().collect();
-        let ballot = Ballot { timestamp_ms, refused, ..Ballot::default() };
-        keys.sign_vote(validator, &tree.get_batch_id(), ballot)
+        let vote_body = VoteBody { timestamp_ms, refused, ..VoteBody::default() };
+        keys.sign_vote(validator, &tree.get_batch_id(), vote_body)
     });
     let indexes = (0..transfers.len()).filter(|index| *index != 1);
     transfers.remove(1);

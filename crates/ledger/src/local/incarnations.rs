@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_protocol::{Announcement, BatchId, Incarnation, ValidatorIndex, View, Vote};
+use quorumpay_protocol::{
+    Announcement, BatchId, Incarnation, IncarnationVector, ValidatorIndex, Vote,
+};
 
 use super::change_log::ChangeLog;
 use crate::format::LogEntry;
@@ -18,7 +20,7 @@ pub struct IncarnationTable {
 }
 
 impl IncarnationTable {
-    pub fn get_view(&self) -> View {
+    pub fn get_view(&self) -> IncarnationVector {
         self.announcements.values().map(|announced| (announced.signer, announced.body)).collect()
     }
 

@@ -2,8 +2,9 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use quorumpay_protocol::{
-    Amount, Ballot, BatchTree, Certificate, CertificateError, CertificateFile, Incarnation,
-    IndexSet, Record, TransferId, ValidatorIndex, View, Vote, testing::TestNetwork,
+    Amount, BatchTree, Certificate, CertificateError, CertificateFile, Incarnation,
+    IncarnationVector, IndexSet, Record, TransferId, ValidatorIndex, Vote, VoteBody,
+    testing::TestNetwork,
 };
 
 /// Returns the certificate of the third of five transfers, and the batch's tree.
@@ -43,7 +44,7 @@ fn certificate_needs_a_quorum_of_distinct_members_of_this_network() {
     );
     assert_eq!(
         verify_with_votes(&network, |votes, tree| votes[5] =
-            other.sign_vote(5, &tree.get_batch_id(), Ballot::default())),
+            other.sign_vote(5, &tree.get_batch_id(), VoteBody::default())),
         Err(CertificateError::InvalidSignature)
     );
 }
@@ -56,7 +57,7 @@ fn verifying_records_together_rejects_exactly_the_invalid_ones() {
     records[1].votes = records[0].votes.clone();
     records[2].votes = records[2].votes[1..].into();
     let batch_id = records[4].clone().verify(&network.network).unwrap().tree.get_batch_id();
-    let refusal = Ballot { refused: IndexSet::from_iter([0]), ..Ballot::default() };
+    let refusal = VoteBody { refused: IndexSet::from_iter([0]), ..VoteBody::default() };
     records[4].votes = [0, 1, 2].map(|i| network.sign_vote(i, &batch_id, refusal.clone())).into();
 
     let results = Record::verify_all(records.map(Some).into_iter().chain([None]), &network.network);
@@ -68,8 +69,8 @@ fn verifying_records_together_rejects_exactly_the_invalid_ones() {
 fn refusal_affects_only_its_index_and_another_vote_makes_up_for_it() {
     let network = TestNetwork::new(4, &[]);
     let sign_refusal = |validator, index, tree: &BatchTree| {
-        let ballot = Ballot { refused: IndexSet::from_iter([index]), ..Ballot::default() };
-        network.sign_vote(validator, &tree.get_batch_id(), ballot)
+        let vote_body = VoteBody { refused: IndexSet::from_iter([index]), ..VoteBody::default() };
+        network.sign_vote(validator, &tree.get_batch_id(), vote_body)
     };
     assert!(verify_with_votes(&network, |votes, tree| votes[0] = sign_refusal(0, 1, tree)).is_ok());
     assert_eq!(
@@ -86,13 +87,14 @@ fn refusal_affects_only_its_index_and_another_vote_makes_up_for_it() {
 #[test]
 fn vote_from_before_a_recovery_is_incompatible_with_one_that_knows_of_it() {
     let network = TestNetwork::new(4, &[]);
-    let ballot = Ballot {
-        view: View::from_iter([(ValidatorIndex(1), Incarnation(1))]),
-        ..Ballot::default()
+    let vote_body = VoteBody {
+        view: IncarnationVector::from_iter([(ValidatorIndex(1), Incarnation(1))]),
+        ..VoteBody::default()
     };
     let verify_with_view = |validator: usize| {
         verify_with_votes(&network, |votes, tree| {
-            votes[validator] = network.sign_vote(validator, &tree.get_batch_id(), ballot.clone());
+            votes[validator] =
+                network.sign_vote(validator, &tree.get_batch_id(), vote_body.clone());
         })
     };
     assert_eq!(verify_with_view(0), Err(CertificateError::SupersededVote(ValidatorIndex(1))));

@@ -1,7 +1,7 @@
 use proptest::prelude::*;
 use quorumpay_protocol::{
-    Address, AddressError, AddressPrefix, Amount, AmountError, Ballot, Network, NetworkError,
-    Transfer, codec, limits::MAX_ARCHIVE_LENGTH, recovery::ArchiveCursor, testing::TestNetwork,
+    Address, AddressError, AddressPrefix, Amount, AmountError, Network, NetworkError, Transfer,
+    VoteBody, codec, limits::MAX_ARCHIVE_LENGTH, recovery::ArchiveCursor, testing::TestNetwork,
 };
 
 #[test]
@@ -63,9 +63,9 @@ fn transfer_with_a_zero_amount_or_a_padded_integer_is_malformed() {
 
 proptest! {
     #[test]
-    fn ballot_has_one_encoding(bytes in prop::collection::vec(prop::sample::select(&[0u8, 0, 1, 2, 0x80]), 4..14)) {
-        if let Ok(ballot) = codec::decode::<Ballot>(&bytes) {
-            prop_assert_eq!(codec::encode(&ballot), bytes);
+    fn vote_body_has_one_encoding(bytes in prop::collection::vec(prop::sample::select(&[0u8, 0, 1, 2, 0x80]), 4..14)) {
+        if let Ok(vote_body) = codec::decode::<VoteBody>(&bytes) {
+            prop_assert_eq!(codec::encode(&vote_body), bytes);
         }
     }
 }

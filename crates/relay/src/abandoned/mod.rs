@@ -24,7 +24,7 @@ use self::{
     query::Query,
     schedule::{DueSlot, ListKind, Schedule},
 };
-use crate::context::{Context, Frame, Reply};
+use crate::context::{Context, OutgoingFrame, RequestResult};
 
 /// Slots wait this long for others to share the query's 2n requests with.
 const QUERY_INTERVAL: Duration = Duration::from_millis(250);
@@ -121,7 +121,7 @@ impl StaleLockResolver {
     pub(crate) fn poll_driver(&mut self, context: &mut Context<impl From<RequestKind>>) {
         let output = self.driver.poll(context.timer.now);
         for frame in output.frames {
-            let copy_frame = |validator| Frame { validator, bytes: frame.bytes.clone() };
+            let copy_frame = |validator| OutgoingFrame { validator, bytes: frame.bytes.clone() };
             context.frames.extend(frame.validators.iter().map(copy_frame));
         }
         for completion in output.completions {
@@ -156,7 +156,7 @@ impl StaleLockResolver {
         &mut self,
         context: &mut Context<impl From<RequestKind>>,
         kind: RequestKind,
-        reply: Reply,
+        reply: RequestResult,
     ) {
         let due = match kind {
             RequestKind::ListLocks(kind) => {
@@ -220,7 +220,7 @@ impl StaleLockResolver {
         context: &mut Context<impl From<RequestKind>>,
         query_id: u64,
         offset: usize,
-        reply: Reply,
+        reply: RequestResult,
     ) {
         let Some(query) = self.queries.get_mut(&query_id) else { return };
         let statuses = match reply.response {

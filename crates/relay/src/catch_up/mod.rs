@@ -26,7 +26,7 @@ use self::{
     window::IdWindow,
 };
 use crate::{
-    context::{Context, Reply},
+    context::{Context, RequestResult},
     cursors::CatchUpCursors,
 };
 
@@ -131,7 +131,7 @@ impl CatchUp {
         &mut self,
         context: &mut Context<impl From<RequestKind>>,
         kind: RequestKind,
-        reply: Reply,
+        reply: RequestResult,
     ) -> Result<(), ArchiveRebuilt> {
         let now = context.timer.now;
         match kind {
@@ -153,7 +153,7 @@ impl CatchUp {
         Ok(())
     }
 
-    fn handle_peer_list(&mut self, now: Duration, reply: Reply) {
+    fn handle_peer_list(&mut self, now: Duration, reply: RequestResult) {
         self.update_sink_state();
         let (peer, window) = (reply.validator, self.own_archive.get_window());
         let Some(Response::RecordIds(list)) = &reply.response else {

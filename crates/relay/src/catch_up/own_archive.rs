@@ -14,7 +14,7 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Timer;
 
 use super::window::IdWindow;
-use crate::context::Reply;
+use crate::context::RequestResult;
 
 /// The interval after a failed request, and before the first one.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -107,7 +107,7 @@ impl OwnArchive {
         &mut self,
         follower: &mut ArchiveFollower,
         acknowledged: Vec<RecordId>,
-        reply: Reply,
+        reply: RequestResult,
     ) -> Result<(), ArchiveRebuilt> {
         self.is_listing = false;
         let Some(Response::RecordIds(RecordIds { start, ids, archive_end })) = reply.response

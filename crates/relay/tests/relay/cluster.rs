@@ -14,7 +14,7 @@ use quorumpay_protocol::{
     testing::TestNetwork,
 };
 use quorumpay_relay::{CatchUpCursors, Options, Relay, Statistics};
-use quorumpay_testkit::{self as testkit, Client, Role};
+use quorumpay_testkit::{self as testkit, RequestSource, Role};
 
 const TICK: Duration = Duration::from_millis(2);
 pub const ACCOUNT_COUNT: usize = 256;
@@ -179,7 +179,7 @@ impl Cluster {
             let request = envelope.body.clone();
             self.requests.push(SentRequest { relay: index, validator: target, request });
             let role = if target == index { Role::Relay } else { Role::Delegate };
-            node.submit_request(Client { connection: host.connection, role }, envelope);
+            node.submit_request(RequestSource { connection: host.connection, role }, envelope);
         }
     }
 
@@ -208,7 +208,7 @@ impl Cluster {
 
     /// Sends a request as a gateway. Its response goes to [`Self::test_responses`].
     pub fn submit_request(&mut self, index: usize, body: Request) {
-        let client = Client { connection: TEST_CONNECTION, role: Role::Gateway };
+        let client = RequestSource { connection: TEST_CONNECTION, role: Role::Gateway };
         self.get_node(index).submit_request(client, Envelope { id: 0, body });
     }
 

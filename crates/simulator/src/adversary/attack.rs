@@ -8,8 +8,8 @@ use std::{
 
 use quorumpay_driver::Operation;
 use quorumpay_protocol::{
-    Ballot, Batch, BatchCertificate, BatchTree, CertificateError, IndexSet, Record, SignedTransfer,
-    View, Vote, codec,
+    Batch, BatchCertificate, BatchTree, CertificateError, IncarnationVector, IndexSet, Record,
+    SignedTransfer, Vote, VoteBody, codec,
     message::{Envelope, Request, Response},
     verify_votes,
 };
@@ -329,14 +329,15 @@ impl Attack {
         held.retain(|vote| vote.body.refused.len() < tree.get_leaf_count().into());
         let count = scenario.get_honest_quorum() - 1 + random.draw_item(&[0, 1, 1, held.len()]);
         let mut votes = random.draw_items(&held, count);
-        let highest: View = votes.iter().flat_map(|vote| vote.body.view.iter()).collect();
+        let highest: IncarnationVector =
+            votes.iter().flat_map(|vote| vote.body.view.iter()).collect();
         for validator in &scenario.compromised {
             let signer = to_validator_index(*validator);
-            let view = View::from_iter([(signer, highest.get_incarnation(signer))]);
+            let view = IncarnationVector::from_iter([(signer, highest.get_incarnation(signer))]);
             votes.push(
                 scenario
                     .create_mutator(*validator)
-                    .sign_statement(&tree.get_batch_id(), Ballot { view, ..Ballot::default() }),
+                    .sign_statement(&tree.get_batch_id(), VoteBody { view, ..VoteBody::default() }),
             );
         }
         votes.sort_by_key(|vote| vote.signer);

@@ -10,7 +10,7 @@ use quorumpay_testkit::byzantine::{
     IdListMutation, Mutation, REFUSAL_REASONS, ReadMutation, RecordMutation, ReportMutation,
     SigningContext, VoteMutation, corrupt_signature,
 };
-use quorumpay_validator::Reply;
+use quorumpay_validator::RoutedResponse;
 use rand::Rng;
 
 use crate::{
@@ -147,7 +147,11 @@ fn forge_response(
 }
 
 /// Makes an erratic validator lie about its history: it omits, reorders, invents and corrupts records.
-pub fn tamper_with_response(environment: &mut Environment, validator: usize, reply: &mut Reply) {
+pub fn tamper_with_response(
+    environment: &mut Environment,
+    validator: usize,
+    reply: &mut RoutedResponse,
+) {
     let Environment { scheduler, scenario, links, .. } = environment;
     let random = &mut scheduler.random;
     if scenario.behaviors[validator] != Behavior::Erratic

@@ -10,8 +10,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashMap;
 use quorumpay_ledger::{AccountIndex, Ledger, RecordConverter, SlotLocation};
 use quorumpay_protocol::{
-    Address, Batch, LogPosition, Memo, Network, Sequence, Signature, Signed, SignedTransfer, Slot,
-    Transfer, TransferId, ValidatorIndex, View, Vote, recovery::ReportPage,
+    Address, Batch, IncarnationVector, LogPosition, Memo, Network, Sequence, Signature, Signed,
+    SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, Vote, recovery::ReportPage,
 };
 
 use self::{
@@ -83,9 +83,9 @@ struct ValidatorState {
     history: History,
     loss_count: u32,
     /// Each transfer that it has accepted since its last disk loss, with the view of the vote.
-    accepted: Vec<(Transfer, View)>,
+    accepted: Vec<(Transfer, IncarnationVector)>,
     /// The announcements that its reports have confirmed since its last disk loss.
-    reported_view: View,
+    reported_view: IncarnationVector,
     /// The transfers that were applied or deferred at its last commit.
     stored_count: u64,
     /// For each account, the highest sequence that it has reported since its last disk loss.
@@ -117,7 +117,7 @@ impl Checker {
             history: History::new(scenario),
             loss_count: 0,
             accepted: Vec::new(),
-            reported_view: View::default(),
+            reported_view: IncarnationVector::default(),
             stored_count: 0,
             reported_sequences: HashMap::default(),
         };

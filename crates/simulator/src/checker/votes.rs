@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorumpay_protocol::{Incarnation, TransferId, ValidatorIndex, View, Vote};
+use quorumpay_protocol::{Incarnation, IncarnationVector, TransferId, ValidatorIndex, Vote};
 
 use super::{Checked, require};
 use crate::{Counter, Coverage};
@@ -14,7 +14,7 @@ use crate::{Counter, Coverage};
 struct Acceptance {
     transfer: TransferId,
     signer: ValidatorIndex,
-    view: View,
+    view: IncarnationVector,
     /// The signer's disk losses before the vote.
     loss_count: u32,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorumpay_storage::{Disk, DiskImage, Log, MemoryDisk, MemoryMachine};
-use quorumpay_validator::{Disks, Store};
+use quorumpay_validator::{Disks, LedgerStore};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
@@ -70,7 +70,7 @@ impl SimulatedDisks {
             images: Vec::new(),
             has_corrupt_archive: false,
         };
-        Store::create(&disks.get_disks(), random.random()).expect("new disks have no fault");
+        LedgerStore::create(&disks.get_disks(), random.random()).expect("new disks have no fault");
         disks.save_images();
         disks
     }
@@ -137,7 +137,7 @@ impl SimulatedDisks {
         }
     }
 
-    pub fn inflict_damage(&mut self, scheduler: &mut Scheduler, damage: Damage) {
+    pub fn inject_disk_fault(&mut self, scheduler: &mut Scheduler, damage: Damage) {
         let (disks, random) = (self.clone_disks(), &mut scheduler.random);
         let counter = match damage {
             Damage::WipeData => {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 pub(crate) use index::ArchiveNames;
 use index::{DataLocation, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
-use reader::Shared;
+use reader::ArchiveState;
 pub use reader::{ArchiveEntry, ArchiveReader};
 
 use crate::disk::{discard_files, list_numbered_files, open_required};
@@ -87,7 +87,7 @@ impl Archive {
 
     fn truncate_files(&mut self, entry_count: u64) -> Result<()> {
         let shared = &*self.reader.0;
-        let Shared { disk, names, .. } = shared;
+        let ArchiveState { disk, names, .. } = shared;
         let file_numbers = list_numbered_files(&**disk, &names.data_prefix)?;
         let mut file_count = 0;
         if let Some(last) = verify_last_entry(&self.reader)? {
@@ -181,7 +181,7 @@ fn create_reader(
     index: Box<dyn File>,
     durable_count: u64,
 ) -> ArchiveReader {
-    ArchiveReader(Arc::new(Shared {
+    ArchiveReader(Arc::new(ArchiveState {
         disk,
         names,
         index,
@@ -200,7 +200,7 @@ fn verify_last_entry(reader: &ArchiveReader) -> Result<Option<IndexRecord>> {
         return Ok(None);
     };
     reader.read_payload(&last)?;
-    let Shared { disk, names, .. } = &*reader.0;
+    let ArchiveState { disk, names, .. } = &*reader.0;
     let file_numbers = list_numbered_files(&**disk, &names.data_prefix)?;
     match (0..=last.start.file_number).find(|&number| !file_numbers.contains(&number.into())) {
         Some(gap) => Err(StorageError::Missing(names.get_data_name(gap))),

@@ -21,7 +21,7 @@ pub struct ArchiveEntry {
     pub payload: Vec<u8>,
 }
 
-pub(super) struct Shared {
+pub(super) struct ArchiveState {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) names: ArchiveNames,
     pub(super) index: Box<dyn File>,
@@ -43,7 +43,7 @@ pub(super) struct Shared {
 /// Reads the flushed entries of an [`Archive`](super::Archive) from any thread, without blocking
 /// its writer. Every read verifies checksums and reports damage as [`StorageError::Corrupt`].
 #[derive(Clone)]
-pub struct ArchiveReader(pub(super) Arc<Shared>);
+pub struct ArchiveReader(pub(super) Arc<ArchiveState>);
 
 impl ArchiveReader {
     /// Returns the number of flushed entries.
@@ -108,7 +108,7 @@ impl ArchiveReader {
     /// Makes every entry that was flushed before this call durable. After a failure, all later
     /// syncs fail until the archive is reopened.
     pub fn sync(&self) -> Result<()> {
-        let Shared { disk, index, written_files, .. } = &*self.0;
+        let ArchiveState { disk, index, written_files, .. } = &*self.0;
         let mut synced_file_count = self.0.synced_file_count.lock();
         let old_count = synced_file_count.take().ok_or(StorageError::Poisoned("archive"))?;
         self.0.unsynced_bytes.store(0, SeqCst);
@@ -126,7 +126,7 @@ impl ArchiveReader {
     }
 
     pub(super) fn read_records(&self, start: u64, limit: usize) -> Result<Vec<IndexRecord>> {
-        let Shared { names, index, .. } = &*self.0;
+        let ArchiveState { names, index, .. } = &*self.0;
         let record_count = self.get_length().saturating_sub(start).min(limit as u64) as usize;
         let mut records = vec![[0; RECORD_SIZE]; record_count];
         if record_count > 0 {
@@ -163,7 +163,7 @@ impl ArchiveReader {
     }
 
     fn open_data_file(&self, file_number: u32) -> Result<Arc<dyn File>> {
-        let Shared { disk, names, last_read_file, .. } = &*self.0;
+        let ArchiveState { disk, names, last_read_file, .. } = &*self.0;
         if let Some((number, file)) = &*last_read_file.lock()
             && *number == file_number
         {

@@ -59,7 +59,7 @@ pub(super) fn encode_frame<'a>(
 }
 
 /// A verified frame.
-pub(crate) struct Frame<'a> {
+pub(crate) struct LogFrame<'a> {
     /// The position just after the frame.
     pub(crate) end: CommitPosition,
     /// The offset of the frame in the segment `end.segment`.
@@ -68,7 +68,7 @@ pub(crate) struct Frame<'a> {
     pub(crate) bytes: &'a [u8],
 }
 
-impl<'a> Frame<'a> {
+impl<'a> LogFrame<'a> {
     pub(super) fn get_payload(&self) -> &'a [u8] {
         &self.bytes[HEADER_SIZE..]
     }
@@ -100,7 +100,7 @@ impl FrameReader {
     }
 
     /// Returns the next frame, or `None` at the end of the chain.
-    pub(crate) fn read_frame(&mut self) -> Result<Option<Frame<'_>>> {
+    pub(crate) fn read_frame(&mut self) -> Result<Option<LogFrame<'_>>> {
         self.damaged_frame = None;
         let mut start = self.position;
         let mut checksum = self.load_frame(None, start)?;
@@ -117,7 +117,7 @@ impl FrameReader {
         Ok(checksum.map(|checksum| {
             let frame_size = get_frame_size(self.buffer.len() - HEADER_SIZE);
             self.position = start.move_past_frame(frame_size, checksum);
-            Frame { end: self.position, offset: start.offset, bytes: &self.buffer }
+            LogFrame { end: self.position, offset: start.offset, bytes: &self.buffer }
         }))
     }
 

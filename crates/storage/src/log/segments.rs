@@ -24,7 +24,7 @@ pub(crate) fn get_segment_name(number: u64) -> String {
     format_numbered_name(SEGMENT_PREFIX, number)
 }
 
-struct Shared {
+struct AllocatorState {
     disk: Arc<dyn Disk>,
     config: LogConfig,
     /// The numbers of the segment files. The lock is held while a new name is made durable.
@@ -42,7 +42,7 @@ struct Shared {
 
 /// The background thread's handle to the files of a [`Log`](super::Log). Clones share their state.
 #[derive(Clone)]
-pub struct SegmentAllocator(Arc<Shared>);
+pub struct SegmentAllocator(Arc<AllocatorState>);
 
 impl SegmentAllocator {
     pub(super) fn open(
@@ -60,7 +60,7 @@ impl SegmentAllocator {
             }
             last_allocated = number;
         }
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(AllocatorState {
             disk,
             config,
             numbers: Mutex::new(numbers),
@@ -96,7 +96,7 @@ impl SegmentAllocator {
 
     /// Extends the spare by one step, and makes it the next segment once it has the full length.
     fn fill_spare(&self) -> Result<()> {
-        let Shared { disk, config, .. } = &*self.0;
+        let AllocatorState { disk, config, .. } = &*self.0;
         let _spare_guard = self.0.spare_lock.lock();
         let spare = match open_if_present(&**disk, SPARE_NAME, OpenMode::Direct)? {
             Some(spare) => spare,
@@ -143,7 +143,7 @@ impl SegmentAllocator {
 
     /// Covered segments never occupy more space than is free, so they cannot fill the disk.
     fn remove_surplus_segment(&self) -> Result<bool> {
-        let Shared { disk, config, .. } = &*self.0;
+        let AllocatorState { disk, config, .. } = &*self.0;
         let first_required = self.0.first_required.load(SeqCst);
         let covered_count = self.0.numbers.lock().range(..first_required).count() as u64;
         let limit = config.recycled_segment_limit.min(disk.get_free_bytes()? / config.segment_size);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    AccountState, Announcement, Ballot, BatchId, BatchTree, Hash, HintedBatch, Network, Signed,
-    SigningKey, Statement, ValidatorIndex,
+    AccountState, Announcement, BatchId, BatchTree, Hash, HintedBatch, Network, Signed, SigningKey,
+    Statement, ValidatorIndex, VoteBody,
     message::{ReadReply, Request, Response, SlotStatus, VoteReply},
     recovery::{Attestation, Challenge, Phase, ReportPage},
     testing::TestNetwork,
@@ -149,7 +149,7 @@ impl ResponseMutator {
 
     /// Returns a vote that accepts the whole batch, with an empty view and the log position 0.
     pub fn forge_vote(&self, batch_id: &BatchId) -> Response {
-        let vote = self.sign_statement(batch_id, Ballot::default());
+        let vote = self.sign_statement(batch_id, VoteBody::default());
         Response::Vote(VoteReply { vote, reasons: Vec::new(), announcements: Vec::new() })
     }
 

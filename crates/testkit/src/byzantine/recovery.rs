@@ -1,7 +1,7 @@
 //! False attestations and reports, for a validator that starts or recovers.
 
 use quorumpay_protocol::{
-    Announcement, ArchivePosition, Ballot, BatchId, ChainHash, Incarnation, LogPosition,
+    Announcement, ArchivePosition, BatchId, ChainHash, Incarnation, LogPosition, VoteBody,
     limits::MAX_ARCHIVE_LENGTH,
     message::Response,
     recovery::{ArchiveCursor, Attestation, Phase},
@@ -31,7 +31,7 @@ impl Mutation for AttestationMutation {
         let SigningContext::Challenge(challenge) = signing else { return };
         // Evidence about the mutator's own validator would have valid signatures.
         let is_forged = *self == Self::ForgeEvidence && challenge.subject != mutator.index;
-        let body = Ballot { log_position: LogPosition(u64::MAX), ..Ballot::default() };
+        let body = VoteBody { log_position: LogPosition(u64::MAX), ..VoteBody::default() };
         let (subject, batch_id) = (challenge.subject, BatchId(random.random()));
         attestation.body = Attestation {
             phase: Phase::Active,

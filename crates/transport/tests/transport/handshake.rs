@@ -13,7 +13,7 @@ async fn server_learns_the_optional_client_key() {
     for identity in [None, Some(&SigningKey::from_seed(&[2; 32]))] {
         let _client = connect_client(&listener, identity, OPTIONS).await.unwrap();
         let accepted = expect_completion(listener.accept()).await;
-        assert_eq!(accepted.peer_key, identity.map(SigningKey::public_key));
+        assert_eq!(accepted.peer_key, identity.map(SigningKey::get_public_key));
         assert!(accepted.peer_address.ip().is_loopback());
     }
 }
@@ -21,7 +21,7 @@ async fn server_learns_the_optional_client_key() {
 #[tokio::test]
 async fn client_rejects_another_server_key() {
     let listener = bind_listener(ListenerOptions::new(OPTIONS));
-    let pinned_key = SigningKey::from_seed(&[2; 32]).public_key();
+    let pinned_key = SigningKey::from_seed(&[2; 32]).get_public_key();
     let result = connect(&listener.local_address().to_string(), pinned_key, None, OPTIONS).await;
     assert!(matches!(
         result,
@@ -42,7 +42,7 @@ async fn client_rejects_a_server_without_the_private_key() {
 #[tokio::test]
 async fn server_rejects_a_client_without_the_private_key() {
     let mut listener = bind_listener(ListenerOptions::new(OPTIONS));
-    let claimed_key = SigningKey::from_seed(&[2; 32]).public_key();
+    let claimed_key = SigningKey::from_seed(&[2; 32]).get_public_key();
     let identity = SigningKey::from_seed_and_trusted_public_key(&[3; 32], &claimed_key);
     assert!(connect_client(&listener, Some(&identity), OPTIONS).await.is_err());
     let _client = connect_client(&listener, None, OPTIONS).await.unwrap();
@@ -100,7 +100,7 @@ async fn connection_limit_admits_listed_keys_and_is_released() {
     let unlisted = SigningKey::from_seed(&[3; 32]);
     let mut listener = bind_listener(ListenerOptions {
         max_connections: 1,
-        listed_keys: vec![listed.public_key()],
+        listed_keys: vec![listed.get_public_key()],
         connections_per_listed_key: 1,
         ..ListenerOptions::new(OPTIONS)
     });

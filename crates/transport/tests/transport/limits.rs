@@ -10,7 +10,7 @@ async fn longest_unlisted_queues_are_evicted_beyond_the_sum() {
     let listed = SigningKey::from_seed(&[2; 32]);
     let mut listener = bind_listener(ListenerOptions {
         max_buffered_bytes: 100_000,
-        listed_keys: vec![listed.public_key()],
+        listed_keys: vec![listed.get_public_key()],
         ..ListenerOptions::new(OPTIONS)
     });
     let queues = [(Some(&listed), 900_000), (None, 60_000), (None, 30_000), (None, 20_000)];

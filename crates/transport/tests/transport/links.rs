@@ -19,7 +19,7 @@ async fn link_reconnects_and_keeps_no_frames_from_the_outage() {
     let (links, mut events) = Links::start([describe_peer(&listener)], Some(&identity), OPTIONS);
     for _ in 0..3 {
         let mut server = expect_completion(listener.accept()).await;
-        assert_eq!(server.peer_key, Some(identity.public_key()));
+        assert_eq!(server.peer_key, Some(identity.get_public_key()));
         assert_eq!(links.try_send(0, "stale".into()), Err(SendError::Closed));
         assert_eq!(receive_event(&mut events).await, LinkEvent::Connected(0));
         assert!(links.get_last_error(0).is_none());

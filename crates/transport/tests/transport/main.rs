@@ -31,7 +31,7 @@ const OPTIONS: ConnectionOptions = ConnectionOptions {
 const SERVER_SEED: [u8; 32] = [1; 32];
 
 fn get_server_key() -> PublicKey {
-    SigningKey::from_seed(&SERVER_SEED).public_key()
+    SigningKey::from_seed(&SERVER_SEED).get_public_key()
 }
 
 fn bind_listener(options: ListenerOptions) -> Listener {

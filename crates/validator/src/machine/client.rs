@@ -16,7 +16,7 @@ pub enum Role {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Client {
+pub struct RequestSource {
     pub connection: ConnectionId,
     pub role: Role,
 }

@@ -10,7 +10,7 @@ use super::{
     admission::{Admission, AdmissionPermit, RequestCost},
     client::ConnectionId,
     durable::{CommitToken, ImmediateResponse},
-    effect::{Action, Reply},
+    effect::{Action, RoutedResponse},
     group_commit::GroupCommit,
     job::Job,
     signer::Signer,
@@ -112,5 +112,5 @@ impl Outbox {
 }
 
 fn build_reply(connection: ConnectionId, id: u64, body: Response) -> Action {
-    Action::Reply(Reply { connection, response: Envelope { id, body } })
+    Action::Reply(RoutedResponse { connection, response: Envelope { id, body } })
 }

@@ -25,16 +25,16 @@ pub enum Event {
 pub enum Effect {
     /// An action that depends on no uncommitted state.
     Action(Action),
-    /// For [`crate::Store::commit`]. The next one follows [`Event::Committed`].
+    /// For [`crate::LedgerStore::commit`]. The next one follows [`Event::Committed`].
     Commit(Commit),
 }
 
 pub enum Action {
-    Reply(Reply),
+    Reply(RoutedResponse),
     Job(Job),
 }
 
-pub struct Reply {
+pub struct RoutedResponse {
     pub connection: ConnectionId,
     pub response: Envelope<Response>,
 }

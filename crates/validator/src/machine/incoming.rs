@@ -12,12 +12,12 @@ use quorumpay_protocol::{
 
 use super::{
     admission::RequestCost,
-    client::{Client, Role},
+    client::{RequestSource, Role},
     work::certificates::{PendingCertificate, VerifiedRecord, verify_records},
 };
 
 pub struct IncomingRequest {
-    pub(super) client: Client,
+    pub(super) client: RequestSource,
     pub(super) id: u64,
     pub(super) cost: RequestCost,
     pub(super) body: IncomingBody,
@@ -34,7 +34,7 @@ impl IncomingRequest {
     /// Does the work that needs no state. `frame_bytes` is the length of the request's encoding.
     pub fn new(
         network: &Network,
-        client: Client,
+        client: RequestSource,
         Envelope { id, body }: Envelope<Request>,
         frame_bytes: usize,
     ) -> Self {
@@ -55,7 +55,7 @@ impl IncomingRequest {
     }
 
     /// Returns the client and its request. The body is `None` if the request has become certificates.
-    pub(crate) fn into_parts(self) -> (Client, Envelope<Option<Request>>) {
+    pub(crate) fn into_parts(self) -> (RequestSource, Envelope<Option<Request>>) {
         let body = if let IncomingBody::Other(request) = self.body { Some(request) } else { None };
         (self.client, Envelope { id: self.id, body })
     }

@@ -35,8 +35,8 @@ mod validator;
 mod work;
 
 pub use self::{
-    client::{Client, ConnectionId, Role, TrafficClass},
-    effect::{Action, Commit, Effect, Event, Reply},
+    client::{ConnectionId, RequestSource, Role, TrafficClass},
+    effect::{Action, Commit, Effect, Event, RoutedResponse},
     incoming::IncomingRequest,
     job::{Completion, Job},
     settings::Settings,

@@ -15,7 +15,7 @@ use quorumpay_transport::{
 use tokio::runtime::Handle;
 
 use super::{monitoring, senders::Senders, session::Session, state::Input, threads::Inbox};
-use crate::{Client, Config, Event, IncomingRequest, PublicKey, Reply, Role};
+use crate::{Config, Event, IncomingRequest, PublicKey, RequestSource, Role, RoutedResponse};
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
 const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
@@ -61,7 +61,7 @@ impl Connections {
                 Some(key) if config.gateway_keys.contains(&key) => Role::Gateway,
                 _ => Role::Public,
             };
-            let client = Client { connection, role };
+            let client = RequestSource { connection, role };
             self.senders.insert_sender(client, sender);
             let (connections, inbox) = (self.clone(), inbox.clone());
             let runtime = if role == Role::Gateway { gateway_runtime } else { &Handle::current() };
@@ -98,7 +98,7 @@ impl Connections {
     }
 
     /// Queues a reply without blocking. Any thread may call it.
-    pub fn send_reply(&self, reply: &Reply) {
+    pub fn send_reply(&self, reply: &RoutedResponse) {
         let frame = codec::encode(&reply.response);
         monitoring::record_reply(&reply.response.body, frame.len());
         self.senders.send_frame(reply.connection, frame.into());

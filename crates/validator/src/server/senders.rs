@@ -5,7 +5,7 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 use quorumpay_transport::FrameSender;
 
-use crate::{Client, ConnectionId};
+use crate::{ConnectionId, RequestSource};
 
 #[derive(Default)]
 pub struct Senders {
@@ -13,7 +13,7 @@ pub struct Senders {
 }
 
 impl Senders {
-    pub fn insert_sender(&self, client: Client, sender: FrameSender) {
+    pub fn insert_sender(&self, client: RequestSource, sender: FrameSender) {
         self.senders.write().insert(client.connection, sender);
         metrics::gauge!("quorumpay_validator_connections").increment(1);
     }

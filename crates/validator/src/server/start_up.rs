@@ -13,8 +13,8 @@ use tokio::{
 
 use super::{BACKGROUND_NICENESS, connections::Connections, monitoring, state::Input};
 use crate::{
-    Config, Disks, Event, MissingFiles, OpenError, Settings, Standby, Store, ValidatorComponents,
-    check_config, directories::Directories,
+    Config, Disks, Event, LedgerStore, MissingFiles, OpenError, Settings, Standby,
+    ValidatorComponents, check_config, directories::Directories,
 };
 
 pub struct StartUp {
@@ -72,7 +72,7 @@ impl StartUp {
     ) -> Result<ValidatorComponents, OpenError> {
         lower_thread_priority(BACKGROUND_NICENESS);
         let started_at = Instant::now();
-        let components = Store::open(
+        let components = LedgerStore::open(
             self.network.clone(),
             || File::open(&self.config.genesis),
             disks,
@@ -89,7 +89,7 @@ impl StartUp {
     /// Serves a [`Standby`] until it has a quorum.
     async fn run_standby(self: Arc<Self>, cause: String) -> Result<()> {
         let (committee, key) = (self.network.get_committee(), &self.settings.key);
-        let subject = committee.find_index(&key.public_key()).ok_or(OpenError::UnknownKey)?;
+        let subject = committee.find_index(&key.get_public_key()).ok_or(OpenError::UnknownKey)?;
         let quorum = committee.get_quorum();
         let report_progress = |active_count| {
             let reason = format!(

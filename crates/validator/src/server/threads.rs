@@ -16,7 +16,7 @@ use super::{
     state::{Input, StateTask},
 };
 use crate::{
-    Action, Commit, Event, Job, Maintenance, Settings, SnapshotRequest, Store, TrafficClass,
+    Action, Commit, Event, Job, LedgerStore, Maintenance, Settings, SnapshotRequest, TrafficClass,
     ValidatorComponents,
 };
 
@@ -123,7 +123,7 @@ impl Threads {
 }
 
 fn run_store(
-    mut store: Store,
+    mut store: LedgerStore,
     commits: &Receiver<Commit>,
     router: &Router,
     snapshots: &Sender<SnapshotRequest>,

@@ -5,18 +5,18 @@ use quorumpay_protocol::{
     message::{Rejection, Request, Response},
     recovery::RecoveryInput,
 };
-use quorumpay_validator::{Client, Role};
+use quorumpay_validator::{RequestSource, Role};
 
 use crate::support::{Cluster, build_vote_request};
 
-const GATEWAY: Client = Client { connection: 1, role: Role::Gateway };
-const UNLISTED: Client = Client { connection: 2, role: Role::Public };
-const OTHER_UNLISTED: Client = Client { connection: 3, role: Role::Public };
+const GATEWAY: RequestSource = RequestSource { connection: 1, role: Role::Gateway };
+const UNLISTED: RequestSource = RequestSource { connection: 2, role: Role::Public };
+const OTHER_UNLISTED: RequestSource = RequestSource { connection: 3, role: Role::Public };
 /// About three times what the budget of unlisted connections admits.
 const FLOOD_LENGTH: usize = 10_000;
 
 /// Sends the requests to validator 0 together, and returns the responses in the requests' order.
-fn send_together(cluster: &mut Cluster, requests: Vec<(Client, Request)>) -> Vec<Response> {
+fn send_together(cluster: &mut Cluster, requests: Vec<(RequestSource, Request)>) -> Vec<Response> {
     let mut replies = cluster.exchange_requests(0, requests);
     replies.sort_by_key(|reply| reply.response.id);
     replies.into_iter().map(|reply| reply.response.body).collect()
@@ -46,7 +46,8 @@ fn flood_starves_neither_a_listed_gateway_nor_another_unlisted_connection() {
 fn flood_from_many_connections_does_not_starve_a_listed_gateway() {
     let mut cluster = Cluster::start(4, 1);
     let request = build_vote_request(vec![cluster.sign_transfer(0, 1)]);
-    let clients = (10..).take(FLOOD_LENGTH).map(|connection| Client { connection, ..UNLISTED });
+    let clients =
+        (10..).take(FLOOD_LENGTH).map(|connection| RequestSource { connection, ..UNLISTED });
     let requests = clients.chain([GATEWAY]).map(|client| (client, request.clone())).collect();
     let responses = send_together(&mut cluster, requests);
 

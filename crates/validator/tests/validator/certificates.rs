@@ -1,10 +1,10 @@
 //! Certificates and records, which are verified on receipt for a listed gateway and later for others.
 
 use quorumpay_protocol::{
-    Ballot, BatchCertificate, IndexSet, Vote,
+    BatchCertificate, IndexSet, Vote, VoteBody,
     message::{ApplyResult, Request, Response},
 };
-use quorumpay_validator::{Client, Role};
+use quorumpay_validator::{RequestSource, Role};
 
 use crate::support::{Cluster, build_vote_request};
 
@@ -12,7 +12,7 @@ const ROLES: [Role; 2] = [Role::Gateway, Role::Public];
 
 fn send_request(cluster: &mut Cluster, role: Role, body: Request) -> Response {
     cluster
-        .exchange_requests(0, vec![(Client { connection: 1, role }, body)])
+        .exchange_requests(0, vec![(RequestSource { connection: 1, role }, body)])
         .remove(0)
         .response
         .body
@@ -26,9 +26,9 @@ fn kept_batch_is_applied_only_with_valid_votes_that_fit_it() {
         let batch_id = cluster.compute_batch_id(&transfer);
         send_request(&mut cluster, role, build_vote_request(vec![transfer]));
         let sign_vote = |signer, refused: &[usize]| {
-            let ballot =
-                Ballot { refused: IndexSet::from_iter(refused.to_vec()), ..Ballot::default() };
-            cluster.test.sign_vote(signer, &batch_id, ballot)
+            let vote_body =
+                VoteBody { refused: IndexSet::from_iter(refused.to_vec()), ..VoteBody::default() };
+            cluster.test.sign_vote(signer, &batch_id, vote_body)
         };
         let [first, second, third] = [1, 2, 3].map(|signer| sign_vote(signer, &[]));
         let mut forged = third.clone();

@@ -1,7 +1,7 @@
 //! Heartbeats and evidence: what stops a validator or accuses it, and what must not.
 
 use quorumpay_protocol::{
-    Ballot, BatchTree, IndexSet, Signed, SignedTransfer, ValidatorIndex, Vote,
+    BatchTree, IndexSet, Signed, SignedTransfer, ValidatorIndex, Vote, VoteBody,
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
     message::{Rejection, Request, Response},
 };
@@ -48,9 +48,9 @@ impl Cluster {
         &self,
         voter: usize,
         transfer: &SignedTransfer,
-        ballot: Ballot,
+        vote_body: VoteBody,
     ) -> Acceptance {
-        let vote = self.test.sign_vote(voter, &self.compute_batch_id(transfer), ballot);
+        let vote = self.test.sign_vote(voter, &self.compute_batch_id(transfer), vote_body);
         self.build_acceptance(transfer, vote)
     }
 }
@@ -124,7 +124,7 @@ fn evidence_of_a_double_vote_is_stored_once_and_survives_a_power_loss() {
     let mut cluster = Cluster::start(4, 1);
     let [a, b] = cluster
         .sign_equivocation()
-        .map(|transfer| cluster.forge_acceptance(3, &transfer, Ballot::default()));
+        .map(|transfer| cluster.forge_acceptance(3, &transfer, VoteBody::default()));
     let list = [[a.clone(), b.clone()], [b, a]].map(|pair| Evidence::DoubleVote(pair.into()));
     for evidence in list.clone() {
         assert_eq!(cluster.submit_evidence(0, evidence), Response::Done);
@@ -140,8 +140,8 @@ fn votes_that_an_honest_validator_may_sign_are_no_evidence() {
     let forgotten = cluster.request_vote(0, &a).unwrap();
     cluster.wipe_and_recover(0, &[1, 2]);
     let recovered = cluster.request_vote(0, &b).unwrap();
-    let later = Ballot { timestamp_ms: 1, ..Ballot::default() };
-    let refusal = Ballot { refused: IndexSet::from_iter([0]), ..Ballot::default() };
+    let later = VoteBody { timestamp_ms: 1, ..VoteBody::default() };
+    let refusal = VoteBody { refused: IndexSet::from_iter([0]), ..VoteBody::default() };
     let conflicting = cluster.forge_acceptance(0, &b, later.clone());
     for (case, second) in [
         ("a vote after a recovery", cluster.build_acceptance(&b, recovered)),

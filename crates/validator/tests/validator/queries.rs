@@ -9,12 +9,14 @@ use quorumpay_protocol::{
     message::{Envelope, Request, Response},
     testing::TestNetwork,
 };
-use quorumpay_validator::{Action, Client, Effect, Event, Reply, Role, ValidatorComponents};
+use quorumpay_validator::{
+    Action, Effect, Event, RequestSource, Role, RoutedResponse, ValidatorComponents,
+};
 
 use crate::support::{BALANCE, Cluster, build_vote_request};
 
-const FLOODER: Client = Client { connection: 1, role: Role::Public };
-const WALLET: Client = Client { connection: 2, role: Role::Public };
+const FLOODER: RequestSource = RequestSource { connection: 1, role: Role::Public };
+const WALLET: RequestSource = RequestSource { connection: 2, role: Role::Public };
 
 /// Locks the largest transfer that `account` can fund at validator 0.
 fn lock_large_transfer(cluster: &mut Cluster, account: usize) -> SignedTransfer {
@@ -35,7 +37,7 @@ fn lock_large_transfer(cluster: &mut Cluster, account: usize) -> SignedTransfer 
 fn run_with_slow_worker(
     ValidatorComponents { validator, store, .. }: &mut ValidatorComponents,
     now: Duration,
-) -> Vec<Reply> {
+) -> Vec<RoutedResponse> {
     let (mut jobs, mut replies) = (VecDeque::new(), Vec::new());
     while !validator.is_idle() {
         match validator.poll_effect(now) {
@@ -91,7 +93,7 @@ fn connections_share_query_work_by_the_bytes_that_it_reads() {
 fn wallet_is_admitted_while_other_connections_fill_the_budget_of_public_queries() {
     let mut cluster = Cluster::start(4, 1);
     let request = Request::GetCertificate((&cluster.sign_transfer(0, 1)).into());
-    let flooders = (0..10_000).map(|index| Client { connection: 10 + index / 2, ..FLOODER });
+    let flooders = (0..10_000).map(|index| RequestSource { connection: 10 + index / 2, ..FLOODER });
     let requests = flooders.chain([WALLET]).map(|client| (client, request.clone()));
     let replies = cluster.exchange_requests(0, requests.collect());
 

@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     recovery::Phase,
     testing::TestNetwork,
 };
-use quorumpay_validator::{MissingFiles, OpenError, Store};
+use quorumpay_validator::{LedgerStore, MissingFiles, OpenError};
 
 use crate::support::{BALANCE, Cluster, build_vote_request};
 
@@ -44,7 +44,7 @@ fn log_and_snapshot_of_another_network_are_refused() {
 
     for node in &cluster.nodes[..2] {
         let (network, settings) = (other.network.clone(), node.settings.clone());
-        let result = Store::open(
+        let result = LedgerStore::open(
             network,
             || Ok(&other.genesis[..]),
             &node.get_disks(),

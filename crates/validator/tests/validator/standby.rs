@@ -7,7 +7,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{BLOCK_SIZE, DiskImage, MemoryDisk};
 use quorumpay_validator::{
-    Client, Directory, IncomingRequest, MissingFiles, OpenError, Role, Standby, Store,
+    Directory, IncomingRequest, LedgerStore, MissingFiles, OpenError, RequestSource, Role, Standby,
     ValidatorComponents,
 };
 
@@ -17,7 +17,7 @@ use crate::support::Cluster;
 fn open_store(cluster: &Cluster) -> Result<ValidatorComponents, OpenError> {
     let (node, network) = (&cluster.nodes[0], cluster.test.network.clone());
     let open_genesis = || Ok(&cluster.test.genesis[..]);
-    Store::open(
+    LedgerStore::open(
         network,
         open_genesis,
         &node.get_disks(),
@@ -113,7 +113,7 @@ fn standby_ends_only_with_fresh_attestations_of_a_quorum_of_active_others() {
         let attestation = Attestation { phase, latest_vote: None, latest_announcement: None };
         let signed = cluster.forge_statement(attester, &challenge, attestation);
         let body = Request::Recover(RecoveryInput::Attestation(Box::new(signed)));
-        let (client, request) = (Client { connection: 0, role }, Envelope { id: 0, body });
+        let (client, request) = (RequestSource { connection: 0, role }, Envelope { id: 0, body });
         standby.handle_request(
             cluster.now,
             IncomingRequest::new(&cluster.test.network, client, request, 0),

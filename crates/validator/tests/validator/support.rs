@@ -6,15 +6,15 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    Announcement, ArchivePosition, Ballot, BatchId, BatchTree, EquivocationProof, Incarnation,
-    Signed, SignedTransfer, Statement, ValidatorIndex, Vote,
+    Announcement, ArchivePosition, BatchId, BatchTree, EquivocationProof, Incarnation, Signed,
+    SignedTransfer, Statement, ValidatorIndex, Vote, VoteBody,
     message::{Request, Response},
     recovery::{Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage, ReportStep},
     testing::TestNetwork,
     verify_votes,
 };
 pub use quorumpay_testkit::build_vote_request;
-use quorumpay_testkit::{self as testkit, Client, Role, byzantine::ResponseMutator};
+use quorumpay_testkit::{self as testkit, RequestSource, Role, byzantine::ResponseMutator};
 
 pub const BALANCE: u64 = 100;
 /// The time before each request. It exceeds the rate limit of announcements, and the age at which a
@@ -84,7 +84,7 @@ impl Cluster {
     /// Sends one request as the validator's relay.
     pub fn send_request(&mut self, index: usize, request: Request) -> Response {
         self.advance_time();
-        let client = Client { connection: 0, role: Role::Relay };
+        let client = RequestSource { connection: 0, role: Role::Relay };
         self.exchange_requests(index, vec![(client, request)]).remove(0).response.body
     }
 
@@ -127,7 +127,7 @@ impl Cluster {
         let byzantine = self
             .list_byzantine()
             .into_iter()
-            .map(|index| self.test.sign_vote(index, &batch_id, Ballot::default()));
+            .map(|index| self.test.sign_vote(index, &batch_id, VoteBody::default()));
         let byzantine: Vec<Vote> = byzantine.collect();
         (0..1u32 << kept.len()).find_map(|mask| {
             let chosen = (0..kept.len()).filter(|bit| mask >> bit & 1 == 1).map(|bit| kept[bit]);

@@ -4,11 +4,11 @@ use quorumpay_protocol::{
     Incarnation, ValidatorIndex,
     message::{Envelope, Rejection, Request, Response},
 };
-use quorumpay_validator::{Action, Client, Effect, Event, Role, ValidatorComponents};
+use quorumpay_validator::{Action, Effect, Event, RequestSource, Role, ValidatorComponents};
 
 use crate::support::{Cluster, build_vote_request};
 
-const CLIENT: Client = Client { connection: 1, role: Role::Delegate };
+const CLIENT: RequestSource = RequestSource { connection: 1, role: Role::Delegate };
 
 /// Runs `request` at validator 1 up to its commit, and `intervening` before the job after that commit
 /// completes. Returns the response to `request`.

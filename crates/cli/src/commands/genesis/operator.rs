@@ -61,7 +61,7 @@ pub fn generate_keys(arguments: KeygenArguments, console: Console) -> CommandRes
     let (mut document, mut lines) = (json!({}), Vec::new());
     for role in ["validator", "relay", "gateway"] {
         let path = get_key_path(directory, role);
-        let public_key = hex::encode(load_or_generate_key_file(&path)?.public_key());
+        let public_key = hex::encode(load_or_generate_key_file(&path)?.get_public_key());
         lines.push(format!("{role:<9}  {public_key}  {}", path.display()));
         document[format!("{role}_key")] = public_key.into();
     }
@@ -74,12 +74,12 @@ pub fn write_descriptor(arguments: DescribeArguments, console: Console) -> Comma
     let (name, endpoint) = (arguments.name, arguments.endpoint);
     let signed_at_ms = Some(UNIX_EPOCH.elapsed()?.as_millis() as u64);
     let validator =
-        ValidatorEntry { name, public_key: keys[0].public_key(), endpoint, signed_at_ms };
+        ValidatorEntry { name, public_key: keys[0].get_public_key(), endpoint, signed_at_ms };
     let mut gateway = None;
     if let Some(endpoint) = arguments.gateway_endpoint {
         keys.push(load_key("gateway")?);
         let http_url = arguments.gateway_http_url;
-        gateway = Some(GatewayEntry { public_key: keys[1].public_key(), endpoint, http_url });
+        gateway = Some(GatewayEntry { public_key: keys[1].get_public_key(), endpoint, http_url });
     }
     let descriptor = Descriptor::sign(arguments.network_name, validator, gateway, &keys)
         .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::{Itertools, izip};
 use jiff::Timestamp;
 use quorumpay_protocol::{
-    Ballot, Hash, HashedRecord, NetworkId, Output, Outputs, Transfer, TransferId,
+    Hash, HashedRecord, NetworkId, Output, Outputs, Transfer, TransferId, VoteBody,
     codec::{read_varint, write_varint},
 };
 
@@ -66,12 +66,12 @@ impl StoredTransfer {
 
 /// Returns the chunks of a verified record.
 pub fn build_chunks(HashedRecord { record, ids, tree }: &HashedRecord) -> Vec<Chunk> {
-    let ballots = record.votes.iter().map(|vote| &vote.body);
-    let ballots = ballots.sorted_by_key(|ballot| ballot.timestamp_ms).collect_vec();
+    let vote_bodies = record.votes.iter().map(|vote| &vote.body);
+    let vote_bodies = vote_bodies.sorted_by_key(|vote_body| vote_body.timestamp_ms).collect_vec();
     let leaves = izip!(record.indexes.iter(), &record.transfers, ids).collect_vec();
     let chunks = leaves.chunks(CHUNK_LENGTH).map(|leaves| {
         let transfers = leaves.iter().map(|&(index, transfer, id)| {
-            StoredTransfer::new(transfer, *id, find_median_time_ms(&ballots, index))
+            StoredTransfer::new(transfer, *id, find_median_time_ms(&vote_bodies, index))
         });
         let cover = tree.get_cover(leaves.iter().map(|(index, ..)| *index));
         Chunk { cover, transfers: transfers.collect() }
@@ -79,10 +79,10 @@ pub fn build_chunks(HashedRecord { record, ids, tree }: &HashedRecord) -> Vec<Ch
     chunks.collect()
 }
 
-/// Returns the median timestamp of those `sorted_ballots` that accept the leaf `index`. They are at
+/// Returns the median timestamp of those `sorted_bodies` that accept the leaf `index`. They are at
 /// least 2f + 1, so it lies between the timestamps of two honest validators.
-fn find_median_time_ms(sorted_ballots: &[&Ballot], index: usize) -> u64 {
-    let mut accepting = sorted_ballots.iter().filter(|ballot| !ballot.refused.contains(index));
+fn find_median_time_ms(sorted_bodies: &[&VoteBody], index: usize) -> u64 {
+    let mut accepting = sorted_bodies.iter().filter(|vote_body| !vote_body.refused.contains(index));
     let middle = accepting.clone().count() / 2;
     accepting.nth(middle).expect("a quorum accepts each transfer of a verified record").timestamp_ms
 }

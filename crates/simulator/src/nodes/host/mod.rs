@@ -14,8 +14,9 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{BLOCK_SIZE, LogConfig, StorageError};
 use quorumpay_validator::{
-    self as validator, Action, Client, Commit, Completion, ConnectionId, Effect, Job, MissingFiles,
-    OpenError, Settings, SnapshotRequest, Standby, Store, Validator, ValidatorComponents,
+    self as validator, Action, Commit, Completion, ConnectionId, Effect, Job, LedgerStore,
+    MissingFiles, OpenError, RequestSource, Settings, SnapshotRequest, Standby, Validator,
+    ValidatorComponents,
 };
 use rand::Rng;
 
@@ -171,7 +172,7 @@ impl Host {
     pub fn damage_disks(&mut self, environment: &mut Environment, damage: Damage) {
         let downtime = environment.scheduler.random.draw_ms(1..200);
         self.crash_process(environment, Crash::PowerLoss, downtime);
-        self.disks.inflict_damage(&mut environment.scheduler, damage);
+        self.disks.inject_disk_fault(&mut environment.scheduler, damage);
         self.is_recovery_due = true;
         environment.checker.record_disk_loss(self.index);
     }
@@ -197,7 +198,7 @@ impl Host {
         let (network, genesis) = (scenario.network.clone(), &scenario.genesis[..]);
         let contents =
             (!self.disks.is_mounted() || self.is_impaired()).then(|| self.disks.read_contents());
-        let parts = match Store::open(
+        let parts = match LedgerStore::open(
             network,
             || Ok(genesis),
             &self.disks.get_disks(),
@@ -235,7 +236,7 @@ impl Host {
     pub fn handle_request(
         &mut self,
         environment: &mut Environment,
-        client: Client,
+        client: RequestSource,
         request: Envelope<Request>,
     ) -> Checked {
         let Some(process) = &mut self.process else {

@@ -5,7 +5,7 @@ use quorumpay_protocol::{
     message::{ApplyResult, Rejection, Request, Response},
     recovery::{Phase, RecoveryTask},
 };
-use quorumpay_validator::Reply;
+use quorumpay_validator::RoutedResponse;
 
 use super::Host;
 use crate::{Counter, checker::Checked, environment::Environment, nodes::Damage};
@@ -15,7 +15,7 @@ impl Host {
     pub(super) fn observe_reply(
         &mut self,
         environment: &mut Environment,
-        reply: &Reply,
+        reply: &RoutedResponse,
     ) -> Checked {
         let Some(process) = &self.process else { return Ok(()) };
         let is_fault_period = environment.is_fault_period();

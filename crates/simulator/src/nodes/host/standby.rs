@@ -6,7 +6,7 @@ use quorumpay_protocol::{
     recovery::Challenge,
 };
 use quorumpay_storage::DiskImage;
-use quorumpay_validator::{Client, IncomingRequest, MissingFiles, Standby};
+use quorumpay_validator::{IncomingRequest, MissingFiles, RequestSource, Standby};
 use rand::Rng;
 
 use super::Host;
@@ -42,7 +42,7 @@ impl Host {
     pub(super) fn serve_standby(
         &mut self,
         environment: &mut Environment,
-        client: Client,
+        client: RequestSource,
         request: Envelope<Request>,
     ) -> Checked {
         let Some(standby) = &mut self.standby else { return Ok(()) };

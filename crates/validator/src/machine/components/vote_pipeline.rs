@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
-    Ballot, Batch, CoordinateHint,
+    Batch, CoordinateHint, VoteBody,
     message::{Rejection, Response, VoteReply},
     recovery::Phase,
 };
@@ -151,7 +151,7 @@ impl VotePipeline {
         let VerifiedBatch { permit, hashed_batch, precheck, tree, .. } = verified;
         let (refused, reasons) = context.ledger.lock_batch(&hashed_batch, &precheck, context.now);
         let incarnations = context.ledger.get_incarnations();
-        let body = Ballot {
+        let body = VoteBody {
             refused,
             timestamp_ms: context.now.as_millis() as u64,
             log_position: context.ledger.get_log().get_position(),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use quorumpay_ledger::{HashedBatch, PrecheckResult};
 use quorumpay_protocol::{
-    Announcement, Ballot, Batch, BatchId, BatchTree, CoordinateHint, MISSING_HINT, NetworkId,
-    SenderSignatures,
+    Announcement, Batch, BatchId, BatchTree, CoordinateHint, MISSING_HINT, NetworkId,
+    SenderSignatures, VoteBody,
     message::{RefusalReason, VoteReply},
 };
 
@@ -30,7 +30,7 @@ pub(crate) struct VerifiedBatch {
 pub(crate) struct UnsignedVote {
     pub permit: AdmissionPermit,
     pub batch_id: BatchId,
-    pub body: Ballot,
+    pub body: VoteBody,
     pub reasons: Vec<RefusalReason>,
     pub announcements: Vec<Announcement>,
 }

@@ -4,7 +4,7 @@ use std::{mem, sync::Arc};
 
 use quorumpay_ledger::HashedBatch;
 use quorumpay_protocol::{
-    Announcement, Batch, Network, Signed, ValidatorIndex, View,
+    Announcement, Batch, IncarnationVector, Network, Signed, ValidatorIndex,
     recovery::{Challenge, ReportPage},
 };
 
@@ -17,7 +17,7 @@ pub(crate) struct VerifiedPage {
     pub locks: Arc<HashedBatch>,
 }
 
-pub(crate) fn build_view(announcements: &[Announcement]) -> View {
+pub(crate) fn build_view(announcements: &[Announcement]) -> IncarnationVector {
     announcements.iter().map(|announcement| (announcement.signer, announcement.body)).collect()
 }
 

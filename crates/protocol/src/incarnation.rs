@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Domain, Signed, Statement, ValidatorIndex,
-    codec::{read_varint, reject, write_varint},
+    codec::{build_decode_error, read_varint, write_varint},
 };
 
 /// Counts a validator's recoveries. It starts at 0, which needs no announcement.
@@ -37,12 +37,12 @@ pub type Announcement = Signed<Incarnation>;
 
 /// The highest incarnation that a validator knows for each validator, itself included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct View {
+pub struct IncarnationVector {
     /// Ascending by validator, without incarnation 0.
     entries: Vec<(ValidatorIndex, Incarnation)>,
 }
 
-impl View {
+impl IncarnationVector {
     pub fn get_incarnation(&self, validator: ValidatorIndex) -> Incarnation {
         self.find_entry(validator).map_or(Incarnation(0), |position| self.entries[position].1)
     }
@@ -67,7 +67,7 @@ impl View {
 }
 
 /// Collects the highest incarnation of each validator.
-impl FromIterator<(ValidatorIndex, Incarnation)> for View {
+impl FromIterator<(ValidatorIndex, Incarnation)> for IncarnationVector {
     fn from_iter<I: IntoIterator<Item = (ValidatorIndex, Incarnation)>>(entries: I) -> Self {
         let mut view = Self::default();
         for (validator, incarnation) in entries {
@@ -77,21 +77,23 @@ impl FromIterator<(ValidatorIndex, Incarnation)> for View {
     }
 }
 
-impl BorshSerialize for View {
+impl BorshSerialize for IncarnationVector {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         write_varint(&(self.entries.len() as u16), writer)?;
         self.entries.iter().try_for_each(|entry| entry.serialize(writer))
     }
 }
 
-impl BorshDeserialize for View {
+impl BorshDeserialize for IncarnationVector {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         // Ascending one-byte indexes bound the number of entries.
         let mut entries: Vec<(ValidatorIndex, Incarnation)> = Vec::new();
         for _ in 0..read_varint::<u16>(reader)? {
             let (validator, incarnation) = BorshDeserialize::deserialize_reader(reader)?;
             if incarnation == Incarnation(0) || entries.last().is_some_and(|e| e.0 >= validator) {
-                return Err(reject(format!("view entry {validator} is zero or out of order")));
+                return Err(build_decode_error(format!(
+                    "view entry {validator} is zero or out of order"
+                )));
             }
             entries.push((validator, incarnation));
         }
