@@ -91,3 +91,20 @@ fn certificate_of_another_driver_supplies_the_first_vote() {
     simulation.run_until_idle();
     assert_eq!(list_accused(&simulation), [1]);
 }
+
+#[test]
+fn forged_vote_is_not_submitted_and_does_not_prevent_a_later_accusation() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_round_trip(3..4, 3);
+    for (sender, first_behavior, expected) in
+        [(10, Behavior::ForgeSignatures, vec![]), (11, Behavior::Honest, vec![3])]
+    {
+        let behaviors = [first_behavior, Behavior::AcceptEverything];
+        for (transfer, behavior) in sign_equivocation(&simulation, sender).iter().zip(behaviors) {
+            simulation.set_behavior(3..4, behavior);
+            simulation.submit_transfer(transfer);
+            simulation.run_until_idle();
+        }
+        assert_eq!(list_accused(&simulation), expected);
+    }
+}
