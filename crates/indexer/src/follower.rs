@@ -27,6 +27,9 @@ use crate::{
 
 /// The time between two lists of a source. It also limits a source to 40,960 listed ids per second.
 const LIST_INTERVAL: Duration = Duration::from_millis(100);
+/// The minimum time between the starts of two jobs. Each costs a sync and wakes every worker, and
+/// without this limit each list of each source would cause two.
+const JOB_INTERVAL: Duration = Duration::from_millis(20);
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a slow source can delay the others: over two wide-area round trips.
@@ -83,6 +86,7 @@ pub struct Follower {
     next_job: IngestJob,
     /// One job runs at a time, so no commit outdates a lookup before its result is handled.
     is_job_running: bool,
+    next_job_time: Duration,
     clock: Clock,
     save_time: Duration,
 }
@@ -124,6 +128,7 @@ impl Follower {
             tasks: FuturesUnordered::new(),
             next_job: IngestJob::default(),
             is_job_running: false,
+            next_job_time: Duration::ZERO,
             clock,
             save_time: Duration::ZERO,
         })
@@ -156,7 +161,11 @@ impl Follower {
         self.report_progress(timer.now);
         self.archives.poll_lists(&mut timer, LIST_INTERVAL / self.links.len() as u32);
         self.execute_effects();
-        if !self.is_job_running && !self.next_job.is_empty() {
+        if !self.is_job_running
+            && !self.next_job.is_empty()
+            && timer.poll_deadline(self.next_job_time)
+        {
+            self.next_job_time = timer.now + JOB_INTERVAL;
             self.is_job_running = true;
             let job = mem::take(&mut self.next_job);
             let (store, network) = (self.sources.store.clone(), self.sources.network.clone());
