@@ -5,16 +5,10 @@
 
 use sha2::block_api::compress256;
 
-use crate::{Backend, sha256};
-
-pub(crate) const LANE_COUNT: usize = 16;
-
-#[rustfmt::skip]
-pub(crate) const INITIAL_STATE: [u32; 8] = [
-    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
-];
-
-pub(crate) type Block = [u8; 64];
+use crate::{
+    Backend, sha256,
+    sha256_block::{Block, INITIAL_STATE, LANE_COUNT},
+};
 
 /// One pass over sixteen lanes costs about as much as this many messages with the SHA extensions.
 #[cfg(target_arch = "x86_64")]

@@ -11,6 +11,7 @@ mod hash;
 mod hash_batch;
 #[cfg(target_arch = "x86_64")]
 mod sha256_avx512;
+mod sha256_block;
 mod signing;
 mod verification;
 

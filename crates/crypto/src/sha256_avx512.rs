@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use crate::hash_batch::{Block, INITIAL_STATE, LANE_COUNT};
+use crate::sha256_block::{Block, INITIAL_STATE, LANE_COUNT};
 
 #[rustfmt::skip]
 const ROUND_CONSTANTS: [u32; 64] = [

@@ -6,35 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::HashBatch;
 
 use crate::{
-    BatchTree, Domain, Hash, IndexSet, Network, Output, Record, Transfer, TransferHeader,
-    TransferId, ValidatorIndex, Vote,
+    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, Transfer, TransferHeader,
+    TransferId, Vote,
     codec::{self, DecodeError, read_list, read_validator_list},
     limits::MAX_BATCH_TRANSFERS,
     merkle::MerkleTree,
 };
-
-/// Why a certificate or a record proves nothing.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CertificateError {
-    #[error("certificate has {vote_count} votes, a quorum is {quorum}")]
-    TooFewVotes { vote_count: usize, quorum: usize },
-    #[error("the vote of validator {0} is repeated or out of order")]
-    RepeatedSigner(ValidatorIndex),
-    #[error("validator {0} is not in the committee")]
-    UnknownSigner(ValidatorIndex),
-    #[error("the vote of validator {0} has a lower incarnation than another vote's view")]
-    SupersededVote(ValidatorIndex),
-    #[error("invalid vote signature: the votes are not for this transfer, Merkle path and network")]
-    InvalidSignature,
-    #[error("fewer than a quorum of the votes accept the transfer at index {index}")]
-    NotAccepted { index: usize },
-    #[error("a leaf index is missing or not below the leaf count {leaf_count}")]
-    LeafOutOfRange { leaf_count: usize },
-    #[error("a Merkle path of {hash_count} hashes does not fit the leaf indexes")]
-    WrongPathLength { hash_count: usize },
-    #[error("record has {transfer_count} transfers for {index_count} indexes")]
-    WrongTransferCount { index_count: usize, transfer_count: usize },
-}
 
 /// Proves that one transfer id is final: its Merkle path in a batch, and that batch's votes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,7 +25,7 @@ pub struct FinalityProof {
 }
 
 impl FinalityProof {
-    fn get_indexes(&self) -> Result<IndexSet, CertificateError> {
+    pub(crate) fn get_indexes(&self) -> Result<IndexSet, CertificateError> {
         match usize::from(self.index) {
             index @ ..MAX_BATCH_TRANSFERS => Ok(IndexSet::from_iter([index])),
             _ => Err(CertificateError::LeafOutOfRange { leaf_count: self.leaf_count.into() }),
@@ -80,17 +57,6 @@ impl Certificate {
     /// Returns the transfer id if the transfer is final on `network`.
     pub fn verify(&self, network: &Network) -> Result<TransferId, CertificateError> {
         self.proof.verify(network, self.transfer.compute_id(network.get_id()))
-    }
-
-    /// Returns the form in which validators apply the certificate.
-    pub fn to_record(&self) -> Result<Record, CertificateError> {
-        Ok(Record {
-            leaf_count: self.proof.leaf_count,
-            indexes: self.proof.get_indexes()?,
-            cover: self.proof.path.clone(),
-            votes: self.proof.votes.clone(),
-            transfers: vec![self.transfer.clone()],
-        })
     }
 
     /// Returns a certificate for each output that discloses that output alone.

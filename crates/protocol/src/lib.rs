@@ -10,6 +10,7 @@ mod account;
 mod amount;
 mod batch;
 mod certificate;
+mod certificate_error;
 pub mod codec;
 mod committee;
 pub mod compact;
@@ -35,9 +36,8 @@ mod vote;
 pub use account::{AccountState, Address, AddressError, AddressPrefix};
 pub use amount::{Amount, AmountError};
 pub use batch::{Batch, BatchTree, HintedBatch};
-pub use certificate::{
-    Certificate, CertificateError, CertificateFile, FinalityProof, PaymentCertificate,
-};
+pub use certificate::{Certificate, CertificateFile, FinalityProof, PaymentCertificate};
+pub use certificate_error::CertificateError;
 pub use committee::{Committee, ValidatorIndex};
 pub use hash::{BatchId, ChainHash, CommitteeId, Domain, Hash, NetworkId, RecordId, TransferId};
 pub use incarnation::{Announcement, Incarnation, IncarnationVector};

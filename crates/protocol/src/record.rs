@@ -32,6 +32,19 @@ fn read_transfers(reader: &mut impl io::Read) -> io::Result<Vec<Transfer>> {
     Ok(transfers)
 }
 
+impl Certificate {
+    /// Returns the form in which validators apply the certificate.
+    pub fn to_record(&self) -> Result<Record, CertificateError> {
+        Ok(Record {
+            leaf_count: self.proof.leaf_count,
+            indexes: self.proof.get_indexes()?,
+            cover: self.proof.path.clone(),
+            votes: self.proof.votes.clone(),
+            transfers: vec![self.transfer.clone()],
+        })
+    }
+}
+
 impl Record {
     /// Computes the transfer ids and the batch id. It does not verify the votes.
     pub fn compute_hashes(self, network_id: &NetworkId) -> Result<HashedRecord, CertificateError> {

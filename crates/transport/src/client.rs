@@ -9,9 +9,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::{
     ConnectionOptions, FrameReceiver, FrameSender, PublicKey, TransportError,
-    connection::{Admission, start_connection},
-    frame::KEEPALIVE,
-    tls,
+    connection::start_connection, frame::KEEPALIVE, tls, tls_session::Admission,
 };
 
 /// Connects to `endpoint` (`host:port`), which must prove `server_key`. With an `identity`, the

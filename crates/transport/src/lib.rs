@@ -29,6 +29,7 @@ mod receiver;
 mod sender;
 mod socket;
 mod tls;
+mod tls_session;
 mod writer;
 
 pub use client::connect;

@@ -24,10 +24,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ConnectionOptions, ConnectionPool, FrameReceiver, FrameSender, ListenerOptions, PoolLimits,
-    PublicKey, TransportError, accept_socket, bind_socket,
-    connection::{Admission, start_connection},
-    frame::KEEPALIVE,
-    tls,
+    PublicKey, TransportError, accept_socket, bind_socket, connection::start_connection,
+    frame::KEEPALIVE, tls, tls_session::Admission,
 };
 
 /// A handshake counts as stalled at this age: one intercontinental round trip, with headroom.

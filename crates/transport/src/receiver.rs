@@ -18,9 +18,9 @@ use tokio::{
 
 use crate::{
     Buffer, ConnectionOptions, TransportError,
-    connection::{MAX_IO_LENGTH, TlsSession},
     frame::FrameDecoder,
     sender::SendQueue,
+    tls_session::{MAX_IO_LENGTH, TlsSession},
 };
 
 thread_local! {

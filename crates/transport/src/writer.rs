@@ -12,9 +12,9 @@ use tokio::{
 
 use crate::{
     Buffer, ConnectionOptions, Meter, TransportError,
-    connection::TlsSession,
     frame::{KEEPALIVE, encode_header},
     sender::SendQueue,
+    tls_session::TlsSession,
 };
 
 /// The most frames that are encrypted together. rustls scans all slices for each record, so this

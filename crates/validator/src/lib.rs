@@ -21,10 +21,9 @@ pub use machine::{
     Action, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, RequestSource,
     Role, RoutedResponse, Settings, TrafficClass, Validator,
 };
-pub use maintenance::Maintenance;
+pub use maintenance::{Maintenance, SnapshotRequest};
 pub use server::{DuplicateInstanceError, run};
 pub use standby::Standby;
 pub use store::{
-    Committed, Directory, Disks, LedgerStore, MissingFiles, OpenError, SnapshotRequest,
-    ValidatorComponents,
+    Committed, Directory, Disks, LedgerStore, MissingFiles, OpenError, ValidatorComponents,
 };

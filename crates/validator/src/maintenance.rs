@@ -2,9 +2,17 @@
 
 use std::sync::Arc;
 
-use quorumpay_storage::{ArchiveReader, Disk, SegmentAllocator, SnapshotWriter, StorageError};
+use quorumpay_storage::{
+    ArchiveReader, CommitPosition, Disk, SegmentAllocator, SnapshotWriter, StorageError,
+};
 
-use crate::{Disks, Settings, SnapshotRequest, machine::Archives};
+use crate::{Settings, machine::Archives};
+
+/// The ledger has started a snapshot of the state with this log position and these archive lengths.
+pub struct SnapshotRequest {
+    pub(crate) position: CommitPosition,
+    pub(crate) archives: [(ArchiveReader, u64); 2],
+}
 
 /// Each method does one small step, so the caller sets the pace. An error is fatal.
 pub struct Maintenance {
@@ -19,13 +27,13 @@ impl Maintenance {
     pub(crate) fn new(
         allocator: SegmentAllocator,
         archives: &Archives,
-        disks: &Disks,
+        archive_disk: Arc<dyn Disk>,
         settings: &Settings,
     ) -> Self {
         Self {
             allocator,
             archives: [archives.records.clone(), archives.locks.clone()],
-            archive_disk: disks.archive.clone(),
+            archive_disk,
             min_free_bytes: settings.min_free_bytes,
             snapshot: None,
         }

@@ -4,14 +4,12 @@ use std::{io, sync::Arc, thread};
 
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, LoadError, get_loader_count};
 use quorumpay_protocol::{ChainHash, Network};
-use quorumpay_storage::{
-    Archive, ArchiveReader, CommitPosition, Disk, Integrity, Log, LogConfig, LogDisks, StorageError,
-};
+use quorumpay_storage::{Archive, Disk, Integrity, Log, LogConfig, LogDisks, StorageError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
-    Action, Commit, Maintenance, Settings, Validator,
+    Action, Commit, Maintenance, Settings, SnapshotRequest, Validator,
     machine::{Archives, EvidenceStore},
 };
 
@@ -139,12 +137,6 @@ pub struct Committed {
     pub snapshot: Option<SnapshotRequest>,
 }
 
-/// The ledger has started a snapshot of the state with this log position and these archive lengths.
-pub struct SnapshotRequest {
-    pub(crate) position: CommitPosition,
-    pub(crate) archives: [(ArchiveReader, u64); 2],
-}
-
 /// A ledger and its store, with the number of log bytes that were replayed.
 type Loaded = (Ledger, LedgerStore, u64);
 
@@ -205,7 +197,12 @@ impl LedgerStore {
             };
         let archives =
             Archives { records: store.records.get_reader(), locks: store.locks.get_reader() };
-        let maintenance = Maintenance::new(store.log.get_allocator(), &archives, disks, &settings);
+        let maintenance = Maintenance::new(
+            store.log.get_allocator(),
+            &archives,
+            disks.archive.clone(),
+            &settings,
+        );
         let evidence = EvidenceStore::open(disks.data.clone())?;
         let validator = Validator::new(ledger, index, archives, settings, evidence, log_bytes, rng);
         Ok(ValidatorComponents { validator, store, maintenance })

@@ -5,7 +5,9 @@ use std::{io, path::PathBuf, sync::Arc};
 use quorumpay_protocol::{Amount, CertificateError, NetworkId};
 
 use crate::{
-    IdempotencyKey, MAX_QUEUED_PAYMENTS, machine::MAX_RECEIVED_CERTIFICATES, payment::MAX_KEY_BYTES,
+    IdempotencyKey,
+    limits::{MAX_QUEUED_PAYMENTS, MAX_RECEIVED_CERTIFICATES},
+    payment::MAX_KEY_BYTES,
 };
 
 /// A failed wallet operation. A network failure is none of these: the wallet retries, and reports

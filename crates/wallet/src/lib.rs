@@ -32,8 +32,10 @@
 mod directory;
 mod error;
 mod key_file;
+mod limits;
 mod machine;
 mod payment;
+mod pending_payment;
 mod query_client;
 mod store;
 mod wallet;
@@ -42,10 +44,12 @@ mod worker;
 pub use directory::WalletDirectory;
 pub use error::WalletError;
 pub use key_file::{KeyFile, generate_key};
+pub use limits::MAX_QUEUED_PAYMENTS;
 pub use machine::{
-    Action, ActionResult, Effects, KeyOrigin, MAX_QUEUED_PAYMENTS, Obstacle, Progress,
-    RestorePolicy, RestoreState, StateQuery, StateReply, WalletMachine, initialize_store,
+    Action, ActionResult, Effects, KeyOrigin, Obstacle, Progress, RestorePolicy, RestoreState,
+    StateQuery, StateReply, WalletMachine, initialize_store,
 };
 pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt};
+pub use pending_payment::PendingPayment;
 pub use store::{FileStore, MemoryStore, Store, WriteBatch};
-pub use wallet::{PendingPayment, Wallet};
+pub use wallet::Wallet;

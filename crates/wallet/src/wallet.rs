@@ -9,10 +9,9 @@ use tokio::{
 
 use crate::{
     Payment, Progress, Receipt, RestorePolicy, RestoreState, Store, WalletError, WalletMachine,
+    pending_payment::{PendingPayment, ProgressReceiver, get_stop_reason},
     worker::{Call, Command, MAX_STEP_COMMANDS, Worker},
 };
-
-type ProgressReceiver = watch::Receiver<Result<Progress, WalletError>>;
 
 /// A running wallet. Share it with an `Arc`: concurrent payments leave together as one transfer.
 ///
@@ -23,20 +22,6 @@ pub struct Wallet {
     progress: ProgressReceiver,
     worker: JoinHandle<()>,
     validator_count: usize,
-}
-
-/// A payment that is durably queued, or already finished.
-#[derive(Debug)]
-pub struct PendingPayment {
-    pub(crate) result: oneshot::Receiver<Result<Receipt, WalletError>>,
-    pub(crate) progress: ProgressReceiver,
-}
-
-impl PendingPayment {
-    /// Waits until the payment is final or refused.
-    pub async fn wait_for_receipt(self) -> Result<Receipt, WalletError> {
-        self.result.await.map_err(|_| get_stop_reason(&self.progress))?
-    }
 }
 
 impl Wallet {
@@ -136,8 +121,4 @@ impl Wallet {
         let progress = receiver.wait_for(|progress| progress.as_ref().map_or(true, &is_done)).await;
         progress.map_err(|_| WalletError::Stopped)?.clone()
     }
-}
-
-fn get_stop_reason(progress: &ProgressReceiver) -> WalletError {
-    progress.borrow().as_ref().err().cloned().unwrap_or(WalletError::Stopped)
 }

@@ -4,6 +4,7 @@
 //! admission control and the batches of the binary interface. Only a final transfer gets a 2xx
 //! status, and every other answer is a problem document.
 
+mod api;
 mod client;
 mod reads;
 mod routes;

@@ -7,13 +7,7 @@ use quorumpay_http::{BodyReader, HttpConfig, Problem, complete_router, render_op
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{reads, transfers, votes::VoteCache};
-
-/// What all requests share.
-pub struct Api {
-    pub bodies: BodyReader,
-    pub votes: VoteCache,
-}
+use super::{api::Api, reads, transfers, votes::VoteCache};
 
 #[derive(OpenApi)]
 #[openapi(info(title = "QuorumPay gateway", version = "1"), components(schemas(Problem)))]

@@ -21,8 +21,8 @@ use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
+    api::Api,
     client::{GatewayContext, execute_operation},
-    routes::Api,
     schema::{
         BulkRequest, BulkResponse, Bytes32, Certificate, PendingCode, RefusalCode, SignedTransfer,
         TransferResult, VotesResponse,

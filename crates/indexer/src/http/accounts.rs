@@ -19,8 +19,8 @@ use tokio::time::sleep;
 use utoipa::IntoParams;
 
 use super::{
-    IndexerContext, OPERATIONS_PER_LOOKUP,
     access::Resource,
+    api::{IndexerContext, OPERATIONS_PER_LOOKUP},
     schema::{
         AccountCounts, Direction, FeedPage, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH, Payment,
     },

@@ -3,49 +3,20 @@
 
 pub(crate) mod access;
 mod accounts;
+mod api;
 pub mod schema;
 mod transfers;
 
-use std::sync::Arc;
-
 use axum::{Router, http::header::CACHE_CONTROL, middleware::map_response, response::Response};
-use quorumpay_http::{
-    HttpConfig, Problem, ProblemCode, complete_router, render_openapi_document, schema::FieldError,
-};
-use quorumpay_protocol::{Address, Network};
-use tokio_util::sync::CancellationToken;
+use quorumpay_http::{HttpConfig, Problem, ProblemCode, complete_router, render_openapi_document};
 use utoipa::{
     OpenApi,
     openapi::security::{ApiKey, ApiKeyValue, SecurityScheme},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::access::AccessPolicy;
-use crate::{
-    sources::Sources,
-    store::{CursorError, HistoryStore, QueryError, StoreError},
-};
-
-/// Finding a transfer or counting one step of credits costs at most as much as a page of 100 entries.
-const OPERATIONS_PER_LOOKUP: usize = 5;
-
-/// What all requests share.
-pub(crate) struct Api {
-    pub network: Arc<Network>,
-    pub store: Arc<HistoryStore>,
-    pub sources: Arc<Sources>,
-    pub access: AccessPolicy,
-    /// Ends the long polls.
-    pub draining: CancellationToken,
-}
-
-type IndexerContext = Arc<quorumpay_http::ClientContext<Arc<Api>>>;
-
-impl Api {
-    fn parse_address(&self, text: &str) -> Result<Address, FieldError> {
-        self.network.parse_address(text).map_err(|error| FieldError::new("address", error))
-    }
-}
+pub(crate) use self::api::Api;
+use crate::store::{CursorError, QueryError, StoreError};
 
 #[derive(OpenApi)]
 #[openapi(

@@ -17,8 +17,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
-    IndexerContext, OPERATIONS_PER_LOOKUP,
     access::Resource,
+    api::{IndexerContext, OPERATIONS_PER_LOOKUP},
     schema::{FinalTransfer, Payment},
 };
 use crate::store::TransferView;

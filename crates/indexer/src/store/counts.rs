@@ -5,15 +5,10 @@
 
 use quorumpay_protocol::{Address, Sequence};
 
-use super::{HistoryStore, Position, Result, indexes::AccountHash, table::Order};
+use super::{HistoryStore, Position, Result, table::Order};
 
 /// The credits of one step, which takes about as long as a page of 100 entries.
 const STEP_LENGTH: usize = 4096;
-/// About 4 MB.
-pub const MAX_CACHED_COUNTS: usize = 1 << 16;
-
-/// For each account, a position and the number of its credits before that position.
-pub type CountCache = quick_cache::sync::Cache<AccountHash, (Position, u64)>;
 
 impl HistoryStore {
     /// Returns the sequence after the highest of `account` in the store.

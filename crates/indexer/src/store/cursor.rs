@@ -9,20 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{Address, codec};
 
-use super::{QueryError, Result, log::RecordLog};
+use super::{CursorError, QueryError, Result, log::RecordLog};
 
 const CURSOR_VERSION: u8 = 1;
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CursorError {
-    #[error("the cursor is malformed, or comes from another route")]
-    Malformed,
-    #[error(
-        "the cursor belongs to another account, to another indexer, or to a history that has been \
-         rebuilt; start without a cursor, and skip the payments that you have"
-    )]
-    Unknown,
-}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Cursor<T> {

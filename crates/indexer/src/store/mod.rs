@@ -9,19 +9,21 @@
 //! | before the log is synced | the commit is absent or whole; nobody has seen it |
 //! | after that, or during a flush | the replay from the checkpoint rebuilds the same entries |
 
+mod count_cache;
 mod counts;
 mod cursor;
+mod error;
 mod indexes;
 mod log;
 mod lookups;
 mod position;
 mod queries;
 mod table;
+mod values;
 mod waiters;
 
 use std::{
-    fmt::Display,
-    fs, io,
+    fs,
     panic::resume_unwind,
     path::Path,
     sync::Arc,
@@ -29,69 +31,33 @@ use std::{
     time::Instant,
 };
 
-use borsh::BorshDeserialize;
-use fjall::Keyspace;
 use foldhash::HashSet;
 use metrics::{counter, histogram};
 use parking_lot::{Mutex, RwLock};
-use quorumpay_protocol::{
-    Address, HashedRecord, NetworkId, Transfer,
-    codec::{self, DecodeError},
-    recovery::ArchiveCursor,
-};
-use quorumpay_storage::{Disk, FileLock, OsDisk, StorageError};
+use quorumpay_protocol::{Address, HashedRecord, NetworkId, Transfer, recovery::ArchiveCursor};
+use quorumpay_storage::{Disk, FileLock, OsDisk};
 use rayon::prelude::*;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::{
-    counts::{CountCache, MAX_CACHED_COUNTS},
+    count_cache::{CountCache, MAX_CACHED_COUNTS},
+    error::Result,
     indexes::Indexes,
     log::{LogEntry, RecordLog},
     position::Position,
     table::Key,
+    values::{read_required, read_value},
     waiters::Waiters,
 };
-pub use self::{cursor::CursorError, log::Payment, lookups::TransferView, queries::QueryError};
+pub use self::{
+    error::{CursorError, QueryError, StoreError},
+    log::Payment,
+    lookups::TransferView,
+};
 use crate::Config;
 
 /// Slots that one task looks up: enough to outweigh the cost of handing it to another thread.
 const MIN_LOOKUPS_PER_TASK: usize = 128;
-
-type Result<T, E = StoreError> = std::result::Result<T, E>;
-
-#[derive(Debug, thiserror::Error)]
-pub enum StoreError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Lock(#[from] StorageError),
-    #[error(transparent)]
-    Database(#[from] fjall::Error),
-    #[error("the store belongs to network {actual}, expected {expected}")]
-    WrongNetwork { expected: NetworkId, actual: NetworkId },
-    #[error("the store has format version {actual}, expected {expected}")]
-    UnsupportedVersion { expected: u8, actual: u8 },
-    #[error("`indexes` covers {0} records that `log` lacks; delete `indexes` to rebuild it")]
-    ForeignIndexes(u64),
-    #[error("the store is corrupt: the log has no payment at {0:?}")]
-    MissingPayment(Position),
-    #[error("the store is corrupt: {0}")]
-    Corrupt(String),
-    #[error("an earlier commit failed")]
-    Poisoned,
-}
-
-impl StoreError {
-    fn from_corruption(cause: impl Display) -> Self {
-        Self::Corrupt(cause.to_string())
-    }
-}
-
-impl From<DecodeError> for StoreError {
-    fn from(error: DecodeError) -> Self {
-        Self::from_corruption(error)
-    }
-}
 
 pub struct HistoryStore {
     log: RecordLog,
@@ -268,19 +234,6 @@ fn open_database<T>(
     }
     disk.sync_directory()?;
     open(&path)
-}
-
-fn read_value<T: BorshDeserialize>(
-    keyspace: &Keyspace,
-    key: impl AsRef<[u8]>,
-) -> Result<Option<T>> {
-    let Some(bytes) = keyspace.get(key)? else { return Ok(None) };
-    counter!("quorumpay_indexer_read_bytes_total").increment(bytes.len() as u64);
-    Ok(Some(codec::decode(&bytes)?))
-}
-
-fn read_required<T: BorshDeserialize>(keyspace: &Keyspace, key: [u8; 8]) -> Result<T> {
-    read_value(keyspace, key)?.ok_or(StoreError::MissingPayment(Position(u64::from_be_bytes(key))))
 }
 
 #[cfg(test)]

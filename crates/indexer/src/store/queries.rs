@@ -5,18 +5,10 @@ use itertools::Itertools;
 use quorumpay_protocol::Address;
 
 use super::{
-    CursorError, HistoryStore, Payment, Position, Result, StoreError,
+    HistoryStore, Payment, Position, QueryError, Result,
     cursor::{decode_cursor, encode_cursor},
     table::Order,
 };
-
-#[derive(Debug, thiserror::Error)]
-pub enum QueryError {
-    #[error(transparent)]
-    Cursor(#[from] CursorError),
-    #[error(transparent)]
-    Store(#[from] StoreError),
-}
 
 pub struct Feed {
     pub payments: Vec<Payment>,

@@ -3,18 +3,20 @@
 //! Invariant: an output leaves only after its frame and then the watermark are durable. So a log
 //! that contains the watermark's position contains everything that any output depended on.
 
+mod config;
 mod durable;
 mod frame;
+mod position;
 mod replay;
 mod segments;
 mod watermark;
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
+pub use config::{LogConfig, LogDisks};
 pub use durable::{Durable, Uncommitted};
 pub(crate) use frame::FrameReader;
+pub use position::CommitPosition;
 pub use replay::{Integrity, LossReason, Replay};
 use segments::SEGMENT_PREFIX;
 pub use segments::SegmentAllocator;
@@ -35,66 +37,6 @@ pub(crate) const HEADER_NAME: &str = "log.header";
 const HEADER_MAGIC: Magic = *b"QPLH";
 /// The prefixes of all files of a log and its snapshots.
 pub(crate) const FILE_PREFIXES: [&str; 2] = ["log.", SNAPSHOT_PREFIX];
-
-/// The two directories of a log. They must not be backed up or rolled back together.
-#[derive(Clone, Debug)]
-pub struct LogDisks {
-    /// Holds the segments and the snapshots.
-    pub data: Arc<dyn Disk>,
-    /// Holds the file `watermark`, beside the signing key.
-    pub watermark: Arc<dyn Disk>,
-}
-
-/// The sizes of a log's files. They may change between runs.
-#[derive(Clone, Copy, Debug)]
-pub struct LogConfig {
-    /// The size of a segment in bytes, rounded up to a positive multiple of [`BLOCK_SIZE`]. A
-    /// larger frame gets a segment of its own.
-    pub segment_size: u64,
-    /// The number of segments that [`SegmentAllocator::prepare`] keeps ready.
-    pub prepared_segment_count: u64,
-    /// The number of segments kept for reuse after a snapshot covers them. The allocator writes no
-    /// zeros in steady state if they hold the log between two snapshots.
-    pub recycled_segment_limit: u64,
-}
-
-impl Default for LogConfig {
-    /// At 20 MB/s, the prepared segments last 1.6 s and the recycled ones 100 s.
-    fn default() -> Self {
-        Self { segment_size: 16 << 20, prepared_segment_count: 2, recycled_segment_limit: 128 }
-    }
-}
-
-/// A commit boundary of one particular log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CommitPosition {
-    commit_count: u64,
-    /// Chained over the log id and all frames up to here.
-    checksum: u64,
-    pub(crate) segment: u64,
-    offset: u64,
-}
-
-impl CommitPosition {
-    /// Returns the number of non-empty commits since the log was created or reset.
-    pub fn get_commit_count(&self) -> u64 {
-        self.commit_count
-    }
-
-    /// Segment 0 has no file, so the first commit starts segment 1, which can be prepared.
-    fn new_initial(log_id: u64) -> Self {
-        Self { commit_count: 0, checksum: log_id, segment: 0, offset: 0 }
-    }
-
-    fn move_to_next_segment(self) -> Self {
-        Self { segment: self.segment.saturating_add(1), offset: 0, ..self }
-    }
-
-    fn move_past_frame(self, frame_size: usize, checksum: u64) -> Self {
-        let commit_count = self.commit_count.wrapping_add(1);
-        Self { commit_count, checksum, offset: self.offset + frame_size as u64, ..self }
-    }
-}
 
 /// The writer of a write-ahead log. The caller ensures that there is only one, with a
 /// [`FileLock`](crate::FileLock) on each of the [`LogDisks`].
@@ -127,23 +69,6 @@ impl Log {
         let mut log = Self::reset(disks, config, nonce)?;
         log.watermark.write_position(log.position)?;
         Ok(log)
-    }
-
-    /// Returns the newest snapshot, if there is one, and the replay of the commits after it. No file
-    /// is modified before [`Replay::finish`].
-    ///
-    /// If this call or a read of the snapshot fails with [`StorageError::is_data_loss`], nothing is
-    /// usable and the caller continues with [`Self::reset`]. [`Replay`] tabulates all cases.
-    pub fn open(
-        disks: &LogDisks,
-        config: LogConfig,
-        nonce: u64,
-    ) -> Result<(Option<SnapshotReader>, Replay)> {
-        // A killed process may have left renames that are visible but not durable.
-        disks.data.sync_directory()?;
-        disks.watermark.sync_directory()?;
-        let (snapshot, start) = open_start(&*disks.data)?;
-        Ok((snapshot, Replay::start(disks, config, nonce, start)?))
     }
 
     /// Checks that `disk` holds an intact log header. It modifies nothing.

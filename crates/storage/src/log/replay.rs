@@ -1,9 +1,9 @@
 //! Replay of the log, and the verdict on whether it holds every commit that released an output.
 
 use super::watermark::{StoredWatermark, read_watermark};
-use super::{CommitPosition, FrameReader, Log, LogConfig, LogDisks, get_segment_name};
+use super::{CommitPosition, FrameReader, Log, LogConfig, LogDisks, get_segment_name, open_start};
 use crate::snapshot::remove_obsolete_snapshots;
-use crate::{OpenMode, Result};
+use crate::{OpenMode, Result, SnapshotReader};
 
 /// Whether a log holds every commit that released an output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,8 +73,27 @@ pub struct Replay {
     last_frame_offset: Option<u64>,
 }
 
+impl Log {
+    /// Returns the newest snapshot, if there is one, and the replay of the commits after it. No file
+    /// is modified before [`Replay::finish`].
+    ///
+    /// If this call or a read of the snapshot fails with [`StorageError::is_data_loss`], nothing is
+    /// usable and the caller continues with [`Self::reset`]. [`Replay`] tabulates all cases.
+    pub fn open(
+        disks: &LogDisks,
+        config: LogConfig,
+        nonce: u64,
+    ) -> Result<(Option<SnapshotReader>, Replay)> {
+        // A killed process may have left renames that are visible but not durable.
+        disks.data.sync_directory()?;
+        disks.watermark.sync_directory()?;
+        let (snapshot, start) = open_start(&*disks.data)?;
+        Ok((snapshot, Replay::start(disks, config, nonce, start)?))
+    }
+}
+
 impl Replay {
-    pub(super) fn start(
+    fn start(
         disks: &LogDisks,
         config: LogConfig,
         nonce: u64,

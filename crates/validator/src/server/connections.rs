@@ -14,7 +14,12 @@ use quorumpay_transport::{
 };
 use tokio::runtime::Handle;
 
-use super::{monitoring, senders::Senders, session::Session, state::Input, threads::Inbox};
+use super::{
+    input::{Inbox, Input},
+    monitoring,
+    senders::Senders,
+    session::Session,
+};
 use crate::{Config, Event, IncomingRequest, PublicKey, RequestSource, Role, RoutedResponse};
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.

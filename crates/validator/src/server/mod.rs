@@ -13,7 +13,9 @@
 
 mod connections;
 mod duplicate;
+mod input;
 mod monitoring;
+mod router;
 mod senders;
 mod session;
 mod start_up;
@@ -32,15 +34,13 @@ use tokio::runtime::Builder;
 pub use self::duplicate::DuplicateInstanceError;
 use self::{
     connections::Connections,
+    input::Input,
     start_up::StartUp,
-    state::{Input, StopReason},
-    threads::Threads,
+    state::StopReason,
+    threads::{BACKGROUND_NICENESS, Threads},
 };
 use crate::Config;
 
-/// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
-/// busy, and yield it to the traffic of listed gateways.
-const BACKGROUND_NICENESS: i32 = 5;
 /// Receiving batches and verifying certificates takes a quarter to a half of the workers' CPU time,
 /// and the workers are rarely more than half busy.
 const WORKERS_PER_GATEWAY_THREAD: usize = 4;

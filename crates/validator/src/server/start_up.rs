@@ -11,7 +11,7 @@ use tokio::{
     sync::mpsc,
 };
 
-use super::{BACKGROUND_NICENESS, connections::Connections, monitoring, state::Input};
+use super::{connections::Connections, input::Input, monitoring, threads::BACKGROUND_NICENESS};
 use crate::{
     Config, Disks, Event, LedgerStore, MissingFiles, OpenError, Settings, Standby,
     ValidatorComponents, check_config, directories::Directories,

@@ -6,7 +6,7 @@ use flume::Sender;
 use quorumpay_service::{Clock, Readiness};
 use tokio::{sync::mpsc::Receiver, task::yield_now, time::timeout_at};
 
-use super::{monitoring, threads::Router};
+use super::{input::Input, monitoring, router::Router};
 use crate::{Action, Commit, Effect, Event, Validator};
 
 /// Inputs taken between two steps, so that a flood of requests cannot stop the work on them.
@@ -16,14 +16,6 @@ const TIME_SLICE: Duration = Duration::from_micros(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// How long admitted requests may take to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-
-#[expect(clippy::large_enum_variant, reason = "nearly every input is an event")]
-pub enum Input {
-    Event(Event),
-    /// Asks for the next chunk of the snapshot in progress.
-    ContinueSnapshot,
-    Stop,
-}
 
 pub enum StopReason {
     Requested,

@@ -13,13 +13,18 @@ use tokio::sync::mpsc;
 
 use super::{
     connections::Connections,
-    state::{Input, StateTask},
+    input::{Inbox, Input},
+    router::Router,
+    state::StateTask,
 };
 use crate::{
-    Action, Commit, Event, Job, LedgerStore, Maintenance, Settings, SnapshotRequest, TrafficClass,
+    Commit, Event, Job, LedgerStore, Maintenance, Settings, SnapshotRequest, TrafficClass,
     ValidatorComponents,
 };
 
+/// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
+/// busy, and yield it to the traffic of listed gateways.
+pub const BACKGROUND_NICENESS: i32 = 5;
 /// Connections wait while this many inputs are queued. The state machine takes them between any two
 /// steps, and refuses the requests that exceed its budgets.
 const INBOX_CAPACITY: usize = 4096;
@@ -32,32 +37,6 @@ const SNAPSHOT_BYTES_PER_SECOND: f64 = 32e6;
 /// A chunk also holds the accounts that changed during the pause before it. Catch-up changes them
 /// faster than the rate above, so without this bound each chunk would be larger than the last.
 const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_millis(12);
-
-pub type Inbox = mpsc::Sender<Input>;
-
-/// Delivers actions. The admission budgets bound the job queues.
-#[derive(Clone)]
-pub struct Router {
-    connections: Arc<Connections>,
-    /// By class. The jobs of a class without workers run on the state machine's thread.
-    pools: Vec<Option<Sender<Job>>>,
-}
-
-impl Router {
-    pub fn has_workers(&self, class: TrafficClass) -> bool {
-        self.pools[class as usize].is_some()
-    }
-
-    pub fn route_action(&self, action: Action) {
-        match action {
-            Action::Reply(reply) => self.connections.send_reply(&reply),
-            Action::Job(job) => {
-                let pool = self.pools[job.get_class() as usize].as_ref();
-                pool.expect("no commit holds a job of a class without workers").send(job).ok();
-            }
-        }
-    }
-}
 
 pub struct Threads {
     inbox: Inbox,

@@ -31,12 +31,11 @@ use state::State;
 pub use state::{KeyOrigin, initialize_store};
 pub use state_query::{StateQuery, StateReply};
 
-use crate::{IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError};
+use crate::{
+    IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError,
+    limits::{MAX_QUEUED_PAYMENTS, MAX_RECEIVED_CERTIFICATES},
+};
 
-/// Ten times a large payroll. The queue is in memory, at up to 300 bytes per payment.
-pub const MAX_QUEUED_PAYMENTS: usize = 1_000_000;
-/// Received certificates share one stored value, which this keeps to 28 MB at most.
-pub(crate) const MAX_RECEIVED_CERTIFICATES: usize = 64;
 /// The first grace period of a state query. It doubles after each failure, so that fast liars cannot
 /// keep slow honest validators from being heard.
 const GRACE_PERIOD: Backoff = Backoff::new(Duration::from_millis(100), Duration::MAX);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use quorumpay_harness::history::{check_history, read_history};
 
-use super::reject_input;
+use super::input::reject_input;
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},

@@ -15,7 +15,11 @@ use quorumpay_protocol::ValidatorIndex;
 use quorumpay_service::load_network;
 use serde_json::json;
 
-use super::{load_workload, merge::list_audited, output::OutputArguments, reject_input};
+use super::{
+    input::{load_workload, reject_input},
+    merge::list_audited,
+    output::OutputArguments,
+};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},

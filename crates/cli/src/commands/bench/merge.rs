@@ -7,7 +7,10 @@ use quorumpay_harness::bench::{AUDIT_TIMEOUT, ShardResult};
 use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::{load_network, read_to_limit};
 
-use super::{MAX_INPUT_BYTES, output::OutputArguments, reject_input};
+use super::{
+    input::{MAX_INPUT_BYTES, reject_input},
+    output::OutputArguments,
+};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},

@@ -1,22 +1,13 @@
 //! `quorumpay bench`.
 
 mod check;
+mod input;
 mod load;
 mod merge;
 mod output;
 mod prepare;
 
-use std::path::Path;
-
-use quorumpay_harness::workload::Workload;
-
-use crate::{
-    console::Console,
-    error::{CommandError, CommandResult, ErrorKind},
-};
-
-/// A report or a file of shard results: a day of twenty sources at 500 bytes per second each, rounded up.
-const MAX_INPUT_BYTES: usize = 1 << 30;
+use crate::{console::Console, error::CommandResult};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -47,12 +38,4 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         Some(Command::Render(arguments)) => output::render_report(arguments, console),
         Some(Command::Check(arguments)) => check::run(arguments, console),
     }
-}
-
-fn load_workload(path: &Path) -> CommandResult<Workload> {
-    Workload::load(path).map_err(reject_input)
-}
-
-fn reject_input(error: impl std::fmt::Display) -> CommandError {
-    CommandError::new(ErrorKind::InvalidInput, error)
 }

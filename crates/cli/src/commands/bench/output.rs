@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use quorumpay_harness::{faults::FaultInterval, report::Report};
 use quorumpay_service::read_file;
 
-use super::{MAX_INPUT_BYTES, reject_input};
+use super::input::{MAX_INPUT_BYTES, reject_input};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},

@@ -8,7 +8,7 @@ use quorumpay_harness::{
 };
 use serde_json::json;
 
-use super::load_workload;
+use super::input::load_workload;
 use crate::{console::Console, error::CommandResult};
 
 #[derive(clap::Args)]

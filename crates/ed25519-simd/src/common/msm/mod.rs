@@ -4,6 +4,7 @@
 //! `i`. Every addition therefore uses all lanes, for any number of terms. The result is a point of
 //! *piece sums*, in which lane `i` has the weight `2^(16 * i)`. A full scalar is two such halves.
 
+mod pieces;
 mod pippenger;
 mod straus;
 
@@ -12,12 +13,9 @@ use macro_rules_attribute::apply;
 pub use pippenger::Buckets;
 pub use straus::{MultipleTable, WINDOW_BITS, WindowSums};
 
+use self::pieces::PIECE_BITS;
 use super::point::{AffinePoint, Point};
-use super::scalar::Digits;
-use super::vector::Vector;
 use crate::lanes::{ALL_LANES, LANE_COUNT};
-
-const PIECE_BITS: u64 = 16;
 
 /// Returns the piece sums of `scalars[i]` times lane `i % 8` of `points[i / 8]`, over all `i`.
 ///
@@ -42,12 +40,4 @@ pub fn is_small_order(halves: &[Point]) -> bool {
         .rev()
         .reduce(|total, piece| total.multiply_first_lane_by_power_of_two(PIECE_BITS).add(&piece));
     total.is_none_or(|total| total.test_small_order() == ALL_LANES)
-}
-
-/// Recodes bits `offset..offset + width` of each piece of `scalar`.
-#[inline(always)]
-fn extract_digits(scalar: i128, offset: u64, width: u64) -> Digits {
-    let pieces = Vector::from_16_bit_pieces(scalar);
-    let lower_pieces = pieces.shift_lanes_up();
-    Digits::from_window((pieces << 1 | lower_pieces >> (PIECE_BITS - 1)) >> offset, width)
 }

@@ -8,7 +8,7 @@ use macro_rules_attribute::apply;
 use super::super::field::PackedPoint;
 use super::super::point::{AffinePoint, Point};
 use super::super::vector::Vector;
-use super::{PIECE_BITS, extract_digits};
+use super::pieces::{PIECE_BITS, extract_digits};
 use crate::lanes::LANE_COUNT;
 
 /// Bucket storage, at most 162 KiB. Lane `i` of the bucket for magnitude `m` has index `8 * m + i`.

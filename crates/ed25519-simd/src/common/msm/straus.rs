@@ -8,7 +8,7 @@ use macro_rules_attribute::apply;
 use super::super::point::{Addend, AffinePoint, Point};
 use super::super::scalar::Digits;
 use super::super::vector::Vector;
-use super::{PIECE_BITS, extract_digits};
+use super::pieces::{PIECE_BITS, extract_digits};
 use crate::lanes::LANE_COUNT;
 
 pub const WINDOW_BITS: u64 = 4;

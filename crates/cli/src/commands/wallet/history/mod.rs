@@ -1,26 +1,23 @@
 //! `quorumpay wallet history`. It does not need the wallet's lock.
 
 mod reader;
+mod row;
 
 use std::{
-    fmt,
     num::NonZeroUsize,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
-use quorumpay_indexer::http::schema::{Direction, HistoryEntry};
-use quorumpay_protocol::{Address, Amount, Memo, Network, Sequence, TransferId};
-use serde::Serialize;
+use anyhow::Context;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use self::reader::HistoryReader;
+use self::{reader::HistoryReader, row::Row};
 use super::session::{Session, SessionArguments};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
-    text::{escape_memo, escape_memo_cell},
+    text::escape_memo_cell,
 };
 
 const DEFAULT_LIMIT: usize = 50;
@@ -41,61 +38,6 @@ pub struct Arguments {
     /// Write the entries to this file, and print only their number.
     #[arg(long, value_name = "OUT")]
     csv: Option<PathBuf>,
-}
-
-/// A history entry whose text has been validated, because the indexer is not trusted.
-#[derive(Serialize)]
-struct Row {
-    indexed_at: String,
-    direction: Direction,
-    amount: Amount,
-    counterparty: String,
-    /// Invalid UTF-8 becomes U+FFFD; `memo_hex` has the exact bytes.
-    memo: String,
-    memo_hex: String,
-    transfer_id: TransferId,
-    output_index: u16,
-    sequence: Sequence,
-    #[serde(skip)]
-    memo_bytes: Memo,
-}
-
-impl Row {
-    fn new(network: &Network, account: &Address, entry: HistoryEntry) -> Result<Self> {
-        let HistoryEntry { direction, payment } = entry;
-        let (own, other) = match direction {
-            Direction::Debit => (&payment.sender, &payment.recipient),
-            Direction::Credit => (&payment.recipient, &payment.sender),
-        };
-        ensure!(network.parse_address(own)? == *account, "it lists a payment of {own}");
-        Ok(Self {
-            indexed_at: format!("{:.3}", payment.indexed_at),
-            direction,
-            amount: payment.amount.0,
-            counterparty: network.format_address(&network.parse_address(other)?),
-            memo: String::from_utf8_lossy(&payment.memo_hex).into(),
-            memo_hex: hex::encode(&payment.memo_hex),
-            transfer_id: TransferId(payment.transfer_id.0),
-            output_index: payment.output_index,
-            sequence: payment.sequence.into(),
-            memo_bytes: Memo::new(&payment.memo_hex)?,
-        })
-    }
-}
-
-impl fmt::Display for Row {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (sign, preposition) = match self.direction {
-            Direction::Debit => ('-', "to"),
-            Direction::Credit => ('+', "from"),
-        };
-        let Self { indexed_at, amount, counterparty, .. } = self;
-        write!(formatter, "{indexed_at} {sign}{amount} {preposition} {counterparty}")?;
-        match escape_memo(&self.memo_bytes).as_str() {
-            "" => Ok(()),
-            memo => write!(formatter, ", memo: {memo}"),
-        }
-    }
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {

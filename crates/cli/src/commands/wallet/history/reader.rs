@@ -13,7 +13,7 @@ use quorumpay_indexer::{
 use quorumpay_protocol::{AccountState, SigningKey};
 use tokio::runtime::Runtime;
 
-use super::Row;
+use super::row::Row;
 use crate::{
     commands::wallet::{
         session::Session,

@@ -1,0 +1,31 @@
+//! The state of the HTTP handlers.
+
+use std::sync::Arc;
+
+use quorumpay_http::schema::FieldError;
+use quorumpay_protocol::{Address, Network};
+use tokio_util::sync::CancellationToken;
+
+use super::access::AccessPolicy;
+use crate::{sources::Sources, store::HistoryStore};
+
+/// Finding a transfer or counting one step of credits costs at most as much as a page of 100 entries.
+pub(super) const OPERATIONS_PER_LOOKUP: usize = 5;
+
+/// What all requests share.
+pub(crate) struct Api {
+    pub network: Arc<Network>,
+    pub store: Arc<HistoryStore>,
+    pub sources: Arc<Sources>,
+    pub access: AccessPolicy,
+    /// Ends the long polls.
+    pub draining: CancellationToken,
+}
+
+pub(super) type IndexerContext = Arc<quorumpay_http::ClientContext<Arc<Api>>>;
+
+impl Api {
+    pub(super) fn parse_address(&self, text: &str) -> Result<Address, FieldError> {
+        self.network.parse_address(text).map_err(|error| FieldError::new("address", error))
+    }
+}

@@ -1,0 +1,63 @@
+//! The errors of the store.
+
+use std::{fmt::Display, io};
+
+use quorumpay_protocol::{NetworkId, codec::DecodeError};
+use quorumpay_storage::StorageError;
+
+use super::position::Position;
+
+pub(super) type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Lock(#[from] StorageError),
+    #[error(transparent)]
+    Database(#[from] fjall::Error),
+    #[error("the store belongs to network {actual}, expected {expected}")]
+    WrongNetwork { expected: NetworkId, actual: NetworkId },
+    #[error("the store has format version {actual}, expected {expected}")]
+    UnsupportedVersion { expected: u8, actual: u8 },
+    #[error("`indexes` covers {0} records that `log` lacks; delete `indexes` to rebuild it")]
+    ForeignIndexes(u64),
+    #[error("the store is corrupt: the log has no payment at {0:?}")]
+    MissingPayment(Position),
+    #[error("the store is corrupt: {0}")]
+    Corrupt(String),
+    #[error("an earlier commit failed")]
+    Poisoned,
+}
+
+impl StoreError {
+    pub(super) fn from_corruption(cause: impl Display) -> Self {
+        Self::Corrupt(cause.to_string())
+    }
+}
+
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> Self {
+        Self::from_corruption(error)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CursorError {
+    #[error("the cursor is malformed, or comes from another route")]
+    Malformed,
+    #[error(
+        "the cursor belongs to another account, to another indexer, or to a history that has been \
+         rebuilt; start without a cursor, and skip the payments that you have"
+    )]
+    Unknown,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum QueryError {
+    #[error(transparent)]
+    Cursor(#[from] CursorError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}

@@ -1,0 +1,7 @@
+//! The bounds of a wallet's queues.
+
+/// Ten times a large payroll. The queue is in memory, at up to 300 bytes per payment.
+pub const MAX_QUEUED_PAYMENTS: usize = 1_000_000;
+
+/// Received certificates share one stored value, which this keeps to 28 MB at most.
+pub(crate) const MAX_RECEIVED_CERTIFICATES: usize = 64;
