@@ -2,13 +2,13 @@
 
 use std::fmt;
 
-use crate::state::Transfer;
+use crate::scenario::Request;
 
 /// One atomic step, chosen by the adversary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// `validator` locks the slot and signs a vote, which the adversary keeps for a certificate.
-    Vote { validator: usize, transfer: Transfer },
+    /// `validator` stores `request` and signs a vote, which the adversary keeps for a certificate.
+    Vote { validator: usize, request: Request },
     /// `validator` loses its disk, detects the loss and begins a recovery attempt.
     LoseDisk { validator: usize },
     /// `validator` begins a new attempt with its disk intact: it restarted in mid-recovery, or was
@@ -25,13 +25,17 @@ pub enum Action {
     ReportPage { validator: usize, reporter: usize },
     /// `validator` catches up, adopts the reported views and locks, and becomes active.
     Finish { validator: usize },
-    /// `validator` gains a lock that adds no vote to a certificate: by a vote that the adversary
-    /// discards or, while recovering, from its old disk or a Byzantine report.
-    Lock { validator: usize, transfer: Transfer },
+    /// `validator` gains a lock or a reserve that adds no vote to a certificate: by a vote that the
+    /// adversary discards or, while recovering, from its old disk or a Byzantine report.
+    Lock { validator: usize, request: Request },
     /// `validator` records an announcement of `subject`, current or abandoned.
     Record { validator: usize, subject: usize, incarnation: u8 },
-    /// `validator` applies the slot's certificate, which releases its lock.
-    Apply { validator: usize },
+    /// `validator` applies the certificate of `request`.
+    Apply { validator: usize, request: Request },
+    /// `validator` applies a late certificate for the previous slot, whose refund funds this one.
+    Refund { validator: usize },
+    /// `validator`, which abstains, replaces its pair with the transfers of an equivocation proof.
+    ReplacePair { validator: usize, proof: [Request; 2] },
     /// The disk of `validator` is rolled back to its watermark, which it cannot detect.
     RollBackToWatermark { validator: usize },
 }
@@ -39,7 +43,7 @@ pub enum Action {
 impl fmt::Display for Action {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
-            Self::Vote { validator, transfer } => write!(f, "v{validator} votes for {transfer:?}"),
+            Self::Vote { validator, request } => write!(f, "v{validator} votes for {request}"),
             Self::LoseDisk { validator } => write!(f, "v{validator} loses its disk"),
             Self::Restart { validator } => write!(f, "v{validator} begins a new attempt"),
             Self::Status { validator, source } => {
@@ -55,11 +59,17 @@ impl fmt::Display for Action {
                 write!(f, "v{reporter} signs a later page for v{validator}")
             }
             Self::Finish { validator } => write!(f, "v{validator} finishes recovery"),
-            Self::Lock { validator, transfer } => write!(f, "v{validator} locks {transfer:?}"),
+            Self::Lock { validator, request } => write!(f, "v{validator} stores {request}"),
             Self::Record { validator, subject, incarnation } => {
                 write!(f, "v{validator} records incarnation {incarnation} of v{subject}")
             }
-            Self::Apply { validator } => write!(f, "v{validator} applies the certificate"),
+            Self::Apply { validator, request } => write!(f, "v{validator} applies {request}"),
+            Self::Refund { validator } => {
+                write!(f, "v{validator} applies the previous slot's refund")
+            }
+            Self::ReplacePair { validator, proof: [first, second] } => {
+                write!(f, "v{validator} replaces its pair with {first} and {second}")
+            }
             Self::RollBackToWatermark { validator } => {
                 write!(f, "v{validator} is rolled back to its watermark")
             }

@@ -1,75 +1,97 @@
-//! The properties, and the search that checks them.
+//! The properties of the slot model.
 
 use std::num::NonZeroUsize;
 
-use clap::ValueEnum;
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Model, Property};
 
 use crate::action::Action;
+use crate::invariant;
+use crate::operation::{Operation, SlotStatus};
 use crate::protocol::Protocol;
-use crate::state::{Phase, Slot, State, Validator};
+use crate::scenario::Request;
+use crate::search::{Outcome, Search, search_model};
+use crate::state::{Phase, State, Validator};
 use crate::symmetry::SymmetricState;
-
-const SAFETY_PROPERTY: &str = "at most one transfer is certified";
-
-/// The order in which states are visited. Both orders are exhaustive.
-#[derive(Clone, Copy, Debug, ValueEnum)]
-pub enum Search {
-    /// Needs the least memory.
-    DepthFirst,
-    /// Finds short counterexamples.
-    BreadthFirst,
-}
-
-/// The result of [`check_model`].
-#[derive(Debug)]
-pub struct Outcome {
-    /// The distinct states visited, after symmetry reduction.
-    pub state_count: usize,
-    /// An execution that certifies both transfers. The search stops at the first one.
-    pub counterexample: Option<Vec<Action>>,
-    /// The reachability properties that no visited state satisfies. If there is one, the absence of
-    /// a counterexample says nothing about that situation.
-    pub unreached_properties: Vec<&'static str>,
-}
 
 /// Visits every reachable state of `protocol`, or stops at a counterexample.
 pub fn check_model(protocol: Protocol, search: Search, thread_count: NonZeroUsize) -> Outcome {
-    let builder = ProtocolModel(protocol)
-        .checker()
-        .threads(thread_count.get())
-        .finish_when(HasDiscoveries::AnyFailures);
-    match search {
-        Search::DepthFirst => collect_outcome(&builder.spawn_dfs().join()),
-        Search::BreadthFirst => collect_outcome(&builder.spawn_bfs().join()),
-    }
-}
-
-fn collect_outcome(checker: &impl Checker<ProtocolModel>) -> Outcome {
-    let mut discoveries = checker.discoveries();
-    let property_names = checker.model().properties().into_iter().map(|property| property.name);
-    Outcome {
-        state_count: checker.unique_state_count(),
-        counterexample: discoveries.remove(SAFETY_PROPERTY).map(|path| path.into_actions()),
-        unreached_properties: property_names
-            .filter(|&name| name != SAFETY_PROPERTY && !discoveries.contains_key(name))
-            .collect(),
-    }
+    search_model(ProtocolModel(protocol), search, thread_count)
 }
 
 struct ProtocolModel(Protocol);
+
+type Condition = fn(&ProtocolModel, &SymmetricState) -> bool;
+
+const INVARIANTS: [(&str, Condition); 4] = [
+    (invariant::SINGLE_TRANSFER, has_at_most_one_transfer),
+    (invariant::CANCELLATION, is_cancellation_exclusive),
+    (invariant::COVERAGE, is_transfer_covered),
+    (invariant::AVAILABILITY, is_transfer_available),
+];
+
+impl ProtocolModel {
+    /// The pairs of distinct funded requests whose first takes a lock.
+    fn list_request_pairs(&self) -> impl Iterator<Item = [Request; 2]> {
+        let Protocol { requests, scenario, .. } = &self.0;
+        (self.0.get_locking_requests().iter())
+            .flat_map(|&first| {
+                requests[first.index + 1..].iter().map(move |&second| [first, second])
+            })
+            .filter(|pair| {
+                pair.iter().all(|request| request.operation.get_debit() <= scenario.balance)
+            })
+    }
+
+    /// The reachability properties that need certain requests in the scenario.
+    fn list_scenario_properties(&self) -> Vec<Property<Self>> {
+        let has_pair = |predicate: fn(Operation, Operation) -> bool| {
+            self.list_request_pairs()
+                .any(|[first, second]| predicate(first.operation, second.operation))
+        };
+        let mut properties = Vec::new();
+        let mut add_property =
+            |name, condition: Condition| properties.push(Property::sometimes(name, condition));
+        if has_pair(|_, second| second.takes_lock()) {
+            add_property("a recovered validator abstains", has_abstaining_validator);
+        }
+        if has_pair(Operation::excludes_operation) {
+            add_property("a validator votes for two conflicting requests", has_double_voter);
+        }
+        if has_pair(|first, second| !second.takes_lock() && first.excludes_operation(second)) {
+            add_property("a validator inherits a lock above its reserve", has_lock_above_reserve);
+        }
+        if has_pair(|first, second| !first.excludes_operation(second)) {
+            add_property("a transfer and a release are both certified", has_transfer_and_release);
+            if self.0.applies_certificates() {
+                add_property("a late transfer is payable from a hold", has_late_transfer);
+            }
+        }
+        properties
+    }
+
+    /// The certified transfers and signer changes.
+    fn list_certified_transfers(&self, state: &State) -> impl Iterator<Item = Request> {
+        self.0.list_certificates(state).filter(|request| request.operation.takes_lock())
+    }
+
+    fn find_lowest_certified_reserve(&self, state: &State) -> Option<u8> {
+        self.0.list_certificates(state).filter_map(|request| request.operation.get_reserve()).min()
+    }
+}
 
 impl Model for ProtocolModel {
     type State = SymmetricState;
     type Action = Action;
 
     fn init_states(&self) -> Vec<SymmetricState> {
-        vec![SymmetricState { state: State::default(), honest_count: self.0.honest_count }]
+        let has_equal_transfers = matches!(self.0.get_locking_requests(), [first, second] if first.operation == second.operation);
+        let honest_count = self.0.honest_count;
+        vec![SymmetricState { state: State::default(), honest_count, has_equal_transfers }]
     }
 
     fn actions(&self, current: &SymmetricState, actions: &mut Vec<Action>) {
-        // A counterexample ends at its second certificate.
-        if is_safe(self, current) {
+        // A counterexample ends at its first violation.
+        if INVARIANTS.iter().all(|(_, condition)| condition(self, current)) {
             self.0.list_actions(&current.state, actions);
         }
     }
@@ -81,14 +103,14 @@ impl Model for ProtocolModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let mut properties = vec![
-            Property::always(SAFETY_PROPERTY, is_safe),
+        let mut properties =
+            Vec::from(INVARIANTS.map(|(name, condition)| Property::always(name, condition)));
+        properties.extend([
             Property::sometimes("a certificate forms", has_certificate),
             Property::sometimes("a recovery completes", has_recovered_validator),
             Property::sometimes("a certificate has a recovered signer", has_recovered_signer),
-            Property::sometimes("a recovered validator abstains", has_abstaining_validator),
-            Property::sometimes("a validator votes for both transfers", has_double_voter),
-        ];
+        ]);
+        properties.extend(self.list_scenario_properties());
         let config = self.0.config;
         // With f = 1, a recovery needs a report from every other honest validator.
         if config.validator_count == 7 && config.max_loss_count >= 2 {
@@ -105,8 +127,50 @@ impl Model for ProtocolModel {
     }
 }
 
-fn is_safe(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    model.0.list_certificates(&current.state).count() < 2
+fn has_at_most_one_transfer(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    model.list_certified_transfers(&current.state).count() < 2
+}
+
+fn is_cancellation_exclusive(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    model.find_lowest_certified_reserve(&current.state) != Some(0) || !has_transfer(model, current)
+}
+
+fn is_transfer_covered(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    model.find_lowest_certified_reserve(&current.state).is_none_or(|reserve| {
+        let mut transfers = model.list_certified_transfers(&current.state);
+        transfers.all(|transfer| transfer.operation.is_covered_by(reserve))
+    })
+}
+
+fn is_transfer_available(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    let validators = &current.state.validators;
+    !model.0.scenario.checks_availability
+        || validators.iter().any(|validator| validator.phase != Phase::Active)
+        || model.list_certified_transfers(&current.state).all(|transfer| {
+            validators.iter().any(|Validator { slot, .. }| {
+                slot.locks.contains(transfer.index) || slot.status == SlotStatus::Closed
+            })
+        })
+}
+
+fn has_transfer(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    model.list_certified_transfers(&current.state).next().is_some()
+}
+
+fn has_transfer_and_release(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    has_transfer(model, current) && model.find_lowest_certified_reserve(&current.state).is_some()
+}
+
+fn has_late_transfer(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    has_transfer(model, current)
+        && current.state.validators.iter().any(|validator| validator.slot.status.get_hold() > 0)
+}
+
+fn has_lock_above_reserve(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    list_recovered(&current.state).any(|(_, Validator { slot, .. })| {
+        let mut locks = slot.locks.iter().map(|index| model.0.requests[index].operation);
+        slot.lowest_reserve.is_some_and(|reserve| locks.any(|lock| !lock.is_covered_by(reserve)))
+    })
 }
 
 fn has_certificate(model: &ProtocolModel, current: &SymmetricState) -> bool {
@@ -118,18 +182,22 @@ fn has_recovered_validator(_: &ProtocolModel, current: &SymmetricState) -> bool 
 }
 
 fn has_recovered_signer(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    model.0.list_certificates(&current.state).any(|votes| {
+    model.0.list_certificates(&current.state).any(|request| {
+        let votes = &current.state.votes[request.index];
         (0..model.0.honest_count).any(|signer| votes.signers[signer] && votes.view.0[signer] > 0)
     })
 }
 
 fn has_abstaining_validator(_: &ProtocolModel, current: &SymmetricState) -> bool {
-    list_recovered(&current.state).any(|(_, validator)| validator.slot == Slot::Conflict)
+    list_recovered(&current.state).any(|(_, validator)| validator.slot.has_conflict())
 }
 
 fn has_double_voter(model: &ProtocolModel, current: &SymmetricState) -> bool {
-    (0..model.0.honest_count)
-        .any(|signer| current.state.votes.iter().all(|votes| votes.signers[signer]))
+    model.list_request_pairs().any(|pair| {
+        let [first, second] = pair.map(|request| &current.state.votes[request.index].signers);
+        pair[0].operation.excludes_operation(pair[1].operation)
+            && (0..model.0.honest_count).any(|signer| first[signer] && second[signer])
+    })
 }
 
 /// Whether two recovering validators hold a quorum of reports at the same time.

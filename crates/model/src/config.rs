@@ -2,7 +2,9 @@
 
 use clap::{Args, ValueEnum};
 
-/// A rule of the recovery protocol that safety depends on.
+use crate::scenario::MAX_REQUEST_COUNT;
+
+/// A rule of voting or recovery that an invariant depends on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Rule {
     /// No vote of a certificate has a view that supersedes another signer's incarnation.
@@ -26,6 +28,36 @@ pub enum Rule {
     /// A validator that finds a higher incarnation of its own in a report begins a new attempt,
     /// instead of adopting that incarnation with the rest of the view.
     RejectHigherOwnIncarnation,
+    /// A release is accepted only if its reserve covers every locked or inherited transfer.
+    ReserveCoversLocks,
+    /// The reserve must cover the locks even if the validator already stores that release.
+    RecheckKnownRelease,
+    /// No transfer above the lowest accepted or inherited reserve is accepted.
+    ReserveLimitsTransfers,
+    /// The lowest reserve limits even a transfer that is already locked.
+    RecheckLockedTransfer,
+    /// Accepting a higher release does not replace a lower reserve.
+    KeepLowestReserve,
+    /// A signer change is larger than any reserve, although it debits nothing.
+    SignerChangeExceedsReserves,
+    /// A report includes the reporter's lowest accepted or inherited release.
+    ReportReleases,
+    /// A recovering validator adopts the lowest reported reserve, instead of the highest.
+    AdoptLowestReserve,
+    /// Catch-up ends when every reported record is settled, not when its sequence has passed.
+    CatchUpUntilSettled,
+    /// The pair of an abstaining validator includes its largest locked or inherited transfer.
+    PairHasLargest,
+    /// Unfunded transfers, and those with other signers, are discarded before the pair is selected.
+    PairIsFunded,
+    /// A reported transfer that is larger than both of an existing pair enters that pair.
+    ReportsRaisePair,
+    /// An equivocation proof never changes the pair.
+    ProofsKeepPair,
+    /// Applying a release keeps the locked transfers that its hold covers.
+    HoldKeepsLocks,
+    /// The locks of a held slot are reported and inherited.
+    InheritHeldLocks,
 }
 
 /// The bounds of one check.
@@ -50,7 +82,7 @@ pub struct Config {
     pub removed_rule: Option<Rule>,
 }
 
-/// A [`Config`] that the state cannot represent.
+/// Bounds that the state cannot represent.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfigError {
     /// The committee has no Byzantine validator, or too many honest ones.
@@ -59,4 +91,10 @@ pub enum ConfigError {
     /// An incarnation could overflow its `u8`.
     #[error("losses and restarts must total at most 255, but total {0}")]
     AttemptCount(u16),
+    /// The scenario has too many transfers, releases and signer changes.
+    #[error("the request count must be at most {MAX_REQUEST_COUNT}, but is {0}")]
+    RequestCount(usize),
+    /// A bound of the ledger model is out of range.
+    #[error("the {name} must be from 1 to {maximum}, but is {value}")]
+    LedgerBound { name: &'static str, value: u8, maximum: u8 },
 }

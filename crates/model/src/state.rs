@@ -1,42 +1,39 @@
 //! The global state: the honest validators, and the signed messages that the adversary holds.
 
+use crate::index_set::IndexSet;
+use crate::operation::SlotStatus;
+use crate::scenario::MAX_REQUEST_COUNT;
+
+const _: () = assert!(MAX_REQUEST_COUNT <= IndexSet::CAPACITY);
+
 /// The honest validators of the largest modelled committee: n - f with n = 7.
 pub const MAX_HONEST_COUNT: usize = 5;
 
 /// One value per honest validator. Entries beyond the committee keep their default.
 pub type PerValidator<T> = [T; MAX_HONEST_COUNT];
 
-/// One of the two conflicting transfers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Transfer {
-    A,
-    B,
-}
-
 /// What a validator or a set of reports holds for the slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Slot {
-    #[default]
-    Unlocked,
-    Locked(Transfer),
-    /// Locks on both transfers were merged, so the validator abstains.
-    Conflict,
-    /// A certificate was applied, which released the lock.
-    Applied,
+pub struct Slot {
+    pub status: SlotStatus,
+    /// The indexes of the locked or inherited requests. An active validator has at most two.
+    pub locks: IndexSet,
+    /// The lowest reserve of the accepted or inherited releases.
+    pub lowest_reserve: Option<u8>,
+    /// Whether the late certificate of the previous slot, whose refund funds this one, is applied.
+    pub has_refund: bool,
 }
 
 impl Slot {
-    /// Whether a validator in this state may vote for `transfer`.
-    pub fn accepts_transfer(self, transfer: Transfer) -> bool {
-        self == Slot::Unlocked || self == Slot::Locked(transfer)
+    /// Whether the locks conflict, so that a validator votes for no transfer.
+    pub fn has_conflict(self) -> bool {
+        self.locks.len() > 1
     }
 
-    /// Raises `self` to the least state that refuses everything that either state refuses.
-    pub fn merge_slot(&mut self, other: Slot) {
-        *self = match (*self, other) {
-            (Slot::Locked(left), Slot::Locked(right)) if left != right => Slot::Conflict,
-            (left, right) => left.max(right),
-        };
+    /// Lowers `lowest_reserve` to at most `reserve`.
+    pub fn lower_reserve(&mut self, reserve: u8) {
+        self.lowest_reserve =
+            Some(self.lowest_reserve.map_or(reserve, |lowest| lowest.min(reserve)));
     }
 }
 
@@ -117,8 +114,8 @@ pub struct Validator {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct State {
     pub validators: PerValidator<Validator>,
-    /// The votes that the adversary holds, indexed by [`Transfer`].
-    pub votes: [MessageSet; 2],
+    /// The votes that the adversary holds, by request index.
+    pub votes: [MessageSet; MAX_REQUEST_COUNT],
     /// Each validator's highest announcement. The adversary holds it and all lower ones.
     pub announced: View,
     pub loss_count: u8,

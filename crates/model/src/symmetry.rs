@@ -1,4 +1,5 @@
-//! Symmetry reduction: states that differ only in the names of validators or transfers are one.
+//! Symmetry reduction: states that differ only in the names of validators or of two equal
+//! transfers are one.
 //!
 //! The reduction is sound because the representative is always a renaming of the state. Where the
 //! sort key has ties, one class can have several representatives, which only costs time.
@@ -6,7 +7,7 @@
 use std::array;
 use std::hash::{Hash, Hasher};
 
-use crate::state::{MessageSet, PerValidator, Slot, State, Transfer, Validator, View};
+use crate::state::{MessageSet, PerValidator, State, Validator, View};
 
 /// A state that hashes as its representative.
 ///
@@ -16,12 +17,16 @@ use crate::state::{MessageSet, PerValidator, Slot, State, Transfer, Validator, V
 pub struct SymmetricState {
     pub state: State,
     pub honest_count: usize,
+    /// Whether requests 0 and 1 are transfers of equal amounts, and no other request takes a lock.
+    pub has_equal_transfers: bool,
 }
 
 impl Hash for SymmetricState {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let mut state = self.state;
-        if compute_transfer_key(&state, Transfer::A) < compute_transfer_key(&state, Transfer::B) {
+        if self.has_equal_transfers
+            && compute_transfer_key(&state, 0) < compute_transfer_key(&state, 1)
+        {
             swap_transfers(&mut state);
         }
         // The sort key has entries that are indexed by validator. The first pass orders the
@@ -36,10 +41,10 @@ impl Hash for SymmetricState {
     }
 }
 
-/// A summary of the votes and locks for `transfer` that does not depend on validator indexes.
-fn compute_transfer_key(state: &State, transfer: Transfer) -> impl Ord + use<> {
-    let votes = &state.votes[transfer as usize];
-    let locks = state.validators.iter().filter(|holder| holder.slot == Slot::Locked(transfer));
+/// A summary of the votes and locks for one transfer that does not depend on validator indexes.
+fn compute_transfer_key(state: &State, request_index: usize) -> impl Ord + use<> {
+    let votes = &state.votes[request_index];
+    let locks = state.validators.iter().filter(|holder| holder.slot.locks.contains(request_index));
     (votes.count_signers(), locks.count(), votes.view.0.iter().filter(|&&entry| entry > 0).count())
 }
 
@@ -58,11 +63,7 @@ fn swap_transfers(state: &mut State) {
     state.votes.swap(0, 1);
     for validator in &mut state.validators {
         for slot in [&mut validator.slot, &mut validator.reported_slot] {
-            match slot {
-                Slot::Locked(Transfer::A) => *slot = Slot::Locked(Transfer::B),
-                Slot::Locked(Transfer::B) => *slot = Slot::Locked(Transfer::A),
-                Slot::Unlocked | Slot::Conflict | Slot::Applied => {}
-            }
+            slot.locks = slot.locks.iter().map(|index| 1 - index).collect();
         }
     }
 }

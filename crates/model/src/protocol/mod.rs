@@ -1,13 +1,19 @@
 //! The specification: when each action is enabled, and what it changes.
 
+mod slot;
+
 use crate::action::Action;
 use crate::config::{Config, ConfigError, Rule};
-use crate::state::{MessageSet, Phase, Slot, State, Transfer, Validator, View};
+use crate::operation::SlotStatus;
+use crate::scenario::{MAX_REQUEST_COUNT, Request, Scenario};
+use crate::state::{MessageSet, Phase, Slot, State, Validator, View};
 
-/// The transition system of one [`Config`].
-#[derive(Clone, Copy, Debug)]
+/// The transition system of one [`Config`] and one [`Scenario`].
+#[derive(Clone, Debug)]
 pub struct Protocol {
     pub(crate) config: Config,
+    pub(crate) scenario: Scenario,
+    pub(crate) requests: Vec<Request>,
     /// n - f.
     pub(crate) honest_count: usize,
     /// q - f: the honest signers in a quorum of votes or reports. Statuses need one fewer.
@@ -19,13 +25,22 @@ pub struct Protocol {
 pub enum Replay {
     /// The protocol does not allow this step of the trace.
     Refused(Action),
-    /// Every step is allowed, and this many transfers are certified at the end.
+    /// Every step is allowed, and this many requests are certified at the end.
     Completed { certificate_count: usize },
 }
 
 impl Protocol {
-    /// Validates `config` and derives the quorum sizes.
+    /// The protocol with the default [`Scenario`]: two transfers and no release.
     pub fn new(config: Config) -> Result<Self, ConfigError> {
+        Self::with_scenario(config, Scenario::default())
+    }
+
+    /// Validates `config` and `scenario`, and derives the quorum sizes.
+    pub fn with_scenario(config: Config, scenario: Scenario) -> Result<Self, ConfigError> {
+        let requests = scenario.list_requests();
+        if requests.len() > MAX_REQUEST_COUNT {
+            return Err(ConfigError::RequestCount(requests.len()));
+        }
         if !(4..=7).contains(&config.validator_count) {
             return Err(ConfigError::ValidatorCount(config.validator_count));
         }
@@ -35,7 +50,8 @@ impl Protocol {
         }
         let faulty_count = (config.validator_count - 1) / 3;
         let honest_count = config.validator_count - faulty_count;
-        Ok(Self { config, honest_count, honest_quorum: honest_count - faulty_count })
+        let honest_quorum = honest_count - faulty_count;
+        Ok(Self { config, scenario, requests, honest_count, honest_quorum })
     }
 
     /// Executes `trace` from the initial state.
@@ -52,12 +68,15 @@ impl Protocol {
         Replay::Completed { certificate_count: self.list_certificates(&state).count() }
     }
 
-    /// The vote sets that form a certificate together with the f Byzantine votes.
-    pub(crate) fn list_certificates<'a>(
-        &'a self,
-        state: &'a State,
-    ) -> impl Iterator<Item = &'a MessageSet> {
-        state.votes.iter().filter(|votes| votes.count_signers() == self.honest_quorum)
+    /// The requests whose votes form a certificate together with the f Byzantine votes.
+    pub(crate) fn list_certificates(&self, state: &State) -> impl Iterator<Item = Request> {
+        let requests = self.requests.iter().copied();
+        requests.filter(|request| state.votes[request.index].count_signers() == self.honest_quorum)
+    }
+
+    /// The transfers and the signer change, in ascending order.
+    pub(crate) fn get_locking_requests(&self) -> &[Request] {
+        &self.requests[..self.requests.partition_point(|request| request.operation.takes_lock())]
     }
 
     fn has_rule(&self, rule: Rule) -> bool {
@@ -73,20 +92,23 @@ impl Protocol {
                 Phase::Announced => self.list_reporting_steps(state, validator, actions),
             }
             self.list_faults(state, validator, actions);
-            self.list_monotonic_steps(state, validator, actions);
+            self.list_apply_steps(state, validator, actions);
+            self.list_lock_steps(state, validator, actions);
+            self.list_proof_steps(state, validator, actions);
+            self.list_record_steps(state, validator, actions);
         }
     }
 
     fn list_votes(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
         let Validator { slot, view, .. } = state.validators[validator];
-        for transfer in [Transfer::A, Transfer::B] {
-            let votes = &state.votes[transfer as usize];
+        for &request in &self.requests {
+            let votes = &state.votes[request.index];
             let is_needed = !votes.signers[validator] && votes.count_signers() < self.honest_quorum;
             if is_needed
-                && slot.accepts_transfer(transfer)
+                && self.accepts_request(slot, request)
                 && (votes.is_compatible(validator, view) || !self.has_rule(Rule::CompatibleVotes))
             {
-                actions.push(Action::Vote { validator, transfer });
+                actions.push(Action::Vote { validator, request });
             }
         }
     }
@@ -155,23 +177,66 @@ impl Protocol {
         }
     }
 
-    /// The steps that only make `validator` refuse more. Without catch-up, applying is not one of
-    /// them, because it hides the lock from reports.
-    fn list_monotonic_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
-        let Validator { phase, slot, view, .. } = state.validators[validator];
-        if (self.config.all_actions || !self.has_rule(Rule::CatchUp))
-            && self.list_certificates(state).next().is_some()
-        {
-            actions.push(Action::Apply { validator });
+    /// Applying a certificate of the slot only makes `validator` refuse more, unless it hides a lock
+    /// from a recovery that does not catch up, or from the availability invariant.
+    fn list_apply_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
+        let slot = state.validators[validator].slot;
+        if self.scenario.is_funded_by_refund && !slot.has_refund {
+            actions.push(Action::Refund { validator });
         }
+        if self.applies_certificates() {
+            let certificates = self.list_certificates(state);
+            let applicable = certificates.filter(|&request| self.is_applicable(slot, request));
+            actions.extend(applicable.map(|request| Action::Apply { validator, request }));
+        }
+    }
+
+    pub(crate) fn applies_certificates(&self) -> bool {
+        self.config.all_actions
+            || self.scenario.checks_availability
+            || !self.has_rule(Rule::CatchUp)
+    }
+
+    /// A lock or a reserve only makes `validator` refuse more, unless it displaces another lock from
+    /// the pair. That needs three locks, and happens at the end of a recovery.
+    fn list_lock_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
+        let Validator { phase, slot, replies, .. } = state.validators[validator];
+        let requests = if self.config.all_actions {
+            &self.requests
+        } else if replies.count_signers() == self.honest_quorum
+            && self.get_locking_requests().len() > 2
+        {
+            self.get_locking_requests()
+        } else {
+            return;
+        };
+        for &request in requests {
+            let is_inheritable = phase != Phase::Active && slot.status != SlotStatus::Closed;
+            if is_inheritable || self.accepts_request(slot, request) {
+                actions.push(Action::Lock { validator, request });
+            }
+        }
+    }
+
+    /// Any two signed transfers, funded or not, form an equivocation proof. With all rules, no vote
+    /// or report depends on a stored proof, so storing one is not a step.
+    fn list_proof_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
+        if self.has_rule(Rule::ProofsKeepPair) || !state.validators[validator].slot.has_conflict() {
+            return;
+        }
+        for &second in self.get_locking_requests() {
+            for &first in &self.requests[..second.index] {
+                actions.push(Action::ReplacePair { validator, proof: [first, second] });
+            }
+        }
+    }
+
+    /// A higher view entry for another validator only makes the messages of `validator` less useful.
+    fn list_record_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
         if !self.config.all_actions {
             return;
         }
-        if slot == Slot::Unlocked || phase != Phase::Active {
-            actions.extend(
-                [Transfer::A, Transfer::B].map(|transfer| Action::Lock { validator, transfer }),
-            );
-        }
+        let view = state.validators[validator].view;
         for subject in self.list_others(validator) {
             for lower in view.0[subject]..state.announced.0[subject] {
                 actions.push(Action::Record { validator, subject, incarnation: lower + 1 });
@@ -187,11 +252,11 @@ impl Protocol {
     pub(crate) fn apply_action(&self, state: &mut State, action: Action) {
         let validators = &mut state.validators;
         match action {
-            Action::Vote { validator, transfer } => {
+            Action::Vote { validator, request } => {
                 let voter = &mut validators[validator];
-                voter.slot = Slot::Locked(transfer);
+                self.store_request(&mut voter.slot, request);
                 self.sync_watermark(voter);
-                state.votes[transfer as usize].add_message(validator, voter.view);
+                state.votes[request.index].add_message(validator, voter.view);
             }
             Action::LoseDisk { validator } => {
                 state.loss_count += 1;
@@ -220,41 +285,37 @@ impl Protocol {
                 let covers_slot = matches!(action, Action::Report { .. });
                 let recovering = &mut validators[validator];
                 recovering.replies.add_message(reporter, view);
-                recovering.reported_slot.merge_slot(self.read_page(slot, covers_slot));
+                self.merge_report(&mut recovering.reported_slot, self.read_page(slot, covers_slot));
             }
             Action::Finish { validator } => {
                 let recovering = &mut validators[validator];
-                recovering.slot.merge_slot(recovering.reported_slot);
+                self.adopt_reports(&mut recovering.slot, recovering.reported_slot);
                 if self.has_rule(Rule::AdoptViews) {
                     recovering.view.merge_view(recovering.replies.view);
                 }
                 enter_phase(recovering, Phase::Active);
                 self.sync_watermark(recovering);
             }
-            Action::Lock { validator, transfer } => {
-                validators[validator].slot.merge_slot(Slot::Locked(transfer));
+            Action::Lock { validator, request } => {
+                self.store_request(&mut validators[validator].slot, request);
                 self.sync_watermark(&mut validators[validator]);
             }
             Action::Record { validator, subject, incarnation } => {
                 validators[validator].view.record_incarnation(subject, incarnation);
             }
-            Action::Apply { validator } => validators[validator].slot = Slot::Applied,
+            Action::Apply { validator, request } => {
+                self.apply_certificate(&mut validators[validator].slot, request);
+            }
+            Action::Refund { validator } => validators[validator].slot.has_refund = true,
+            Action::ReplacePair { validator, proof } => {
+                validators[validator].slot.locks =
+                    proof.iter().map(|request| request.index).collect();
+            }
             Action::RollBackToWatermark { validator } => {
                 state.loss_count += 1;
                 validators[validator].view = validators[validator].watermark_view;
             }
         }
-    }
-
-    /// What a recovering validator learns about the reporter's `slot` from one page. Every page has
-    /// the archive position, but only the page that covers the slot has its locks.
-    fn read_page(&self, slot: Slot, covers_slot: bool) -> Slot {
-        let is_learned = match slot {
-            Slot::Unlocked | Slot::Locked(_) => covers_slot,
-            Slot::Conflict => covers_slot && self.has_rule(Rule::ReportConflicts),
-            Slot::Applied => self.has_rule(Rule::CatchUp),
-        };
-        if is_learned { slot } else { Slot::Unlocked }
     }
 
     fn sync_watermark(&self, validator: &mut Validator) {
@@ -268,5 +329,5 @@ impl Protocol {
 fn enter_phase(validator: &mut Validator, phase: Phase) {
     validator.phase = phase;
     validator.replies = MessageSet::default();
-    validator.reported_slot = Slot::Unlocked;
+    validator.reported_slot = Slot::default();
 }
