@@ -84,7 +84,10 @@ impl Model for ProtocolModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<SymmetricState> {
-        let has_equal_transfers = matches!(self.0.get_locking_requests(), [first, second] if first.operation == second.operation);
+        let has_equal_transfers = match self.0.get_locking_requests() {
+            [first, second] => first.operation == second.operation,
+            _ => false,
+        };
         let honest_count = self.0.honest_count;
         vec![SymmetricState { state: State::default(), honest_count, has_equal_transfers }]
     }

@@ -1,6 +1,7 @@
 //! Explicit-state models of the protocol, checked with [`stateright`]. The crate root models voting
 //! and disk-loss recovery for one slot, and [`ledger`] models the apply rules. Releases, signer
-//! changes and checkpoints are designs that the product does not implement (journal/release-model.md).
+//! changes and checkpoints are designs that the product does not implement
+//! (journal/release-model.md).
 //!
 //! A dishonest owner has signed the transfers and releases of a [`Scenario`] for one slot. The
 //! adversary controls the owner, every client and relay, and f validators, and chooses when honest
@@ -30,8 +31,8 @@
 //! 6. **Monotonicity**, unless [`Config::all_actions`] is set. A lock, a reserve, an applied
 //!    certificate or a higher entry for another validator in a view never enables a step. Deleting
 //!    the actions that only add those leaves a valid execution with the same certificates, so they
-//!    are omitted. The exception is a third lock, which displaces one from an abstaining validator's
-//!    pair: with three transfers, every recovery may inherit any of them.
+//!    are omitted. The exception is a third lock, which displaces one from an abstaining
+//!    validator's pair: with three transfers, every recovery may inherit any of them.
 //!
 //! # Assumptions
 //!

@@ -5,8 +5,8 @@
 //! which is what the slot model guarantees. So one search covers every such set of certificates,
 //! including sets with gaps or unfunded debits, whose certificates stay deferred.
 //!
-//! Whenever no retry is pending, the accounts must equal those that `reference.rs` computes from the
-//! set alone. `rules.rs` is the specification, and removing a [`Rule`] yields a counterexample.
+//! Whenever no retry is pending, the accounts must equal those that `reference.rs` computes from
+//! the set alone. `rules.rs` is the specification, and removing a [`Rule`] yields a counterexample.
 //!
 //! A transfer has one output, possibly to its sender. Retries run in any order, and interleave with
 //! deliveries. A checkpoint is any state that settled certificates can produce, even one that this

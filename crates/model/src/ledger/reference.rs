@@ -3,8 +3,8 @@
 use super::accounts::{Accounts, Certificate};
 use super::config::Config;
 
-/// Debits each slot once, for its transfer or else for its lowest reserve, until no account can fund
-/// its next slot. This uses no refund, no deferral and no test for settled certificates.
+/// Debits each slot once, for its transfer or else for its lowest reserve, until no account can
+/// fund its next slot. This uses no refund, no deferral and no test for settled certificates.
 pub fn compute_expected_accounts(config: &Config, certificates: &[Certificate]) -> Accounts {
     let mut accounts = Accounts::build_genesis(config);
     while let Some(certificate) = (0..config.account_count)

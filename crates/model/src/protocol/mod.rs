@@ -177,8 +177,8 @@ impl Protocol {
         }
     }
 
-    /// Applying a certificate of the slot only makes `validator` refuse more, unless it hides a lock
-    /// from a recovery that does not catch up, or from the availability invariant.
+    /// Applying a certificate of the slot only makes `validator` refuse more, unless it hides a
+    /// lock from a recovery that does not catch up, or from the availability invariant.
     fn list_apply_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
         let slot = state.validators[validator].slot;
         if self.scenario.is_funded_by_refund && !slot.has_refund {
@@ -197,8 +197,8 @@ impl Protocol {
             || !self.has_rule(Rule::CatchUp)
     }
 
-    /// A lock or a reserve only makes `validator` refuse more, unless it displaces another lock from
-    /// the pair. That needs three locks, and happens at the end of a recovery.
+    /// A lock or a reserve only makes `validator` refuse more, unless it displaces another lock
+    /// from the pair. That needs three locks, and happens at the end of a recovery.
     fn list_lock_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
         let Validator { phase, slot, replies, .. } = state.validators[validator];
         let requests = if self.config.all_actions {
@@ -231,7 +231,8 @@ impl Protocol {
         }
     }
 
-    /// A higher view entry for another validator only makes the messages of `validator` less useful.
+    /// A higher view entry for another validator only makes the messages of `validator` less
+    /// useful.
     fn list_record_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
         if !self.config.all_actions {
             return;
