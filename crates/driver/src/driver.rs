@@ -88,7 +88,7 @@ impl<T: Clone> Driver<T> {
                 }
                 self.transfers.deliveries.handle_response(validator, id, body, &mut self.outbox);
             }
-            Component::Lookups => self.transfers.lookups.handle_response(validator, id, body),
+            Component::Lookups => self.transfers.handle_lookup_response(validator, id, body),
             Component::Reads => self.reads.handle_response(now, validator, id, body),
             Component::Activity => self.activity.handle_response(now, validator, &body),
             Component::DoubleVotes => {}

@@ -4,6 +4,9 @@
 //! A lookup asks one hinting validator at a time, and at most f + 1 of them, which include an
 //! honest one if there are that many. Conflict lookups for one validator share a request, and
 //! the certificate lookups of one poll go to one validator, so that they share packets.
+//!
+//! A timeout must not add load to a slow validator. So it gets no further lookup until it has answered
+//! its overdue ones, and a late certificate still counts.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -12,7 +15,7 @@ use quorumpay_protocol::{
     access::SlotQuery,
     message::{Request, Response, SlotStatus},
 };
-use quorumpay_sansio::RequestTable;
+use quorumpay_sansio::{PendingRequest, RequestTable};
 
 use crate::{
     CertifiedTransfer, ValidatorSet, Verifier,
@@ -34,6 +37,9 @@ const MAX_QUEUED_LOOKUPS: usize = 1024;
 const MAX_SLOTS_PER_REQUEST: usize = 256;
 /// A validator gets twice its vote latency plus this, because it may read its disk.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
+/// A response that is this much later than its timeout counts as lost. It exceeds the time after
+/// which a silent connection closes.
+const MAX_LATENESS: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LookupKind {
@@ -79,6 +85,8 @@ pub struct Lookups {
     /// Indexed by [`LookupKind`].
     queues: [VecDeque<Lookup>; 2],
     requests: RequestTable<ValidatorIndex, Vec<Lookup>>,
+    /// The unanswered requests that have timed out.
+    overdue: RequestTable<ValidatorIndex, ()>,
     results: Vec<(Lookup, LookupResult)>,
     rate_limit: RateLimit,
     verifier: Verifier,
@@ -95,6 +103,7 @@ impl Lookups {
             network,
             queues: Default::default(),
             requests: RequestTable::default(),
+            overdue: RequestTable::default(),
             results: Vec::new(),
             rate_limit: RateLimit::new(REQUESTS_PER_S, REQUEST_BURST),
             turn: 0,
@@ -111,8 +120,18 @@ impl Lookups {
         }
     }
 
-    pub fn handle_response(&mut self, validator: ValidatorIndex, id: u64, response: Response) {
-        let Some(lookups) = self.requests.match_response(id, validator) else { return };
+    /// Returns the certificate of a response that has outlasted its request's timeout.
+    pub fn handle_response(&mut self, validator: ValidatorIndex, id: u64, response: Response) -> Option<CertifiedTransfer> {
+        if let Some(lookups) = self.requests.match_response(id, validator) {
+            self.answer_lookups(lookups, response);
+            return None;
+        }
+        self.overdue.match_response(id, validator)?;
+        let Response::Certificate(Some(certificate)) = response else { return None };
+        self.verifier.verify_certificate(&certificate)
+    }
+
+    fn answer_lookups(&mut self, lookups: Vec<Lookup>, response: Response) {
         let results = match (lookups[0].kind, response) {
             (LookupKind::Certificate, Response::Certificate(Some(certificate)))
                 if certificate.transfer.get_slot() == lookups[0].get_slot() =>
@@ -147,6 +166,7 @@ impl Lookups {
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
         self.requests.expire_peer(validator);
+        self.overdue.expire_peer(validator);
     }
 
     /// Sends the requests that are due, and returns the lookups that have ended.
@@ -156,17 +176,22 @@ impl Lookups {
         health: &Health,
         outbox: &mut Outbox<T>,
     ) -> Vec<(Lookup, LookupResult)> {
-        for lookup in self.requests.take_expired(now).into_iter().flat_map(|request| request.state)
-        {
-            self.continue_lookup(lookup);
+        self.overdue.take_expired(now);
+        for PendingRequest { id, peer, deadline, state } in self.requests.take_expired(now) {
+            // The request of a closed connection has the deadline 0.
+            if !deadline.is_zero() {
+                self.overdue.insert_request(id, peer, deadline + MAX_LATENESS, ());
+            }
+            state.into_iter().for_each(|lookup| self.continue_lookup(lookup));
         }
+        let available = health.get_connected() - self.overdue.iter_peers().copied().collect();
         self.rotation += usize::from(self.has_queued_lookups());
         while self.has_queued_lookups() && self.rate_limit.try_acquire(now) {
             // The kinds take turns while both have lookups.
             if !self.queues[1 - self.turn].is_empty() {
                 self.turn = 1 - self.turn;
             }
-            self.send_request(now, self.turn, health, outbox);
+            self.send_request(now, self.turn, available, health, outbox);
         }
         std::mem::take(&mut self.results)
     }
@@ -193,6 +218,7 @@ impl Lookups {
         &mut self,
         now: Duration,
         kind: usize,
+        available: ValidatorSet,
         health: &Health,
         outbox: &mut Outbox<T>,
     ) {
@@ -201,9 +227,9 @@ impl Lookups {
             self.results.push((expired, LookupResult::Shed));
         }
         let Some(first) = queue.pop_front() else { return };
-        let connected = first.sources & health.get_connected();
-        let healthy = connected & health.get_healthy(now);
-        let sources = if healthy.is_empty() { connected } else { healthy };
+        let available = first.sources & available;
+        let healthy = available & health.get_healthy(now);
+        let sources = if healthy.is_empty() { available } else { healthy };
         let Some(validator) = sources.iter().nth(self.rotation % sources.len().max(1)) else {
             return self.results.push((first, LookupResult::Shed));
         };

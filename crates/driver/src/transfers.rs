@@ -4,7 +4,10 @@ use std::{collections::hash_map::Entry, num::NonZeroUsize, sync::Arc, time::Dura
 
 use foldhash::HashMap;
 use lru::LruCache;
-use quorumpay_protocol::{CoordinateHint, HashedRecord, Network, SignedTransfer, TransferId};
+use quorumpay_protocol::{
+    CoordinateHint, HashedRecord, Network, SignedTransfer, TransferId, ValidatorIndex,
+    message::Response,
+};
 use smallvec::SmallVec;
 
 use crate::{
@@ -201,6 +204,18 @@ impl<T: Clone> Transfers<T> {
         let has_gap = hints.gap_count > max_faulty;
         let reason = if has_gap { PendingReason::SequenceGap } else { PendingReason::NoQuorum };
         self.retry_transfer(now, candidate, reason, outbox);
+    }
+
+    pub fn handle_lookup_response(
+        &mut self,
+        validator: ValidatorIndex,
+        id: u64,
+        response: Response,
+    ) {
+        // Its lookup has moved on or ended, so a late certificate serves the resubmission.
+        if let Some(late) = self.lookups.handle_response(validator, id, response) {
+            self.cache.insert_certificate(&late);
+        }
     }
 
     fn handle_lookup_result(

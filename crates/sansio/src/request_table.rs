@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 /// A request to `peer` that has no response yet.
 #[derive(Debug)]
 pub struct PendingRequest<P, T> {
+    pub id: u64,
     pub peer: P,
     pub deadline: Duration,
     /// What the sender needs to handle the response.
@@ -27,7 +28,7 @@ impl<P, T> Default for RequestTable<P, T> {
 impl<P: PartialEq, T> RequestTable<P, T> {
     /// `id` must be new on the connection to `peer`, or a late response could match this request.
     pub fn insert_request(&mut self, id: u64, peer: P, deadline: Duration, state: T) {
-        self.requests.insert(id, PendingRequest { peer, deadline, state });
+        self.requests.insert(id, PendingRequest { id, peer, deadline, state });
     }
 
     /// Removes the request that a response with `id` from `peer` answers. A late, repeated or
@@ -35,6 +36,10 @@ impl<P: PartialEq, T> RequestTable<P, T> {
     pub fn match_response(&mut self, id: u64, peer: P) -> Option<T> {
         self.requests.get(&id).filter(|request| request.peer == peer)?;
         self.requests.remove(&id).map(|request| request.state)
+    }
+
+    pub fn iter_peers(&self) -> impl Iterator<Item = &P> {
+        self.requests.values().map(|request| &request.peer)
     }
 
     /// Expires the requests to `peer`, whose connection has closed.

@@ -245,6 +245,26 @@ fn lookup_at_a_distant_silent_validator_ends_at_the_deadline() {
 }
 
 #[test]
+fn late_certificate_answers_a_resubmission_and_is_not_requested_again_meanwhile() {
+    let mut simulation = Simulation::new(4);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
+    simulation.apply_transfer(0..4, &transfer);
+    simulation.submit_transfer(&transfer);
+    simulation.run_for(1);
+    // The votes were fast, so each lookup times out after about 100 ms.
+    simulation.set_round_trip(0..4, 3000);
+    for _ in 0..4 {
+        simulation.run_for(600);
+        simulation.submit_transfer(&transfer);
+    }
+    simulation.run_for(700);
+    let tag = simulation.submit_transfer(&transfer);
+    simulation.run_for(1);
+    assert_eq!(simulation.get_certificate(tag).transfer, transfer.transfer);
+    assert_eq!(simulation.count_requests(is_lookup), 4);
+}
+
+#[test]
 fn conflict_lookup_does_not_wait_for_a_later_deadline_of_another() {
     let mut simulation = Simulation::new(7);
     simulation.set_round_trip(0..7, 1000);
