@@ -17,7 +17,7 @@ for two seconds with a misspelled `archive_directory` therefore halted the netwo
 
 ## Why it is safe
 
-A validator in standby signs nothing, so to the protocol it is down. Afterwards it runs the unchanged recovery, with a
+A validator in standby signs only its relay's delegation, so to the protocol it is down. Afterwards it runs the unchanged recovery, with a
 new challenge. The model needs no new state.
 
 It waits for q attestations, although the choice of an incarnation needs only q - 1. With q - 1, a validator could reset
@@ -35,6 +35,10 @@ restore the matching old watermark, and the rollback would then be undetectable.
 - Opening the store modified files before it had checked all of them: it removed old snapshots, and truncated the first
   archive before it opened the second. The checks now come first.
 - A missing snapshot looked like an old log. It leaves a gap in the segment numbers, which an old copy does not.
+- Our first version required only that the segments have no gap, and took any other log for a rollback. The promise check then
+  halted the network for ever in three ways: with the last segments hidden, with another validator's directory, and by
+  correcting a typo at f + 1 validators that had each recovered into it. Every segment up to the watermark's must now exist, and a
+  file beside the watermark names the log. Putting the id into the watermark would have changed its format.
 - **Rejected: watching for the files to return.** During a `cp -r`, the header appears before the segments, which looks
   like a rollback. The operator restarts the validator instead.
 
@@ -45,7 +49,7 @@ and that no recovery starts. The first 150 seeds passed, with 304 standbys ended
 
 ## Limits
 
-- Validators that make the mistake one after another each recover into the wrong directory. Correcting
-  `data_directory` at f + 1 of them at once can then look like f + 1 rollbacks.
-- A log that lacks only its newest segments, or the one in which its snapshot lies, counts as a rollback.
+- Validators that make the mistake one after another each recover into the wrong directory. If f + 1 of them correct it at
+  once, they wait in standby until they return to that directory.
+- An old copy that lacks the watermark's segment waits in standby too. Its watermark stays intact as the evidence.
 - Faulty validators can attest that they are active and then withhold their reports.

@@ -121,7 +121,12 @@ impl Lookups {
     }
 
     /// Returns the certificate of a response that has outlasted its request's timeout.
-    pub fn handle_response(&mut self, validator: ValidatorIndex, id: u64, response: Response) -> Option<CertifiedTransfer> {
+    pub fn handle_response(
+        &mut self,
+        validator: ValidatorIndex,
+        id: u64,
+        response: Response,
+    ) -> Option<CertifiedTransfer> {
         if let Some(lookups) = self.requests.match_response(id, validator) {
             self.answer_lookups(lookups, response);
             return None;

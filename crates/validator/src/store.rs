@@ -47,6 +47,10 @@ impl Disks {
         Log::check_header(&*self.data)?;
         let watermark = Log::read_watermark(&*self.watermark)
             .map_err(|error| OpenError::from_storage(Directory::Watermark, error))?;
+        if Log::is_foreign(&self.get_log_disks())? {
+            let reason = "its log is not the one that this validator last used".into();
+            return Err(OpenError::Incomplete { directory: Directory::Data, reason });
+        }
         Log::check_segments(&*self.data, watermark)?;
         // The first start creates the archives, before its first commit.
         if watermark.get_commit_count() > 0 {
@@ -156,6 +160,7 @@ impl LedgerStore {
         let prepared_segment_count = log_bytes / LogConfig::default().segment_size;
         let config = LogConfig { prepared_segment_count, ..LogConfig::default() };
         let allocator = Log::create(&disks.get_log_disks(), config, nonce)?.get_allocator();
+        Log::record_id(&disks.get_log_disks())?;
         // The log gets no more than half of a small disk.
         while disks.data.get_free_bytes()? > log_bytes && allocator.prepare()? {}
         Ok(())
@@ -195,6 +200,7 @@ impl LedgerStore {
                 }
                 result => result?,
             };
+        Log::record_id(&disks.get_log_disks())?;
         let archives =
             Archives { records: store.records.get_reader(), locks: store.locks.get_reader() };
         let maintenance = Maintenance::new(

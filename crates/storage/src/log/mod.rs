@@ -25,7 +25,7 @@ pub use watermark::WATERMARK_NAME;
 use watermark::{StoredWatermark, WatermarkWriter, read_watermark};
 
 use crate::disk::{
-    AlignedBuffer, discard_files, list_numbered_files, open_if_present, open_required,
+    AlignedBuffer, discard_files, list_numbered_files, open_if_present, open_required, read_file,
     read_required, replace_file,
 };
 use crate::format::{Magic, decode_envelope, encode_envelope};
@@ -35,6 +35,8 @@ use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, SnapshotReader, StorageErr
 /// The file that holds the log id. The other files of a log count only while it exists.
 pub(crate) const HEADER_NAME: &str = "log.header";
 const HEADER_MAGIC: Magic = *b"QPLH";
+/// A copy of the header, beside the watermark. It is optional.
+const RECORDED_ID_NAME: &str = "log-id";
 /// The prefixes of all files of a log and its snapshots.
 pub(crate) const FILE_PREFIXES: [&str; 2] = ["log.", SNAPSHOT_PREFIX];
 
@@ -83,17 +85,32 @@ impl Log {
         position.ok_or_else(|| StorageError::new_corrupt(WATERMARK_NAME, 0))
     }
 
-    /// Checks that the segments from the newest snapshot to `watermark` have no gap, which a missing
-    /// segment or snapshot leaves and an old copy of the directory does not. It modifies nothing.
+    /// Checks that every segment from the newest snapshot to `watermark` exists. It modifies nothing.
     pub fn check_segments(disk: &dyn Disk, watermark: CommitPosition) -> Result<()> {
         // Listed first, because a running validator recycles segments after each snapshot.
         let numbers = list_numbered_files(disk, SEGMENT_PREFIX)?;
-        let end = numbers.last().map_or(0, |last| watermark.segment.min(*last));
-        let start = open_start(disk)?.1.move_to_next_segment().segment;
-        match (start..=end).find(|number| !numbers.contains(number)) {
-            Some(gap) => Err(StorageError::Missing(get_segment_name(gap))),
-            None => Ok(()),
+        let start = open_start(disk)?.1;
+        match (start.segment.max(1)..=watermark.segment).find(|number| !numbers.contains(number)) {
+            Some(gap) if start.commit_count < watermark.commit_count => {
+                Err(StorageError::Missing(get_segment_name(gap)))
+            }
+            _ => Ok(()),
         }
+    }
+
+    /// Returns whether [`Self::record_id`] has recorded the id of another log. It modifies nothing.
+    pub fn is_foreign(disks: &LogDisks) -> Result<bool> {
+        let id = read_log_id(&*disks.data)?;
+        Ok(read_recorded_id(&*disks.watermark)?.is_some_and(|recorded| recorded != id))
+    }
+
+    /// Stores the log's id beside the watermark, which alone cannot tell another log from an old one.
+    pub fn record_id(disks: &LogDisks) -> Result<()> {
+        let id = read_log_id(&*disks.data)?;
+        if read_recorded_id(&*disks.watermark)? != Some(id) {
+            replace_file(&*disks.watermark, RECORDED_ID_NAME, &encode_envelope(HEADER_MAGIC, &id))?;
+        }
+        Ok(())
     }
 
     /// Reads what [`Self::open`] would return, so that the page cache holds it. It modifies nothing,
@@ -196,6 +213,11 @@ pub(crate) fn open_start(disk: &dyn Disk) -> Result<(Option<SnapshotReader>, Com
     let snapshot = SnapshotReader::open_newest(disk)?;
     let start = snapshot.as_ref().map_or(initial, SnapshotReader::get_position);
     Ok((snapshot, start))
+}
+
+fn read_recorded_id(disk: &dyn Disk) -> Result<Option<u64>> {
+    let bytes = read_file(disk, RECORDED_ID_NAME)?;
+    Ok(bytes.and_then(|bytes| decode_envelope(HEADER_MAGIC, RECORDED_ID_NAME, &bytes).ok()))
 }
 
 fn read_log_id(disk: &dyn Disk) -> Result<u64> {

@@ -79,6 +79,29 @@ fn missing_or_corrupt_file_is_reported_without_any_modification() {
 }
 
 #[test]
+fn missing_last_segment_or_another_validators_log_is_not_a_rollback() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.collect_votes(&[0, 1], &cluster.sign_transfer(0, 1));
+    let node = &cluster.nodes[0];
+    let save_images = || [&node.data, &node.archive, &node.watermark].map(MemoryDisk::save_image);
+    let original = node.data.save_image();
+    let mut without_segments = original.clone();
+    without_segments.retain(|name, _| !name.starts_with("log.segment."));
+
+    for image in [without_segments, cluster.nodes[1].data.save_image()] {
+        node.data.load_image(&image);
+        let (expected_images, error) = (save_images(), open_store(&cluster).err());
+        assert!(
+            matches!(error, Some(OpenError::Incomplete { directory: Directory::Data, .. })),
+            "{error:?}"
+        );
+        assert!(save_images() == expected_images, "a file was modified");
+    }
+    node.data.load_image(&original);
+    assert_eq!(open_store(&cluster).unwrap().validator.get_status().phase, Phase::Checking);
+}
+
+#[test]
 fn log_behind_the_watermark_starts_a_recovery_without_a_standby() {
     let mut cluster = Cluster::start(4, 1);
     let image = cluster.nodes[0].data.save_image();
