@@ -46,7 +46,7 @@ could report a record as missing just after its commit.
 **A wrong guess** was that jobs would batch by themselves. The follower spreads the sources' lists over the interval, so each list
 caused its own small commit, and 40 sources could cause 800 jobs a second. Jobs now start at least 20 ms apart.
 
-The figures are from `indexer_lag` with 4 validators, 400,000 accounts and 50,000 transfers/s for 20 s, at a load average of 34 to 116.
+The figures are from `indexer_lag` with 4 validators, 400,000 accounts and 50,000 transfers/s for 20 s, at a load average of 34 to 165.
 Every run had each payment once. Runs with a longer lag used less CPU. Forty sources were not measured.
 
 | build | CPU, µs per transfer | feed lag p50, ms | p99, ms |
@@ -54,6 +54,8 @@ Every run had each payment once. Runs with a longer lag used less CPU. Forty sou
 | old | 12.4, 15.5, 17.6, 21.8, 20.4 | 402, 248, 109, 70, 81 | 963, 539, 490, 595, 164 |
 | new, no job interval | 23.9, 16.4, 23.1 | 35, 78, 42 | 72, 293, 220 |
 | new, 50 ms | 15.7, 17.4, 12.9 | 200, 170, 417 | 771, 403, 1,000 |
+| **new, 20 ms** | 11.6, 16.2, 17.1 | 92, 90, 72 | 214, 233, 132 |
+| old, between those runs | 15.9 | 88 | 161 |
 
 ## Other mechanisms
 
