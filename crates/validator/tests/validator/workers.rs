@@ -14,6 +14,7 @@ const CLIENT: RequestSource = RequestSource { connection: 1, role: Role::Delegat
 /// completes. Returns the response to `request`.
 fn delay_signing_job(cluster: &mut Cluster, request: Request, intervening: Request) -> Response {
     cluster.advance_time();
+    let is_report = matches!(request, Request::Report { .. });
     let (now, node) = (cluster.now, cluster.get_node(1));
     node.submit_request(CLIENT, Envelope { id: 0, body: request });
     let ValidatorComponents { validator, store, .. } = node.get_components();
@@ -28,7 +29,7 @@ fn delay_signing_job(cluster: &mut Cluster, request: Request, intervening: Reque
                     break job;
                 }
             }
-            Some(Effect::Action(Action::Job(job))) if is_committed => break job,
+            Some(Effect::Action(Action::Job(job))) if is_committed && is_report => break job,
             Some(Effect::Action(Action::Job(job))) => {
                 validator.handle_event(now, Event::Completed(job.run()));
             }
