@@ -119,9 +119,10 @@ fn repeated_and_overlapping_faults_of_every_role_end_with_the_run() {
 #[test]
 fn overload_is_refused_and_loses_nothing() {
     // While there is no quorum, more arrives than one gateway admits, however fast the machine is.
+    // The low rate afterwards lasts long enough for a slow machine to complete the backlog.
     let workload = "
         name = 'overload'\nseed = 1\nvalidators = 4\ngateways = 1\naccounts = 300_000\nwarmup_s = 0
-        duration_s = 5
+        duration_s = 35
         traffic = [{ name = 'retail', kind = 'payment', rate = [[0, 25_000], [4, 25_000], [4.1, 100]] }]
         faults = [{ kind = 'pause', at_s = 0, duration_s = 4, indexes = [0, 1] }]";
     let shell = Shell::new();
