@@ -64,3 +64,21 @@ Goodput holds at twice and at three times the capacity. At six times, one run of
   only from a silent gateway, and waits 3 s for a busy one. The gain was not measured alone.
 - **One thread count for everything.** Three verifier threads were the limit without AVX-512 IFMA.
   An idle one costs nothing, so they have their own setting, with a default of up to eight.
+
+## Lookups that never ended
+
+Once the overload test asserted completion, it failed on a busy machine: thousands of transfers were applied at every validator,
+and their senders never got a certificate. The driver sent 4,000 lookups/s whether or not they were answered, and discarded an
+answer after about 100 ms. Once a validator's queue was longer than that, every answer was late and the queue never drained.
+
+A longer timeout would only move the threshold. Instead, a validator with an overdue lookup gets no new one, and a late certificate
+goes into the cache for the resubmission. The two changes were measured together only.
+
+The test's workload ran with 4 validators, 300,000 accounts and development builds, each run pinned to 2 cores of a busy machine.
+
+| build | second in which the last transfer was resolved | audit |
+| --- | --- | --- |
+| before | 39; never, with 5,468 open; given up at 40 | passed; failed; failed |
+| after | 12; 12; 14 | all passed |
+
+Each lookup still rehashes its whole record at the validator.
