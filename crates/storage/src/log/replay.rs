@@ -77,8 +77,9 @@ impl Log {
     /// Returns the newest snapshot, if there is one, and the replay of the commits after it. No file
     /// is modified before [`Replay::finish`].
     ///
-    /// If this call or a read of the snapshot fails with [`StorageError::is_data_loss`], nothing is
-    /// usable and the caller continues with [`Self::reset`]. [`Replay`] tabulates all cases.
+    /// If this call or a read of the snapshot fails with [`crate::StorageError::is_data_loss`],
+    /// nothing is usable and the caller continues with [`Self::reset`]. [`Replay`] tabulates all
+    /// cases.
     pub fn open(
         disks: &LogDisks,
         config: LogConfig,
