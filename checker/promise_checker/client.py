@@ -54,14 +54,37 @@ Json = dict[str, Any]
 
 # A gateway answers within 2 s, so a longer silence means that it is paused or starved.
 HTTP_TIMEOUT = aiohttp.ClientTimeout(total=3)
-VALIDATOR_TIMEOUT_S = 1.5
+CALL_TIMEOUT_S = 1.5
 VOTE_REQUEST, CERTIFY_REQUEST, READ_REQUEST = 0, 1, 3
 VOTE_RESPONSE, APPLIED_RESPONSE, READ_RESPONSE = 2, 3, 4
+REPLY_MESSAGE = 1
 
 
 def parse_account(body: Json) -> Account:
     counts = int(body["next_sequence"]), int(body["credit_count"])
     return Account(parse_amount(body["balance"]), *counts)
+
+
+async def call_server(endpoint: str, key: bytes, protocol: bytes, request: bytes) -> Decoder | None:
+    """Sends `request` with the id 0, and returns the first frame, or None for silence.
+
+    Each call has a connection of its own, so that none spans a fault.
+    """
+
+    def exchange_frames() -> bytes:
+        deadline = monotonic() + CALL_TIMEOUT_S
+        with open_connection(endpoint, key, protocol, CALL_TIMEOUT_S) as connection:
+            connection.receive_bytes(4)
+            connection.send_bytes(encode_integer(8 + len(request), 4) + bytes(8) + request)
+            while not (size := Decoder(connection.receive_bytes(4)).read_integer(4)):
+                if monotonic() > deadline:
+                    raise TimeoutError(f"the server at {endpoint} sent only keepalives")
+            return connection.receive_bytes(size)
+
+    try:
+        return Decoder(await asyncio.to_thread(exchange_frames))
+    except OSError:
+        return None
 
 
 class Client:
@@ -107,20 +130,24 @@ class Client:
         proof = Proof(body["leaf_count"], body["index"], path, votes)
         return Certificate(Transfer(self.parse_slot(body["transfer"]), outputs), proof)
 
-    async def send_request(self, url: str, body: Json | None = None) -> tuple[int | None, Json]:
+    async def send_request(
+        self, url: str, body: Json | None = None, headers: dict[str, str] | None = None
+    ) -> tuple[int | None, Json]:
         """Sends a GET, or a POST of `body`. The status is None if no complete response arrives."""
         method = "GET" if body is None else "POST"
         try:
-            async with self.session.request(method, url, json=body, timeout=HTTP_TIMEOUT) as reply:
+            async with self.session.request(
+                method, url, json=body, headers=headers, timeout=HTTP_TIMEOUT
+            ) as reply:
                 return reply.status, json.loads(await reply.read() or b"{}")
         except (aiohttp.ClientError, TimeoutError):
             return None, {"code": "no_response"}
 
     async def get_account_resource(
-        self, base_url: str, address: bytes, suffix: str
+        self, base_url: str, address: bytes, suffix: str, headers: dict[str, str] | None = None
     ) -> tuple[int | None, Json]:
         account = format_address(self.network, address)
-        return await self.send_request(f"{base_url}/v1/accounts/{account}{suffix}")
+        return await self.send_request(f"{base_url}/v1/accounts/{account}{suffix}", headers=headers)
 
     async def submit_transfers(
         self, url: str, transfers: Sequence[SignedTransfer]
@@ -176,30 +203,29 @@ class Client:
                 SignedRead(reply["validator"], start, monotonic(), nonce, accounts, signature)
             )
 
+    async def send_to_validator(self, validator: int, request: bytes) -> Decoder | None:
+        """Returns the response, from its variant number on, or None for silence."""
+        server = self.cluster.validator_endpoints[validator], self.network.validator_keys[validator]
+        decoder = await call_server(*server, b"quorumpay-validator/2", request)
+        if decoder and decoder.read_integer(8) != 0:
+            raise ProtocolError(f"validator {validator} sent the frame {decoder.data.hex()}")
+        return decoder
+
+    async def send_to_gateway(self, gateway: int, operation: bytes) -> Decoder | None:
+        """Returns the reply, from its variant number on, or None for silence."""
+        server = self.cluster.gateway_streams[gateway]
+        decoder = await call_server(*server, b"quorumpay-gateway/2", operation)
+        if decoder and (decoder.read_integer(1), decoder.read_integer(8)) != (REPLY_MESSAGE, 0):
+            raise ProtocolError(f"gateway {gateway} sent the frame {decoder.data.hex()}")
+        return decoder
+
     async def call_validator(self, validator: int, request: bytes, variant: int) -> Decoder | None:
-        """Returns the fields of a response of that `variant`, or None for a rejection or silence.
-
-        Each call has a connection of its own, so that none spans a fault.
-        """
-
-        def exchange_frames() -> bytes:
-            endpoint = self.cluster.validator_endpoints[validator]
-            key, protocol = self.network.validator_keys[validator], b"quorumpay-validator/2"
-            deadline = monotonic() + VALIDATOR_TIMEOUT_S
-            with open_connection(endpoint, key, protocol, VALIDATOR_TIMEOUT_S) as connection:
-                connection.receive_bytes(4)
-                connection.send_bytes(encode_integer(8 + len(request), 4) + bytes(8) + request)
-                while not (size := Decoder(connection.receive_bytes(4)).read_integer(4)):
-                    if monotonic() > deadline:
-                        raise TimeoutError(f"validator {validator} sent only keepalives")
-                return connection.receive_bytes(size)
-
-        try:
-            decoder = Decoder(await asyncio.to_thread(exchange_frames))
-        except OSError:
+        """Returns the fields of a response of `variant`, or None for a rejection or silence."""
+        decoder = await self.send_to_validator(validator, request)
+        if decoder is None:
             return None
-        request_id, received_variant = decoder.read_integer(8), decoder.read_integer(1)
-        if request_id != 0 or received_variant not in (0, variant):
+        received_variant = decoder.read_integer(1)
+        if received_variant not in (0, variant):
             raise ProtocolError(f"validator {validator} sent the frame {decoder.data.hex()}")
         return decoder if received_variant == variant else None
 

@@ -5,6 +5,7 @@ import contextlib
 import json
 import random
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -51,6 +52,11 @@ def reserve_port(port: int) -> bool:
     return True
 
 
+def reserve_address() -> str:
+    # Not drawn from the seed: two runs with one seed may share a machine.
+    return f"127.0.0.1:{next(filter(reserve_port, random.sample(PORTS, len(PORTS))))}"
+
+
 class Cluster:
     def __init__(self, binary: Path, directory: Path, validator_count: int) -> None:
         """Lets `quorumpay devnet` create the keys and configuration files, and stops it again."""
@@ -74,15 +80,15 @@ class Cluster:
         file = tomllib.loads(self.network_file.read_text())
         self.validator_endpoints: list[str] = [entry["endpoint"] for entry in file["validators"]]
         self.gateway_urls: list[str] = [entry["http_url"] for entry in file["gateways"]]
-        self.indexer_url: str = file["indexers"][0]
+        self.gateway_streams: list[tuple[str, bytes]] = [
+            (entry["endpoint"], bytes.fromhex(entry["public_key"])) for entry in file["gateways"]
+        ]
 
     def rewrite_configuration(self) -> None:
         texts = {path: path.read_text() for path in map(self.get_config_path, self.names)}
         texts[self.network_file] = self.network_file.read_text()
-        # Not drawn from the seed: two runs with one seed may share a machine.
-        free_ports = filter(reserve_port, random.sample(PORTS, len(PORTS)))
         addresses = set(LOOPBACK_ADDRESS.findall("\n".join(texts.values())))
-        replacements = {address: f"127.0.0.1:{next(free_ports)}" for address in addresses}
+        replacements = {address: reserve_address() for address in addresses}
         for path, text in texts.items():
             if path.parent.name.startswith("validator-"):
                 text = f"snapshot_interval_bytes = {SNAPSHOT_INTERVAL_BYTES}\n{text}"
@@ -91,13 +97,41 @@ class Cluster:
     def get_config_path(self, name: str) -> Path:
         return self.directory / name / "config.toml"
 
-    def start_process(self, name: str, behavior: str | None = None) -> None:
+    def get_indexer_url(self, name: str) -> str:
+        return f"http://{tomllib.loads(self.get_config_path(name).read_text())['http']['listen']}"
+
+    def add_indexer(self, name: str, source: int) -> None:
+        """Starts an empty indexer that follows only validator `source`."""
+        ignored = shutil.ignore_patterns("data", "output.log")
+        shutil.copytree(self.directory / "indexer-0", self.directory / name, ignore=ignored)
+        path = self.get_config_path(name)
+        text = LOOPBACK_ADDRESS.sub(lambda _: reserve_address(), path.read_text())
+        path.write_text(f"sources = [{source}]\n{text}")
+        self.start_process(name)
+
+    def start_misconfigured(self, name: str, directory_key: str) -> None:
+        """Starts a validator whose setting `directory_key` names a path that does not exist."""
+        text = re.sub(f"(?m)^{directory_key} = .*", "", self.get_config_path(name).read_text())
+        path = self.directory / name / "misconfigured.toml"
+        path.write_text(f'{directory_key} = "misspelled"\n{text}')
+        self.start_process(name, config_path=path)
+
+    def list_modification_times(self, name: str) -> set[tuple[str, int]]:
+        """Returns each stored path of a process with its modification time in nanoseconds."""
+        paths = (self.directory / name).rglob("*")
+        stored = (path for path in paths if path.suffix not in (".toml", ".log"))
+        return {(str(path), path.stat().st_mtime_ns) for path in stored}
+
+    def start_process(
+        self, name: str, behavior: str | None = None, config_path: Path | None = None
+    ) -> None:
         """Starts a process, or with `behavior` a validator that lies."""
         role = name.partition("-")[0]
         arguments = ["validator", "run"] if role == "validator" else [role]
         if behavior:
             arguments = ["byzantine", "--behavior", behavior]
-        command = [str(self.binary), *arguments, "--config", str(self.get_config_path(name))]
+        config_path = config_path or self.get_config_path(name)
+        command = [str(self.binary), *arguments, "--config", str(config_path)]
         with (self.directory / name / "output.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 

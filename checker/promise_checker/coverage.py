@@ -5,6 +5,7 @@ from collections import Counter
 from .record import Intent, Record
 
 WALLET_NAMES = ("gateway", "direct", "payroll", "python", "typescript")
+INTERFACES = ("validator", "gateway stream", "gateway HTTP")
 
 
 def count_coverage(record: Record) -> dict[str, int]:
@@ -14,6 +15,9 @@ def count_coverage(record: Record) -> dict[str, int]:
     statuses = Counter(entry.status for entry in record.handovers)
     outcomes = Counter(call.outcome for call in record.wallet_calls)
     paid = Counter(call.wallet for call in record.wallet_calls if call.outcome == "final")
+    attempts = Counter(
+        (entry.interface, entry.is_authorized, entry.is_served) for entry in record.access_attempts
+    )
     return {
         "fault rounds": len(record.rounds),
         "final transfers": len(final),
@@ -31,6 +35,9 @@ def count_coverage(record: Record) -> dict[str, int]:
         "quorum reads": len(record.quorum_reads),
         "feed payments": len(record.final_feed),
         "history entries": sum(map(len, record.histories.values())),
+        "dates from a new indexer": sum(d.indexer == "indexer-1" for d in record.statement_dates),
+        **{f"{name} refusals of a stranger": attempts[name, False, False] for name in INTERFACES},
+        **{f"{name} replies to an owner": attempts[name, True, True] for name in INTERFACES},
         "wallet refusals": outcomes["insufficient_funds"] + outcomes["key_conflict"],
         "outdated wallet copies": outcomes["needs_restore"],
         "wallet kills": outcomes["killed"],

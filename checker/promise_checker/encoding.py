@@ -26,6 +26,7 @@ class Domain(IntEnum):
     VOTE = 8
     READ_REQUEST = 11
     READ_REPLY = 12
+    ACCOUNT_QUERY = 17
 
 
 def compute_hash(domain: Domain, *parts: bytes) -> bytes:

@@ -31,6 +31,8 @@ QUORUM_ROUND_KINDS = ("kill", "pause", "wipe", "rollback", "lie", "lie_mixed", "
 OUTAGE_ROUND_KINDS = ("lie_and_kill", "lie_and_lose_disk", "outage")
 # The seed shuffles the kinds for each pass. A run completes at least one pass.
 ROUND_KINDS = QUORUM_ROUND_KINDS + OUTAGE_ROUND_KINDS
+# A run ends with one round of each, in which f + 1 validators start with that setting misspelled.
+MISCONFIGURATIONS = ("wrong_archive_directory", "wrong_data_directory")
 SERVICE_FAULTS = (
     ("kill", "gateway-0"),
     ("kill", "gateway-1"),
@@ -44,6 +46,7 @@ SERVICE_FAULTS = (
 MIN_ROUND_S, MAX_ROUND_S = 1.0, 3.0
 MAX_STARTUP_KILL_DELAY_S = 0.3
 KEYS_PER_ROUND = 4
+STATUS_REQUEST = b"\x0e"
 
 Plan = list[tuple[str, str]]
 
@@ -65,7 +68,7 @@ class FaultInjector:
         self.record = senders.record
         self.random = random
         self.duration_s = duration_s
-        max_round_count = len(ROUND_KINDS) + int(duration_s / MIN_ROUND_S)
+        max_round_count = len(ROUND_KINDS + MISCONFIGURATIONS) + int(duration_s / MIN_ROUND_S)
         self.keys: list[SigningKey] = senders.create_keys(max_round_count * KEYS_PER_ROUND)
 
     def plan_round(self, kind: str) -> Plan:
@@ -82,6 +85,8 @@ class FaultInjector:
         elif kind == "lie_and_lose_disk":
             faults = [("sign_everything", index) for index in liars]
             faults += [(self.random.choice(DISK_LOSSES), index) for index in targets]
+        elif kind in MISCONFIGURATIONS:
+            faults = [(kind, index) for index in self.random.sample(honest, network.max_faulty + 1)]
         elif kind == "lie":
             faults = [(self.random.choice(BEHAVIORS), index) for index in liars]
         elif kind == "lie_mixed":
@@ -157,6 +162,20 @@ class FaultInjector:
                 self.cluster.stop_process(fault.process)
                 self.cluster.start_process(fault.process)
 
+    async def run_misconfigured(self, kind: str, validator: int, hold_s: float) -> None:
+        """Runs a stopped validator with a misspelled directory for `hold_s`, and stops it again.
+
+        Fewer than q others must be active, because the validator would otherwise start a recovery.
+        """
+        name = f"validator-{validator}"
+        times = self.cluster.list_modification_times(name)
+        self.cluster.start_misconfigured(name, kind.removeprefix("wrong_"))
+        await wait_until(lambda: self.client.send_to_validator(validator, STATUS_REQUEST))
+        await asyncio.sleep(hold_s)
+        self.cluster.stop_process(name)
+        changes = times ^ self.cluster.list_modification_times(name)
+        self.record.standby_writes += sorted({path for path, _ in changes})
+
     async def lock_slots(self, targets: Sequence[int]) -> list[SignedTransfer]:
         """Locks three slots at `targets`, and returns the transfers that conflict with the locks.
 
@@ -224,7 +243,10 @@ class FaultInjector:
             signings = (self.record.signings[signed.transfer] for signed in transfers)
             return any(intent == Intent.FUNDED and time > start for intent, time in signings)
 
-        await asyncio.sleep(hold_s)
+        if kind in MISCONFIGURATIONS:
+            await asyncio.gather(*(self.run_misconfigured(kind, i, hold_s) for i in targets))
+        else:
+            await asyncio.sleep(hold_s)
         if has_quorum:
             await wait_until(has_new_payment)
         end = monotonic()
@@ -240,12 +262,16 @@ class FaultInjector:
             self.record.validator_sockets += self.cluster.list_sockets(f"validator-{index}")
         return Round((*background, *faults), start, end, has_quorum, is_recovered)
 
-    async def run_rounds(self) -> None:
+    def list_round_kinds(self, kind_indexes: Iterator[int]) -> Iterator[str]:
         deadline = monotonic() + self.duration_s
+        while len(self.record.rounds) < len(ROUND_KINDS) or monotonic() < deadline:
+            yield ROUND_KINDS[next(kind_indexes)]
+        yield from MISCONFIGURATIONS
+
+    async def run_rounds(self) -> None:
         kind_indexes = cycle_shuffled(Random(self.random.random()), len(ROUND_KINDS))
         service_indexes = cycle_shuffled(Random(self.random.random()), len(SERVICE_FAULTS))
-        while len(self.record.rounds) < len(ROUND_KINDS) or monotonic() < deadline:
-            kind = ROUND_KINDS[next(kind_indexes)]
+        for kind in self.list_round_kinds(kind_indexes):
             plan = self.plan_round(kind)
             if kind != "outage":
                 plan.append(SERVICE_FAULTS[next(service_indexes)])

@@ -39,6 +39,9 @@ class Slot(NamedTuple):
     def __str__(self) -> str:
         return f"slot {self.sender.hex()}/{self.sequence}"
 
+    def encode(self) -> bytes:
+        return self.sender + encode_varint(self.sequence)
+
 
 class Account(NamedTuple):
     balance: int = 0
@@ -61,7 +64,7 @@ class Transfer(NamedTuple):
     outputs: tuple[Output, ...]
 
     def encode(self) -> bytes:
-        header = [b"\0", self.slot.sender, encode_varint(self.slot.sequence)]
+        header = [b"\0", self.slot.encode()]
         outputs = [
             recipient + encode_varint(amount) + bytes([len(memo)]) + memo
             for recipient, amount, memo in self.outputs
@@ -77,6 +80,7 @@ class SignedTransfer(NamedTuple):
 class Vote(NamedTuple):
     signer: int
     refused: frozenset[int]
+    timestamp_ms: int
     view: tuple[tuple[int, int], ...]
     encoding: bytes
     """The signer, the ballot and the signature, as received."""
@@ -270,11 +274,11 @@ def assemble_certificate(
 def decode_vote(decoder: Decoder) -> Vote:
     start = decoder.offset
     signer, refused = decoder.read_integer(1), decoder.read_index_set()
-    _timestamp_ms, _log_position = decoder.read_varint(), decoder.read_varint()
+    timestamp_ms, _log_position = decoder.read_varint(), decoder.read_varint()
     entry_count = decoder.read_varint()
     view = tuple((decoder.read_integer(1), decoder.read_integer(4)) for _ in range(entry_count))
     decoder.read_bytes(64)
-    return Vote(signer, refused, view, decoder.data[start : decoder.offset])
+    return Vote(signer, refused, timestamp_ms, view, decoder.data[start : decoder.offset])
 
 
 @functools.lru_cache(maxsize=1 << 10)

@@ -2,12 +2,13 @@
 
 import asyncio
 from collections.abc import Sequence
+from datetime import datetime
 from time import monotonic
 
 from .client import Client, Json
 from .cluster import wait_until
 from .protocol import Slot
-from .record import FeedPage, Payment
+from .record import FeedPage, Payment, StatementDate
 
 
 async def poll_validator(
@@ -20,10 +21,11 @@ async def poll_validator(
 
 
 class IndexerReader:
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, name: str) -> None:
         self.client = client
         self.record = client.record
-        self.url = client.cluster.indexer_url
+        self.name = name
+        self.url = client.cluster.get_indexer_url(name)
         self.feed_cursor: str | None = None
 
     async def get_page(self, address: bytes, route: str, cursor: str | None) -> Json:
@@ -79,3 +81,20 @@ class IndexerReader:
             return found is not None
 
         return await wait_until(request_certificate)
+
+    async def read_dates(self, sender: bytes, transfer_count: int) -> bool:
+        """Records the dates of `sender`'s transfers, unless there are under `transfer_count`."""
+        entries = await self.list_entries(sender, "history", "entries")
+        debits = (entry for entry in entries if entry["direction"] == "debit")
+        dates = {self.client.parse_slot(entry): entry["indexed_at"] for entry in debits}
+        if len(dates) < transfer_count:
+            return False
+        for slot, date in dates.items():
+            suffix = f"/transfers/{slot.sequence}"
+            status, body = await self.client.get_account_resource(self.url, sender, suffix)
+            if status != 200:
+                return False
+            proof = self.client.parse_certificate(body["certificate"]).proof
+            date_ms = round(datetime.fromisoformat(date).timestamp() * 1000)
+            self.record.statement_dates.append(StatementDate(self.name, slot, date_ms, proof))
+        return True

@@ -10,7 +10,7 @@ from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple
 
-from .protocol import Account, Certificate, Network, Output, Receipt, Slot, Transfer, Vote
+from .protocol import Account, Certificate, Network, Output, Proof, Receipt, Slot, Transfer, Vote
 
 RECORD_VERSION = 1
 # The faults after which a validator must recover, and an indexer may refuse a cursor.
@@ -112,6 +112,24 @@ class FeedPage(NamedTuple):
     credit_count: int
 
 
+class StatementDate(NamedTuple):
+    """The date of a transfer in an indexer's history, and the proof that this indexer holds."""
+
+    indexer: str
+    slot: Slot
+    date_ms: int
+    proof: Proof
+
+
+class AccessAttempt(NamedTuple):
+    """An answered request for private data, on a connection with a random key or none."""
+
+    interface: str
+    request: str
+    is_authorized: bool
+    is_served: bool
+
+
 class Fault(NamedTuple):
     kind: str
     process: str
@@ -154,15 +172,19 @@ class Record:
     quorum_reads: list[QuorumRead] = field(default_factory=list)
     wallet_calls: list[WalletCall] = field(default_factory=list)
     feed_pages: list[FeedPage] = field(default_factory=list)
+    access_attempts: list[AccessAttempt] = field(default_factory=list)
     rounds: list[Round] = field(default_factory=list)
     validator_sockets: list[Socket] = field(default_factory=list)
     unexpected_exits: list[str] = field(default_factory=list)
+    standby_writes: list[str] = field(default_factory=list)
+    """The paths that validators created, changed or deleted while a directory was misspelled."""
     # The rest is collected after the faults and the traffic have ended.
     final_reads: list[SignedRead] = field(default_factory=list)
     audit_verdict: str = "missing"
     indexed_certificates: dict[Slot, Certificate | None] = field(default_factory=dict)
     final_feed: list[Payment] = field(default_factory=list)
     histories: dict[bytes, list[tuple[str, Payment]]] = field(default_factory=dict)
+    statement_dates: list[StatementDate] = field(default_factory=list)
 
     def save(self, path: Path) -> None:
         """Writes a version line, and then one JSON line for each event."""

@@ -19,6 +19,7 @@ from .protocol import Network, Output, Slot, parse_address
 from .readers import IndexerReader, poll_validator
 from .record import Intent, Record
 from .senders import INITIAL_BALANCE, Senders, get_address
+from .stranger import Stranger
 from .wallets import SDK_COMMANDS, CommandWallet, DirectWallet, PayrollWallet, SdkWallet, Wallet
 
 # The number of accounts in each honest client's requests. A client sends about 10 per second.
@@ -41,7 +42,7 @@ class Scenario:
         # The fault schedule has its own generator, because timing reorders the clients' draws.
         self.senders = Senders(client, Random(f"clients {seed}"), self.stop)
         self.injector = FaultInjector(self.senders, Random(f"faults {seed}"), duration_s)
-        self.indexer = IndexerReader(client)
+        self.indexer = IndexerReader(client, "indexer-0")
         treasury_directory = self.cluster.directory / "wallets/treasury"
         self.treasury = PayrollWallet(client, "payroll", self.record.treasury, treasury_directory)
         self.wallets: list[Wallet] = [self.treasury]
@@ -74,6 +75,7 @@ class Scenario:
             senders.send_overdrafts(*create_keys(1)),
             senders.send_forgeries(*create_keys(1)),
             senders.send_replays(),
+            Stranger(senders).request_private_data(),
         ]
 
     async def fund_accounts(self) -> None:
@@ -144,13 +146,27 @@ class Scenario:
     async def read_final_state(self) -> None:
         """Repeats until no relay completes a transfer between the first and the last read."""
         slots = await self.hand_over_certificates()
+        key_path = self.cluster.directory / "auditor.key"
+        audit_options = f"--network={self.cluster.network_file}", f"--key={key_path}"
         while await wait_until(lambda: self.have_converged(slots)):
             accounts = self.record.final_reads[0].accounts
             await self.read_indexer()
-            audit = await self.cluster.run_command("audit", "--network", self.cluster.network_file)
+            audit = await self.cluster.run_command("audit", *audit_options)
             self.record.audit_verdict = audit["verdict"]
             if await self.have_converged(slots) and self.record.final_reads[0].accounts == accounts:
                 return
+
+    async def read_statement_dates(self) -> None:
+        """Reads dates from the indexer of the run, and from one that starts after all payments."""
+        honest = set(self.record.network.validators) - self.record.liars
+        self.cluster.add_indexer("indexer-1", source=max(honest))
+        for indexer in (self.indexer, IndexerReader(self.client, "indexer-1")):
+            for sender in self.senders.payees[1:4]:
+                transfer_count = self.senders.next_sequences[sender]
+                if not await wait_until(
+                    functools.partial(indexer.read_dates, sender, transfer_count)
+                ):
+                    return
 
     async def run_clients(self) -> None:
         await self.create_wallets()
@@ -190,6 +206,7 @@ async def record_run(cluster: Cluster, seed: int, duration_s: float) -> Record:
                 cluster.start_process(name)
             await scenario.run_clients()
             await scenario.read_final_state()
+            await scenario.read_statement_dates()
         finally:
             cluster.stop_all_processes()
             for wallet in scenario.wallets:

@@ -28,6 +28,7 @@ from promise_checker.protocol import (
     encode_read_request,
 )
 from promise_checker.record import (
+    AccessAttempt,
     DirectVote,
     Fault,
     FeedPage,
@@ -40,6 +41,7 @@ from promise_checker.record import (
     SignedRead,
     Signing,
     Socket,
+    StatementDate,
     Submission,
     WalletCall,
 )
@@ -64,9 +66,9 @@ def sign_statement(signer: int, domain: Domain, context: bytes, body: bytes) -> 
 def sign_vote(
     signer: int, transfer: Transfer, view: Iterable[tuple[int, int]] = (), refused: bytes = b"\0"
 ) -> Vote:
-    """Votes on a batch of one. `refused` is an encoded index set."""
+    """Votes on a batch of one. `refused` is an encoded index set. The timestamp is `signer`."""
     entries = [bytes([validator]) + encode_integer(number, 4) for validator, number in view]
-    ballot = refused + bytes(2) + encode_varint(len(entries)) + b"".join(entries)
+    ballot = refused + bytes([signer, 0]) + encode_varint(len(entries)) + b"".join(entries)
     batch_id = compute_batch_id(compute_transfer_id(NETWORK, transfer), Proof(1, 0, (), ()))
     signature = sign_statement(signer, Domain.VOTE, batch_id, ballot)
     return decode_vote(Decoder(bytes([signer]) + ballot + signature))
@@ -114,6 +116,14 @@ def build_record() -> Record:
         quorum_reads=[QuorumRead(ALICE, 1, 5, FINAL_ACCOUNTS[ALICE])],
         wallet_calls=[build_wallet_call(FUNDING)],
         feed_pages=[FeedPage(5, False, (purchase,), 1)],
+        access_attempts=[
+            AccessAttempt("validator", "Audit with no delegation", False, False),
+            AccessAttempt("validator", "QuerySlots with the owner's query", True, True),
+        ],
+        statement_dates=[
+            StatementDate(name, PURCHASE.slot, 1, certify_transfer(PURCHASE).proof)
+            for name in ("indexer-0", "indexer-1")
+        ],
         rounds=[Round((Fault("kill", "validator-1", 2),), 2, 6, True, True)],
         validator_sockets=[Socket("validator-0", 7000, state) for state in (True, False)],
         final_reads=[sign_read(index, 9, FINAL_ACCOUNTS) for index in NETWORK.validators],

@@ -40,6 +40,8 @@ from promise_checker.record import (
 CORRECT = build_record()
 (SUBMISSION,), (CALL,), (ROUND,) = CORRECT.submissions, CORRECT.wallet_calls, CORRECT.rounds
 (PAGE,) = CORRECT.feed_pages
+REFUSED_ATTEMPT, _ = CORRECT.access_attempts
+FIRST_DATE, SECOND_DATE = CORRECT.statement_dates
 OVERDRAFT = Transfer(Slot(ALICE, 1), (Output(MERCHANT, 71),))
 SECOND_FUNDING = FUNDING._replace(slot=Slot(TREASURY, 1))
 REFUSAL_OF_INDEX_0, REFUSAL_OF_INDEX_1 = b"\1\0\1", b"\1\1\1"
@@ -76,6 +78,9 @@ def add_certificate(transfer: Transfer) -> Changes:
 
 
 WIPE: Changes = {"rounds": [ROUND._replace(faults=(Fault("wipe", "validator-0", 6),))]}
+WRONG_DIRECTORY: Changes = {
+    "rounds": [ROUND._replace(faults=(Fault("wrong_data_directory", "validator-0", 6),))]
+}
 HONEST_ALICE = {"signings": {PURCHASE: CORRECT.signings[PURCHASE]}, "direct_votes": []}
 LAGGING = {"final_reads": [*CORRECT.final_reads[:3], sign_read(LIAR, 9, FUNDED_ACCOUNTS)]}
 MISPLACED_VOTE = DirectVote(PURCHASE, 7, sign_vote(0, CONFLICT))
@@ -91,7 +96,11 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
     ],
     "one_certificate_per_slot": [add_certificate(CONFLICT), add_votes(CONFLICT, 0, 1)],
     "one_vote_per_slot": [add_votes(CONFLICT, 0)],
-    "incarnation_follows_disk_loss": [add_votes(CONFLICT, 0, view=((0, 1),)), WIPE],
+    "incarnation_follows_disk_loss": [
+        add_votes(CONFLICT, 0, view=((0, 1),)),
+        WIPE,
+        add_votes(CONFLICT, 0, view=((0, 1),)) | WRONG_DIRECTORY,
+    ],
     "honest_votes_are_valid": [
         {"direct_votes": [MISPLACED_VOTE]},
         add_votes(PURCHASE, 0) | change_intent(Intent.OVERDRAFT),
@@ -110,6 +119,7 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         {"rounds": [ROUND._replace(is_recovered=False)]},
         {"unexpected_exits": ["relay-0 exited by itself with 101"]},
     ],
+    "standby_writes_nothing": [{"standby_writes": ["validator-0/key/watermark"]}],
     "validators_only_listen": [{"validator_sockets": [Socket("validator-0", 40_000, False)]}],
     "read_signatures_verify": [
         {"gateway_reads": [sign_read(0, 7, FINAL_ACCOUNTS)._replace(nonce=b"x" * 16)]}
@@ -130,6 +140,9 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         {"quorum_reads": [QuorumRead(ALICE, 1, 5, Account(100, 1, 1))]},
         {"quorum_reads": [QuorumRead(ALICE, 0, 2, Account(70, 1, 1))]},
         {"quorum_reads": [QuorumRead(MERCHANT, 0, 2, Account(0, 0, 1))]},
+    ],
+    "strangers_get_no_private_data": [
+        {"access_attempts": [REFUSED_ATTEMPT._replace(is_served=True)]}
     ],
     "results_are_true": [
         change_submission(status=202),
@@ -165,6 +178,13 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         {"indexed_certificates": CORRECT.indexed_certificates | {PURCHASE.slot: None}},
         {"histories": {ALICE: CORRECT.histories[ALICE][:1]}},
     ],
+    "dates_are_vote_medians": [
+        {"statement_dates": [FIRST_DATE._replace(date_ms=date_ms)]} for date_ms in (0, 2)
+    ],
+    "indexers_agree_on_dates": [
+        {"statement_dates": [FIRST_DATE, SECOND_DATE._replace(date_ms=2)]},
+        {"statement_dates": [FIRST_DATE, SECOND_DATE, FIRST_DATE._replace(slot=FUNDING.slot)]},
+    ],
 }
 
 
@@ -187,6 +207,12 @@ def test_falsified_record_violates_check(name: str, changes: Changes) -> None:
 def test_disk_loss_may_lower_the_sequence_of_an_equivocator() -> None:
     changes = add_read(FUNDED_ACCOUNTS) | WIPE
     assert not find_violations(dataclasses.replace(CORRECT, **changes))["sequences_never_decrease"]
+
+
+def test_indexers_with_different_certificates_may_differ_on_a_date() -> None:
+    later_date = SECOND_DATE._replace(date_ms=2, proof=certify_transfer(PURCHASE, [1, 2, 3]).proof)
+    record = dataclasses.replace(CORRECT, statement_dates=[FIRST_DATE, later_date])
+    assert not any(find_violations(record).values())
 
 
 def test_saved_record_has_one_line_for_each_event(tmp_path: Path) -> None:

@@ -11,7 +11,7 @@ QUORUM = 3
 
 def draw_vote(random: Random) -> Vote:
     view = tuple((index, random.randint(1, 2)) for index in SIGNERS if random.random() < 0.15)
-    return Vote(random.choice(SIGNERS), frozenset(), view, b"")
+    return Vote(random.choice(SIGNERS), frozenset(), 0, view, b"")
 
 
 def test_pruned_search_equals_exhaustive_search() -> None:

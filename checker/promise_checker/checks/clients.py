@@ -2,10 +2,11 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from statistics import median_high, median_low
 
 from ..evidence import Evidence
 from ..protocol import Output, Slot
-from ..record import Intent, Payment, Submission
+from ..record import Intent, Payment, StatementDate, Submission
 
 STATUSES = {
     "final": 200,
@@ -139,3 +140,24 @@ def check_indexer_has_all_history(evidence: Evidence) -> Iterator[str]:
         expected += [("credit", entry) for entry in payments if entry.output.recipient == address]
         if sorted(history) != sorted(expected):
             yield f"{address.hex()} has a wrong history: {len(history)} of {len(expected)} entries"
+
+
+def check_dates_are_vote_medians(evidence: Evidence) -> Iterator[str]:
+    """A transfer's date is a median timestamp of the accepting votes that its indexer holds."""
+    for indexer, slot, date_ms, proof in evidence.record.statement_dates:
+        times = [vote.timestamp_ms for vote in proof.votes if proof.leaf_index not in vote.refused]
+        if not median_low(times) <= date_ms <= median_high(times):
+            yield f"{indexer} dates {slot} at {date_ms}, but its votes have {sorted(times)}"
+
+
+def check_indexers_agree_on_dates(evidence: Evidence) -> Iterator[str]:
+    """All indexers date each transfer, and differ only if they hold different certificates."""
+    dates: dict[Slot, list[StatementDate]] = defaultdict(list)
+    for entry in evidence.record.statement_dates:
+        dates[entry.slot].append(entry)
+    indexers = {entry.indexer for entry in evidence.record.statement_dates}
+    for slot, entries in dates.items():
+        found = {entry.indexer: entry.date_ms for entry in entries}
+        proof_count = len({entry.proof for entry in entries})
+        if found.keys() != indexers or len(set(found.values())) > proof_count:
+            yield f"{slot} has {proof_count} certificate(s) and the dates {found}"

@@ -129,3 +129,10 @@ def check_quorum_reads_are_bounded(evidence: Evidence) -> Iterator[str]:
                 f"{address.hex()} at {end:.3f} is {account}, expected a sequence of {min_sequence} "
                 f"to {max_sequence}, at most {len(amounts)} credits and at most {max_balance}"
             )
+
+
+def check_strangers_get_no_private_data(evidence: Evidence) -> Iterator[str]:
+    """Transfers, archives, lock lists and account lists need a delegation or the slot's proof."""
+    for attempt in evidence.record.access_attempts:
+        if attempt.is_served and not attempt.is_authorized:
+            yield f"the {attempt.interface} interface served {attempt.request}"

@@ -141,6 +141,12 @@ def check_processes_recover(evidence: Evidence) -> Iterator[str]:
     yield from evidence.record.unexpected_exits
 
 
+def check_standby_writes_nothing(evidence: Evidence) -> Iterator[str]:
+    """A validator with a misspelled directory changes no file while no quorum is active."""
+    for path in evidence.record.standby_writes:
+        yield f"a validator with a misspelled directory changed {path}"
+
+
 def check_validators_only_listen(evidence: Evidence) -> Iterator[str]:
     """Each connection that a validator has after a round is one that it accepted."""
     sockets = set(evidence.record.validator_sockets)
