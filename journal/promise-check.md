@@ -215,3 +215,73 @@ A model that wrote none of the code repeated the check after the fix of finding 
 43 rounds, 29,612 final HTTP transfers). Afterwards, `workloads/byzantine.toml --rate-scale 0.4`, with its own seed, passed the
 audit and `bench check`: 427,890 transfers, every honest one complete, and 46,123 attacked slots, none certified twice. No run was
 repeated, and all 64 driver tests pass, including those for findings 14 and 15, whose mutations were not applied again.
+
+## Sixth check: `246133b`
+
+Since `d945f4a`, the faults under default settings were fixed, and the validator, ledger, relay and follower were restructured. A
+model that wrote none of that repeated the check. **No safety violation or leak was found. Three mistakes with files still halted
+the network for good, one workload stalled, and one changed test had become weaker.**
+
+The documents add these promises to the first list:
+
+| promise | check |
+| --- | --- |
+| A stranger gets no transfer, archive, lock list, report or account list from a validator or gateway. A proof opens one slot, and a query expires. | `strangers_get_no_private_data`. The owner's query is the control on each of three interfaces. |
+| f + 1 validators with a misspelled directory write nothing, and return without a recovery. | Two more rounds in each run, `standby_writes_nothing`, and the existing checks of votes, incarnations and sequences |
+| A date is the votes' median, and differs between indexers only with their certificates. | `dates_are_vote_medians` and `indexers_agree_on_dates`, with an indexer that starts after the faults |
+| Payroll runs, ambiguous amounts, escaped memos, complete statements, private indexers, readiness, a second instance | The examples below |
+| Limits on frames and descriptors, old descriptors, evidence of double votes, the expiry of delegations | Not checked |
+
+The builds have the development profile, and the 32-core machine had a load average of 40 to 190, so latencies mean little.
+
+| run | validators | result |
+| --- | --- | --- |
+| The checker, seeds 1 and 101 to 104; seed 1 at `dbe4aef`; seed 105 at `73f966b` | 4 to 13 | 31 of 31 checks each; 84 rounds, 33,196 final HTTP transfers, 3,957 refusals of a stranger, 3,534 dates |
+| `split-votes.toml`, `repaired-forgers.toml`, `declined-records.toml` | 10 and 13 | Audit and `bench check` passed; 25 of 25 recoveries; nothing unfinished |
+| `faults-under-load.toml` | 13 | Audit and `bench check` passed; 46,340 attacked slots, none certified twice; 3 payments finished after the drain; the slowest of 12 recoveries took 47 s, which was not traced |
+| `compact-catch-up.toml` | 13 | **Stalled**; see finding 19 |
+
+| example, on 4 validators | `d945f4a`, release profile | `246133b` |
+| --- | --- | --- |
+| A re-saved memo; 3,900 corrected to 3,950 | 8,401 and 7,850 paid | Exit code 10; the advice pays 50, once |
+| A new run with the rows of the `default` run of an old wallet | | Exit code 11 |
+| `4,200.50` in a payroll and in genesis balances | 4 | An error; see finding 21 |
+| `x;=1+1;` in CSV; U+009B and U+202E in JSON | Unchanged | Neutralized; escaped |
+| A history from an indexer that is empty or one payment behind | Exit code 0 | Exit code 7 |
+| A new indexer's dates; an indexer without `public` | Different; 200 | Equal; 401 |
+| An old transfer that was never paid | `already_applied` | `outcome_unknown` |
+| Shed arrivals in `bench` | 7,359 outside the latencies | 7,440, in the latencies and in `unfinished` |
+| A misspelled `archive_directory` at f + 1 validators, after a snapshot | Halted for good; relay and gateway ready, margin +1 | Active again; 503 and margin -1 meanwhile. An intact validator's `/ready` stays 200. |
+| A copy beside the original | Incarnation 4 after 15 s | The copy exits with 13; `status` and `audit` name the signer |
+| `validator check` with zero keys or epoch 1 | Valid | Refused |
+| `wallet pay` after 1 s of `ListLocks` on 200 maximum-size locks; 0.1 s before | 16.8, 15.1 and 22.7 s | 0.10, 0.14 and 0.14 s, as the requests are refused; at most 0.15 s after `QuerySlots` with proofs |
+| A page of 60 payroll credits | 44 to 50 ms | 6 to 10 ms |
+| The error for a TOML file of 100 MB | 200 MB | Under 100 bytes |
+| A stranger's `FetchRecords` and `Audit` | Served, with the memo | Unauthorized |
+
+Two examples did not reproduce on `d945f4a`, so their fixes are unconfirmed. 35 history pages per second did not delay another
+client. After a 12 s outage at 8,000 transfers/s, both builds drained equally, at about the generator's limit of 2,000 resends per second.
+
+16. **Missing log segments skipped the standby.** With `log.segment.*` absent for 3 s at f + 1 validators, both stayed `recovering`
+    after the files returned, and `validator check` passed. `check_segments` stopped at the last existing file, so a missing end was no gap.
+17. **So did a `data_directory` that held another validator's log**, because the first commit replaces the watermark.
+18. **So did the simultaneous correction of a misspelled `data_directory`** into which f + 1 validators had recovered in turn.
+    At `73f966b`, all three cases wait in standby, and `validator check` refuses them. The first two end with the correction. The
+    third stops payments until the operators return to the misspelled path, which holds the current log.
+19. **Honest payments stalled after an overload.** At a load average of 150, 2,644 arrivals stayed open, without a certificate in
+    the last 30 s, although the traffic had ended. An outer timeout of 200 s then ended the audit. The cause was not traced.
+    `b220df4` fixes a stall of certificate lookups with similar symptoms. One run each of `d945f4a`, `dbe4aef` and `73f966b` completed
+    every payment, with 616, 987 and 2,990 arrivals after the drain. The first two lack that fix, so these runs do not show that it is the cure.
+20. **`vote_is_signed_again_after_its_view_changes_and_its_lock_stays` passed without the second signing.** `delay_signing_job`
+    held the first job after any commit. Limiting that rule to reports, as `35a44b1` does, detects the mutation again.
+21. `ADDRESS,4, 200.50`, with a space, still pays 4. The run ids `may`, `May` and `may` with a trailing space each pay the file.
+
+| changed test | as strict? |
+| --- | --- |
+| `workers.rs` | **No**; see finding 20. The other two tests fail without their guards. |
+| `Role::Delegate` in `counterexamples.rs` | Yes. A public request would be refused before the cutoff. The test fails if connections share a cutoff. |
+| The short request interval, 20 to 40 ms | Yes. The old helper added 20 ms after each reply. Two of its three tests fail without their incarnation in the cutoff's scope; the third was only read. |
+| The driver's `credit_count` of 1 | Stricter. The scripted validator did not count credits. |
+| `saving_a_file_again_pays_nobody_twice` | Yes. Balances stay exact, and `only_rows_of_new_addresses_can_be_added` has the additional row for a paid address. |
+| Relay and indexer tests on the testkit | Yes, by reading. Limits and assertions are unchanged. |
+| Driver tests on the testkit | The assertions are equal or stricter, by reading. The scripted validator also returned a certificate of another sequence, which honest validators need not; no mutation checked whether a test still covers that input. |
