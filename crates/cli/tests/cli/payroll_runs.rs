@@ -43,7 +43,9 @@ fn assert_transfer_count(shell: &Shell, expected: u64) {
 fn rewritten_memo_is_an_error_and_pays_nothing() {
     let (shell, ana, _) = start_firm();
     shell.run_command(&prepare_payroll(&shell, &[(&ana, "4200.50,Mai 2027")], "may"));
-    for options in ["may", "may --only-new-rows", "may --repeat-default-rows", "may --dry-run"] {
+    for options in
+        ["may", "May", "may --only-new-rows", "may --repeat-default-rows", "may --dry-run"]
+    {
         let expected = "row 2 has 4200.500000 with memo \"05/01/27\", but the run paid 4200.500000 \
                         with memo \"Mai 2027\"";
         let message = expect_conflict(&shell, &[(&ana, "4200.50,05/01/27")], options, expected);

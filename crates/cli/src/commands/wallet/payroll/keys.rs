@@ -6,7 +6,8 @@
 //! | a difference that an error advised | `payroll-RUN-difference-ADDRESS-INDEX` |
 //! | a row of release 0.1.0 | `payroll-HASH`: see [`select_legacy_rows`] |
 //!
-//! `RUN` and `ADDRESS` are hashes. A release that missed any of these would pay a run again.
+//! `RUN` and `ADDRESS` are hashes. `RUN` ignores letter case and surrounding spaces, which are typing
+//! differences. A release that missed any of these would pay a run again.
 
 use std::collections::HashSet;
 
@@ -36,7 +37,10 @@ impl StoredRun {
         let mut runs = run_ids.map(|run_id| Self {
             rows: Vec::new(),
             differences: Vec::new(),
-            key_prefix: format!("{KEY_PREFIX}{}-", format_hash(run_id.as_bytes())),
+            key_prefix: format!(
+                "{KEY_PREFIX}{}-",
+                format_hash(run_id.trim().to_lowercase().as_bytes())
+            ),
             next_index: 0,
         });
         let mut legacy_rows = Vec::new();
