@@ -48,7 +48,7 @@ impl Disks {
         let watermark = Log::read_watermark(&*self.watermark)
             .map_err(|error| OpenError::from_storage(Directory::Watermark, error))?;
         if Log::is_foreign(&self.get_log_disks())? {
-            let reason = "its log is not the one that this validator last used".into();
+            let reason = "its log is not the one that this validator last used, which is in the `data_directory` of its previous run".into();
             return Err(OpenError::Incomplete { directory: Directory::Data, reason });
         }
         Log::check_segments(&*self.data, watermark)?;
