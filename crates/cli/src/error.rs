@@ -5,7 +5,7 @@ use std::{fmt::Display, process::ExitCode};
 use quorumpay_protocol::{
     AddressError, AmountError, CertificateError, NetworkError, TransferError,
 };
-use quorumpay_service::{NetworkFileError, truncate_middle};
+use quorumpay_service::truncate_middle;
 use quorumpay_wallet::WalletError;
 use serde::Serialize;
 use serde_json::json;
@@ -105,7 +105,7 @@ fn infer_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
         || error.is::<AddressError>()
         || error.is::<AmountError>()
         || error.is::<NetworkError>()
-        || error.is::<NetworkFileError>()
+        || error.is::<NetworkError>()
     {
         Some(ErrorKind::InvalidInput)
     } else {

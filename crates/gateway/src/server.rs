@@ -11,7 +11,7 @@ use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::{
     AdminServer, Readiness, abort_on_panic, count_client_descriptors, init_logging, load_key_file,
-    load_network, raise_open_file_limit, start_runtime, wait_for_shutdown,
+    raise_open_file_limit, start_runtime, wait_for_shutdown,
 };
 use quorumpay_transport::{AcceptedConnection, ConnectionPool, Listener, ListenerOptions};
 use tokio::{
@@ -39,7 +39,7 @@ const FLUSH_DELAY: Duration = Duration::from_millis(50);
 pub fn run(config: Config) -> anyhow::Result<()> {
     init_logging(&config.log)?;
     abort_on_panic();
-    let network = Arc::new(load_network(&config.network).context("configuration key `network`")?);
+    let network = Arc::new(Network::load(&config.network).context("configuration key `network`")?);
     let key = load_key_file(&config.key).context("configuration key `key`")?;
     let http_runtime =
         config.http.as_ref().map(|_| start_runtime("http", config.get_http_threads()));

@@ -7,8 +7,7 @@ use quorumpay_client::DelegateCredential;
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::Network;
 use quorumpay_service::{
-    AdminServer, Readiness, abort_on_panic, init_logging, load_network, raise_open_file_limit,
-    wait_for_shutdown,
+    AdminServer, Readiness, abort_on_panic, init_logging, raise_open_file_limit, wait_for_shutdown,
 };
 use tokio::{task::JoinSet, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -34,7 +33,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 pub fn run(config: Config) -> anyhow::Result<()> {
     init_logging(&config.log)?;
     abort_on_panic();
-    let network = Arc::new(load_network(&config.network).context("configuration key `network`")?);
+    let network = Arc::new(Network::load(&config.network).context("configuration key `network`")?);
     raise_open_file_limit().context("cannot raise the open file limit")?;
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let thread_count = core_count.min(MAX_WORKER_THREADS);

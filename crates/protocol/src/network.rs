@@ -1,7 +1,11 @@
 //! The network file: everything that a client needs to reach a network and verify its certificates.
 
-use std::fmt;
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+};
 
+use quorumpay_input::{ConfigError, TomlError, load_toml, parse_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -65,9 +69,12 @@ impl NetworkFile {
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetworkError {
-    // The `toml` crate quotes the whole line, after the line and column numbers.
-    #[error("invalid network file: {:.1024}", .0.to_string())]
-    Malformed(toml::de::Error),
+    #[error(transparent)]
+    Unreadable(ConfigError),
+    #[error("{path}: {error}")]
+    InvalidFile { path: PathBuf, error: Box<Self> },
+    #[error("invalid network file: {0}")]
+    Malformed(TomlError),
     #[error("network file has version {0}, expected {expected}", expected = NetworkFile::VERSION)]
     UnsupportedVersion(u32),
     #[error("network has {0} validators, expected {MIN_VALIDATORS} to {MAX_VALIDATORS}")]
@@ -108,7 +115,14 @@ impl Network {
     }
 
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
-        Self::new(toml::from_str(text).map_err(NetworkError::Malformed)?)
+        Self::new(parse_toml(text.as_bytes()).map_err(NetworkError::Malformed)?)
+    }
+
+    /// Reads and validates a network file of up to 1 MiB. It is this crate's only I/O.
+    pub fn load(path: &Path) -> Result<Self, NetworkError> {
+        let file = load_toml("network file", path).map_err(NetworkError::Unreadable)?;
+        Self::new(file)
+            .map_err(|error| NetworkError::InvalidFile { path: path.into(), error: error.into() })
     }
 
     pub fn get_file(&self) -> &NetworkFile {

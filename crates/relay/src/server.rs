@@ -3,14 +3,13 @@
 use std::{io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Committee, Network, RecordId, ValidatorIndex, codec,
+    Committee, Network, NetworkError, RecordId, ValidatorIndex, codec,
     limits::{MAX_FRAME_BYTES, MAX_LIST_LENGTH},
     message::{Envelope, VALIDATOR_PROTOCOL},
 };
 use quorumpay_service::{
-    AdminError, AdminServer, Clock, KeyFileError, LogError, NetworkFileError, Readiness,
-    abort_on_panic, init_logging, load_key_file, load_network, lower_thread_priority,
-    wait_for_shutdown,
+    AdminError, AdminServer, Clock, KeyFileError, LogError, Readiness, abort_on_panic,
+    init_logging, load_key_file, lower_thread_priority, wait_for_shutdown,
 };
 use quorumpay_storage::OsDisk;
 use quorumpay_transport::{ConnectionOptions, LinkEvent, Links, Peer, TransportError};
@@ -48,7 +47,7 @@ pub enum ServerError {
     #[error(transparent)]
     Log(#[from] LogError),
     #[error("configuration key `network`")]
-    Network(#[from] NetworkFileError),
+    Network(#[from] NetworkError),
     #[error("configuration key `key`")]
     Key(#[from] KeyFileError),
     #[error(transparent)]
@@ -74,7 +73,7 @@ pub fn run(config: Config) -> Result<(), ServerError> {
 
 /// Runs a relay in the current runtime until `shutdown` completes.
 pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
-    let network = Arc::new(load_network(&config.network)?);
+    let network = Arc::new(Network::load(&config.network)?);
     let key = load_key_file(&config.key)?;
     let peers = list_peers(&network, &config)?;
     let directory = &config.state_directory;

@@ -3,20 +3,12 @@
 
 mod admin;
 mod clock;
-mod config;
-mod input;
 mod key_file;
 mod logging;
 mod process;
-mod text;
 
 pub use admin::{AdminConfig, AdminError, AdminServer, Readiness};
 pub use clock::Clock;
-pub use config::{
-    ConfigError, NetworkFileError, TomlError, load_config, load_network, load_toml, parse_toml,
-    resolve_path,
-};
-pub use input::{read_file, read_to_limit};
 pub use key_file::{
     KeyFileError, create_private_file, generate_key_file, load_key_file, load_or_generate_key_file,
     write_key_file,
@@ -26,4 +18,7 @@ pub use process::{
     abort_on_panic, count_client_descriptors, lower_thread_priority, raise_open_file_limit,
     start_runtime, wait_for_shutdown,
 };
-pub use text::{escape_controls, truncate_middle};
+pub use quorumpay_input::{
+    ConfigError, TomlError, escape_controls, load_config, load_toml, parse_toml, read_file,
+    read_to_limit, resolve_path, truncate_middle,
+};

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, ensure};
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_service::{
-    AdminConfig, ConfigError, LogConfig, load_config, load_key_file, load_network, resolve_path,
+    AdminConfig, ConfigError, LogConfig, load_config, load_key_file, resolve_path,
 };
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
@@ -83,7 +83,7 @@ impl Config {
 
     /// Reads the network file and the key, which must be in its committee.
     pub(crate) fn load_identity(&self) -> anyhow::Result<(Network, SigningKey)> {
-        let network = load_network(&self.network).context("configuration key `network`")?;
+        let network = Network::load(&self.network).context("configuration key `network`")?;
         // Every validator signature covers the epoch, but the stored network id does not.
         let epoch = network.get_file().epoch;
         ensure!(

@@ -5,8 +5,7 @@
 use std::{error::Error, sync::Arc, time::Duration};
 
 use quorumpay_client::{Client, ClientConfig, Route};
-use quorumpay_protocol::{Memo, Output, TransferId};
-use quorumpay_service::load_network;
+use quorumpay_protocol::{Memo, Network, Output, TransferId};
 use quorumpay_wallet::{Payment, Wallet, WalletDirectory};
 use tokio::time::timeout;
 
@@ -14,7 +13,7 @@ pub async fn pay_order(arguments: &[String]) -> Result<TransferId, Box<dyn Error
     let [network_file, directory, order_id, recipient, amount] = arguments else {
         return Err("expected NETWORK_FILE WALLET ORDER RECIPIENT AMOUNT".into());
     };
-    let network = Arc::new(load_network(network_file.as_ref())?);
+    let network = Arc::new(Network::load(network_file.as_ref())?);
     let client = Client::connect(network.clone(), ClientConfig::new(Route::Gateways));
     let machine = WalletDirectory::open(directory)?.open_machine(network.clone(), None)?;
     let wallet = Wallet::start(machine, client);

@@ -11,8 +11,7 @@ use std::{error::Error, sync::Arc, time::Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use quorumpay_client::{Client, ClientConfig, Route};
-use quorumpay_protocol::{Address, Amount, Memo, Output};
-use quorumpay_service::load_network;
+use quorumpay_protocol::{Address, Amount, Memo, Network, Output};
 use quorumpay_wallet::{IdempotencyKey, Payment, Wallet, WalletDirectory, generate_key};
 
 #[tokio::main(worker_threads = 2)]
@@ -26,7 +25,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     if caller_count == 0 || payment_count == 0 {
         return Err("CALLERS and PAYMENTS must be positive".into());
     }
-    let network = Arc::new(load_network(network_file.as_ref())?);
+    let network = Arc::new(Network::load(network_file.as_ref())?);
     let client = Client::connect(network.clone(), ClientConfig::new(Route::Gateways));
     let directory = WalletDirectory::open(wallet_path)?;
     let wallet = Wallet::start(directory.open_machine(network.clone(), None)?, client.clone());

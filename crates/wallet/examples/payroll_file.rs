@@ -9,15 +9,14 @@ use std::{
     io::{self, BufWriter, Write},
 };
 
-use quorumpay_protocol::Address;
-use quorumpay_service::load_network;
+use quorumpay_protocol::{Address, Network};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().collect();
     let [_, network_file, row_count] = &arguments[..] else {
         return Err("usage: payroll_file NETWORK_FILE ROWS".into());
     };
-    let network = load_network(network_file.as_ref())?;
+    let network = Network::load(network_file.as_ref())?;
     let mut output = BufWriter::new(io::stdout().lock());
     writeln!(output, "address,amount,memo")?;
     for index in 0..row_count.parse::<u64>()? {

@@ -7,12 +7,11 @@
 //! use std::sync::Arc;
 //!
 //! use quorumpay_client::{Client, ClientConfig, Route};
-//! use quorumpay_protocol::{Memo, Output};
-//! use quorumpay_service::load_network;
+//! use quorumpay_protocol::{Memo, Network, Output};
 //! use quorumpay_wallet::{Payment, Wallet, WalletDirectory};
 //!
 //! # async fn pay_order(merchant: &str) -> Result<(), Box<dyn std::error::Error>> {
-//! let network = Arc::new(load_network("network.toml".as_ref())?);
+//! let network = Arc::new(Network::load("network.toml".as_ref())?);
 //! let client = Client::connect(network.clone(), ClientConfig::new(Route::Gateways));
 //! let machine = WalletDirectory::open("alice")?.open_machine(network.clone(), None)?;
 //! let wallet = Wallet::start(machine, client);

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use quorumpay_storage::{
-    Disk, File, Log, LogConfig, LogDisks, CommitPosition, MemoryMachine, OpenMode, OsDisk,
+    CommitPosition, Disk, File, Log, LogConfig, LogDisks, MemoryMachine, OpenMode, OsDisk,
     SegmentAllocator, SnapshotWriter, Uncommitted,
 };
 use rustix::fs::OFlags;

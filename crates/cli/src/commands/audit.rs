@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use quorumpay_client::DelegateCredential;
 use quorumpay_monitor::audit::{AUDITOR_KEY_NAME, AuditReport, Verdict, audit_network};
 use quorumpay_monitor::double_signing::{DoubleSigner, find_double_signers};
-use quorumpay_service::load_network;
+use quorumpay_protocol::Network;
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
@@ -37,7 +37,7 @@ struct Document<'a> {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = load_network(&arguments.network)?;
+    let network = Network::load(&arguments.network)?;
     let key_path =
         arguments.key.unwrap_or_else(|| arguments.network.with_file_name(AUDITOR_KEY_NAME));
     let credential = DelegateCredential::load(&key_path, network.get_committee())

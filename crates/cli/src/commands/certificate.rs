@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use quorumpay_protocol::{Amount, CertificateFile, Output, limits::MAX_FRAME_BYTES};
-use quorumpay_service::{load_network, read_file};
+use quorumpay_protocol::{Amount, CertificateFile, Network, Output, limits::MAX_FRAME_BYTES};
+use quorumpay_service::read_file;
 use serde::Serialize;
 use serde_json::json;
 
@@ -46,7 +46,7 @@ struct CertifiedPayment {
 }
 
 pub fn run(Arguments::Verify(arguments): Arguments, console: Console) -> CommandResult {
-    let network = load_network(&arguments.network)?;
+    let network = Network::load(&arguments.network)?;
     let recipient = arguments.to.map(|text| network.parse_address(&text)).transpose()?;
     let file = read_certificate_file(&arguments.file)?;
     let transfer_id = file.verify(&network)?;

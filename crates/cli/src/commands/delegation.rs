@@ -4,7 +4,8 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use quorumpay_client::{get_delegation_path, sign_delegation, write_delegation_file};
-use quorumpay_service::{load_key_file, load_network, load_or_generate_key_file};
+use quorumpay_protocol::Network;
+use quorumpay_service::{load_key_file, load_or_generate_key_file};
 use serde_json::json;
 
 use crate::{
@@ -70,7 +71,7 @@ fn write_delegation(arguments: &SignArguments, console: Console) -> CommandResul
     if *output != get_delegation_path(output) {
         return Err(build_error(format!("--output {} must end in .delegation", output.display())));
     }
-    let (network, key) = (load_network(network)?, load_key_file(validator_key)?);
+    let (network, key) = (Network::load(network)?, load_key_file(validator_key)?);
     let lifetime = Duration::from_hours(24 * days);
     let delegation = sign_delegation(network.get_committee(), &key, *public_key, lifetime)
         .ok_or_else(|| {

@@ -8,11 +8,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use quorumpay_harness::cluster::{ClusterOptions, LocalCluster, NETWORK_FILE_NAME};
 use quorumpay_protocol::{
-    Amount,
+    Amount, Network,
     genesis::{GenesisSummary, write_genesis},
     limits::{MAX_VALIDATORS, MIN_VALIDATORS},
 };
-use quorumpay_service::{load_network, wait_for_shutdown};
+use quorumpay_service::wait_for_shutdown;
 use quorumpay_wallet::{KeyOrigin, WalletDirectory, generate_key};
 use serde_json::json;
 use tokio::runtime::Runtime;
@@ -69,7 +69,7 @@ pub(super) fn prepare_network(
 ) -> Result<ClusterOptions> {
     let network_path = directory.join(NETWORK_FILE_NAME);
     let (validator_count, genesis) = if network_path.exists() {
-        let network = load_network(&network_path)?;
+        let network = Network::load(&network_path)?;
         let size = network.get_committee().get_size();
         ensure!(
             validator_count.is_none_or(|count| count == size),

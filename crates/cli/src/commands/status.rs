@@ -4,8 +4,7 @@ use std::path::PathBuf;
 
 use quorumpay_monitor::double_signing::{DoubleSigner, find_double_signers};
 use quorumpay_monitor::status::{NetworkStatus, ValidatorStatus, fetch_network_status};
-use quorumpay_protocol::recovery::Phase;
-use quorumpay_service::load_network;
+use quorumpay_protocol::{Network, recovery::Phase};
 use tokio::runtime::Runtime;
 
 use crate::{
@@ -28,7 +27,7 @@ struct Document<'a> {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = load_network(&arguments.network)?;
+    let network = Network::load(&arguments.network)?;
     let queries =
         async { tokio::join!(fetch_network_status(&network), find_double_signers(&network)) };
     let (status, double_signers) = Runtime::new()?.block_on(queries);

@@ -22,8 +22,8 @@ mod strategy;
 use std::sync::Arc;
 
 use anyhow::Result;
-use quorumpay_protocol::SigningKey;
-use quorumpay_service::{load_key_file, load_network};
+use quorumpay_protocol::{Network, SigningKey};
+use quorumpay_service::load_key_file;
 use quorumpay_validator::{Config, PublicKey};
 use tokio::sync::watch;
 
@@ -38,7 +38,7 @@ const PROXY_THREAD_COUNT: usize = 2;
 
 /// Does what `validator run` does with `config`, and lies whenever `schedule` says so.
 pub fn run(config: Config, schedule: Schedule) -> Result<()> {
-    let network = Arc::new(load_network(&config.network)?);
+    let network = Arc::new(Network::load(&config.network)?);
     let strategy = Strategy::new(network, load_key_file(&config.key)?)?;
     let mut ports = Ports::new(None);
     // The proxy cannot prove its clients' keys, so the validator lists two of the proxy's instead.

@@ -12,7 +12,6 @@ use quorumpay_protocol::{
     Network, NetworkError, NetworkFile, SigningKey,
     limits::{MAX_VALIDATORS, MIN_VALIDATORS},
 };
-use quorumpay_service::load_network;
 use rayon::prelude::*;
 
 use super::{ClusterOptions, NETWORK_FILE_NAME, Process, links::Links, ports::Ports};
@@ -97,7 +96,7 @@ impl<'a> Layout<'a> {
         let network_path = self.options.directory.join(NETWORK_FILE_NAME);
         let is_new = !network_path.exists();
         ensure!(
-            is_new || load_network(&network_path)?.get_id() == network.get_id(),
+            is_new || Network::load(&network_path)?.get_id() == network.get_id(),
             "{} describes a network with other validators or another genesis",
             network_path.display()
         );

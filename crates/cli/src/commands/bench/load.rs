@@ -11,8 +11,7 @@ use quorumpay_harness::{
     bench::{Bench, GENESIS_FILE_NAME, run_local},
     generator::Partition,
 };
-use quorumpay_protocol::ValidatorIndex;
-use quorumpay_service::load_network;
+use quorumpay_protocol::{Network, ValidatorIndex};
 use serde_json::json;
 
 use super::{
@@ -101,7 +100,7 @@ async fn run_bench(arguments: Arguments, console: Console) -> CommandResult {
             run_local(create_bench(directory), &std::env::current_exe()?, directory).await?;
         return arguments.output.publish_report(report, console);
     };
-    let network = Arc::new(load_network(&network_path)?);
+    let network = Arc::new(Network::load(&network_path)?);
     let audited = list_audited(&network, &[&arguments.byzantine[..], &arguments.down].concat())?;
     let byzantine = arguments.byzantine.into_iter().map(ValidatorIndex).collect();
     let directory = network_path.parent().unwrap_or(Path::new(""));

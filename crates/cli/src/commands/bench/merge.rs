@@ -5,7 +5,7 @@ use std::{fs::File, io, path::PathBuf, time::Duration};
 use anyhow::Context;
 use quorumpay_harness::bench::{AUDIT_TIMEOUT, ShardResult};
 use quorumpay_protocol::{Network, ValidatorIndex};
-use quorumpay_service::{load_network, read_to_limit};
+use quorumpay_service::read_to_limit;
 
 use super::{
     input::{MAX_INPUT_BYTES, reject_input},
@@ -38,7 +38,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = load_network(&arguments.network)?;
+    let network = Network::load(&arguments.network)?;
     let honest = list_audited(&network, &[arguments.byzantine, arguments.down].concat())?;
     let mut results = Vec::new();
     if arguments.results.is_empty() {

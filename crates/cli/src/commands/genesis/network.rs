@@ -11,7 +11,6 @@ use quorumpay_protocol::{
     AddressPrefix, Network, NetworkFile, NetworkId,
     genesis::{read_genesis, write_genesis},
 };
-use quorumpay_service::load_network;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
@@ -97,7 +96,7 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
     let genesis_file = create_temporary_file(&network_path)?;
     file.genesis = write_genesis(accounts, BufWriter::new(&genesis_file))?;
     let network = Network::new(file)?;
-    if network_path.exists() && load_network(&network_path)?.get_id() != network.get_id() {
+    if network_path.exists() && Network::load(&network_path)?.get_id() != network.get_id() {
         let message = format!(
             "{} describes another network, and is never overwritten",
             network_path.display()
@@ -134,7 +133,7 @@ fn load_committee(paths: &[PathBuf], network_name: &str) -> CommandResult<Vec<De
 
 pub fn verify_network(arguments: VerifyArguments, console: Console) -> CommandResult {
     let fail = |message: String| Err(CommandError::new(ErrorKind::VerificationFailed, message));
-    let network = load_network(&arguments.network)?;
+    let network = Network::load(&arguments.network)?;
     let (file, id) = (network.get_file(), network.get_id());
     if let Some(expected) = arguments.network_id.filter(|expected| expected != id) {
         return fail(format!("the network id is {id}, expected {expected}"));
@@ -154,7 +153,7 @@ pub fn verify_network(arguments: VerifyArguments, console: Console) -> CommandRe
 }
 
 pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandResult {
-    let network = load_network(&arguments.network)?;
+    let network = Network::load(&arguments.network)?;
     let mut file = network.get_file().clone();
     let descriptor = Descriptor::load(&arguments.descriptor, &file.name)?;
     let is_applied = descriptor.is_contained_in(&file);

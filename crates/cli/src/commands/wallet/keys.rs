@@ -2,8 +2,7 @@
 
 use std::path::PathBuf;
 
-use quorumpay_protocol::AddressPrefix;
-use quorumpay_service::load_network;
+use quorumpay_protocol::{AddressPrefix, Network};
 use quorumpay_wallet::{KeyFile, KeyOrigin, WalletDirectory, generate_key};
 use serde_json::json;
 
@@ -66,7 +65,7 @@ impl AddressArguments {
     fn load_prefix(&self) -> CommandResult<AddressPrefix> {
         match (self.address_prefix, &self.network) {
             (Some(prefix), _) => Ok(prefix),
-            (None, Some(path)) => Ok(load_network(path)?.get_file().address_prefix),
+            (None, Some(path)) => Ok(Network::load(path)?.get_file().address_prefix),
             (None, None) => unreachable!("clap requires --network or --address-prefix"),
         }
     }

@@ -4,7 +4,6 @@ use std::{fmt::Display, path::PathBuf, sync::Arc, time::Duration};
 
 use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_protocol::{AccountState, Network};
-use quorumpay_service::load_network;
 use quorumpay_wallet::{FileStore, Wallet, WalletDirectory, WalletMachine};
 use tokio::runtime::Runtime;
 
@@ -46,7 +45,7 @@ pub struct Session {
 
 impl Session {
     pub fn open(arguments: &SessionArguments) -> CommandResult<Self> {
-        let network = Arc::new(load_network(&arguments.network)?);
+        let network = Arc::new(Network::load(&arguments.network)?);
         let directory = WalletDirectory::open(&arguments.wallet)?;
         let is_direct = arguments.direct || network.get_file().gateways.is_empty();
         let route = if is_direct { Route::Direct } else { Route::Gateways };

@@ -7,7 +7,6 @@ use quorumpay_protocol::{
     Network, SigningKey,
     access::{AccountQuery, QueryScope},
 };
-use quorumpay_service::load_network;
 use quorumpay_wallet::WalletDirectory;
 use serde_json::json;
 
@@ -24,7 +23,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = load_network(&arguments.network)?;
+    let network = Network::load(&arguments.network)?;
     let key = read_key(&WalletDirectory::open(&arguments.wallet)?)?;
     let query = sign_history_query(&network, &key)?;
     let value = Credential::Query(query).to_string();

@@ -2,10 +2,10 @@
 
 use quorumpay_client::ValidatorConnection;
 use quorumpay_protocol::{
-    ValidatorIndex,
+    Network, ValidatorIndex,
     message::{Rejection, Request, Response},
 };
-use quorumpay_service::{load_key_file, load_network};
+use quorumpay_service::load_key_file;
 
 use super::deployment::Deployment;
 
@@ -14,7 +14,7 @@ async fn gateway_of_the_network_file_is_listed_without_gateway_keys() {
     let deployment = Deployment::install();
     deployment.edit_config(0, "validator", |config| drop(config.remove("gateway_keys")));
     let deployment = deployment.start().await;
-    let network = load_network(&deployment.shell.get_path("public/network.toml")).unwrap();
+    let network = Network::load(&deployment.shell.get_path("public/network.toml")).unwrap();
     let validator = ValidatorIndex(deployment.get_validator_index(0) as u8);
     // Both keys are another operator's, and only the gateway's is in the network file.
     let list_records = async |role| {

@@ -9,10 +9,10 @@ use std::{
 
 use quorumpay_client::ValidatorConnection;
 use quorumpay_protocol::{
-    ArchivePosition, ValidatorIndex,
+    ArchivePosition, Network, ValidatorIndex,
     message::{Rejection, Request, Response},
 };
-use quorumpay_service::{load_key_file, load_network};
+use quorumpay_service::load_key_file;
 
 use super::{
     deployment::{Deployment, HOST_COUNT, NETWORK, PAYERS, format_validator_command},
@@ -235,7 +235,7 @@ async fn archives_move_to_a_second_directory_without_a_recovery() {
 }
 
 async fn send_request(deployment: &Deployment, request: Request) -> Response {
-    let network = load_network(&deployment.shell.get_path("public/network.toml")).unwrap();
+    let network = Network::load(&deployment.shell.get_path("public/network.toml")).unwrap();
     let index = ValidatorIndex(deployment.get_validator_index(0) as u8);
     let key = load_key_file(&deployment.get_configured_path(0, "relay", "key")).unwrap();
     let connection = ValidatorConnection::connect(&network, index, Some(&key)).await.unwrap();

@@ -5,7 +5,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use quorumpay_protocol::{Network, NetworkError};
 use serde::de::DeserializeOwned;
 
 use crate::{read_file, truncate_middle};
@@ -24,15 +23,6 @@ pub enum ConfigError {
     Read { kind: &'static str, path: PathBuf, error: io::Error },
     #[error("invalid {kind} {path}: {error}")]
     Malformed { kind: &'static str, path: PathBuf, error: TomlError },
-}
-
-/// A network file that cannot be used.
-#[derive(Debug, thiserror::Error)]
-pub enum NetworkFileError {
-    #[error(transparent)]
-    File(#[from] ConfigError),
-    #[error("{path}: {error}")]
-    Invalid { path: PathBuf, error: NetworkError },
 }
 
 /// A syntax or schema error. Unlike the `toml` crate's, its length is independent of the input's.
@@ -90,12 +80,6 @@ pub fn load_toml<T: DeserializeOwned>(kind: &'static str, path: &Path) -> Result
 /// Reads a process's configuration file as [`load_toml`] does.
 pub fn load_config<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     load_toml("configuration file", path)
-}
-
-/// Reads and validates a `network.toml`.
-pub fn load_network(path: &Path) -> Result<Network, NetworkFileError> {
-    Network::new(load_toml("network file", path)?)
-        .map_err(|error| NetworkFileError::Invalid { path: path.into(), error })
 }
 
 /// Resolves a `path` that the file `config_path` contains: a relative one starts at that file's

@@ -1,6 +1,6 @@
 //! The escaping and truncation of untrusted text.
 
-use quorumpay_service::{escape_controls, truncate_middle};
+use quorumpay_input::{escape_controls, truncate_middle};
 
 #[test]
 fn controls_are_escaped_and_other_text_is_unchanged() {
