@@ -182,6 +182,26 @@ fn lookup_passes_over_forged_certificates() {
 }
 
 #[test]
+fn lookup_rejects_a_valid_certificate_of_another_slot() {
+    for (other_sender, other_sequence) in [(0, 0), (0, 2), (2, 1)] {
+        let mut simulation = Simulation::new(10);
+        let [previous, applied] = [0, 1].map(|n| simulation.sign_transfer(0, n, &[(1, 1)]));
+        simulation.apply_transfer(0..10, &previous);
+        simulation.apply_transfer(0..10, &applied);
+        let other = simulation.sign_transfer(other_sender, other_sequence, &[(1, 1)]);
+        let certificate = simulation.cluster.test.certify_transfer(&other);
+        for index in 0..3 {
+            let mutation = ReadMutation::ReplaceCertificate(certificate.clone().into());
+            simulation.cluster.set_mutation(index, mutation);
+        }
+        let tag = simulation.submit_transfer(&applied);
+        simulation.run_until_idle();
+        assert_eq!(simulation.get_certificate(tag).transfer, applied.transfer);
+        assert!(simulation.count_requests(is_lookup) > 1);
+    }
+}
+
+#[test]
 fn old_slot_is_pending_without_a_lookup() {
     let mut simulation = Simulation::new(40);
     let [old, new] = [0, 1].map(|n| simulation.sign_transfer(0, n, &[(1, 1)]));
