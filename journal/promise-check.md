@@ -285,3 +285,53 @@ client. After a 12 s outage at 8,000 transfers/s, both builds drained equally, a
 | `saving_a_file_again_pays_nobody_twice` | Yes. Balances stay exact, and `only_rows_of_new_addresses_can_be_added` has the additional row for a paid address. |
 | Relay and indexer tests on the testkit | Yes, by reading. Limits and assertions are unchanged. |
 | Driver tests on the testkit | The assertions are equal or stricter, by reading. The scripted validator also returned a certificate of another sequence, which honest validators need not; no mutation checked whether a test still covers that input. |
+
+## Seventh check: `7ce9f85`
+
+A model that wrote none of the code repeated the check after the last fixes. **No safety violation was found, and every honest
+transfer that was signed became final. A relay's retry of an abandoned transfer slows with the length of the lock archive.**
+The build has the release profile. The runs shared one 32-core machine with each other and with two builds, at a load average of
+up to 212. The table lists every run.
+
+| run | validators | result |
+| --- | --- | --- |
+| The checker with `--duration 50`, seeds 111 to 114 | 4, 7, 10 and 13 | 31 of 31 checks each; 48 rounds, 19,024 final HTTP transfers |
+| `split-votes.toml`, `repaired-forgers.toml`, `declined-records.toml` | 10 and 13 | 25 of 25 recoveries, within 1.4 s; nothing unfinished |
+| `compact-catch-up.toml`, unpinned and twice pinned to 3 cores | 13 | 18 of 18 recoveries, the slowest in 10, 110 and 64 s; 2,634, 238,181 and 158,935 arrivals unfinished at the end of the drain |
+| `faults-under-load.toml`, likewise | 13 | 36 of 36 recoveries, the slowest in 25, 65 and 55 s; 0, 70,052 and 43,251 arrivals unfinished |
+
+All nine workload runs passed the audit and `bench check`. The stall of finding 19 did not recur, although one run had more than
+259,000 arrivals open. That agrees with `b220df4` being the fix, but the original log cannot exclude finding 22 as a cause.
+
+22. **The retry of an abandoned transfer takes up to 10 s for each 2,048 entries of the lock archive.** In the first pinned run of
+    `compact-catch-up.toml`, 36 arrivals stayed open for 12 s without any certificate, while the validators were current. The last
+    transfers were `pending` with a sequence gap until 100 s after they were sent. Each of the last 24 followed a certificate with
+    one leaf, as an abandoning sender makes. A slot that fails all of a relay's rounds waits for the rescan, which reads one page
+    in each `RESCAN_INTERVAL`, even if the page has no pending lock. The schedule of `d945f4a` has the same rule.
+
+    The run did not record which scan completed those slots. The delay itself reproduces in virtual time, with entries of applied
+    slots before `slot_is_retried_after_a_long_loss_of_quorum`:
+
+    | entries of applied slots | completion after the quorum returns | with `BACKLOG_INTERVAL` after a page without pending locks |
+    | --- | --- | --- |
+    | 0 | 4 s | 4 s |
+    | 10,000 | 44 s | 8 s |
+    | 40,000 | 181 s | 5 s |
+
+    The last column is an experiment. It reads a long archive almost continuously, and each page with a pending lock still takes 10 s.
+23. **The long recovery recurs, and is no stall.** `faults-under-load.toml` wipes validator 2 three times, 14 s apart. If it is not
+    current before the next wipe, the first measurement continues, so 65 and 55 s are 28 s more than the last recoveries of 37 and
+    26 s. The rest is a lack of CPU. The validator with the old disk needed 58 and 49 s. In the second run, each sample showed it
+    applying records until it was current, at about 4,300 transfers/s against the network's 3,000. It voted within 8 s of that.
+24. A run id of spaces only is accepted and pays, although the empty id is refused. A run that `d945f4a` paid as `May` is paid
+    again as `May` with a trailing space, because its keys hash the exact id. The payroll guide states that exception.
+
+Seven variants of a new run id in letter case and surrounding white space paid nothing again, and neither did `MÄRZ` after `März`.
+A changed amount under such a variant gave exit code 10. Thirteen unusable network files, among them 100 MB, `/dev/zero`, one byte
+above the limit and 400,000 nested arrays, gave exit code 3 and an error below 900 bytes in each of four commands. A file of exactly
+1 MiB loads.
+
+| changed test | as strict? |
+| --- | --- |
+| `certificate_beside_an_unknown_tag_is_accepted_only_for_its_own_transfer` | Stricter. It keeps the refusing fallback gateway, allows no second reply in another form, and adds four invalid messages. It fails if the client discards the message, fails over, or keeps the cover of all transfers. |
+| Driver tests on the testkit | **No.** All 70 passed when a lookup accepted the certificate of an earlier sequence, a later sequence or another sender. The code is right, and the new `lookup_rejects_a_valid_certificate_of_another_slot` fails with each of these mutations. |
