@@ -9,7 +9,7 @@
 //! `RUN` and `ADDRESS` are hashes. `RUN` ignores letter case and surrounding spaces, which are typing
 //! differences. A release that missed any of these would pay a run again.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{Address, Output, codec};
@@ -39,7 +39,7 @@ impl StoredRun {
             differences: Vec::new(),
             key_prefix: format!(
                 "{KEY_PREFIX}{}-",
-                format_hash(run_id.trim().to_lowercase().as_bytes())
+                format_hash(normalize_run_id(run_id).as_bytes())
             ),
             next_index: 0,
         });
@@ -52,7 +52,10 @@ impl StoredRun {
             }
         }
         for (run, run_id) in runs.iter_mut().zip(run_ids) {
-            run.rows.splice(..0, select_legacy_rows(run_id, &legacy_rows));
+            // Release 0.1.0 hashed the id as it was typed.
+            for spelling in BTreeSet::from([run_id, run_id.trim(), &normalize_run_id(run_id)]) {
+                run.rows.splice(..0, select_legacy_rows(spelling, &legacy_rows));
+            }
         }
         Ok(runs)
     }
@@ -80,6 +83,10 @@ impl StoredRun {
         let index = self.differences.iter().filter(|output| output.recipient == *recipient).count();
         format!("{}difference-{}-{index}", self.key_prefix, format_hash(&recipient.0))
     }
+}
+
+fn normalize_run_id(run_id: &str) -> String {
+    run_id.trim().to_lowercase()
 }
 
 fn format_hash(bytes: &[u8]) -> String {
@@ -137,7 +144,10 @@ mod tests {
             },
         });
         let payments = legacy_rows.iter().cloned().map(Ok);
-        let runs = StoredRun::collect_runs(payments, ["default", "may"]).unwrap();
-        assert_eq!(runs.map(|run| run.rows), [legacy_rows.to_vec(), Vec::new()]);
+        let runs = StoredRun::collect_runs(payments, ["default", "Default ", "may"]).unwrap();
+        assert_eq!(
+            runs.map(|run| run.rows),
+            [legacy_rows.to_vec(), legacy_rows.to_vec(), Vec::new()]
+        );
     }
 }
