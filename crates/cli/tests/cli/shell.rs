@@ -75,7 +75,17 @@ impl Shell {
 
     /// Returns `quorumpay --json` with `arguments`, which are separated by spaces.
     pub fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(EXECUTABLE);
+        self.configure_command(Command::new(EXECUTABLE), arguments)
+    }
+
+    /// Builds a command that cannot allocate more than `max_bytes`, and is killed after a minute.
+    pub fn build_capped_command(&self, max_bytes: u64, arguments: &str) -> Command {
+        let mut command = Command::new("timeout");
+        command.args(["60", "prlimit", &format!("--data={max_bytes}"), EXECUTABLE]);
+        self.configure_command(command, arguments)
+    }
+
+    fn configure_command(&self, mut command: Command, arguments: &str) -> Command {
         command.arg("--json").args(arguments.split_whitespace()).current_dir(self.directory.path());
         command.env("QUORUMPAY_NETWORK", "devnet/network.toml").env_remove("QUORUMPAY_PASSPHRASE");
         command.stdin(Stdio::null());

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::shell::Shell;
+use crate::shell::{Shell, expect_exit_code};
 
 #[test]
 fn every_oversized_file_is_refused_with_its_limit() {
@@ -29,10 +29,14 @@ fn every_oversized_file_is_refused_with_its_limit() {
             "genesis describe --key-directory keys --network-name n --name a --endpoint a:1 --output o",
         ),
     ] {
-        let message = shell.expect_error(exit_code, arguments);
+        // A command that reads the whole file exceeds this cap.
+        let document =
+            expect_exit_code(&mut shell.build_capped_command(64 << 20, arguments), exit_code);
+        let message = document["error"]["message"].as_str().unwrap();
         assert!(message.len() < 200, "{arguments}: {} bytes", message.len());
         assert!(message.contains("exceeds the limit of"), "{arguments}: {message}");
     }
+    shell.create_funded_wallet("honest", 1);
 }
 
 #[test]
