@@ -15,6 +15,7 @@
 //! ```
 
 mod activity;
+mod answers;
 mod batcher;
 mod cache;
 mod config;

@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, Sequence, Signed, SlotEvidence, ValidatorIndex,
+    Network, Sequence, SlotEvidence, ValidatorIndex,
     access::SlotQuery,
-    message::{ReadReply, ReadRequest, Request, Response},
+    message::{ReadRequest, Request, Response},
 };
 
 use crate::{
-    Failure, Reply, SlotReport,
+    Failure, Reply,
+    answers::Answers,
     health::Health,
     outbox::{Component, Outbox},
     rate_limit::RateLimit,
@@ -23,48 +24,6 @@ const QUERY_BURST: u32 = 512;
 const SIGNED_READ_WAIT: Duration = Duration::from_millis(50);
 /// A restored wallet needs all n replies, so a slot query waits longer than any round trip.
 const SLOT_QUERY_WAIT: Duration = Duration::from_secs(1);
-
-enum Answers {
-    SignedRead { sequence: Sequence, replies: Vec<Signed<ReadReply>> },
-    Slot(SlotEvidence),
-}
-
-impl Answers {
-    /// Returns false if `response` does not answer the query.
-    fn add_response(
-        &mut self,
-        network: &Network,
-        validator: ValidatorIndex,
-        response: Response,
-    ) -> bool {
-        match (self, response) {
-            (Self::SignedRead { replies, .. }, Response::Read(reply))
-                if reply.signer == validator && reply.body.accounts.len() == 1 =>
-            {
-                replies.push(reply);
-            }
-            (Self::Slot(evidence), Response::Slots(statuses)) => {
-                let Ok([status]) = <[_; 1]>::try_from(statuses) else { return false };
-                SlotEvidence::add_statuses(network.get_id(), [(evidence, status)]);
-            }
-            _ => return false,
-        }
-        true
-    }
-
-    /// Returns whether further replies would add nothing.
-    fn is_complete(&self, network: &Network) -> bool {
-        let committee = network.get_committee();
-        match self {
-            Self::SignedRead { sequence, replies } => {
-                let states = replies.iter().map(|reply| reply.body.accounts[0]);
-                let match_count = states.filter(|state| state.next_sequence == *sequence).count();
-                match_count >= committee.get_quorum() || replies.len() == committee.get_size()
-            }
-            Self::Slot(evidence) => evidence.reply_count == committee.get_size(),
-        }
-    }
-}
 
 struct Query<T> {
     tag: T,
@@ -144,15 +103,9 @@ impl<T: Clone> Queries<T> {
             })
             .collect();
         for (_, query) in finished {
-            let reply = match query.answers {
-                _ if query.round.get_counted().len() < quorum => Reply::Failed(Failure::NoQuorum),
-                Answers::SignedRead { replies, .. } => Reply::SignedAccounts(replies),
-                Answers::Slot(evidence) => Reply::Slot(SlotReport {
-                    reply_count: evidence.reply_count as u16,
-                    applied_count: evidence.applied_count as u16,
-                    gap_count: evidence.gap_count as u16,
-                    transfers: evidence.transfers.into_iter().map(|known| known.signed).collect(),
-                }),
+            let reply = match query.round.get_counted().len() < quorum {
+                true => Reply::Failed(Failure::NoQuorum),
+                false => query.answers.into_reply(),
             };
             outbox.send_reply(query.tag, reply);
         }
