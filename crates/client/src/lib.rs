@@ -44,4 +44,5 @@ pub use quorumpay_driver::{
     self as driver, CertifiedTransfer, Completion, Failure, Operation, Outcome, PendingReason,
     Refusal, Reply, SlotReport, VerifiedOperation, Verifier, verify_operations,
 };
+pub use route::GatewayRanking;
 pub use validator_connection::{ConnectionError, VALIDATOR_OPTIONS, ValidatorConnection};
