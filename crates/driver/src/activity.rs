@@ -59,7 +59,7 @@ impl Activity {
         let expiry_time = &mut self.expiry_times[usize::from(validator)];
         let is_active = match response {
             Response::Status(status) => status.phase == Phase::Active && !status.is_disk_full,
-            Response::Rejected(Rejection::Overloaded) => return,
+            Response::Rejected(Rejection::Overloaded | Rejection::CatchingUp) => return,
             _ => false,
         };
         *expiry_time = if is_active { now + STATUS_LIFETIME } else { Duration::ZERO };

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BatchId, CertificateError, CoordinateHint, Domain, Hash, IndexSet, NetworkId, RecordId,
-    SignedTransfer, Transfer, TransferId, codec, compute_transfer_ids, limits::MAX_BATCH_OUTPUTS,
+    SignedTransfer, Transfer, TransferId, codec, compute_transfer_ids,
+    limits::{MAX_BATCH_OUTPUTS, MAX_BATCH_TRANSFERS},
     merkle::MerkleTree,
 };
 
@@ -49,6 +50,39 @@ impl BorshDeserialize for HintedBatch {
             )));
         }
         Ok(Self { batch, hints })
+    }
+}
+
+/// The transfers at `indexes` of a batch of `leaf_count`, and the hashes that cover its other leaves.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PartialBatch {
+    pub leaf_count: u16,
+    pub indexes: IndexSet,
+    #[borsh(deserialize_with = "codec::read_list")]
+    pub cover: Vec<Hash>,
+    /// One transfer for each of `indexes`, in order.
+    pub batch: Arc<Batch>,
+}
+
+impl PartialBatch {
+    /// Selects `indexes`, of which there is at least one, from the `whole` batch that built `tree`.
+    pub fn new(whole: &Batch, tree: &BatchTree, indexes: IndexSet) -> Self {
+        let transfers = indexes.iter().map(|index| whole.transfers[index].clone()).collect();
+        Self {
+            leaf_count: tree.get_leaf_count(),
+            cover: tree.get_cover(indexes.iter()),
+            indexes,
+            batch: Arc::new(Batch { transfers }),
+        }
+    }
+
+    /// Builds the tree from the `ids` of the transfers. It fails if the fields do not fit together.
+    pub fn build_tree(&self, ids: &[TransferId]) -> Result<BatchTree, CertificateError> {
+        let leaf_count = usize::from(self.leaf_count);
+        if leaf_count > MAX_BATCH_TRANSFERS {
+            return Err(CertificateError::LeafOutOfRange { leaf_count });
+        }
+        BatchTree::build_partial(self.leaf_count, &self.indexes, ids, &self.cover)
     }
 }
 

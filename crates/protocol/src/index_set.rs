@@ -51,6 +51,15 @@ impl IndexSet {
         self.runs.get(position).is_some_and(|run| usize::from(run.start) <= index)
     }
 
+    /// Returns the indexes below `end` that are not in the set, in time linear in its runs.
+    pub fn build_complement(&self, end: usize) -> Self {
+        assert!((self.get_end()..=MAX_BATCH_TRANSFERS).contains(&end), "end {end} is out of range");
+        let starts = [0].into_iter().chain(self.runs.iter().map(|run| run.end));
+        let ends = self.runs.iter().map(|run| run.start).chain([end as u16]);
+        let gaps = starts.zip(ends).map(|(start, end)| start..end);
+        Self { runs: gaps.filter(|gap| !gap.is_empty()).collect() }
+    }
+
     /// Iterates in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = usize> + Clone + '_ {
         self.runs.iter().cloned().flatten().map(usize::from)

@@ -14,6 +14,7 @@ mod certificate_error;
 pub mod codec;
 mod committee;
 pub mod compact;
+pub mod cost;
 pub mod evidence;
 pub mod genesis;
 mod hash;
@@ -35,7 +36,7 @@ mod vote;
 
 pub use account::{AccountState, Address, AddressError, AddressPrefix};
 pub use amount::{Amount, AmountError};
-pub use batch::{Batch, BatchTree, HintedBatch};
+pub use batch::{Batch, BatchTree, HintedBatch, PartialBatch};
 pub use certificate::{Certificate, CertificateFile, FinalityProof, PaymentCertificate};
 pub use certificate_error::CertificateError;
 pub use committee::{Committee, ValidatorIndex};

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountState, Address, Amount, Announcement, ArchivePosition, Batch, BatchCertificate,
     Certificate, Domain, EncodedRecord, EquivocationProof, Hash, HintedBatch, Incarnation,
-    LockPosition, RecordId, Signed, SignedTransfer, Slot, Statement, Vote,
+    IndexSet, LockPosition, PartialBatch, RecordId, Signed, SignedTransfer, Slot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
@@ -89,6 +89,29 @@ pub enum Request {
     GetDelegation { public_key: [u8; 32] },
     /// Answered by [`Response::Heartbeat`], [`Response::Done`] or [`Response::Evidence`].
     DoubleSigning(DoubleSigningRequest),
+    /// Votes on some leaves of a batch, and refuses all its others, whatever an earlier vote said about
+    /// them. The validator does not keep it for `Certify`. Answered by [`Response::Vote`].
+    PartialVote(PartialBatch),
+}
+
+impl Request {
+    /// Returns the transfers of a vote request.
+    pub fn get_batch(&self) -> Option<&Arc<Batch>> {
+        match self {
+            Self::Vote(batch)
+            | Self::HintedVote(HintedBatch { batch, .. })
+            | Self::PartialVote(PartialBatch { batch, .. }) => Some(batch),
+            _ => None,
+        }
+    }
+
+    /// Returns the leaf index of each transfer of a vote request.
+    pub fn get_leaf_indexes(&self) -> Option<IndexSet> {
+        match self {
+            Self::PartialVote(partial) => Some(partial.indexes.clone()),
+            _ => self.get_batch().map(|batch| (0..batch.transfers.len()).collect()),
+        }
+    }
 }
 
 /// A list of variable-size items may answer only a prefix of the request, but at least one item.
@@ -144,12 +167,18 @@ pub enum Rejection {
     Unreadable,
     #[error("the proof does not open the slot: {0}")]
     InvalidProof(AccessError),
+    #[error("the validator is far behind, and neither votes nor reads until it has caught up")]
+    CatchingUp,
+    #[error(
+        "the leaf count, indexes, cover and transfers of the partial batch do not fit together"
+    )]
+    MalformedBatch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct VoteReply {
     pub vote: Vote,
-    /// An unsigned hint for each refused index, in order.
+    /// An unsigned hint for each refused index among those of the request, in order.
     #[borsh(deserialize_with = "read_list")]
     pub reasons: Vec<RefusalReason>,
     /// The signature that proves each entry of the vote's view.
@@ -256,6 +285,8 @@ pub struct Status {
     pub phase: Phase,
     pub incarnation: Incarnation,
     pub is_disk_full: bool,
+    /// Whether votes and reads get [`Rejection::CatchingUp`].
+    pub is_catching_up: bool,
     pub account_count: u64,
     pub record_count: u64,
     /// Transfers applied since genesis. Equal certificate sets give equal counts.

@@ -30,6 +30,7 @@ impl Standby {
         phase: Phase::Standby,
         incarnation: Incarnation(0),
         is_disk_full: false,
+        is_catching_up: false,
         account_count: 0,
         record_count: 0,
         applied_count: 0,

@@ -14,9 +14,9 @@ use std::{sync::Arc, time::Duration};
 use arbitrary::Unstructured;
 use quorumpay_protocol::{
     Address, Amount, Announcement, ArchivePosition, Batch, BatchId, BatchTree, Certificate,
-    ChainHash, EquivocationProof, Incarnation, IndexSet, LogPosition, Memo, Output, Record,
-    RecordId, Sequence, Signed, SignedTransfer, Slot, Statement, Transfer, ValidatorIndex, Vote,
-    VoteBody,
+    ChainHash, EquivocationProof, Incarnation, IndexSet, LogPosition, Memo, Output, PartialBatch,
+    Record, RecordId, Sequence, Signed, SignedTransfer, Slot, Statement, Transfer, ValidatorIndex,
+    Vote, VoteBody,
     compact::{AccountIndex, CompactRecord},
     limits::{MAX_BATCH_TRANSFERS, MAX_MEMO_BYTES, MAX_OUTPUTS},
     recovery::{ArchiveCursor, Challenge},
@@ -276,6 +276,10 @@ impl<'a> Generator<'a> {
         let tree = self.generate_tree();
         (tree.get_batch_id(), self.generate_vote(signer, &tree).0)
     }
+}
+
+fn build_partial_tree(partial: &PartialBatch) -> Option<BatchTree> {
+    partial.build_tree(&partial.batch.compute_ids(TEST.network.get_id())).ok()
 }
 
 fn build_tree(batch: &Batch) -> BatchTree {

@@ -2,19 +2,35 @@
 
 use quorumpay_client::Operation;
 use quorumpay_protocol::{
-    Announcement, BatchCertificate, HintedBatch, LockPosition, Signed, Slot, ValidatorIndex,
+    Announcement, BatchCertificate, HintedBatch, LockPosition, PartialBatch, Signed, Slot,
+    ValidatorIndex,
     access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
     recovery::{Attestation, Challenge, Phase, RecoveryInput, ReportPage},
 };
 
-use super::Generator;
+use super::{Generator, build_tree};
 
 impl Generator<'_> {
+    fn generate_partial_batch(&mut self) -> PartialBatch {
+        let batch = self.generate_batch();
+        let start = self.choose_index(batch.transfers.len());
+        let indexes = (start..batch.transfers.len()).step_by(self.choose_index(2) + 1).collect();
+        let mut partial = PartialBatch::new(&batch, &build_tree(&batch), indexes);
+        match self.choose_index(16) {
+            13 => partial.leaf_count = self.generate_integer() as u16,
+            14 => partial.indexes = self.generate_indexes(batch.transfers.len()),
+            15 => partial.cover.push([0; 32]),
+            _ => {}
+        }
+        partial
+    }
+
     pub fn generate_request(&mut self) -> Request {
         match self.choose_index(31) {
-            0..2 => Request::Vote(self.generate_batch()),
+            0 => Request::Vote(self.generate_batch()),
+            1 => Request::PartialVote(self.generate_partial_batch()),
             2 => {
                 let batch = self.generate_batch();
                 let hints = vec![[self.choose_index(256) as u8; 64]; batch.transfers.len()];

@@ -1,8 +1,8 @@
 //! The responses of a dishonest validator.
 
 use quorumpay_protocol::{
-    AccountState, Amount, ArchivePosition, HintedBatch, LockPosition, Sequence, Slot,
-    ValidatorIndex,
+    AccountState, Amount, ArchivePosition, BatchTree, HintedBatch, IndexSet, LockPosition,
+    Sequence, Slot, ValidatorIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{
         ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Request, Response, SlotStatus,
@@ -11,7 +11,7 @@ use quorumpay_protocol::{
     recovery::{RecoveryTask, ReportStep},
 };
 
-use super::{Generator, build_tree};
+use super::{Generator, build_partial_tree, build_tree};
 
 impl Generator<'_> {
     /// Mostly returns the kind of response that `request` expects, with arbitrary contents.
@@ -22,13 +22,16 @@ impl Generator<'_> {
             signer = self.generate_validator();
         }
         match other_request.as_ref().unwrap_or(request) {
-            Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }) => {
-                let (vote, announcements) = self.generate_vote(signer, &build_tree(batch));
-                let reason_count = vote.body.refused.len() + usize::from(self.choose_rarely(8));
-                let reasons = self.generate_list(Self::generate_reason);
-                let reasons = reasons.into_iter().cycle().take(reason_count).collect();
-                Response::Vote(VoteReply { vote, reasons, announcements })
-            }
+            Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }) => self
+                .generate_vote_reply(
+                    signer,
+                    &build_tree(batch),
+                    &(0..batch.transfers.len()).collect(),
+                ),
+            Request::PartialVote(partial) => match build_partial_tree(partial) {
+                Some(tree) => self.generate_vote_reply(signer, &tree, &partial.indexes),
+                None => self.generate_rejection(),
+            },
             Request::Certify(_) | Request::Apply(_) | Request::ApplyCompact(_) => {
                 Response::Applied(self.generate_long_list(Self::generate_apply_result))
             }
@@ -86,6 +89,20 @@ impl Generator<'_> {
         }
     }
 
+    fn generate_vote_reply(
+        &mut self,
+        signer: ValidatorIndex,
+        tree: &BatchTree,
+        requested: &IndexSet,
+    ) -> Response {
+        let (vote, announcements) = self.generate_vote(signer, tree);
+        let refused = requested.iter().filter(|index| vote.body.refused.contains(*index));
+        let reason_count = refused.count() + usize::from(self.choose_rarely(8));
+        let reasons = self.generate_list(Self::generate_reason);
+        let reasons = reasons.into_iter().cycle().take(reason_count).collect();
+        Response::Vote(VoteReply { vote, reasons, announcements })
+    }
+
     pub fn generate_rejection(&mut self) -> Response {
         use Rejection::*;
         let rejections = [
@@ -96,6 +113,8 @@ impl Generator<'_> {
             UnknownBatch,
             Unauthorized,
             Unreadable,
+            CatchingUp,
+            MalformedBatch,
         ];
         Response::Rejected(self.choose_item(&rejections))
     }

@@ -58,6 +58,7 @@ fn format_table(status: &NetworkStatus) -> String {
                     _ if status.is_disk_full => "disk full",
                     Phase::Checking => "checking",
                     Phase::Recovering => "recovering",
+                    Phase::Active if status.is_catching_up => "catching up",
                     Phase::Active => "active",
                     Phase::Standby => "standby",
                 };

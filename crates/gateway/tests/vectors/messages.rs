@@ -9,8 +9,8 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{
     AccountState, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
-    EquivocationProof, HintedBatch, Incarnation, IndexSet, LockPosition, RecordId, Sequence,
-    Signed, SignedTransfer, TransferId, ValidatorIndex,
+    EquivocationProof, HintedBatch, Incarnation, IndexSet, LockPosition, PartialBatch, RecordId,
+    Sequence, Signed, SignedTransfer, TransferId, ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::{AccountIndex, CompactRecord},
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
@@ -111,6 +111,12 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::DoubleSigning(DoubleSigningRequest::SubmitEvidence(double_vote)),
         Request::DoubleSigning(DoubleSigningRequest::SubmitEvidence(duplicate_instance)),
         Request::DoubleSigning(DoubleSigningRequest::ListEvidence),
+        Request::PartialVote(PartialBatch {
+            leaf_count: 2,
+            indexes: IndexSet::from_iter([1]),
+            cover: vec![[6; 32]],
+            batch: Batch { transfers: vec![signed.clone()] }.into(),
+        }),
     ]
 }
 
@@ -146,6 +152,8 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Unreadable,
         InvalidProof(AccessError::InvalidSignature),
         InvalidProof(AccessError::LifetimeTooLong { expires_at: 4000, now: 1 }),
+        CatchingUp,
+        MalformedBatch,
     ];
     let others = [
         Response::Done,
@@ -170,6 +178,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
             phase: Phase::Active,
             incarnation: Incarnation(1),
             is_disk_full: false,
+            is_catching_up: true,
             account_count: 2,
             record_count: 3,
             applied_count: 4,

@@ -108,7 +108,7 @@ impl Strategy {
                 self.apply_mutation(&ReadMutation::Randomize, signing, response);
                 return self.falsify_history(signing, response);
             }
-            (_, SigningContext::Batch { id, leaf_count }) => {
+            (_, SigningContext::Batch { id, leaf_count, .. }) => {
                 // It also votes on a batch that the real validator has rejected.
                 if !matches!(response, Response::Vote(_)) {
                     *response = self.mutator.forge_vote(id);

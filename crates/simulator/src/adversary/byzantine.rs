@@ -85,7 +85,7 @@ fn forge_response(
     let (random, mutator) = (&mut scheduler.random, scenario.create_mutator(validator));
     let signing = mutator.compute_signing_context(request);
     let mutation: Box<dyn Mutation> = match (request, &signing) {
-        (_, SigningContext::Batch { id, leaf_count }) => {
+        (_, SigningContext::Batch { id, leaf_count, .. }) => {
             Box::new(match random.random_range(0..4) {
                 0 => {
                     let refused = (0..*leaf_count).filter(|_| random.random_ratio(3, 4)).collect();

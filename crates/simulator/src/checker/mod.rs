@@ -10,8 +10,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashMap;
 use quorumpay_ledger::{AccountIndex, Ledger, RecordConverter, SlotLocation};
 use quorumpay_protocol::{
-    Address, Batch, IncarnationVector, LogPosition, Memo, Network, Sequence, Signature, Signed,
-    SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, Vote, recovery::ReportPage,
+    Address, IncarnationVector, LogPosition, Memo, Network, Sequence, Signature, Signed,
+    SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, Vote, message::Request,
+    recovery::ReportPage,
 };
 
 use self::{
@@ -153,7 +154,11 @@ impl Checker {
     }
 
     /// Checks a vote as it leaves an honest validator, whether or not it ever arrives.
-    pub fn check_vote(&mut self, batch: &Batch, vote: &Vote) -> Checked {
+    pub fn check_vote(&mut self, request: &Request, vote: &Vote) -> Checked {
+        let (batch, indexes) = request
+            .get_batch()
+            .zip(request.get_leaf_indexes())
+            .expect("only a vote request gets a vote");
         let signer = usize::from(vote.signer);
         let validator = &mut self.validators[signer];
         let view = &vote.body.view;
@@ -166,9 +171,17 @@ impl Checker {
             "validator {signer} voted with {view:?} after it reported {:?}",
             validator.reported_view
         );
+        if let Request::PartialVote(partial) = request {
+            let absent = indexes.build_complement(partial.leaf_count.into());
+            require!(
+                absent.iter().all(|index| vote.body.refused.contains(index)),
+                LedgerRules,
+                "validator {signer} accepted a leaf that its request did not hold"
+            );
+        }
         let transfers = batch.transfers.iter().zip(batch.compute_ids(self.network.get_id()));
         for (_, (signed, id)) in
-            transfers.enumerate().filter(|(i, _)| !vote.body.refused.contains(*i))
+            indexes.iter().zip(transfers).filter(|(index, _)| !vote.body.refused.contains(*index))
         {
             let slot = *signed.transfer.get_slot();
             let state = self.slots.entry(slot).or_default();

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    AccountState, Announcement, BatchId, BatchTree, Hash, HintedBatch, Network, Signed, SigningKey,
-    Statement, ValidatorIndex, VoteBody,
+    AccountState, Announcement, BatchId, BatchTree, Hash, HintedBatch, IndexSet, Network, Signed,
+    SigningKey, Statement, ValidatorIndex, VoteBody,
     message::{ReadReply, Request, Response, SlotStatus, VoteReply},
     recovery::{Attestation, Challenge, Phase, ReportPage},
     testing::TestNetwork,
@@ -43,7 +43,12 @@ pub struct Context<'a> {
 
 /// The part of a request that the response's signature covers although the response omits it.
 pub enum SigningContext {
-    Batch { id: BatchId, leaf_count: usize },
+    /// `indexes` are the leaves that the request holds.
+    Batch {
+        id: BatchId,
+        leaf_count: usize,
+        indexes: IndexSet,
+    },
     Read(Hash),
     Challenge(Challenge),
     Unsigned,
@@ -69,7 +74,16 @@ impl ResponseMutator {
                 SigningContext::Batch {
                     id: BatchTree::build(&ids).get_batch_id(),
                     leaf_count: ids.len(),
+                    indexes: (0..ids.len()).collect(),
                 }
+            }
+            Request::PartialVote(partial) => {
+                let tree = partial.build_tree(&partial.batch.compute_ids(self.network.get_id()));
+                tree.map_or(SigningContext::Unsigned, |tree| SigningContext::Batch {
+                    id: tree.get_batch_id(),
+                    leaf_count: partial.leaf_count.into(),
+                    indexes: partial.indexes.clone(),
+                })
             }
             Request::Read(read) => SigningContext::Read(read.compute_hash()),
             Request::Attest(challenge) | Request::Report { challenge, .. } => {

@@ -3,6 +3,8 @@
 //! None changes the vote's log position. A higher one would come back in a certificate, and send the
 //! real validator behind the mutator into recovery.
 
+use std::collections::BTreeMap;
+
 use quorumpay_protocol::{
     Incarnation, IndexSet, ValidatorIndex,
     message::{RefusalReason, Response, VoteReply},
@@ -24,7 +26,7 @@ pub enum VoteMutation {
     /// Accepts the transfers that were refused for a conflict, and keeps the other refusals.
     AcceptConflicts,
     RefuseAll(RefusalReason),
-    /// Refuses exactly the transfers at these indexes.
+    /// Of the requested transfers, refuses exactly those at these leaf indexes.
     Refuse(IndexSet, RefusalReason),
     /// Also refuses the first index beyond the batch.
     RefuseOutOfRange,
@@ -40,21 +42,24 @@ pub enum VoteMutation {
 impl Mutation for VoteMutation {
     fn apply_to(&self, response: &mut Response, context: &mut Context) {
         let Response::Vote(reply) = response else { return };
-        let SigningContext::Batch { leaf_count, .. } = *context.signing else { return };
+        let SigningContext::Batch { leaf_count, ref indexes, .. } = *context.signing else {
+            return;
+        };
         match self {
-            Self::AcceptAll => replace_refusals(reply, []),
+            Self::AcceptAll => replace_refusals(reply, leaf_count, indexes, |_| None),
             Self::AcceptConflicts => {
-                let refusals = reply.vote.body.refused.iter().zip(reply.reasons.iter().copied());
-                let others = Vec::from_iter(
-                    refusals.filter(|(_, reason)| *reason != RefusalReason::Conflict),
-                );
-                replace_refusals(reply, others);
+                let refused =
+                    indexes.iter().filter(|index| reply.vote.body.refused.contains(*index));
+                let mut reasons = BTreeMap::from_iter(refused.zip(reply.reasons.iter().copied()));
+                reasons.retain(|_, reason| *reason != RefusalReason::Conflict);
+                replace_refusals(reply, leaf_count, indexes, |index| reasons.get(&index).copied());
             }
             Self::RefuseAll(reason) => {
-                replace_refusals(reply, (0..leaf_count).map(|index| (index, *reason)))
+                replace_refusals(reply, leaf_count, indexes, |_| Some(*reason))
             }
-            Self::Refuse(indexes, reason) => {
-                replace_refusals(reply, indexes.iter().map(|index| (index, *reason)))
+            Self::Refuse(refused, reason) => {
+                let get_reason = |index| refused.contains(index).then_some(*reason);
+                replace_refusals(reply, leaf_count, indexes, get_reason)
             }
             Self::RefuseOutOfRange => {
                 reply.vote.body.refused.push(leaf_count);
@@ -80,12 +85,15 @@ impl Mutation for VoteMutation {
     }
 }
 
-/// `refusals` are in ascending order of their transfer indexes.
+/// Makes `reply` accept exactly those of the `requested` leaves for which `get_reason` returns `None`.
 fn replace_refusals(
     reply: &mut VoteReply,
-    refusals: impl IntoIterator<Item = (usize, RefusalReason)>,
+    leaf_count: usize,
+    requested: &IndexSet,
+    get_reason: impl Fn(usize) -> Option<RefusalReason>,
 ) {
-    let (indexes, reasons): (Vec<_>, _) = refusals.into_iter().unzip();
-    reply.vote.body.refused = indexes.into_iter().collect();
-    reply.reasons = reasons;
+    let accepted: IndexSet =
+        requested.iter().filter(|index| get_reason(*index).is_none()).collect();
+    reply.vote.body.refused = accepted.build_complement(leaf_count);
+    reply.reasons = requested.iter().filter_map(get_reason).collect();
 }

@@ -5,22 +5,18 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use quorumpay_protocol::{
-    codec,
-    limits::TARGET_LIST_BYTES,
+    cost::{BASE_REQUEST_COST, RequestClass, compute_request_cost},
     message::{Rejection, Request},
-    recovery::RecoveryInput,
 };
 
 use super::{
     client::{ConnectionId, Role, TrafficClass},
-    policy::{RequestKind, RequestPolicy, get_request_policy},
+    policy::{RequestPolicy, get_request_policy},
 };
 
-/// The fixed cost of a request, mostly its signature, in frame bytes that cost as much CPU time.
-const REQUEST_COST: usize = 2 << 10;
 /// The cost of public queries that a connection may always have open: those of a wallet that opens.
 /// Connections are limited, so these are too.
-const RESERVED_QUERY_COST: usize = 4 * REQUEST_COST;
+const RESERVED_QUERY_COST: usize = 4 * BASE_REQUEST_COST;
 /// How long a connection is refused after it has sent an invalid signature.
 const PENALTY_DURATION: Duration = Duration::from_secs(1);
 
@@ -42,17 +38,18 @@ impl TrafficClass {
 /// What admission needs to know about a request.
 pub(crate) struct RequestCost {
     role: Role,
+    request_class: RequestClass,
     policy: RequestPolicy,
     cost: usize,
 }
 
 impl RequestCost {
     pub fn new(role: Role, request: &Request, frame_bytes: usize) -> Self {
-        let charged_bytes = frame_bytes.saturating_sub(count_hint_bytes(request));
         Self {
             role,
             policy: get_request_policy(request),
-            cost: REQUEST_COST + charged_bytes + estimate_reply_cost(request),
+            request_class: request.get_class(),
+            cost: compute_request_cost(request, frame_bytes),
         }
     }
 }
@@ -63,6 +60,8 @@ pub(crate) struct AdmissionPermit {
     pub connection: ConnectionId,
     pub request_id: u64,
     pub class: TrafficClass,
+    /// The window that a listed gateway's request is charged to, in place of the budget of `class`.
+    window: Option<RequestClass>,
     pub policy: RequestPolicy,
     pub cost: usize,
 }
@@ -76,6 +75,7 @@ struct Usage {
 #[derive(Default)]
 pub(crate) struct Admission {
     usage: [Usage; TrafficClass::COUNT],
+    windows: [Usage; RequestClass::COUNT],
     penalties: HashMap<ConnectionId, Duration>,
 }
 
@@ -85,33 +85,40 @@ impl Admission {
         now: Duration,
         connection: ConnectionId,
         request_id: u64,
-        RequestCost { role, policy, cost }: RequestCost,
+        RequestCost { role, request_class, policy, cost }: RequestCost,
     ) -> Result<AdmissionPermit, Rejection> {
         let class = policy.select_class(role)?;
-        let (usage, budget) = (&mut self.usage[class as usize], class.get_budget());
+        if self.penalties.get(&connection).is_some_and(|end| now < *end) {
+            return Err(Rejection::Overloaded);
+        }
+        let window = (role == Role::Gateway).then_some(request_class);
+        let (usage, budget) = (self.get_usage(class, window), class.get_budget());
         let own_cost = usage.by_connection.get(&connection).copied().unwrap_or(0);
-        // Above half of the budget, the busy connections leave one share for a newcomer.
+        // Above half of the budget, the busy connections leave one share for a new connection.
         let fair_share = budget / (usage.by_connection.len() + 1);
         let is_fair = own_cost == 0 || usage.total < budget / 2 || own_cost + cost <= fair_share;
-        let is_penalized = self.penalties.get(&connection).is_some_and(|end| now < *end);
-        // A refused certificate puts the validator behind, so batches must not crowd those out.
-        let has_room = match class {
-            TrafficClass::Gateway if policy.kind == RequestKind::Certificate => {
-                usage.total < 2 * budget
-            }
-            TrafficClass::PublicQuery if own_cost + cost <= RESERVED_QUERY_COST => true,
+        let has_room = match (window, class) {
+            (Some(window), _) => own_cost < window.get_gateway_window(),
+            (_, TrafficClass::PublicQuery) if own_cost + cost <= RESERVED_QUERY_COST => true,
             _ => usage.total < budget && is_fair,
         };
-        if !has_room || is_penalized {
+        if !has_room {
             return Err(Rejection::Overloaded);
         }
         usage.total += cost;
         usage.by_connection.insert(connection, own_cost + cost);
-        Ok(AdmissionPermit { connection, request_id, class, policy, cost })
+        Ok(AdmissionPermit { connection, request_id, class, window, policy, cost })
+    }
+
+    fn get_usage(&mut self, class: TrafficClass, window: Option<RequestClass>) -> &mut Usage {
+        match window {
+            Some(window) => &mut self.windows[window as usize],
+            None => &mut self.usage[class as usize],
+        }
     }
 
     pub fn release_permit(&mut self, permit: AdmissionPermit) {
-        let usage = &mut self.usage[permit.class as usize];
+        let usage = self.get_usage(permit.class, permit.window);
         usage.total -= permit.cost;
         let own_cost = usage.by_connection.get_mut(&permit.connection).expect("it has a permit");
         *own_cost -= permit.cost;
@@ -129,35 +136,11 @@ impl Admission {
     }
 
     pub fn has_permits(&self, class: TrafficClass, connection: ConnectionId) -> bool {
-        self.usage[class as usize].by_connection.contains_key(&connection)
+        let usages = [&self.usage[class as usize], &self.windows[RequestClass::Query as usize]];
+        usages.iter().any(|usage| usage.by_connection.contains_key(&connection))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.usage.iter().all(|usage| usage.total == 0)
-    }
-}
-
-/// Coordinate hints are not charged, so that a budget holds as many transfers with them as without.
-/// Even wrong ones add little CPU time, and they add less than half to the bytes of a batch.
-fn count_hint_bytes(request: &Request) -> usize {
-    match request {
-        Request::HintedVote(hinted) => codec::get_encoded_length(&hinted.hints),
-        _ => 0,
-    }
-}
-
-/// Returns the cost of a request whose work is not proportional to its size.
-fn estimate_reply_cost(request: &Request) -> usize {
-    /// A record of average size, expanded.
-    const RECORD_BYTES: usize = 64 << 10;
-    match request {
-        Request::FetchRecords(positions) | Request::FetchCompactRecords(positions) => {
-            (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES)
-        }
-        Request::QuerySlots(slots) => slots.len() * 256,
-        Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
-        Request::Audit { .. } | Request::ListLocks { .. } => RECORD_BYTES,
-        Request::Report { .. } | Request::Recover(RecoveryInput::Page(_)) => 4 * RECORD_BYTES,
-        _ => 0,
+        self.usage.iter().chain(&self.windows).all(|usage| usage.total == 0)
     }
 }

@@ -59,7 +59,9 @@ pub(crate) struct RequestPolicy {
 pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
     use self::{Access::*, LedgerUse::*, RequestKind::*, RequiredState::*};
     let (access, kind, required_state, ledger_use) = match request {
-        Request::Vote(_) | Request::HintedVote(_) => (Anyone, Payment, Current, Writes),
+        Request::Vote(_) | Request::HintedVote(_) | Request::PartialVote(_) => {
+            (Anyone, Payment, Current, Writes)
+        }
         Request::Read(_) => (Anyone, Payment, Current, Reads),
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
@@ -141,7 +143,7 @@ impl RequestPolicy {
     pub fn check_availability(self, availability: Availability) -> Result<(), Rejection> {
         let Availability { phase, is_catching_up, is_disk_full } = availability;
         if self.required_state == RequiredState::Current && is_catching_up {
-            Err(Rejection::Overloaded)
+            Err(Rejection::CatchingUp)
         } else if self.required_state >= RequiredState::Active && phase != Phase::Active {
             Err(Rejection::NotActive)
         } else if self.ledger_use == LedgerUse::Writes && is_disk_full {

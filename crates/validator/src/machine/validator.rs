@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
-    ValidatorIndex,
+    HintedBatch, ValidatorIndex,
     message::{ReadReply, Rejection, Request, Response, Status},
     recovery::Phase,
 };
@@ -34,7 +34,7 @@ use super::{
     scheduler::{Scheduler, Task},
     settings::Settings,
     signer::Signer,
-    work::{archives::Archives, certificates::PendingCertificate},
+    work::{archives::Archives, batches::VoteRequest, certificates::PendingCertificate},
 };
 
 /// How often old locks move to disk and expired batches are dropped.
@@ -164,6 +164,7 @@ impl Validator {
             phase: self.recovery.get_phase(ledger),
             incarnation: ledger.get_incarnations().get_incarnation(signer.index),
             is_disk_full: self.is_disk_full,
+            is_catching_up: self.get_availability().is_catching_up,
             account_count: counts.accounts,
             record_count: ledger.get_log().get_archive_cursor().get_record_count(),
             applied_count: counts.applied_transfers,
@@ -258,9 +259,14 @@ impl Validator {
         let Self { context, scheduler, recovery, archive_server: server, .. } = self;
         let votes = &mut self.vote_pipelines[permit.class as usize];
         match request {
-            Request::Vote(batch) => votes.stage_batch(&context.ledger, permit, batch, Vec::new()),
-            Request::HintedVote(hinted) => {
-                votes.stage_batch(&context.ledger, permit, hinted.batch, hinted.hints)
+            Request::Vote(batch) => {
+                votes.stage_batch(&context.ledger, permit, VoteRequest::Whole(batch, Vec::new()))
+            }
+            Request::HintedVote(HintedBatch { batch, hints }) => {
+                votes.stage_batch(&context.ledger, permit, VoteRequest::Whole(batch, hints))
+            }
+            Request::PartialVote(partial) => {
+                votes.stage_batch(&context.ledger, permit, VoteRequest::Partial(partial))
             }
             Request::Certify(certificate) => {
                 scheduler.push_back(Task::Certify(permit, PendingCertificate::new(certificate)))

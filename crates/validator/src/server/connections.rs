@@ -89,11 +89,16 @@ impl Connections {
         inbox: &Inbox,
     ) -> Result<std::convert::Infallible> {
         let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
+        let requested_transfers =
+            monitoring::get_requested_transfer_counter(session.get_configured_role());
         let clock = Clock::new();
         loop {
             let frame = receiver.receive().await?;
             received_bytes.increment(frame.len() as u64);
             let request: Envelope<Request> = codec::decode(&frame)?;
+            if let Some(batch) = request.body.get_batch() {
+                requested_transfers.increment(batch.transfers.len() as u64);
+            }
             let client =
                 session.identify_client(self.network.get_committee(), clock.now(), &request.body);
             let event =

@@ -9,6 +9,8 @@ use quorumpay_protocol::{
 };
 use quorumpay_service::Readiness;
 
+use crate::Role;
+
 /// Exports the counters of rare events as 0. Prometheus computes no increase from a series' first
 /// sample, so an alert would otherwise miss the first event.
 pub fn register_counters() {
@@ -22,11 +24,26 @@ pub fn register_counters() {
         counter!(name).increment(0);
     }
     get_rejection_counter(Rejection::Overloaded).increment(0);
+    for role in [Role::Gateway, Role::Public] {
+        get_requested_transfer_counter(role).increment(0);
+    }
+}
+
+/// Returns the counter of the transfers in the vote requests of connections with `role`.
+pub fn get_requested_transfer_counter(role: Role) -> Counter {
+    let class = match role {
+        Role::Gateway => "gateway",
+        Role::Relay => "relay",
+        Role::Delegate | Role::Public => "public",
+    };
+    counter!("quorumpay_validator_requested_transfers_total", "class" => class)
 }
 
 fn get_rejection_counter(rejection: Rejection) -> Counter {
     let reason = match rejection {
         Rejection::Overloaded => "overloaded",
+        Rejection::CatchingUp => "catching_up",
+        Rejection::MalformedBatch => "malformed_batch",
         Rejection::NotActive => "not_active",
         Rejection::DiskFull => "disk_full",
         Rejection::InvalidSignature => "invalid_signature",
@@ -69,10 +86,14 @@ pub fn record_status(status: &Status, readiness: &Readiness) {
         Phase::Checking => readiness.set_not_ready("waiting for its relay to fetch attestations"),
         Phase::Recovering => readiness.set_not_ready("recovering from an old or empty disk"),
         Phase::Standby => readiness.set_not_ready("files are missing or unusable"),
+        Phase::Active if status.is_catching_up => {
+            readiness.set_not_ready("catching up with the other validators")
+        }
         Phase::Active => readiness.set_ready(),
     }
     gauge!("quorumpay_validator_active").set(u8::from(status.phase == Phase::Active));
     gauge!("quorumpay_validator_recovering").set(u8::from(status.phase == Phase::Recovering));
+    gauge!("quorumpay_validator_catching_up").set(u8::from(status.is_catching_up));
     gauge!("quorumpay_validator_disk_full").set(u8::from(status.is_disk_full));
     gauge!("quorumpay_validator_incarnation").set(status.incarnation.0);
     gauge!("quorumpay_validator_accounts").set(status.account_count as f64);

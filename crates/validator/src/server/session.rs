@@ -19,6 +19,10 @@ impl Session {
         Self { client, peer_key, delegation_expires_at: 0 }
     }
 
+    pub fn get_configured_role(&self) -> Role {
+        self.client.role
+    }
+
     /// Returns the client as which `request` is served. Each `Authorize` replaces the delegation.
     pub fn identify_client(
         &mut self,

@@ -91,6 +91,7 @@ fn directories_of_format_version_1_open_with_their_whole_state() {
         phase: Phase::Checking,
         incarnation: Incarnation(0),
         is_disk_full: false,
+        is_catching_up: false,
         account_count: ACCOUNT_COUNT as u64 + 2,
         record_count: 2,
         applied_count: 2,

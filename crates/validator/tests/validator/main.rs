@@ -6,6 +6,7 @@ mod certificates;
 mod counterexamples;
 mod double_signing;
 mod format;
+mod partial_votes;
 mod proofs;
 mod queries;
 mod restart;

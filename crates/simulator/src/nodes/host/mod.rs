@@ -246,6 +246,7 @@ impl Host {
             request.body,
             Request::Vote(_)
                 | Request::HintedVote(_)
+                | Request::PartialVote(_)
                 | Request::Read(_)
                 | Request::Report { start: 0, .. }
         ) {

@@ -1,7 +1,6 @@
 //! What the checker, the coverage counters and the operator learn from an honest validator's replies.
 
 use quorumpay_protocol::{
-    HintedBatch,
     message::{ApplyResult, Rejection, Request, Response},
     recovery::{Phase, RecoveryTask},
 };
@@ -22,10 +21,7 @@ impl Host {
         let (checker, coverage) = (&mut environment.checker, &mut environment.scheduler.coverage);
         let request = process.requests.get(&(reply.connection, reply.response.id));
         match (request, &reply.response.body) {
-            (
-                Some(Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. })),
-                Response::Vote(reply),
-            ) => checker.check_vote(batch, &reply.vote)?,
+            (Some(request), Response::Vote(reply)) => checker.check_vote(request, &reply.vote)?,
             (Some(Request::Read(request)), Response::Read(reply)) => {
                 checker.check_read(self.index, request, &reply.body.accounts)?;
             }

@@ -1,11 +1,11 @@
 //! The path of a batch: prechecked by state, staged, hashed and verified by a job together with the
 //! other staged batches, locked, signed, and cached for its certificate.
 
-use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
-    Batch, CoordinateHint, VoteBody,
+    IndexSet, VoteBody,
     message::{Rejection, Response, VoteReply},
     recovery::Phase,
 };
@@ -19,7 +19,7 @@ use crate::machine::{
     job::{Job, JobResult},
     policy::Availability,
     scheduler::Scheduler,
-    work::batches::{StagedBatch, UnsignedVote, VerifiedBatch, verify_batches},
+    work::batches::{StagedBatch, UnsignedVote, VerifiedBatch, VoteRequest, verify_batches},
 };
 
 /// Beyond this many signatures, a larger job gains little per signature and adds latency.
@@ -60,17 +60,10 @@ impl VotePipeline {
         }
     }
 
-    /// `hints` is empty, or has one hint for each transfer.
-    pub fn stage_batch(
-        &mut self,
-        ledger: &Ledger,
-        permit: AdmissionPermit,
-        batch: Arc<Batch>,
-        hints: Vec<CoordinateHint>,
-    ) {
-        let precheck = ledger.precheck_batch(&batch);
-        self.staged_transfer_count += batch.transfers.len();
-        self.staged.push(StagedBatch { permit, batch, hints, precheck });
+    pub fn stage_batch(&mut self, ledger: &Ledger, permit: AdmissionPermit, request: VoteRequest) {
+        let precheck = ledger.precheck_batch(request.get_batch());
+        self.staged_transfer_count += request.get_batch().transfers.len();
+        self.staged.push(StagedBatch { permit, request, precheck });
     }
 
     /// Returns whether requests of this class wait for the state machine or for a worker.
@@ -119,16 +112,8 @@ impl VotePipeline {
     ) {
         // The verification is done, so refusing the batch would leave no more time to catch-up.
         let availability = Availability { is_catching_up: false, ..availability };
-        let mut votes = Vec::with_capacity(batches.len());
-        for batch in batches {
-            let validity = batch.is_valid.then_some(()).ok_or(Rejection::InvalidSignature);
-            match validity.and(batch.permit.policy.check_availability(availability)) {
-                Ok(()) => votes.push(self.lock_batch(context, batch)),
-                Err(rejection) => {
-                    context.outbox.reject_request(context.now, batch.permit, rejection)
-                }
-            }
-        }
+        let lock_batch = |batch| self.lock_batch(context, availability, batch);
+        let votes = batches.into_iter().filter_map(lock_batch).collect();
         self.sign_votes(context, votes);
         self.running_jobs.remove(&serial);
     }
@@ -147,9 +132,31 @@ impl VotePipeline {
         self.running_jobs.first().copied().unwrap_or(self.next_serial)
     }
 
-    fn lock_batch(&mut self, context: &mut Context, verified: VerifiedBatch) -> UnsignedVote {
-        let VerifiedBatch { permit, hashed_batch, precheck, tree, .. } = verified;
-        let (refused, reasons) = context.ledger.lock_batch(&hashed_batch, &precheck, context.now);
+    /// Locks the acceptable transfers of `verified` and returns its vote, or rejects the request.
+    fn lock_batch(
+        &mut self,
+        context: &mut Context,
+        availability: Availability,
+        verified: VerifiedBatch,
+    ) -> Option<UnsignedVote> {
+        let VerifiedBatch { permit, hashed_batch, partial_indexes, precheck, tree } = verified;
+        let tree = match tree
+            .and_then(|tree| permit.policy.check_availability(availability).and(Ok(tree)))
+        {
+            Ok(tree) => tree,
+            Err(rejection) => {
+                context.outbox.reject_request(context.now, permit, rejection);
+                return None;
+            }
+        };
+        let (mut refused, reasons) =
+            context.ledger.lock_batch(&hashed_batch, &precheck, context.now);
+        if let Some(indexes) = &partial_indexes {
+            let accepted =
+                indexes.iter().enumerate().filter(|(offset, _)| !refused.contains(*offset));
+            let accepted: IndexSet = accepted.map(|(_, index)| index).collect();
+            refused = accepted.build_complement(tree.get_leaf_count().into());
+        }
         let incarnations = context.ledger.get_incarnations();
         let body = VoteBody {
             refused,
@@ -158,10 +165,12 @@ impl VotePipeline {
             view: incarnations.get_view(),
         };
         let (batch_id, announcements) = (tree.get_batch_id(), incarnations.get_announcements());
-        let resolved_accounts = precheck.resolved_accounts;
-        let cached = CachedBatch { hashed_batch, resolved_accounts, tree, cost: permit.cost };
-        self.cache.insert_batch(context.now, cached);
-        UnsignedVote { permit, batch_id, body, reasons, announcements }
+        if partial_indexes.is_none() {
+            let resolved_accounts = precheck.resolved_accounts;
+            let cached = CachedBatch { hashed_batch, resolved_accounts, tree, cost: permit.cost };
+            self.cache.insert_batch(context.now, cached);
+        }
+        Some(UnsignedVote { permit, batch_id, body, reasons, announcements })
     }
 
     /// A signature is the largest cost of a batch of one, so only those for listed gateways are made

@@ -4,27 +4,40 @@ use std::sync::Arc;
 
 use quorumpay_ledger::{HashedBatch, PrecheckResult};
 use quorumpay_protocol::{
-    Announcement, Batch, BatchId, BatchTree, CoordinateHint, MISSING_HINT, NetworkId,
-    SenderSignatures, VoteBody,
-    message::{RefusalReason, VoteReply},
+    Announcement, Batch, BatchId, BatchTree, CoordinateHint, IndexSet, MISSING_HINT, NetworkId,
+    PartialBatch, SenderSignatures, VoteBody,
+    message::{RefusalReason, Rejection, VoteReply},
 };
 
 use crate::machine::{admission::AdmissionPermit, signer::Signer};
 
+pub(crate) enum VoteRequest {
+    /// With no hints, or one per transfer.
+    Whole(Arc<Batch>, Vec<CoordinateHint>),
+    Partial(PartialBatch),
+}
+
+impl VoteRequest {
+    pub fn get_batch(&self) -> &Arc<Batch> {
+        let (Self::Whole(batch, _) | Self::Partial(PartialBatch { batch, .. })) = self;
+        batch
+    }
+}
+
 pub(crate) struct StagedBatch {
     pub permit: AdmissionPermit,
-    pub batch: Arc<Batch>,
-    /// Empty, or one per transfer. They are dropped when the signatures are verified.
-    pub hints: Vec<CoordinateHint>,
+    pub request: VoteRequest,
     pub precheck: PrecheckResult,
 }
 
 pub(crate) struct VerifiedBatch {
     pub permit: AdmissionPermit,
     pub hashed_batch: Arc<HashedBatch>,
+    /// The leaf index of each transfer, if the request was for a part of its batch.
+    pub partial_indexes: Option<IndexSet>,
     pub precheck: PrecheckResult,
-    pub tree: BatchTree,
-    pub is_valid: bool,
+    /// An error if the request is invalid.
+    pub tree: Result<BatchTree, Rejection>,
 }
 
 pub(crate) struct UnsignedVote {
@@ -50,29 +63,32 @@ pub(crate) fn verify_batches(
     network_id: &NetworkId,
     staged: Vec<StagedBatch>,
 ) -> Vec<VerifiedBatch> {
-    let transfer_count = staged.iter().map(|staged| staged.batch.transfers.len()).sum();
+    let transfer_count =
+        staged.iter().map(|staged| staged.request.get_batch().transfers.len()).sum();
     let mut signatures = SenderSignatures::with_capacity(transfer_count);
     let mut signature_hints = Vec::with_capacity(transfer_count);
     let mut ends = Vec::with_capacity(staged.len());
-    let hash_batch = |StagedBatch { permit, batch, hints, precheck }| {
-        let hashed_batch = HashedBatch::new(batch, network_id);
+    let hash_batch = |StagedBatch { permit, request, precheck }| {
+        let hashed_batch = HashedBatch::new(request.get_batch().clone(), network_id);
         let HashedBatch { batch, ids } = &*hashed_batch;
-        for index in precheck.iter_candidates() {
+        let (tree, partial_indexes, hints) = match request {
+            VoteRequest::Whole(_, hints) => (Ok(BatchTree::build(ids)), None, hints),
+            VoteRequest::Partial(partial) => {
+                let tree = partial.build_tree(ids).map_err(|_| Rejection::MalformedBatch);
+                (tree, Some(partial.indexes), Vec::new())
+            }
+        };
+        for index in precheck.iter_candidates().filter(|_| tree.is_ok()) {
             signatures.push_transfer(&batch.transfers[index], &ids[index]);
             signature_hints.push(*hints.get(index).unwrap_or(&MISSING_HINT));
         }
         ends.push(signatures.get_transfer_count());
-        VerifiedBatch {
-            permit,
-            tree: BatchTree::build(ids),
-            hashed_batch,
-            precheck,
-            is_valid: true,
-        }
+        VerifiedBatch { permit, hashed_batch, partial_indexes, precheck, tree }
     };
     let mut batches: Vec<VerifiedBatch> = staged.into_iter().map(hash_batch).collect();
     for invalid in signatures.find_invalid(&mut signature_hints) {
-        batches[ends.partition_point(|end| *end <= invalid)].is_valid = false;
+        batches[ends.partition_point(|end| *end <= invalid)].tree =
+            Err(Rejection::InvalidSignature);
     }
     batches
 }

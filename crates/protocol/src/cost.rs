@@ -1,0 +1,106 @@
+//! The cost of a request, and how much of it a listed gateway may leave unanswered at a validator.
+//!
+//! Both ends compute the same cost, so a gateway that keeps to its windows is never rejected for load.
+
+#![deny(clippy::wildcard_enum_match_arm)]
+
+use crate::{codec, limits::TARGET_LIST_BYTES, message::Request, recovery::RecoveryInput};
+
+/// The fixed cost of a request, mostly its signature, in frame bytes that cost as much CPU time.
+pub const BASE_REQUEST_COST: usize = 2 << 10;
+/// A record of about 1,000 transfers, expanded.
+const RECORD_BYTES: usize = 64 << 10;
+/// A slot's status with a lock that has one output.
+const SLOT_STATUS_BYTES: usize = 256;
+
+/// Each class has its own window, so that none can crowd out another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum RequestClass {
+    Certificate,
+    Vote,
+    Read,
+    Query,
+}
+
+impl RequestClass {
+    pub const COUNT: usize = 4;
+    pub const ALL: [Self; Self::COUNT] = [Self::Certificate, Self::Vote, Self::Read, Self::Query];
+
+    /// Returns the window of one listed gateway at one validator. A request is admitted if the cost of
+    /// the gateway's unanswered requests of this class, without that request, is below the window.
+    pub const fn get_gateway_window(self) -> usize {
+        match self {
+            // 57,000 transfers of 146 bytes: 200,000 per second over a round trip of 280 ms.
+            Self::Certificate | Self::Vote => 8 << 20,
+            // 65,000 addresses, or 1,000 lookups.
+            Self::Read | Self::Query => 2 << 20,
+        }
+    }
+}
+
+impl Request {
+    pub fn get_class(&self) -> RequestClass {
+        match self {
+            Self::Certify(_) | Self::Apply(_) | Self::ApplyCompact(_) => RequestClass::Certificate,
+            Self::Vote(_) | Self::HintedVote(_) | Self::PartialVote(_) => RequestClass::Vote,
+            Self::Read(_) => RequestClass::Read,
+            Self::QuerySlots(_)
+            | Self::GetCertificate(_)
+            | Self::SubmitProofs(_)
+            | Self::ListRecords { .. }
+            | Self::FetchRecords(_)
+            | Self::FetchCompactRecords(_)
+            | Self::ListLocks { .. }
+            | Self::Announce(_)
+            | Self::Attest(_)
+            | Self::Report { .. }
+            | Self::Recover(_)
+            | Self::GetStatus
+            | Self::Audit { .. }
+            | Self::Authorize(_)
+            | Self::GetDelegation { .. }
+            | Self::DoubleSigning(_) => RequestClass::Query,
+        }
+    }
+}
+
+/// Returns the cost of `request`, in bytes. `frame_bytes` is the length of its encoded envelope.
+pub fn compute_request_cost(request: &Request, frame_bytes: usize) -> usize {
+    // Coordinate hints are not charged, so that a window holds as many transfers with them as without.
+    // Even wrong ones add little CPU time, and they add less than half to the bytes of a batch.
+    let hint_bytes = if let Request::HintedVote(hinted) = request {
+        codec::get_encoded_length(&hinted.hints)
+    } else {
+        0
+    };
+    BASE_REQUEST_COST + frame_bytes.saturating_sub(hint_bytes) + estimate_reply_cost(request)
+}
+
+/// Returns the cost of the work that is not proportional to the size of `request`.
+fn estimate_reply_cost(request: &Request) -> usize {
+    match request {
+        Request::FetchRecords(positions) | Request::FetchCompactRecords(positions) => {
+            (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES)
+        }
+        Request::QuerySlots(slots) => slots.len() * SLOT_STATUS_BYTES,
+        Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
+        Request::Audit { .. } | Request::ListLocks { .. } => RECORD_BYTES,
+        Request::Report { .. } | Request::Recover(RecoveryInput::Page(_)) => 4 * RECORD_BYTES,
+        Request::Vote(_)
+        | Request::HintedVote(_)
+        | Request::PartialVote(_)
+        | Request::Certify(_)
+        | Request::Apply(_)
+        | Request::ApplyCompact(_)
+        | Request::Read(_)
+        | Request::GetCertificate(_)
+        | Request::SubmitProofs(_)
+        | Request::Announce(_)
+        | Request::Attest(_)
+        | Request::Recover(_)
+        | Request::GetStatus
+        | Request::Authorize(_)
+        | Request::GetDelegation { .. }
+        | Request::DoubleSigning(_) => 0,
+    }
+}
