@@ -18,7 +18,7 @@ fn payroll_killed_at_random_points_pays_each_row_exactly_once() {
     let rows: String =
         (0..ROW_COUNT).map(|index| format!("{address},1,employee {index}\n")).collect();
     shell.write_file("payroll.csv", format!("address,amount,memo\n{rows}"));
-    let payroll = "wallet payroll payroll.csv --wallet firm --yes --results results.csv --run-id";
+    let payroll = "wallet payroll payroll.csv --wallet firm --yes --allow-repeat --results results.csv --run-id";
     let start = Instant::now();
     shell.run_command(&format!("{payroll} 0"));
     let duration = start.elapsed();
@@ -83,7 +83,7 @@ fn saving_a_file_again_pays_nobody_twice() {
     );
     let extended = shell.run_command(&format!("{payroll} extended.csv --only-new-rows"));
     assert_eq!(extended["paid"]["amount"], "3.000000");
-    shell.run_command(&format!("{} resaved.csv", payroll.replace("May", "June")));
+    shell.run_command(&format!("{} resaved.csv --allow-repeat", payroll.replace("May", "June")));
     shell.wait_for_balance("ana", 4802);
     shell.wait_for_balance("ben", 14);
     shell.wait_for_balance("cleo", 3);

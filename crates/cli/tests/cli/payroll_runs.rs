@@ -21,12 +21,6 @@ fn expect_conflict(shell: &Shell, rows: &[(&str, &str)], options: &str, expected
     message
 }
 
-/// Returns the `wallet pay` command that `message` advises.
-fn extract_advice(message: &str) -> String {
-    let command = message.split('`').find(|part| part.starts_with("quorumpay wallet pay "));
-    format!("{} --wallet firm", &command.expect(message)["quorumpay ".len()..])
-}
-
 fn start_firm() -> (Shell, String, String) {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("firm", 100_000);
@@ -43,13 +37,10 @@ fn assert_transfer_count(shell: &Shell, expected: u64) {
 fn rewritten_memo_is_an_error_and_pays_nothing() {
     let (shell, ana, _) = start_firm();
     shell.run_command(&prepare_payroll(&shell, &[(&ana, "4200.50,Mai 2027")], "may"));
-    for options in
-        ["may", "May", "may --only-new-rows", "may --repeat-default-rows", "may --dry-run"]
-    {
-        let expected = "row 2 has 4200.500000 with memo \"05/01/27\", but the run paid 4200.500000 \
-                        with memo \"Mai 2027\"";
-        let message = expect_conflict(&shell, &[(&ana, "4200.50,05/01/27")], options, expected);
-        assert!(message.ends_with("there is no difference to pay"), "{message}");
+    for options in ["may", "May", "may --only-new-rows", "may --allow-repeat", "may --dry-run"] {
+        let expected = "paid: 4200.500000 with memo \"Mai 2027\"\n    \
+                        not paid: row 2 has 4200.500000 with memo \"05/01/27\"";
+        expect_conflict(&shell, &[(&ana, "4200.50,05/01/27")], options, expected);
     }
     for run_id in ["", "--run-id="] {
         let command = format!("wallet payroll payroll.csv --wallet firm --yes {run_id}");
@@ -59,22 +50,58 @@ fn rewritten_memo_is_an_error_and_pays_nothing() {
 }
 
 #[test]
-fn following_the_advice_for_corrected_amounts_pays_the_last_amount() {
+fn changed_row_is_shown_beside_the_paid_one_and_does_not_block_a_new_address() {
     let (shell, ana, ben) = start_firm();
-    shell.run_command(&prepare_payroll(&shell, &[(&ana, "10,May"), (&ben, "3900,May")], "may"));
-    let correct_row = |cells, expected| {
-        expect_conflict(&shell, &[(&ana, "10,May"), (&ben, cells)], "may --only-new-rows", expected)
-    };
-    let outdated_advice = extract_advice(&correct_row("3940,May", "--amount 40.000000"));
-    let advice = extract_advice(&correct_row("3950,May", "--amount 50.000000"));
-    shell.run_command(&advice);
-    shell.run_command(&advice);
-    shell.expect_error(10, &outdated_advice);
-    correct_row("3950,May", "3950.000000 paid: there is no difference to pay");
-    correct_row("3800,May", "there is no difference to pay");
-    shell.run_command(&extract_advice(&correct_row("3980,May", "--amount 30.000000")));
+    shell.run_command(&prepare_payroll(&shell, &[(&ana, "3900,May")], "may"));
+    for (amount, memo) in [(3950, "May"), (5000, "Bonus"), (500, "Expenses")] {
+        let expected = format!(
+            "paid: 3900.000000 with memo \"May\"\n    not paid: row 2 has {amount}.000000 with memo"
+        );
+        let rows = [(&*ana, &*format!("{amount},{memo}"))];
+        let message = expect_conflict(&shell, &rows, "may", &expected);
+        assert!(!message.contains("--amount") && !message.contains("difference"), "{message}");
+    }
+
+    let rows = [(&*ana, "3950,May"), (&*ben, "100,May")];
+    let command = prepare_payroll(&shell, &rows, "may --only-new-rows --results results.csv");
+    for status in ["paid", "already_paid"] {
+        let summary = shell.run_command(&command);
+        assert_eq!(summary[status]["amount"], "100.000000");
+        assert_eq!(summary["skipped"]["amount"], "3950.000000");
+        assert!(shell.read_file("results.csv").contains("3950.000000,\"May\",\"skipped\""));
+    }
+    shell.wait_for_balance("firm", 100_000 - 3900 - 100);
+}
+
+#[test]
+fn row_that_another_run_paid_needs_confirmation() {
+    let (shell, ana, ben) = start_firm();
+    let deposit = (&*ana, "100,deposit 1");
+    shell.run_command(&prepare_payroll(&shell, &[deposit], "2027-05"));
+    let rows = [(&*ana, "100,deposit 2"), (&*ana, "5,deposit 1"), (&*ben, deposit.1), deposit];
+    for options in
+        ["2027-5", "2027\u{2013}05", "\u{feff}2027-05", "a --dry-run", "a --only-new-rows"]
+    {
+        let message = shell.expect_error(11, &prepare_payroll(&shell, &rows, options));
+        assert!(message.starts_with("1 row(s)") && message.contains("row 5: 100.0"), "{message}");
+    }
+    shell.run_command(&prepare_payroll(&shell, &rows[..3], "tuesday"));
+    shell.run_command(&prepare_payroll(&shell, &[deposit], "wednesday --allow-repeat"));
+    shell.run_command(&prepare_payroll(&shell, &[deposit], "wednesday"));
     assert_transfer_count(&shell, 3);
-    shell.wait_for_balance("ben", 3980);
+    shell.wait_for_balance("ana", 305);
+}
+
+#[test]
+fn backup_does_not_report_a_paid_row_as_unpaid() {
+    let (shell, ana, _) = start_firm();
+    let backup = fs::read(shell.get_path("firm/state.redb")).unwrap();
+    let command = prepare_payroll(&shell, &[(&ana, "100,May")], "may");
+    shell.run_command(&command);
+    shell.wait_for_balance("ana", 100);
+    shell.write_file("firm/state.redb", backup);
+    shell.expect_error(9, &format!("{command} --dry-run"));
+    shell.expect_error(9, &command);
 }
 
 #[test]
@@ -87,9 +114,8 @@ fn only_rows_of_new_addresses_can_be_added() {
         assert_eq!(summary["already_paid"]["row_count"], rows.len());
         assert_eq!(summary["omitted_row_count"], omitted_count);
     }
-    let expected = "row 5 has 5.000000 with memo \"Bonus\", in addition to the paid rows";
-    expect_conflict(&shell, &[salary, bonus, bonus, bonus, hire], "may --only-new-rows", expected);
-    expect_conflict(&shell, &[(&ana, "110,May")], "may", "there is no difference to pay");
+    let expected = "not paid: row 5 has 5.000000 with memo \"Bonus\"\n";
+    expect_conflict(&shell, &[salary, bonus, bonus, bonus, hire], "may", expected);
     expect_conflict(
         &shell,
         &[hire, bonus, bonus],
@@ -151,11 +177,11 @@ async fn runs_of_the_first_release_are_not_paid_again() {
     let june = [(ana, "10,June"), (ben, "20,2027-06")];
     let summary = shell.run_command(&prepare_payroll(&shell, &june, "june --dry-run"));
     assert_eq!(summary["unfinished"]["amount"], "20.000000");
-    let message = expect_conflict(&shell, &[june[0], (ben, "25,Jun-27")], "june", "--amount 5.0");
+    expect_conflict(&shell, &[june[0], (ben, "25,Jun-27")], "june", "paid: 20.0");
+    shell.expect_error(11, &prepare_payroll(&shell, &june[1..], "2027-06"));
     let summary = shell.run_command(&prepare_payroll(&shell, &june, "june"));
     assert_eq!(summary["paid"]["amount"], "20.000000");
     assert_eq!(summary["already_paid"]["amount"], "10.000000");
-    shell.run_command(&extract_advice(&message));
 
     let salary = (ana, "4200.50,Mai 2027");
     let may = [(ben, "3900.00,007"), salary, salary, (ben, "3900,2027-05")];
@@ -163,13 +189,12 @@ async fn runs_of_the_first_release_are_not_paid_again() {
     assert_eq!(summary["already_paid"]["row_count"], 4);
     let resaved = [(ana, "4200.50,05/01/27"), (ben, "3950.50,May-27")];
     expect_conflict(&shell, &resaved, "default", "rows of 2 address(es)");
-    for rows in [&may[..], &resaved] {
-        let message = shell.expect_error(11, &prepare_payroll(&shell, rows, "may --only-new-rows"));
-        assert!(message.contains("--repeat-default-rows"), "{message}");
-    }
-    assert_transfer_count(&shell, 4);
+    // Ben's row has become final just now.
+    shell.expect_error(11, &prepare_payroll(&shell, &june[1..], "2027-06"));
+    assert_transfer_count(&shell, 3);
 
-    shell.run_command(&prepare_payroll(&shell, &may, "july --repeat-default-rows"));
-    assert_eq!(shell.run_command(&prepare_payroll(&shell, &may, "july"))["paid"]["row_count"], 0);
-    shell.wait_for_balance("firm", 100_000 - 2 * 16_201 - 35);
+    let july = [(ana, "4200.50,Juli 2027"), (ben, "3900,2027-07")];
+    shell.run_command(&prepare_payroll(&shell, &july, "july"));
+    shell.run_command(&prepare_payroll(&shell, &[(ana, "4200.50,August 2027")], "august"));
+    shell.wait_for_balance("firm", 100_000 - 16_201 - 30 - 8401 - 3900);
 }

@@ -1,23 +1,21 @@
 //! Compares a payroll file with what the wallet holds for its run, address by address.
 //!
 //! A stored payment counts as paid even while it is unfinished, because the wallet never withdraws
-//! one. No error advises a new run id: that would pay every row again.
+//! one. No error computes an amount to pay: a file does not say whether a row replaces a paid one.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
-use quorumpay_protocol::{Address, AddressPrefix, Amount, Output};
+use quorumpay_protocol::{Address, AddressPrefix, Output};
 use quorumpay_wallet::{IdempotencyKey, Payment};
 
-use super::{keys::StoredRun, rows::Payroll};
-use crate::{
-    error::{CommandError, CommandResult, ErrorKind},
-    text::escape_memo,
+use super::{
+    keys::StoredRun,
+    rows::{Payroll, describe_row, list_lines},
 };
+use crate::error::{CommandError, CommandResult, ErrorKind};
 
-/// More changed addresses than this have a common cause, and are only counted.
-const MAX_LISTED_ADDRESSES: usize = 50;
-/// The rows that an error quotes for one address: a salary, a bonus and expenses.
-const MAX_QUOTED_ROWS: usize = 3;
+/// The rows that an error quotes for one address. At about 110 bytes each, they fit its 1 KiB line.
+const MAX_QUOTED_ROWS: usize = 8;
 
 /// A one-to-one matching of a file's rows with equal stored rows, in any order.
 pub struct Comparison<'a> {
@@ -26,6 +24,7 @@ pub struct Comparison<'a> {
     prefix: AddressPrefix,
     /// For each row of the file, the key of its stored row.
     matched_keys: Vec<Option<&'a IdempotencyKey>>,
+    paid_addresses: HashSet<Address>,
     /// The stored rows that the file lacks.
     pub omitted: Vec<&'a Output>,
 }
@@ -42,16 +41,23 @@ impl<'a> Comparison<'a> {
         let mut indexes: Vec<_> = unmatched.into_values().flatten().collect();
         indexes.sort_unstable();
         let omitted = indexes.into_iter().map(|index| &stored.rows[index].output).collect();
-        Self { payroll, stored, prefix, matched_keys, omitted }
+        let paid_addresses = stored.rows.iter().map(|row| row.output.recipient).collect();
+        Self { payroll, stored, prefix, matched_keys, paid_addresses, omitted }
     }
 
-    /// Returns a payment for each row of the file. Only the unmatched rows have unused keys.
-    pub fn build_payments(&self) -> Vec<Payment> {
+    /// Returns the payment of each row: the stored one, one with an unused key for a new address, or
+    /// `None` for a changed or additional row of a paid address.
+    pub fn build_payments(&self) -> Vec<Option<Payment>> {
         let mut new_keys = self.stored.iter_new_keys();
-        let keys =
-            self.matched_keys.iter().map_while(|key| key.cloned().or_else(|| new_keys.next()));
-        let outputs = self.payroll.outputs.iter().cloned();
-        keys.zip(outputs).map(|(key, output)| Payment { key, output }).collect()
+        let build_payment = |(output, key): (&Output, &Option<&IdempotencyKey>)| {
+            let key = match *key {
+                Some(key) => key.clone(),
+                None if self.paid_addresses.contains(&output.recipient) => return None,
+                None => new_keys.next()?,
+            };
+            Some(Payment { key, output: output.clone() })
+        };
+        self.payroll.outputs.iter().zip(&self.matched_keys).map(build_payment).collect()
     }
 
     /// Returns the rows that equal no stored row, with their numbers.
@@ -60,66 +66,48 @@ impl<'a> Comparison<'a> {
         rows.zip(&self.matched_keys).filter_map(|(row, key)| key.is_none().then_some(row))
     }
 
-    /// Fails if the file changes or adds a row of an address that the run has paid.
-    pub fn check_paid_addresses(&self, run_id: &str) -> CommandResult {
-        let mut paid: HashSet<_> =
-            self.stored.rows.iter().map(|row| row.output.recipient).collect();
-        let recipients = self.iter_unmatched_rows().map(|(_, output)| output.recipient);
-        let changed: Vec<_> = recipients.filter(|recipient| paid.remove(recipient)).collect();
-        if changed.is_empty() {
-            return Ok(());
-        }
-        let mut message = format!(
-            "the file changes or adds rows of {} address(es) that run {run_id:?} has paid or \
-             queued, so this command paid nothing. Restore or remove these rows; `quorumpay wallet \
-             resume` completes queued payments",
-            changed.len()
-        );
-        for address in changed.iter().take(MAX_LISTED_ADDRESSES) {
-            message += &self.describe_change(address);
-        }
-        if changed.len() > MAX_LISTED_ADDRESSES {
-            message += &format!("\n  and {} more", changed.len() - MAX_LISTED_ADDRESSES);
-        }
-        Err(CommandError::new(ErrorKind::IdempotencyConflict, message))
+    /// Returns the rows of the addresses that the run has not paid, with their numbers.
+    pub fn iter_new_rows(&self) -> impl Iterator<Item = (u64, &'a Output)> {
+        self.iter_unmatched_rows().filter(|(_, row)| !self.paid_addresses.contains(&row.recipient))
     }
 
-    fn describe_change(&self, address: &Address) -> String {
-        let is_own = |output: &&Output| output.recipient == *address;
-        let rows = self.iter_unmatched_rows().filter(|(_, output)| is_own(output));
-        let rows =
-            join_rows(rows.map(|(number, row)| format!("row {number} has {}", describe_row(row))));
-        let omitted = join_rows(self.omitted.iter().copied().filter(is_own).map(describe_row));
-        let change = match omitted.as_str() {
-            "" => format!("{rows}, in addition to the paid rows"),
-            _ => format!("{rows}, but the run paid {omitted}"),
-        };
+    /// Lists the paid and the new rows of each paid address whose rows the file changes or extends.
+    pub fn describe_changes(&self, run_id: &str) -> Option<String> {
+        let mut unlisted = self.paid_addresses.clone();
+        let recipients = self.iter_unmatched_rows().map(|(_, output)| output.recipient);
+        let changed: Vec<_> = recipients.filter(|recipient| unlisted.remove(recipient)).collect();
+        (!changed.is_empty()).then(|| {
+            format!(
+                "the file changes or adds rows of {} address(es) that run {run_id:?} has paid or \
+                 queued{}",
+                changed.len(),
+                list_lines(changed.iter().map(|address| self.describe_address(address))),
+            )
+        })
+    }
 
+    fn describe_address(&self, address: &Address) -> String {
+        let is_own = |output: &&Output| output.recipient == *address;
         let paid = self.stored.rows.iter().map(|row| &row.output).chain(&self.stored.differences);
-        let paid_total = sum_amounts(paid.filter(is_own));
-        let file_total = sum_amounts(self.payroll.outputs.iter().filter(is_own));
-        let (key, address) =
-            (self.stored.format_difference_key(address), self.prefix.format_address(address));
-        let advice = match file_total.checked_sub(paid_total) {
-            None | Some(Amount::ZERO) => "there is no difference to pay".into(),
-            Some(difference) => format!(
-                "pay the difference with `quorumpay wallet pay --to {address} --amount \
-                 {difference} --idempotency-key {key}`"
-            ),
-        };
+        let unpaid = self.iter_unmatched_rows().filter(|(_, output)| is_own(output));
         format!(
-            "\n  {address}:\n    {change}\n    {file_total} in the file, {paid_total} paid: {advice}"
+            "{}:\n    paid: {}\n    not paid: {}",
+            self.prefix.format_address(address),
+            join_rows(paid.filter(is_own).map(describe_row)),
+            join_rows(
+                unpaid.map(|(number, row)| format!("row {number} has {}", describe_row(row)))
+            ),
         )
     }
 
-    /// Fails if the run has rows, and the file has others. Call [`Self::check_paid_addresses`] first.
+    /// Fails if the run has rows, and the file has other addresses.
     pub fn check_new_addresses(&self, run_id: &str) -> CommandResult {
-        let first_row = self.iter_unmatched_rows().next().filter(|_| !self.stored.rows.is_empty());
+        let first_row = self.iter_new_rows().next().filter(|_| !self.stored.rows.is_empty());
         let Some((first_number, _)) = first_row else { return Ok(()) };
         let mut message = format!(
             "run {run_id:?} exists, and {} of the {} rows, starting with row {first_number}, have \
              an address that it has not paid. ",
-            self.iter_unmatched_rows().count(),
+            self.iter_new_rows().count(),
             self.matched_keys.len(),
         );
         if let Some(first) = self.omitted.first() {
@@ -134,29 +122,6 @@ impl<'a> Comparison<'a> {
         message += "To pay the new addresses, pass --only-new-rows";
         Err(CommandError::new(ErrorKind::IdempotencyConflict, message))
     }
-
-    /// Fails if a row to pay has the address and amount of a row of `default_run`, which release
-    /// 0.1.0 used without `--run-id`. It ignores memos, because spreadsheets rewrite them.
-    pub fn check_default_run(&self, default_run: &StoredRun) -> CommandResult {
-        let get_credit = |output: &Output| (output.recipient, output.amount);
-        let paid: HashSet<_> = default_run.rows.iter().map(|row| get_credit(&row.output)).collect();
-        let mut rows =
-            self.iter_unmatched_rows().filter(|(_, row)| paid.contains(&get_credit(row)));
-        let Some((first_number, _)) = rows.next() else { return Ok(()) };
-        let message = format!(
-            "{} of the {} rows, starting with row {first_number}, have the address and amount of a \
-             row that was paid without --run-id. To compare the file with those rows, pass --run-id \
-             default --dry-run. Only if this is another payroll, which is owed in addition, confirm \
-             it with --repeat-default-rows; --yes does not confirm it",
-            rows.count() + 1,
-            self.matched_keys.len(),
-        );
-        Err(CommandError::new(ErrorKind::NotConfirmed, message))
-    }
-}
-
-fn describe_row(output: &Output) -> String {
-    format!("{} with memo \"{}\"", output.amount, escape_memo(&output.memo))
 }
 
 fn join_rows(mut rows: impl Iterator<Item = String>) -> String {
@@ -165,8 +130,4 @@ fn join_rows(mut rows: impl Iterator<Item = String>) -> String {
         0 => text,
         omitted_count => format!("{text} and {omitted_count} more"),
     }
-}
-
-fn sum_amounts<'a>(outputs: impl Iterator<Item = &'a Output>) -> Amount {
-    Amount(outputs.fold(0, |sum, output| sum.saturating_add(output.amount.0)))
 }

@@ -3,7 +3,7 @@
 //! | payment | key |
 //! | --- | --- |
 //! | a row | `payroll-RUN-INDEX`, with indexes in the order of payment |
-//! | a difference that an error advised | `payroll-RUN-difference-ADDRESS-INDEX` |
+//! | a difference that release 0.2.0 advised | `payroll-RUN-difference-ADDRESS-INDEX` |
 //! | a row of release 0.1.0 | `payroll-HASH`: see [`select_legacy_rows`] |
 //!
 //! `RUN` and `ADDRESS` are hashes. `RUN` ignores letter case and surrounding spaces, which are typing
@@ -12,7 +12,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use quorumpay_crypto::sha256;
-use quorumpay_protocol::{Address, Output, codec};
+use quorumpay_protocol::{Output, codec};
 use quorumpay_wallet::{IdempotencyKey, Payment, WalletError};
 
 const KEY_PREFIX: &str = "payroll-";
@@ -29,45 +29,37 @@ pub struct StoredRun {
 }
 
 impl StoredRun {
-    /// Collects the runs `run_ids` in one pass over a wallet's `payments`.
-    pub fn collect_runs<const N: usize>(
+    /// Collects the run `run_id` from a wallet's `payments`.
+    pub fn collect_payments(
         payments: impl Iterator<Item = Result<Payment, WalletError>>,
-        run_ids: [&str; N],
-    ) -> Result<[Self; N], WalletError> {
-        let mut runs = run_ids.map(|run_id| Self {
-            rows: Vec::new(),
-            differences: Vec::new(),
-            key_prefix: format!(
-                "{KEY_PREFIX}{}-",
-                format_hash(normalize_run_id(run_id).as_bytes())
-            ),
-            next_index: 0,
-        });
+        run_id: &str,
+    ) -> Result<Self, WalletError> {
+        let normalized_id = run_id.trim().to_lowercase();
+        let key_prefix = format!("{KEY_PREFIX}{}-", format_hash(normalized_id.as_bytes()));
+        let mut run = Self { rows: Vec::new(), differences: Vec::new(), key_prefix, next_index: 0 };
         let mut legacy_rows = Vec::new();
         for payment in payments {
             let payment = payment?;
             match payment.key.as_str().strip_prefix(KEY_PREFIX) {
                 Some(hash) if hash.len() == 2 * HASH_BYTES => legacy_rows.push(payment),
-                _ => runs.iter_mut().for_each(|run| run.add_if_member(&payment)),
+                _ => run.add_if_member(payment),
             }
         }
-        for (run, run_id) in runs.iter_mut().zip(run_ids) {
-            // Release 0.1.0 hashed the id as it was typed.
-            for spelling in BTreeSet::from([run_id, run_id.trim(), &normalize_run_id(run_id)]) {
-                run.rows.splice(..0, select_legacy_rows(spelling, &legacy_rows));
-            }
+        // Release 0.1.0 hashed the id as it was typed.
+        for spelling in BTreeSet::from([run_id, run_id.trim(), &normalized_id]) {
+            run.rows.splice(..0, select_legacy_rows(spelling, &legacy_rows));
         }
-        Ok(runs)
+        Ok(run)
     }
 
-    fn add_if_member(&mut self, payment: &Payment) {
+    fn add_if_member(&mut self, payment: Payment) {
         let Some(suffix) = payment.key.as_str().strip_prefix(&self.key_prefix) else { return };
         match suffix.parse::<u32>() {
             Ok(index) => {
                 self.next_index = self.next_index.max(u64::from(index) + 1);
-                self.rows.push(payment.clone());
+                self.rows.push(payment);
             }
-            Err(_) => self.differences.push(payment.output.clone()),
+            Err(_) => self.differences.push(payment.output),
         }
     }
 
@@ -76,17 +68,11 @@ impl StoredRun {
         let keys = (self.next_index..).map(|index| format!("{}{index}", self.key_prefix));
         keys.map(|key| key.parse().expect("the key has at most 61 bytes"))
     }
-
-    /// Returns the key for the next difference to `recipient`. It changes only when a difference is
-    /// paid, so at most one of several advised amounts for the same paid total takes effect.
-    pub fn format_difference_key(&self, recipient: &Address) -> String {
-        let index = self.differences.iter().filter(|output| output.recipient == *recipient).count();
-        format!("{}difference-{}-{index}", self.key_prefix, format_hash(&recipient.0))
-    }
 }
 
-fn normalize_run_id(run_id: &str) -> String {
-    run_id.trim().to_lowercase()
+/// Returns whether `key` belongs to any run.
+pub fn is_payroll_key(key: &IdempotencyKey) -> bool {
+    key.as_str().starts_with(KEY_PREFIX)
 }
 
 fn format_hash(bytes: &[u8]) -> String {
@@ -115,20 +101,16 @@ fn select_legacy_rows(run_id: &str, rows: &[Payment]) -> Vec<Payment> {
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::{Amount, Memo};
+    use quorumpay_protocol::{Address, Amount, Memo};
 
     use super::*;
 
     /// An upgrade that changed a key would pay the row again.
     #[test]
     fn keys_are_stable_across_releases() {
-        let [run] = StoredRun::collect_runs(std::iter::empty(), ["may"]).unwrap();
+        let run = StoredRun::collect_payments(std::iter::empty(), "may").unwrap();
         let prefix = "payroll-ee4d988c65de860fabbfbcd27f73d50b";
         assert_eq!(run.iter_new_keys().nth(1).unwrap().as_str(), format!("{prefix}-1"));
-        assert_eq!(
-            run.format_difference_key(&Address([0; 32])),
-            format!("{prefix}-difference-66687aadf862bd776c8fc18b8e9f8e20-0")
-        );
 
         let legacy_rows = [
             ("payroll-13708d092b412b63d7e55e4f5cdd184f", "Salary"),
@@ -143,11 +125,9 @@ mod tests {
                 memo: Memo::new(memo.as_bytes()).unwrap(),
             },
         });
-        let payments = legacy_rows.iter().cloned().map(Ok);
-        let runs = StoredRun::collect_runs(payments, ["default", "Default ", "may"]).unwrap();
-        assert_eq!(
-            runs.map(|run| run.rows),
-            [legacy_rows.to_vec(), legacy_rows.to_vec(), Vec::new()]
-        );
+        for (run_id, row_count) in [("default", 3), ("Default ", 3), ("may", 0)] {
+            let run = StoredRun::collect_payments(legacy_rows.iter().cloned().map(Ok), run_id);
+            assert_eq!(run.unwrap().rows, legacy_rows[..row_count]);
+        }
     }
 }

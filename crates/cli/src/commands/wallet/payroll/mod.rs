@@ -6,10 +6,11 @@
 
 mod comparison;
 mod keys;
+mod repeats;
 mod results;
 mod rows;
 
-use std::{fmt, fs, path::PathBuf};
+use std::{fmt, fs, path::PathBuf, time::UNIX_EPOCH};
 
 use anyhow::Context;
 use clap::builder::NonEmptyStringValueParser;
@@ -17,7 +18,10 @@ use comparison::Comparison;
 use indicatif::{ProgressBar, ProgressStyle};
 use keys::StoredRun;
 use quorumpay_protocol::Amount;
-use quorumpay_wallet::{FileStore, Payment, Wallet, WalletError, WalletMachine};
+use quorumpay_wallet::{
+    FileStore, Payment, Progress, RestoreState, Wallet, WalletError, WalletMachine,
+};
+use repeats::EqualPayments;
 use results::{RowResult, RowStatus, write_certificates, write_results};
 use rows::Payroll;
 use serde::Serialize;
@@ -32,9 +36,6 @@ use crate::{
     prompt::require_confirmation,
     table::TableOptions,
 };
-
-/// The run id that release 0.1.0 used without `--run-id`.
-const DEFAULT_RUN_ID: &str = "default";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -52,12 +53,12 @@ pub struct Arguments {
     /// The name of this payroll, such as 2027-01. Within one run id, each address is paid once.
     #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     run_id: String,
-    /// Accept a file that adds addresses to a run that was paid, and pay only those.
+    /// Pay only the addresses that this run has not paid, and skip the changed rows of the others.
     #[arg(long)]
     only_new_rows: bool,
-    /// Confirm rows whose address and amount were also paid under the run id "default".
+    /// Confirm rows whose address, amount and memo another run has paid within 20 days.
     #[arg(long)]
-    repeat_default_rows: bool,
+    allow_repeat: bool,
     /// Write the result of each row to this file.
     #[arg(long, value_name = "OUT.csv")]
     results: Option<PathBuf>,
@@ -89,6 +90,7 @@ struct Summary<'a> {
     paid: Subtotal,
     already_paid: Subtotal,
     indeterminate: Subtotal,
+    skipped: Subtotal,
 }
 
 /// One command's payroll with the current result of each row.
@@ -96,6 +98,7 @@ struct Run<'a> {
     arguments: &'a Arguments,
     session: &'a Session,
     payroll: Payroll,
+    /// One for each row that is not skipped.
     payments: Vec<Payment>,
     omitted_row_count: usize,
     results: Vec<RowResult>,
@@ -107,10 +110,10 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let payroll = Payroll::read(&arguments.file, &arguments.table, prefix)?;
     arguments.check_output_paths()?;
     let machine = session.open_machine()?;
-    let mut run = Run::new(&arguments, &session, &machine, payroll)?;
+    let mut run = Run::new(&arguments, &session, &machine, payroll, console)?;
 
     let outcome = if arguments.dry_run {
-        session.read_account().and_then(|account| run.check_funds(account.balance))
+        run.check_account(&machine.get_progress())
     } else {
         session.run_wallet(machine, async |wallet| run.pay_rows(wallet, console).await)
     };
@@ -155,22 +158,60 @@ impl<'a> Run<'a> {
         session: &'a Session,
         machine: &WalletMachine<FileStore>,
         payroll: Payroll,
+        console: Console,
     ) -> CommandResult<Self> {
         let run_id = arguments.run_id.as_str();
-        let [stored, default_run] =
-            StoredRun::collect_runs(machine.iter_payments(), [run_id, DEFAULT_RUN_ID])?;
+        let mut equal_payments = EqualPayments::new(&payroll.outputs);
+        let history = (machine.iter_payments())
+            .map(|payment| payment.inspect(|payment| equal_payments.record_payment(payment)));
+        let stored = StoredRun::collect_payments(history, run_id)?;
         let comparison =
             Comparison::new(&payroll, &stored, session.network.get_file().address_prefix);
-        comparison.check_paid_addresses(run_id)?;
+        let payments = comparison.build_payments();
+        if let Some(changes) = comparison.describe_changes(run_id) {
+            if !arguments.only_new_rows || payments.iter().all(Option::is_none) {
+                let message = format!(
+                    "{changes}\nThis command paid nothing. Pay what is still owed to these addresses \
+                     with `quorumpay wallet pay`. --only-new-rows skips these rows and pays new \
+                     addresses; `quorumpay wallet resume` completes queued payments"
+                );
+                return Err(CommandError::new(ErrorKind::IdempotencyConflict, message));
+            }
+            console.print_notice(format_args!("warning: {changes}"));
+        }
         if !arguments.only_new_rows {
             comparison.check_new_addresses(run_id)?;
         }
-        if !arguments.repeat_default_rows {
-            comparison.check_default_run(&default_run)?;
+        if !arguments.allow_repeat {
+            equal_payments.check_rows(
+                comparison.iter_new_rows(),
+                machine,
+                UNIX_EPOCH.elapsed()?,
+            )?;
         }
-        let (payments, omitted_row_count) = (comparison.build_payments(), comparison.omitted.len());
-        let results = machine.read_statuses(&payments)?.into_iter().map(RowResult::from).collect();
+
+        let has_payment: Vec<_> = payments.iter().map(Option::is_some).collect();
+        let payments: Vec<_> = payments.into_iter().flatten().collect();
+        let mut statuses = machine.read_statuses(&payments)?.into_iter();
+        let results = (has_payment.into_iter())
+            .filter_map(|has_payment| match has_payment {
+                true => statuses.next().map(RowResult::from),
+                false => Some(RowResult { status: RowStatus::Skipped, receipt: None }),
+            })
+            .collect();
+        let omitted_row_count = comparison.omitted.len();
         Ok(Self { arguments, session, payroll, payments, omitted_row_count, results })
+    }
+
+    /// Checks a dry run, which must not start the wallet: that would pay its unfinished payments.
+    fn check_account(&self, progress: &Progress) -> CommandResult {
+        let account = self.session.read_account()?;
+        // This copy has signed at most one transfer whose certificate it lacks.
+        let max_sequence = progress.next_sequence + u64::from(progress.unfinished_count > 0);
+        if progress.restore != RestoreState::NotNeeded || account.next_sequence > max_sequence {
+            return Err(WalletError::NeedsRestore.into());
+        }
+        self.check_funds(account.balance)
     }
 
     fn check_funds(&self, balance: Amount) -> CommandResult {
@@ -208,7 +249,8 @@ impl<'a> Run<'a> {
         let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} rows final")?;
         let progress_bar = ProgressBar::new(handles.len() as u64).with_style(style);
         let mut first_error = None;
-        for (handle, result) in handles.into_iter().zip(&mut self.results) {
+        let results = self.results.iter_mut().filter(|result| result.status != RowStatus::Skipped);
+        for (handle, result) in handles.into_iter().zip(results) {
             match self.session.wait_for(wallet, handle.wait_for_receipt()).await? {
                 Ok(_) if result.status == RowStatus::AlreadyPaid => {}
                 Ok(receipt) => {
@@ -264,6 +306,7 @@ impl<'a> Run<'a> {
             paid: compute_subtotal(RowStatus::Paid),
             already_paid: compute_subtotal(RowStatus::AlreadyPaid),
             indeterminate: compute_subtotal(RowStatus::Indeterminate),
+            skipped: compute_subtotal(RowStatus::Skipped),
         }
     }
 }
@@ -295,6 +338,7 @@ impl fmt::Display for Summary<'_> {
             ("paid", self.paid),
             ("paid earlier", self.already_paid),
             ("indeterminate", self.indeterminate),
+            ("skipped and not paid", self.skipped),
         ];
         for (name, Subtotal { row_count, amount }) in subtotals {
             if row_count > 0 {

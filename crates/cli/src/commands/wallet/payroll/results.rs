@@ -23,6 +23,8 @@ pub enum RowStatus {
     AlreadyPaid,
     /// Another copy of the wallet may have paid it.
     Indeterminate,
+    /// `--only-new-rows` excluded it: the run has paid other rows to its address.
+    Skipped,
 }
 
 pub struct RowResult {

@@ -8,7 +8,11 @@ use quorumpay_wallet::MAX_QUEUED_PAYMENTS;
 use crate::{
     error::{CommandError, CommandResult, ErrorKind},
     table::{RowError, TableOptions},
+    text::escape_memo,
 };
+
+/// More entries of one message than this have a common cause, and are only counted.
+const MAX_LISTED_LINES: usize = 50;
 
 /// The validated rows of a file.
 pub struct Payroll {
@@ -46,5 +50,18 @@ impl Payroll {
             ErrorKind::InvalidInput,
             format_args!("{}: {problem}", path.display()),
         ))
+    }
+}
+
+pub fn describe_row(output: &Output) -> String {
+    format!("{} with memo \"{}\"", output.amount, escape_memo(&output.memo))
+}
+
+/// Formats the first of `lines` as an indented list that continues a message.
+pub fn list_lines(mut lines: impl ExactSizeIterator<Item = String>) -> String {
+    let text = lines.by_ref().take(MAX_LISTED_LINES).map(|line| format!("\n  {line}")).collect();
+    match lines.len() {
+        0 => text,
+        omitted_count => format!("{text}\n  and {omitted_count} more"),
     }
 }
