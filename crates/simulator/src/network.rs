@@ -274,7 +274,12 @@ impl Links {
         let link = self.get_link(client, validator);
         let input = match frame {
             Some((Direction::ToValidator, frame)) => {
-                let (sender, client) = (client, RequestSource { connection: id, role: link.role });
+                let (ClientId::Relay(index)
+                | ClientId::Gateway(index)
+                | ClientId::Wallet(index)
+                | ClientId::Attack(index)) = client;
+                let source = RequestSource::new(index as u64, link.role);
+                let (sender, client) = (client, RequestSource { connection: id, ..source });
                 return is_accepted.then_some(Delivery::ToValidator {
                     validator,
                     sender,

@@ -85,10 +85,7 @@ impl Cluster {
     /// Sends one request as a gateway, and returns what the node's interceptor makes of the response.
     pub fn send_intercepted_request(&mut self, index: usize, body: Request) -> Option<Response> {
         let node = self.get_node(index);
-        node.submit_request(
-            RequestSource { connection: 0, role: Role::Gateway },
-            Envelope { id: 0, body },
-        );
+        node.submit_request(RequestSource::new(0, Role::Gateway), Envelope { id: 0, body });
         Some(node.wait_for_replies().pop()?.response.body)
     }
 

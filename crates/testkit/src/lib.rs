@@ -24,7 +24,7 @@ mod inline;
 mod node;
 mod server;
 
-pub use quorumpay_validator::{RequestSource, Role};
+pub use quorumpay_validator::{ClientId, RequestSource, Role};
 
 pub use crate::{
     cluster::{Cluster, build_vote_request},

@@ -222,7 +222,7 @@ impl Node {
 
     /// [`Self::exchange_requests`] for one request, on a connection that is reserved for `role`.
     pub fn send_request(&mut self, role: Role, request: Request) -> Response {
-        let client = RequestSource { connection: u64::MAX - role as u64, role };
+        let client = RequestSource::new(u64::MAX - role as u64, role);
         self.exchange_requests(vec![(client, request)]).remove(0).response.body
     }
 

@@ -52,7 +52,7 @@ async fn serve_node(node: Arc<Mutex<Node>>, mut listener: Listener, role: Role, 
     loop {
         tokio::select! {
             AcceptedConnection { mut receiver, sender, .. } = listener.accept() => {
-                let (node, client) = (node.clone(), RequestSource { connection: senders.len() as u64, role });
+                let (node, client) = (node.clone(), RequestSource::new(senders.len() as u64, role));
                 senders.push(sender);
                 connections.spawn(async move {
                     while let Ok(frame) = receiver.receive().await {

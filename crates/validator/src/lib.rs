@@ -18,8 +18,8 @@ pub use admin::{
 };
 pub use config::{Config, PublicKey, choose_worker_count};
 pub use machine::{
-    Action, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job, RequestSource,
-    Role, RoutedResponse, Settings, TrafficClass, Validator,
+    Action, ClientId, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job,
+    RequestSource, Role, RoutedResponse, Settings, TrafficClass, Validator,
 };
 pub use maintenance::{Maintenance, SnapshotRequest};
 pub use server::{DuplicateInstanceError, run};

@@ -44,7 +44,7 @@ impl CheckedNode {
     pub fn exchange_requests(&mut self, requests: Vec<(Role, Request)>) -> Vec<Response> {
         let request_count = requests.len() as u64;
         for (id, (role, body)) in (0..).zip(requests) {
-            let client = RequestSource { connection: role as u64, role };
+            let client = RequestSource::new(role as u64, role);
             self.inner.submit_request(client, Envelope { id, body });
         }
         let replies = self.inner.wait_for_replies();

@@ -179,7 +179,13 @@ impl Cluster {
             let request = envelope.body.clone();
             self.requests.push(SentRequest { relay: index, validator: target, request });
             let role = if target == index { Role::Relay } else { Role::Delegate };
-            node.submit_request(RequestSource { connection: host.connection, role }, envelope);
+            node.submit_request(
+                RequestSource {
+                    connection: host.connection,
+                    ..RequestSource::new(index as u64, role)
+                },
+                envelope,
+            );
         }
     }
 
@@ -208,7 +214,7 @@ impl Cluster {
 
     /// Sends a request as a gateway. Its response goes to [`Self::test_responses`].
     pub fn submit_request(&mut self, index: usize, body: Request) {
-        let client = RequestSource { connection: TEST_CONNECTION, role: Role::Gateway };
+        let client = RequestSource::new(TEST_CONNECTION, Role::Gateway);
         self.get_node(index).submit_request(client, Envelope { id: 0, body });
     }
 

@@ -1,5 +1,9 @@
 //! Who sends a request, and the traffic class in which it is served.
 
+use std::net::{IpAddr, Ipv6Addr};
+
+use quorumpay_protocol::ValidatorIndex;
+
 /// Never reused while the process runs.
 pub type ConnectionId = u64;
 
@@ -15,10 +19,34 @@ pub enum Role {
     Public,
 }
 
+/// The party that answers for a connection. Opening more connections does not enlarge its shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ClientId {
+    /// The index of a key among those of the listed gateways.
+    Gateway(usize),
+    /// The validator that signed a delegate's delegation, or this validator for its own relay.
+    Validator(ValidatorIndex),
+    /// The IPv4 address or IPv6 prefix of a public client.
+    Address(IpAddr),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestSource {
     pub connection: ConnectionId,
     pub role: Role,
+    pub client: ClientId,
+}
+
+impl RequestSource {
+    /// For a host without sockets: `connection` is also the client's index or address.
+    pub const fn new(connection: ConnectionId, role: Role) -> Self {
+        let client = match role {
+            Role::Gateway => ClientId::Gateway(connection as usize),
+            Role::Relay | Role::Delegate => ClientId::Validator(ValidatorIndex(connection as u8)),
+            Role::Public => ClientId::Address(IpAddr::V6(Ipv6Addr::from_bits(connection as u128))),
+        };
+        Self { connection, role, client }
+    }
 }
 
 /// Classes have separate budgets, queues and workers, so none can exhaust another's.

@@ -35,7 +35,7 @@ mod validator;
 mod work;
 
 pub use self::{
-    client::{ConnectionId, RequestSource, Role, TrafficClass},
+    client::{ClientId, ConnectionId, RequestSource, Role, TrafficClass},
     effect::{Action, Commit, Effect, Event, RoutedResponse},
     incoming::IncomingRequest,
     job::{Completion, Job},

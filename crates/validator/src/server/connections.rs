@@ -11,6 +11,7 @@ use quorumpay_protocol::{
 use quorumpay_service::{Clock, count_client_descriptors, raise_open_file_limit};
 use quorumpay_transport::{
     AcceptedConnection, ConnectionOptions, FrameReceiver, Listener, ListenerOptions,
+    identify_source,
 };
 use tokio::runtime::Handle;
 
@@ -20,7 +21,9 @@ use super::{
     senders::Senders,
     session::Session,
 };
-use crate::{Config, Event, IncomingRequest, PublicKey, RequestSource, Role, RoutedResponse};
+use crate::{
+    ClientId, Config, Event, IncomingRequest, PublicKey, RequestSource, Role, RoutedResponse,
+};
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
 const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
@@ -58,15 +61,24 @@ impl Connections {
         let mut listener =
             Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
         tracing::info!(address = %listener.local_address(), "listening");
+        let own_index = self
+            .network
+            .get_committee()
+            .find_index(&key.get_public_key())
+            .context("the key is not in the committee of the network file")?;
         for connection in 0.. {
             let AcceptedConnection { peer_key, peer_address, mut receiver, sender } =
                 listener.accept().await;
-            let role = match peer_key.map(PublicKey) {
-                Some(key) if key == config.relay_key => Role::Relay,
-                Some(key) if config.gateway_keys.contains(&key) => Role::Gateway,
-                _ => Role::Public,
-            };
-            let client = RequestSource { connection, role };
+            let key = peer_key.map(PublicKey);
+            let (role, client) =
+                match config.gateway_keys.iter().position(|listed| Some(*listed) == key) {
+                    _ if key == Some(config.relay_key) => {
+                        (Role::Relay, ClientId::Validator(own_index))
+                    }
+                    Some(index) => (Role::Gateway, ClientId::Gateway(index)),
+                    None => (Role::Public, ClientId::Address(identify_source(peer_address.ip()))),
+                };
+            let client = RequestSource { connection, role, client };
             self.senders.insert_sender(client, sender);
             let (connections, inbox) = (self.clone(), inbox.clone());
             let runtime = if role == Role::Gateway { gateway_runtime } else { &Handle::current() };

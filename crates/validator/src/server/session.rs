@@ -2,21 +2,20 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::{Committee, message::Request};
+use quorumpay_protocol::{Committee, access::Delegation, message::Request};
 
-use crate::{RequestSource, Role};
+use crate::{ClientId, RequestSource, Role};
 
 pub struct Session {
     /// With the role that the configuration gives to `peer_key`.
     client: RequestSource,
     peer_key: Option<[u8; 32]>,
-    /// In seconds since the Unix epoch, or 0 without a delegation.
-    delegation_expires_at: u64,
+    delegation: Option<Delegation>,
 }
 
 impl Session {
     pub fn new(client: RequestSource, peer_key: Option<[u8; 32]>) -> Self {
-        Self { client, peer_key, delegation_expires_at: 0 }
+        Self { client, peer_key, delegation: None }
     }
 
     pub fn get_configured_role(&self) -> Role {
@@ -32,12 +31,17 @@ impl Session {
     ) -> RequestSource {
         if let Request::Authorize(delegation) = request {
             let is_valid = |key| delegation.check_access(committee, &key, now).is_ok();
-            self.delegation_expires_at =
-                if self.peer_key.is_some_and(is_valid) { delegation.body.expires_at } else { 0 };
+            self.delegation = self.peer_key.is_some_and(is_valid).then(|| delegation.clone());
         }
-        if self.client.role == Role::Public && now.as_secs() < self.delegation_expires_at {
-            return RequestSource { role: Role::Delegate, ..self.client };
+        match &self.delegation {
+            Some(delegation)
+                if self.client.role == Role::Public
+                    && now.as_secs() < delegation.body.expires_at =>
+            {
+                let client = ClientId::Validator(delegation.signer);
+                RequestSource { role: Role::Delegate, client, ..self.client }
+            }
+            _ => self.client,
         }
-        self.client
     }
 }

@@ -9,9 +9,9 @@ use quorumpay_validator::{RequestSource, Role};
 
 use crate::support::{Cluster, build_vote_request};
 
-const GATEWAY: RequestSource = RequestSource { connection: 1, role: Role::Gateway };
-const UNLISTED: RequestSource = RequestSource { connection: 2, role: Role::Public };
-const OTHER_UNLISTED: RequestSource = RequestSource { connection: 3, role: Role::Public };
+const GATEWAY: RequestSource = RequestSource::new(1, Role::Gateway);
+const UNLISTED: RequestSource = RequestSource::new(2, Role::Public);
+const OTHER_UNLISTED: RequestSource = RequestSource::new(3, Role::Public);
 /// About three times what the budget of unlisted connections admits.
 const FLOOD_LENGTH: usize = 10_000;
 
@@ -47,7 +47,7 @@ fn flood_from_many_connections_does_not_starve_a_listed_gateway() {
     let mut cluster = Cluster::start(4, 1);
     let request = build_vote_request(vec![cluster.sign_transfer(0, 1)]);
     let clients =
-        (10..).take(FLOOD_LENGTH).map(|connection| RequestSource { connection, ..UNLISTED });
+        (10..).take(FLOOD_LENGTH).map(|connection| RequestSource::new(connection, Role::Public));
     let requests = clients.chain([GATEWAY]).map(|client| (client, request.clone())).collect();
     let responses = send_together(&mut cluster, requests);
 

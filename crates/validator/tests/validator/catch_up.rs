@@ -84,7 +84,7 @@ fn wrong_index_id_or_length_is_invalid_and_changes_nothing() {
 fn only_the_own_relay_may_apply_compact_records() {
     let mut cluster = Cluster::start(4, GENESIS_COUNT);
     for role in [Role::Gateway, Role::Public] {
-        let request = (RequestSource { connection: 1, role }, Request::ApplyCompact(Vec::new()));
+        let request = (RequestSource::new(1, role), Request::ApplyCompact(Vec::new()));
         let reply = cluster.exchange_requests(1, vec![request]).remove(0);
         assert_eq!(reply.response.body, Response::Rejected(Rejection::Unauthorized));
     }

@@ -11,11 +11,7 @@ use crate::support::{Cluster, build_vote_request};
 const ROLES: [Role; 2] = [Role::Gateway, Role::Public];
 
 fn send_request(cluster: &mut Cluster, role: Role, body: Request) -> Response {
-    cluster
-        .exchange_requests(0, vec![(RequestSource { connection: 1, role }, body)])
-        .remove(0)
-        .response
-        .body
+    cluster.exchange_requests(0, vec![(RequestSource::new(1, role), body)]).remove(0).response.body
 }
 
 #[test]

@@ -365,7 +365,7 @@ fn another_client_cannot_move_the_cutoff_of_a_report() {
     cluster.collect_votes(&[2], &cluster.sign_transfer(0, 1));
     let (mut challenge, announcements) = cluster.get_challenge(0);
     challenge.nonce[0] ^= 1;
-    let client = RequestSource { connection: 9, role: Role::Delegate };
+    let client = RequestSource::new(9, Role::Delegate);
     cluster.exchange_requests(
         2,
         vec![(client, Request::Report { challenge, announcements, start: 0 })],

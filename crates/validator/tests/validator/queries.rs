@@ -15,8 +15,8 @@ use quorumpay_validator::{
 
 use crate::support::{BALANCE, Cluster, build_vote_request};
 
-const FLOODER: RequestSource = RequestSource { connection: 1, role: Role::Public };
-const WALLET: RequestSource = RequestSource { connection: 2, role: Role::Public };
+const FLOODER: RequestSource = RequestSource::new(1, Role::Public);
+const WALLET: RequestSource = RequestSource::new(2, Role::Public);
 
 /// Locks the largest transfer that `account` can fund at validator 0.
 fn lock_large_transfer(cluster: &mut Cluster, account: usize) -> SignedTransfer {
@@ -93,7 +93,7 @@ fn connections_share_query_work_by_the_bytes_that_it_reads() {
 fn wallet_is_admitted_while_other_connections_fill_the_budget_of_public_queries() {
     let mut cluster = Cluster::start(4, 1);
     let request = Request::GetCertificate((&cluster.sign_transfer(0, 1)).into());
-    let flooders = (0..10_000).map(|index| RequestSource { connection: 10 + index / 2, ..FLOODER });
+    let flooders = (0..10_000).map(|index| RequestSource::new(10 + index / 2, Role::Public));
     let requests = flooders.chain([WALLET]).map(|client| (client, request.clone()));
     let replies = cluster.exchange_requests(0, requests.collect());
 

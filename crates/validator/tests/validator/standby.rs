@@ -136,7 +136,7 @@ fn standby_ends_only_with_fresh_attestations_of_a_quorum_of_active_others() {
         let attestation = Attestation { phase, latest_vote: None, latest_announcement: None };
         let signed = cluster.forge_statement(attester, &challenge, attestation);
         let body = Request::Recover(RecoveryInput::Attestation(Box::new(signed)));
-        let (client, request) = (RequestSource { connection: 0, role }, Envelope { id: 0, body });
+        let (client, request) = (RequestSource::new(0, role), Envelope { id: 0, body });
         standby.handle_request(
             cluster.now,
             IncomingRequest::new(&cluster.test.network, client, request, 0),

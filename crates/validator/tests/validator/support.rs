@@ -84,7 +84,7 @@ impl Cluster {
     /// Sends one request as the validator's relay.
     pub fn send_request(&mut self, index: usize, request: Request) -> Response {
         self.advance_time();
-        let client = RequestSource { connection: 0, role: Role::Relay };
+        let client = RequestSource::new(0, Role::Relay);
         self.exchange_requests(index, vec![(client, request)]).remove(0).response.body
     }
 

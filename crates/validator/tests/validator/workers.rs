@@ -8,7 +8,7 @@ use quorumpay_validator::{Action, Effect, Event, RequestSource, Role, ValidatorC
 
 use crate::support::{Cluster, build_vote_request};
 
-const CLIENT: RequestSource = RequestSource { connection: 1, role: Role::Delegate };
+const CLIENT: RequestSource = RequestSource::new(1, Role::Delegate);
 
 /// Runs `request` at validator 1 up to its commit, and `intervening` before the job after that commit
 /// completes. Returns the response to `request`.
