@@ -38,6 +38,19 @@ pub enum Action {
     ReplacePair { validator: usize, proof: [Request; 2] },
     /// The disk of `validator` is rolled back to its watermark, which it cannot detect.
     RollBackToWatermark { validator: usize },
+    /// `validator` restarts on a wrong directory and begins a recovery attempt. Its log still exists.
+    MisplaceLog { validator: usize },
+    /// `validator` restarts on the log that it had misplaced.
+    ReturnLog { validator: usize },
+    /// `validator` restarts on that log and on the watermark from before its recovery completed. The
+    /// others hold one of its later votes, without which this is one of the f faults.
+    RollBackHost { validator: usize },
+    /// `validator` stops, and starts on its other host, which at first has only the key.
+    SwitchHost { validator: usize },
+    /// `validator` passes its start-up check, and becomes active as `incarnation`.
+    Resume { validator: usize, incarnation: u8 },
+    /// `validator` fails its start-up check, and begins a recovery attempt.
+    FailCheck { validator: usize },
 }
 
 impl fmt::Display for Action {
@@ -73,6 +86,16 @@ impl fmt::Display for Action {
             Self::RollBackToWatermark { validator } => {
                 write!(f, "v{validator} is rolled back to its watermark")
             }
+            Self::MisplaceLog { validator } => write!(f, "v{validator} misplaces its log"),
+            Self::ReturnLog { validator } => write!(f, "v{validator} restarts on its old log"),
+            Self::RollBackHost { validator } => {
+                write!(f, "v{validator} restarts on its old log and its old watermark")
+            }
+            Self::SwitchHost { validator } => write!(f, "v{validator} moves to its other host"),
+            Self::Resume { validator, incarnation } => {
+                write!(f, "v{validator} resumes as incarnation {incarnation}")
+            }
+            Self::FailCheck { validator } => write!(f, "v{validator} fails its start-up check"),
         }
     }
 }

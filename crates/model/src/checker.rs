@@ -126,6 +126,12 @@ impl Model for ProtocolModel {
                 has_superseded_validator,
             ));
         }
+        if self.0.models_resumption() {
+            properties.push(Property::sometimes(
+                "a log can resume after another validator has recorded an announcement",
+                can_resume_after_announcement,
+            ));
+        }
         properties
     }
 }
@@ -212,6 +218,14 @@ fn has_overlapping_quorums(model: &ProtocolModel, current: &SymmetricState) -> b
 fn has_superseded_validator(_: &ProtocolModel, current: &SymmetricState) -> bool {
     list_recovered(&current.state)
         .any(|(index, validator)| current.state.announced.0[index] > validator.view.0[index])
+}
+
+fn can_resume_after_announcement(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    current.state.validators.iter().enumerate().any(|(index, validator)| {
+        validator.phase == Phase::Checking
+            && validator.replies.view.0[index] > validator.view.0[index]
+            && matches!(model.0.decide_start_up(validator, index), Action::Resume { .. })
+    })
 }
 
 /// The active validators that have completed a recovery, with their indexes.

@@ -28,6 +28,21 @@ pub enum Rule {
     /// A validator that finds a higher incarnation of its own in a report begins a new attempt,
     /// instead of adopting that incarnation with the rest of the view.
     RejectHigherOwnIncarnation,
+    /// A returning log is resumed only if the watermark names it.
+    WatermarkNamesLog,
+    /// A recovery replaces the watermark before its first vote.
+    ReplaceWatermark,
+    /// The start-up check compares attested votes with the log's incarnation, not the watermark's.
+    EvidenceBeforeRaise,
+    /// The start-up check fails on a higher announcement that the watermark has not recorded.
+    OnlyRecordedAnnouncements,
+    /// The watermark records its attempts' announcements. Only the reachability of a resumption
+    /// depends on this rule.
+    RecordAnnouncements,
+    /// An attempt starts a new range of incarnations unless its watermark has the highest one.
+    ExclusiveRanges,
+    /// The watermark does not record the start of a new range before that recovery completes.
+    RecordOnlyOwnRange,
     /// A release is accepted only if its reserve covers every locked or inherited transfer.
     ReserveCoversLocks,
     /// The reserve must cover the locks even if the validator already stores that release.
@@ -72,6 +87,12 @@ pub struct Config {
     /// Maximum number of recovery attempts that begin without a disk loss, in total.
     #[arg(long = "restarts", default_value_t = 0)]
     pub max_restart_count: u8,
+    /// Maximum number of recoveries that begin while the log exists and may return, in total.
+    #[arg(long = "misplacements", default_value_t = 0)]
+    pub max_misplacement_count: u8,
+    /// Maximum number of moves of one validator between its host and a replacement host.
+    #[arg(long = "switches", default_value_t = 0)]
+    pub max_switch_count: u8,
     /// Also explore the actions that only add locks, applied certificates or view entries. This
     /// checks the argument for omitting them, and multiplies the state count
     /// (journal/recovery-model.md), so use it with 4 validators.
@@ -82,6 +103,28 @@ pub struct Config {
     pub removed_rule: Option<Rule>,
 }
 
+impl Config {
+    /// Four validators with all rules, none of which ever recovers.
+    pub const WITHOUT_FAULTS: Self = Self {
+        validator_count: 4,
+        max_loss_count: 0,
+        max_restart_count: 0,
+        max_misplacement_count: 0,
+        max_switch_count: 0,
+        all_actions: false,
+        removed_rule: None,
+    };
+
+    /// A bound on the number of recovery attempts. A misplaced log can also fail its start-up check.
+    pub(crate) fn get_max_attempt_count(&self) -> u16 {
+        let counts = [self.max_loss_count, self.max_restart_count, self.max_switch_count];
+        counts.map(u16::from).iter().sum::<u16>() + 2 * u16::from(self.max_misplacement_count)
+    }
+}
+
+/// Each attempt raises an incarnation by at most one range of 3, and 85 ranges fit in a `u8`.
+pub(crate) const MAX_ATTEMPT_COUNT: u16 = 85;
+
 /// Bounds that the state cannot represent.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfigError {
@@ -89,7 +132,7 @@ pub enum ConfigError {
     #[error("the validator count must be from 4 to 7, but is {0}")]
     ValidatorCount(usize),
     /// An incarnation could overflow its `u8`.
-    #[error("losses and restarts must total at most 255, but total {0}")]
+    #[error("the bounds must allow at most {MAX_ATTEMPT_COUNT} recovery attempts, but allow {0}")]
     AttemptCount(u16),
     /// The scenario has too many transfers, releases and signer changes.
     #[error("the request count must be at most {MAX_REQUEST_COUNT}, but is {0}")]

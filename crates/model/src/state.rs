@@ -94,6 +94,52 @@ pub enum Phase {
     Polling,
     /// Collecting reports for the announced incarnation.
     Announced,
+    /// Collecting statuses for the start-up check of a log that has returned.
+    Checking,
+}
+
+impl Phase {
+    pub fn is_recovering(self) -> bool {
+        matches!(self, Self::Polling | Self::Announced)
+    }
+}
+
+/// The contents of a log that is not in use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Log {
+    pub slot: Slot,
+    pub view: View,
+}
+
+/// What a host stores besides the log in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Host {
+    /// The highest incarnation in the watermark, if that owns a range.
+    pub recorded_incarnation: Option<u8>,
+    /// The log that was last misplaced.
+    pub old_log: Option<Log>,
+    /// Whether the watermark has the position of `old_log`.
+    pub names_old_log: bool,
+}
+
+impl Host {
+    /// A host without a watermark.
+    pub const EMPTY: Self =
+        Self { recorded_incarnation: None, old_log: None, names_old_log: false };
+}
+
+impl Default for Host {
+    fn default() -> Self {
+        Self { recorded_incarnation: Some(0), ..Self::EMPTY }
+    }
+}
+
+/// The other host of a validator that has two. Only one runs at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StoppedHost {
+    pub log: Log,
+    pub is_recovering: bool,
+    pub host: Host,
 }
 
 /// An honest validator.
@@ -108,6 +154,10 @@ pub struct Validator {
     pub reported_slot: Slot,
     /// The view at the watermark's log position. Tracked only if the watermark omits reports.
     pub watermark_view: View,
+    pub host: Host,
+    pub stopped_host: Option<StoppedHost>,
+    /// The highest incarnation in a vote of this validator that the others' statuses show.
+    pub attested_vote: u8,
 }
 
 /// A state of the whole system.
@@ -120,4 +170,6 @@ pub struct State {
     pub announced: View,
     pub loss_count: u8,
     pub restart_count: u8,
+    pub misplacement_count: u8,
+    pub switch_count: u8,
 }

@@ -7,7 +7,7 @@
 use std::array;
 use std::hash::{Hash, Hasher};
 
-use crate::state::{MessageSet, PerValidator, State, Validator, View};
+use crate::state::{Log, MessageSet, PerValidator, Slot, State, Validator, View};
 
 /// A state that hashes as its representative.
 ///
@@ -62,9 +62,21 @@ fn compute_sort_key(state: &State, index: usize) -> impl Ord + use<> {
 fn swap_transfers(state: &mut State) {
     state.votes.swap(0, 1);
     for validator in &mut state.validators {
-        for slot in [&mut validator.slot, &mut validator.reported_slot] {
-            slot.locks = slot.locks.iter().map(|index| 1 - index).collect();
-        }
+        swap_locks(&mut validator.slot);
+        swap_locks(&mut validator.reported_slot);
+        visit_unused_logs(validator, |log| swap_locks(&mut log.slot));
+    }
+}
+
+fn swap_locks(slot: &mut Slot) {
+    slot.locks = slot.locks.iter().map(|index| 1 - index).collect();
+}
+
+fn visit_unused_logs(validator: &mut Validator, visit: impl Fn(&mut Log)) {
+    validator.host.old_log.iter_mut().for_each(&visit);
+    if let Some(stopped) = &mut validator.stopped_host {
+        visit(&mut stopped.log);
+        stopped.host.old_log.iter_mut().for_each(visit);
     }
 }
 
@@ -77,7 +89,8 @@ fn permute_validators(state: &State, order: &PerValidator<usize>) -> State {
     };
     State {
         validators: order.map(|index| {
-            let validator = state.validators[index];
+            let mut validator = state.validators[index];
+            visit_unused_logs(&mut validator, |log| log.view = permute_view(log.view));
             Validator {
                 view: permute_view(validator.view),
                 replies: permute_messages(validator.replies),
@@ -110,8 +123,7 @@ mod tests {
     }
 
     /// The soundness condition of the reduction, for generators of the whole symmetry group.
-    #[test]
-    fn renaming_commutes_with_every_step() {
+    fn assert_renaming_commutes(config: Config) {
         let renamings: [fn(State) -> State; 3] = [
             |state| permute_validators(&state, &[1, 0, 2, 3, 4]),
             |state| permute_validators(&state, &[1, 2, 0, 3, 4]),
@@ -120,14 +132,7 @@ mod tests {
                 state
             },
         ];
-        let protocol = Protocol::new(Config {
-            validator_count: 4,
-            max_loss_count: 1,
-            max_restart_count: 0,
-            all_actions: true,
-            removed_rule: Some(Rule::WatermarkCoversReports),
-        })
-        .unwrap();
+        let protocol = Protocol::new(config).unwrap();
         let mut visited = BTreeSet::new();
         let mut pending = vec![State::default()];
         while let Some(state) = pending.pop() {
@@ -139,5 +144,20 @@ mod tests {
             pending.extend(successors.into_iter().filter(|&successor| visited.insert(successor)));
         }
         assert!(visited.len() > 1_000, "visited only {} states", visited.len());
+    }
+
+    #[test]
+    fn renaming_commutes_with_every_step() {
+        assert_renaming_commutes(Config {
+            max_loss_count: 1,
+            all_actions: true,
+            removed_rule: Some(Rule::WatermarkCoversReports),
+            ..Config::WITHOUT_FAULTS
+        });
+        assert_renaming_commutes(Config {
+            max_misplacement_count: 1,
+            max_switch_count: 1,
+            ..Config::WITHOUT_FAULTS
+        });
     }
 }

@@ -5,14 +5,12 @@ use std::num::NonZeroUsize;
 use quorumpay_model::{Config, ConfigError, Outcome, Protocol, Replay, Rule, Search, check_model};
 
 fn build_config(validator_count: usize, max_loss_count: u8, max_restart_count: u8) -> Config {
-    Config {
-        validator_count,
-        max_loss_count,
-        max_restart_count,
-        all_actions: false,
-        removed_rule: None,
-    }
+    Config { validator_count, max_loss_count, max_restart_count, ..Config::WITHOUT_FAULTS }
 }
+
+const MISPLACED_LOG: Config = Config { max_misplacement_count: 1, ..Config::WITHOUT_FAULTS };
+/// The validator can move to a replacement host, recover and vote there, and move back.
+const REPLACEMENT_HOST: Config = Config { max_switch_count: 2, ..MISPLACED_LOG };
 
 fn check_config(config: Config, search: Search) -> Outcome {
     check_model(Protocol::new(config).unwrap(), search, NonZeroUsize::MIN)
@@ -108,6 +106,59 @@ fn higher_own_incarnation_must_not_be_adopted() {
 }
 
 #[test]
+fn returning_log_is_safe_with_a_replacement_host() {
+    assert_safe(Config { max_restart_count: 1, ..REPLACEMENT_HOST });
+}
+
+#[test]
+fn returning_logs_are_safe_with_a_disk_loss() {
+    assert_safe(Config { max_misplacement_count: 2, ..build_config(4, 1, 0) });
+    assert_safe(Config { max_misplacement_count: 1, ..build_config(7, 1, 0) });
+}
+
+#[test]
+fn watermark_must_name_a_returning_log() {
+    assert_rule_is_needed(Rule::WatermarkNamesLog, MISPLACED_LOG);
+}
+
+#[test]
+fn recovery_must_replace_the_watermark() {
+    assert_rule_is_needed(Rule::ReplaceWatermark, MISPLACED_LOG);
+}
+
+#[test]
+fn evidence_must_be_compared_before_the_incarnation_is_raised() {
+    assert_rule_is_needed(Rule::EvidenceBeforeRaise, MISPLACED_LOG);
+}
+
+/// The replacement's incarnation fences the old host's votes, but not its statuses.
+#[test]
+fn every_higher_announcement_must_be_a_recorded_one() {
+    let config = Config { max_switch_count: 3, ..build_config(4, 2, 0) };
+    assert_rule_is_needed(Rule::OnlyRecordedAnnouncements, config);
+}
+
+#[test]
+fn attempt_without_the_current_watermark_must_start_a_new_range() {
+    assert_rule_is_needed(Rule::ExclusiveRanges, REPLACEMENT_HOST);
+    assert_rule_is_needed(Rule::ExclusiveRanges, Config { max_loss_count: 1, ..MISPLACED_LOG });
+}
+
+#[test]
+fn announcement_outside_the_watermarks_range_must_not_be_recorded() {
+    assert_rule_is_needed(Rule::RecordOnlyOwnRange, REPLACEMENT_HOST);
+}
+
+#[test]
+fn log_cannot_resume_unless_announcements_are_recorded() {
+    let config = Config { removed_rule: Some(Rule::RecordAnnouncements), ..MISPLACED_LOG };
+    assert_eq!(
+        check_config(config, Search::DepthFirst).unreached_properties,
+        ["a log can resume after another validator has recorded an announcement"]
+    );
+}
+
+#[test]
 fn check_without_losses_reports_unreached_recovery() {
     let outcome = check_config(build_config(4, 0, 0), Search::DepthFirst);
     assert!(outcome.unreached_properties.contains(&"a recovery completes"));
@@ -119,5 +170,5 @@ fn unrepresentable_configs_are_rejected() {
     let get_error = |config| Protocol::new(config).unwrap_err();
     assert_eq!(get_error(build_config(3, 1, 0)), ConfigError::ValidatorCount(3));
     assert_eq!(get_error(build_config(8, 1, 0)), ConfigError::ValidatorCount(8));
-    assert_eq!(get_error(build_config(4, 200, 56)), ConfigError::AttemptCount(256));
+    assert_eq!(get_error(build_config(4, 80, 6)), ConfigError::AttemptCount(86));
 }

@@ -8,13 +8,7 @@ use quorumpay_model::{
     Config, ConfigError, Outcome, Protocol, Rule, Scenario, Search, check_model,
 };
 
-const ONE_LOSS: Config = Config {
-    validator_count: 4,
-    max_loss_count: 1,
-    max_restart_count: 0,
-    all_actions: false,
-    removed_rule: None,
-};
+const ONE_LOSS: Config = Config { max_loss_count: 1, ..Config::WITHOUT_FAULTS };
 const TWO_LOSSES: Config = Config { max_loss_count: 2, ..ONE_LOSS };
 
 fn build_scenario(amounts: &[u8], reserves: &[u8]) -> Scenario {

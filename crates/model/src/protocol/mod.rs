@@ -1,12 +1,13 @@
 //! The specification: when each action is enabled, and what it changes.
 
+mod resumption;
 mod slot;
 
 use crate::action::Action;
-use crate::config::{Config, ConfigError, Rule};
+use crate::config::{Config, ConfigError, MAX_ATTEMPT_COUNT, Rule};
 use crate::operation::SlotStatus;
 use crate::scenario::{MAX_REQUEST_COUNT, Request, Scenario};
-use crate::state::{MessageSet, Phase, Slot, State, Validator, View};
+use crate::state::{Host, MessageSet, Phase, Slot, State, Validator, View};
 
 /// The transition system of one [`Config`] and one [`Scenario`].
 #[derive(Clone, Debug)]
@@ -44,8 +45,8 @@ impl Protocol {
         if !(4..=7).contains(&config.validator_count) {
             return Err(ConfigError::ValidatorCount(config.validator_count));
         }
-        let attempt_count = u16::from(config.max_loss_count) + u16::from(config.max_restart_count);
-        if attempt_count > u16::from(u8::MAX) {
+        let attempt_count = config.get_max_attempt_count();
+        if attempt_count > MAX_ATTEMPT_COUNT {
             return Err(ConfigError::AttemptCount(attempt_count));
         }
         let faulty_count = (config.validator_count - 1) / 3;
@@ -88,10 +89,13 @@ impl Protocol {
         for validator in 0..self.honest_count {
             match state.validators[validator].phase {
                 Phase::Active => self.list_votes(state, validator, actions),
-                Phase::Polling => self.list_polling_steps(state, validator, actions),
+                Phase::Polling | Phase::Checking => {
+                    self.list_polling_steps(state, validator, actions)
+                }
                 Phase::Announced => self.list_reporting_steps(state, validator, actions),
             }
             self.list_faults(state, validator, actions);
+            self.list_operator_steps(state, validator, actions);
             self.list_apply_steps(state, validator, actions);
             self.list_lock_steps(state, validator, actions);
             self.list_proof_steps(state, validator, actions);
@@ -113,17 +117,23 @@ impl Protocol {
         }
     }
 
-    /// Statuses from q - 1 others, then the announcement.
+    /// Statuses from q - 1 others, then the announcement or the verdict of the start-up check.
     fn list_polling_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
-        let statuses = &state.validators[validator].replies;
+        let own @ Validator { phase, replies: statuses, host, .. } = &state.validators[validator];
         if statuses.count_signers() == self.honest_quorum - 1 {
-            for highest in statuses.view.0[validator]..=state.announced.0[validator] {
-                actions.push(Action::Announce { validator, incarnation: highest + 1 });
+            if *phase == Phase::Checking {
+                return actions.push(self.decide_start_up(own, validator));
             }
-            return;
+            for highest in statuses.view.0[validator]..=state.announced.0[validator] {
+                let incarnation = self.choose_incarnation(*host, highest);
+                actions.push(Action::Announce { validator, incarnation });
+            }
+            return actions.dedup();
         }
         for source in self.list_others(validator).filter(|&source| !statuses.signers[source]) {
-            if state.validators[source].phase == Phase::Active
+            let source_phase = state.validators[source].phase;
+            if source_phase == Phase::Active
+                || (source_phase, *phase) == (Phase::Checking, Phase::Checking)
                 || !self.has_rule(Rule::ActiveStatusSources)
             {
                 actions.push(Action::Status { validator, source });
@@ -261,12 +271,18 @@ impl Protocol {
             }
             Action::LoseDisk { validator } => {
                 state.loss_count += 1;
-                validators[validator] = Validator { phase: Phase::Polling, ..Validator::default() };
+                let Validator { stopped_host, attested_vote, .. } = validators[validator];
+                validators[validator] = Validator {
+                    phase: Phase::Polling,
+                    host: if self.models_resumption() { Host::EMPTY } else { Host::default() },
+                    stopped_host,
+                    attested_vote,
+                    ..Validator::default()
+                };
             }
             Action::Restart { validator } => {
                 state.restart_count += 1;
-                enter_phase(&mut validators[validator], Phase::Polling);
-                validators[validator].view.0[validator] = 0;
+                self.start_attempt(&mut validators[validator], validator);
             }
             Action::Status { validator, source } => {
                 // Only the entry of the recovering validator is read from a status.
@@ -277,6 +293,7 @@ impl Protocol {
             Action::Announce { validator, incarnation } => {
                 enter_phase(&mut validators[validator], Phase::Announced);
                 validators[validator].view.record_incarnation(validator, incarnation);
+                self.record_announcement(&mut validators[validator].host, incarnation);
                 state.announced.record_incarnation(validator, incarnation);
             }
             Action::Report { validator, reporter } | Action::ReportPage { validator, reporter } => {
@@ -296,6 +313,7 @@ impl Protocol {
                 }
                 enter_phase(recovering, Phase::Active);
                 self.sync_watermark(recovering);
+                self.replace_watermark(recovering, validator);
             }
             Action::Lock { validator, request } => {
                 self.store_request(&mut validators[validator].slot, request);
@@ -316,7 +334,38 @@ impl Protocol {
                 state.loss_count += 1;
                 validators[validator].view = validators[validator].watermark_view;
             }
+            Action::MisplaceLog { validator } => {
+                state.misplacement_count += 1;
+                resumption::misplace_log(&mut validators[validator]);
+            }
+            Action::ReturnLog { validator } => resumption::return_log(&mut validators[validator]),
+            Action::RollBackHost { validator } => {
+                validators[validator].attested_vote = validators[validator].view.0[validator];
+                resumption::return_log(&mut validators[validator]);
+            }
+            Action::SwitchHost { validator } => {
+                state.switch_count += 1;
+                resumption::switch_host(&mut validators[validator]);
+            }
+            Action::Resume { validator, incarnation } => {
+                validators[validator].view.0[validator] = incarnation;
+                enter_phase(&mut validators[validator], Phase::Active);
+                self.replace_watermark(&mut validators[validator], validator);
+            }
+            Action::FailCheck { validator } => {
+                self.start_attempt(&mut validators[validator], validator);
+            }
         }
+    }
+
+    /// A validator that was not recovering has seen proof that its watermark is outdated, so that
+    /// loses its range.
+    fn start_attempt(&self, validator: &mut Validator, index: usize) {
+        if self.models_resumption() && !validator.phase.is_recovering() {
+            validator.host.recorded_incarnation = None;
+        }
+        enter_phase(validator, Phase::Polling);
+        validator.view.0[index] = 0;
     }
 
     fn sync_watermark(&self, validator: &mut Validator) {

@@ -1,0 +1,126 @@
+//! The specification of a log that returns during a recovery, and of a replacement host.
+//!
+//! Incarnations form ranges. A recovery that completes at the start of a range gives the range to
+//! its watermark, which alone announces the later incarnations in it, and records each. Every other
+//! attempt starts a new range. So a recorded announcement never hides a replacement host's, and a
+//! recovery without the watermark fences a resumed incarnation that no other validator has seen.
+
+use std::mem;
+
+use super::{Protocol, enter_phase};
+use crate::action::Action;
+use crate::config::Rule;
+use crate::state::{Host, Log, Phase, State, StoppedHost, Validator};
+
+/// The smallest range in which a watermark can record two announcements, and then exhaust it.
+const RANGE_LENGTH: u8 = 3;
+
+impl Protocol {
+    /// Without it, the watermark is not tracked, and each attempt starts a range of length 1.
+    pub(crate) fn models_resumption(&self) -> bool {
+        self.config.max_misplacement_count > 0
+    }
+
+    /// The incarnation that an attempt announces, if `highest` is the highest that it has seen.
+    pub(super) fn choose_incarnation(&self, host: Host, highest: u8) -> u8 {
+        let highest = highest.max(host.recorded_incarnation.unwrap_or(0));
+        if !self.models_resumption()
+            || host.recorded_incarnation == Some(highest)
+            || !self.has_rule(Rule::ExclusiveRanges)
+        {
+            highest + 1
+        } else {
+            (highest + 1).next_multiple_of(RANGE_LENGTH)
+        }
+    }
+
+    pub(super) fn record_announcement(&self, host: &mut Host, incarnation: u8) {
+        let Some(recorded) = &mut host.recorded_incarnation else { return };
+        let is_in_range = incarnation == *recorded + 1 && !incarnation.is_multiple_of(RANGE_LENGTH);
+        if self.models_resumption()
+            && self.has_rule(Rule::RecordAnnouncements)
+            && (is_in_range || !self.has_rule(Rule::RecordOnlyOwnRange))
+        {
+            *recorded = incarnation;
+        }
+    }
+
+    /// Ends a recovery or a resumption: the watermark now names the log in use.
+    pub(super) fn replace_watermark(&self, validator: &mut Validator, index: usize) {
+        if self.models_resumption() && self.has_rule(Rule::ReplaceWatermark) {
+            validator.host.recorded_incarnation = Some(validator.view.0[index]);
+            validator.host.names_old_log = false;
+        }
+    }
+
+    pub(super) fn list_operator_steps(
+        &self,
+        state: &State,
+        validator: usize,
+        actions: &mut Vec<Action>,
+    ) {
+        let Validator { phase, view, host, stopped_host, .. } = state.validators[validator];
+        if state.misplacement_count < self.config.max_misplacement_count && !phase.is_recovering() {
+            actions.push(Action::MisplaceLog { validator });
+        }
+        if let Some(old_log) = host.old_log {
+            if host.names_old_log || !self.has_rule(Rule::WatermarkNamesLog) {
+                actions.push(Action::ReturnLog { validator });
+            } else if phase == Phase::Active
+                && old_log.view.0[validator] / RANGE_LENGTH == view.0[validator] / RANGE_LENGTH
+            {
+                actions.push(Action::RollBackHost { validator });
+            }
+        }
+        if state.switch_count < self.config.max_switch_count
+            && (state.switch_count == 0 || stopped_host.is_some())
+        {
+            actions.push(Action::SwitchHost { validator });
+        }
+    }
+
+    /// The verdict of a start-up check that has its statuses.
+    pub(crate) fn decide_start_up(&self, checking: &Validator, validator: usize) -> Action {
+        let logged = checking.view.0[validator];
+        let raised = logged.max(checking.host.recorded_incarnation.unwrap_or(0));
+        let compared = if self.has_rule(Rule::EvidenceBeforeRaise) { logged } else { raised };
+        let is_recorded = checking.replies.view.0[validator] <= raised;
+        if checking.attested_vote <= compared
+            && (is_recorded || !self.has_rule(Rule::OnlyRecordedAnnouncements))
+        {
+            Action::Resume { validator, incarnation: raised }
+        } else {
+            Action::FailCheck { validator }
+        }
+    }
+}
+
+pub(super) fn misplace_log(validator: &mut Validator) {
+    validator.host.old_log = Some(replace_log(validator, Log::default(), Phase::Polling));
+    validator.host.names_old_log = true;
+}
+
+pub(super) fn return_log(validator: &mut Validator) {
+    let old_log = validator.host.old_log.take().expect("the action needs an old log");
+    validator.host.names_old_log = false;
+    replace_log(validator, old_log, Phase::Checking);
+}
+
+pub(super) fn switch_host(validator: &mut Validator) {
+    let empty = StoppedHost { log: Log::default(), is_recovering: true, host: Host::EMPTY };
+    let started = validator.stopped_host.unwrap_or(empty);
+    let is_recovering = validator.phase.is_recovering();
+    let phase = if started.is_recovering { Phase::Polling } else { Phase::Checking };
+    let log = replace_log(validator, started.log, phase);
+    let host = mem::replace(&mut validator.host, started.host);
+    validator.stopped_host = Some(StoppedHost { log, is_recovering, host });
+}
+
+/// Restarts `validator` in `phase` on `log`, and returns the log that it had.
+fn replace_log(validator: &mut Validator, log: Log, phase: Phase) -> Log {
+    enter_phase(validator, phase);
+    Log {
+        slot: mem::replace(&mut validator.slot, log.slot),
+        view: mem::replace(&mut validator.view, log.view),
+    }
+}
