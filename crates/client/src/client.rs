@@ -142,7 +142,7 @@ impl Client {
 
     /// Asks every validator about `slot`, and fails without a quorum of replies.
     pub async fn query_slot(&self, slot: Slot, proof: SlotProof) -> Result<SlotReport, Failure> {
-        match self.execute(Operation::QuerySlot { slot, proof }).await {
+        match self.execute(Operation::QuerySlot { slot, proof, nonce: rand::random() }).await {
             Reply::Slot(report) => Ok(report),
             reply => Err(get_failure(&reply)),
         }

@@ -1,18 +1,56 @@
 //! The validators' responses to one query of a wallet.
+//!
+//! A wallet needs q valid signatures. So they are verified here too: otherwise one fast validator
+//! with a forged signature would make every reply of an honest gateway useless.
 
 use quorumpay_protocol::{
-    Network, Sequence, Signed, SlotEvidence, ValidatorIndex,
-    message::{ReadReply, Response},
+    Network, Sequence, Signed, Slot, SlotEvidence, Statement, ValidatorIndex,
+    message::{ReadReply, ReadRequest, Response, SlotState},
 };
 
-use crate::{Reply, SlotReport};
+use crate::{Failure, Reply, SlotReport, verifier::remove_forged_statements};
 
 pub enum Answers {
-    SignedRead { sequence: Sequence, replies: Vec<Signed<ReadReply>> },
-    Slot(SlotEvidence),
+    SignedRead { sequence: Sequence, replies: Statements<ReadReply> },
+    Slot { evidence: SlotEvidence, states: Statements<SlotState> },
+}
+
+/// Statements of distinct validators. The first quorum is verified in one batch.
+pub struct Statements<T: Statement> {
+    context: T::Context,
+    response_count: usize,
+    unverified: Vec<Signed<T>>,
+    verified: Vec<Signed<T>>,
+}
+
+impl<T: Statement> Statements<T> {
+    fn new(context: T::Context) -> Self {
+        Self { context, response_count: 0, unverified: Vec::new(), verified: Vec::new() }
+    }
+
+    fn add_statement(&mut self, network: &Network, statement: Signed<T>) {
+        self.response_count += 1;
+        self.unverified.push(statement);
+        if self.response_count >= network.get_committee().get_quorum() {
+            remove_forged_statements(network, &self.context, &mut self.unverified);
+            self.verified.append(&mut self.unverified);
+        }
+    }
+
+    fn into_quorum(self, network: &Network) -> Option<Vec<Signed<T>>> {
+        (self.verified.len() >= network.get_committee().get_quorum()).then_some(self.verified)
+    }
 }
 
 impl Answers {
+    pub fn for_read(request: &ReadRequest, sequence: Sequence) -> Self {
+        Self::SignedRead { sequence, replies: Statements::new(request.compute_hash()) }
+    }
+
+    pub fn for_slot(slot: Slot, nonce: [u8; 16]) -> Self {
+        Self::Slot { evidence: SlotEvidence::new(slot), states: Statements::new((nonce, slot)) }
+    }
+
     /// Returns false if `response` does not answer the query.
     pub fn add_response(
         &mut self,
@@ -24,11 +62,13 @@ impl Answers {
             (Self::SignedRead { replies, .. }, Response::Read(reply))
                 if reply.signer == validator && reply.body.accounts.len() == 1 =>
             {
-                replies.push(reply);
+                replies.add_statement(network, reply);
             }
-            (Self::Slot(evidence), Response::Slots(statuses)) => {
-                let Ok([status]) = <[_; 1]>::try_from(statuses) else { return false };
+            (Self::Slot { evidence, states }, Response::SignedSlot { state, status })
+                if state.signer == validator =>
+            {
                 SlotEvidence::add_statuses(network.get_id(), [(evidence, status)]);
+                states.add_statement(network, state);
             }
             _ => return false,
         }
@@ -40,24 +80,32 @@ impl Answers {
         let committee = network.get_committee();
         match self {
             Self::SignedRead { sequence, replies } => {
-                let states = replies.iter().map(|reply| reply.body.accounts[0]);
-                let match_count = states.filter(|state| state.next_sequence == *sequence).count();
-                match_count >= committee.get_quorum() || replies.len() == committee.get_size()
+                let sequences =
+                    replies.verified.iter().map(|reply| reply.body.accounts[0].next_sequence);
+                let match_count = sequences.clone().filter(|next| next == sequence).count();
+                let later_count = sequences.filter(|next| next > sequence).count();
+                // Up to f later sequences may be false, and a quorum at `sequence` may yet follow.
+                let is_passed = later_count > committee.get_max_faulty();
+                let usable_count = match_count + if is_passed { later_count } else { 0 };
+                usable_count >= committee.get_quorum()
+                    || replies.response_count == committee.get_size()
             }
-            Self::Slot(evidence) => evidence.reply_count == committee.get_size(),
+            Self::Slot { states, .. } => states.response_count == committee.get_size(),
         }
     }
 
-    /// Builds the reply from at least a quorum of responses.
-    pub fn into_reply(self) -> Reply {
-        match self {
-            Self::SignedRead { replies, .. } => Reply::SignedAccounts(replies),
-            Self::Slot(evidence) => Reply::Slot(SlotReport {
-                reply_count: evidence.reply_count as u16,
-                applied_count: evidence.applied_count as u16,
-                gap_count: evidence.gap_count as u16,
-                transfers: evidence.transfers.into_iter().map(|known| known.signed).collect(),
-            }),
-        }
+    pub fn into_reply(self, network: &Network) -> Reply {
+        let reply = match self {
+            Self::SignedRead { replies, .. } => {
+                replies.into_quorum(network).map(Reply::SignedAccounts)
+            }
+            Self::Slot { evidence, states } => {
+                let transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
+                states
+                    .into_quorum(network)
+                    .map(|states| Reply::Slot(SlotReport::new(states, transfers)))
+            }
+        };
+        reply.unwrap_or(Reply::Failed(Failure::NoQuorum))
     }
 }

@@ -62,7 +62,9 @@ impl<T: Clone> Driver<T> {
             Verified::ReadSigned { request, sequence } => {
                 self.queries.submit_signed_read(now, tag, request, sequence, outbox);
             }
-            Verified::QuerySlot(query) => self.queries.submit_slot_query(now, tag, query, outbox),
+            Verified::QuerySlot { query, nonce } => {
+                self.queries.submit_slot_query(now, tag, query, nonce, outbox)
+            }
             Verified::SubmitCertificate(certified) => {
                 let subscribers =
                     DeliverySubscribers { spendable: Vec::new(), acknowledged: Some(tag) };

@@ -25,11 +25,12 @@ pub enum Operation {
     /// A quorum read among the validators whose next sequence for `address` is at least
     /// `min_sequence`. Answered by [`Reply::Account`].
     Read { address: Address, min_sequence: Sequence },
-    /// Collects signed replies for `address`, until 2f + 1 show exactly `sequence` or no more are
+    /// Collects signed replies for `address`, until a quorum has reached `sequence` or no more are
     /// expected. The caller draws `nonce` at random. Answered by [`Reply::SignedAccounts`].
     ReadSigned { address: Address, sequence: Sequence, nonce: [u8; 16] },
-    /// Asks every validator about a slot. Answered by [`Reply::Slot`].
-    QuerySlot { slot: Slot, proof: SlotProof },
+    /// Asks every validator about a slot. The caller draws `nonce` at random. Answered by
+    /// [`Reply::Slot`].
+    QuerySlot { slot: Slot, proof: SlotProof, nonce: [u8; 16] },
     /// Hands a certificate to every validator. Answered by [`Reply::Acknowledged`].
     SubmitCertificate(Box<Certificate>),
 }
@@ -84,7 +85,10 @@ pub(crate) enum Verified {
         request: ReadRequest,
         sequence: Sequence,
     },
-    QuerySlot(SlotQuery),
+    QuerySlot {
+        query: SlotQuery,
+        nonce: [u8; 16],
+    },
     SubmitCertificate(CertifiedTransfer),
 }
 
@@ -119,9 +123,12 @@ pub fn verify_operations<T>(
             Operation::ReadSigned { address, sequence, nonce } => {
                 Ok(Verified::ReadSigned { request: build_read_request(address, nonce), sequence })
             }
-            Operation::QuerySlot { slot, proof } => proof
+            Operation::QuerySlot { slot, proof, nonce } => proof
                 .verify(network.get_id(), &slot, now)
-                .map(|()| Verified::QuerySlot(SlotQuery { slot, proof: Some(proof) }))
+                .map(|()| Verified::QuerySlot {
+                    query: SlotQuery { slot, proof: Some(proof) },
+                    nonce,
+                })
                 .map_err(|error| Reply::Failed(Failure::InvalidProof(error))),
             Operation::SubmitCertificate(certificate) => {
                 CertifiedTransfer::verify(network, &certificate)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, Sequence, SlotEvidence, ValidatorIndex,
+    Network, Sequence, ValidatorIndex,
     access::SlotQuery,
     message::{ReadRequest, Request, Response},
 };
@@ -20,10 +20,9 @@ use crate::{
 /// A query costs each validator a signature and two messages: at this rate, 5% of a core.
 const QUERIES_PER_S: u32 = 2000;
 const QUERY_BURST: u32 = 512;
-/// A signed read that lacks a quorum at its sequence waits this long for slow validators.
-const SIGNED_READ_WAIT: Duration = Duration::from_millis(50);
-/// A restored wallet needs all n replies, so a slot query waits longer than any round trip.
-const SLOT_QUERY_WAIT: Duration = Duration::from_secs(1);
+/// A wallet may need the reply of every honest validator, so an incomplete query waits longer than
+/// any round trip.
+const QUERY_WAIT: Duration = Duration::from_secs(1);
 
 struct Query<T> {
     tag: T,
@@ -54,7 +53,7 @@ impl<T: Clone> Queries<T> {
         sequence: Sequence,
         outbox: &mut Outbox<T>,
     ) {
-        let answers = Answers::SignedRead { sequence, replies: Vec::new() };
+        let answers = Answers::for_read(&request, sequence);
         self.start_query(now, tag, Request::Read(request), answers, outbox);
     }
 
@@ -63,10 +62,11 @@ impl<T: Clone> Queries<T> {
         now: Duration,
         tag: T,
         query: SlotQuery,
+        nonce: [u8; 16],
         outbox: &mut Outbox<T>,
     ) {
-        let answers = Answers::Slot(SlotEvidence::new(query.slot));
-        self.start_query(now, tag, Request::QuerySlots(vec![query]), answers, outbox);
+        let answers = Answers::for_slot(query.slot, nonce);
+        self.start_query(now, tag, Request::QuerySignedSlot { query, nonce }, answers, outbox);
     }
 
     pub fn handle_response(
@@ -99,13 +99,13 @@ impl<T: Clone> Queries<T> {
                 query.round.poll_timers(now, reply_count, &mut self.health, outbox);
                 query.round.is_expired(now)
                     || (reply_count >= quorum
-                        && (query.round.is_overdue() || query.answers.is_complete(&self.network)))
+                        && (query.round.is_exhausted() || query.answers.is_complete(&self.network)))
             })
             .collect();
         for (_, query) in finished {
             let reply = match query.round.get_counted().len() < quorum {
                 true => Reply::Failed(Failure::NoQuorum),
-                false => query.answers.into_reply(),
+                false => query.answers.into_reply(&self.network),
             };
             outbox.send_reply(query.tag, reply);
         }
@@ -126,12 +126,8 @@ impl<T: Clone> Queries<T> {
         if !self.rate_limit.try_acquire(now) {
             return outbox.send_reply(tag, Reply::Failed(Failure::Overloaded));
         }
-        let extra_wait = match answers {
-            Answers::SignedRead { .. } => SIGNED_READ_WAIT,
-            Answers::Slot { .. } => SLOT_QUERY_WAIT,
-        };
         let request = outbox.encode_request(Component::Queries, request);
-        let (scope, deadline) = (Scope::All { extra_wait }, now + self.timeout);
+        let (scope, deadline) = (Scope::All { extra_wait: QUERY_WAIT }, now + self.timeout);
         let round = Round::start(now, request, scope, deadline, &mut self.health, outbox);
         self.queries.insert(round.get_id(), Query { tag, round, answers });
     }

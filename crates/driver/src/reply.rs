@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     Transfer, TransferId,
     access::AccessError,
     codec::{read_list, read_validator_list},
-    message::ReadReply,
+    message::{ReadReply, SlotState},
 };
 
 /// A reply with the tag that the caller gave to the operation.
@@ -24,13 +24,12 @@ pub enum Reply<C = CertifiedTransfer> {
     Outcome(Outcome<C>),
     /// A quorum of validators has applied the transfer, so its recipients can spend it.
     Spendable,
-    /// The median of each field over at least 2f + 1 validators. It is for display, not for signing.
+    /// The median of each field over at least 2f + 1 validators. It is unsigned, so a gateway can forge it.
     Account(AccountState),
-    /// Replies of distinct validators, each with one account. The driver does not verify their
-    /// signatures; the client's `Pipeline` does.
+    /// Validly signed replies of at least a quorum of distinct validators, each with one account.
     SignedAccounts(#[borsh(deserialize_with = "read_validator_list")] Vec<Signed<ReadReply>>),
     Slot(SlotReport),
-    /// A quorum of validators has stored the certificate durably.
+    /// A quorum of validators has stored the certificate durably. It is unsigned too.
     Acknowledged,
     Failed(Failure),
 }
@@ -131,17 +130,37 @@ pub enum Failure {
     InvalidProof(AccessError),
 }
 
-/// One slot at all validators that answered. The counts are unsigned, so a gateway can forge them.
+/// One slot at all validators that answered. The counts are not sent: [`Self::new`] derives them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SlotReport {
+    #[borsh(skip)]
     pub reply_count: u16,
     /// Validators that have applied a certificate for the slot.
+    #[borsh(skip)]
     pub applied_count: u16,
     /// Validators that have not applied an earlier slot of the sender.
+    #[borsh(skip)]
     pub gap_count: u16,
+    /// Validly signed states of at least a quorum of distinct validators.
+    #[borsh(deserialize_with = "read_validator_list")]
+    pub states: Vec<Signed<SlotState>>,
     /// Distinct transfers for the slot with valid signatures, at most two. Two are an equivocation.
+    /// A gateway can omit one, so only `states` shows that the slot is unlocked.
     #[borsh(deserialize_with = "read_list")]
     pub transfers: Vec<SignedTransfer>,
+}
+
+impl SlotReport {
+    pub fn new(states: Vec<Signed<SlotState>>, transfers: Vec<SignedTransfer>) -> Self {
+        let count_states = |state| states.iter().filter(|each| each.body == state).count() as u16;
+        Self {
+            reply_count: states.len() as u16,
+            applied_count: count_states(SlotState::Applied),
+            gap_count: count_states(SlotState::SequenceGap),
+            states,
+            transfers,
+        }
+    }
 }
 
 /// A transfer in a verified record. It shares the votes and the Merkle tree with the rest of its

@@ -1,17 +1,17 @@
 //! Checks certificates, and everything else in a gateway's reply that can be checked. Every terminal
 //! outcome can.
 
-use std::{num::NonZeroUsize, sync::Arc};
+use std::{mem::take, num::NonZeroUsize, sync::Arc};
 
 use lru::LruCache;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
     Certificate, EquivocationProof, Hash, HashedRecord, Network, Record, Signed, SignedTransfer,
-    codec, get_certified_indexes, message::ReadReply, verify_votes,
+    Statement, codec, get_certified_indexes, message::ReadReply, verify_votes,
 };
 
 use crate::{
-    CertifiedTransfer, Failure, Operation, Outcome, Refusal, Reply, ValidatorSet,
+    CertifiedTransfer, Failure, Operation, Outcome, Refusal, Reply, SlotReport, ValidatorSet,
     operation::build_read_request,
 };
 
@@ -70,7 +70,7 @@ impl Verifier {
         operation: &Operation,
         reply: Reply<Box<Certificate>>,
     ) -> Option<Reply> {
-        let network = &*self.network;
+        let (network, quorum) = (&*self.network, self.network.get_committee().get_quorum());
         let verify = |certificate: Box<_>| CertifiedTransfer::verify(network, &certificate);
         let mut reply = reply.try_map_certificate(verify).ok()?;
         let is_valid = match (operation, &mut reply) {
@@ -86,19 +86,21 @@ impl Verifier {
             (Operation::ReadSigned { address, nonce, .. }, Reply::SignedAccounts(replies)) => {
                 let hash = build_read_request(*address, *nonce).compute_hash();
                 remove_forged_reads(network, &hash, replies);
-                // An honest gateway returns q replies, of which at most f are forged.
-                replies.len() > network.get_committee().get_max_faulty()
+                replies.len() >= quorum
             }
-            (Operation::QuerySlot { slot, .. }, Reply::Slot(report)) => {
+            (Operation::QuerySlot { slot, nonce, .. }, Reply::Slot(report)) => {
+                remove_forged_statements(network, &(*nonce, *slot), &mut report.states);
+                *report = SlotReport::new(take(&mut report.states), take(&mut report.transfers));
                 let is_genuine = |signed: &SignedTransfer| {
                     signed.transfer.get_slot() == slot && signed.verify(network.get_id()).is_some()
                 };
-                match &report.transfers[..] {
-                    [] => true,
-                    [only] => is_genuine(only),
-                    [a, b] => a.transfer != b.transfer && is_genuine(a) && is_genuine(b),
-                    _ => false,
-                }
+                report.states.len() >= quorum
+                    && match &report.transfers[..] {
+                        [] => true,
+                        [only] => is_genuine(only),
+                        [a, b] => a.transfer != b.transfer && is_genuine(a) && is_genuine(b),
+                        _ => false,
+                    }
             }
             (Operation::SubmitCertificate(_), Reply::Acknowledged) => true,
             (operation, Reply::Failed(Failure::InvalidCertificate)) => {
@@ -139,16 +141,26 @@ pub fn remove_forged_reads(
     request_hash: &Hash,
     replies: &mut Vec<Signed<ReadReply>>,
 ) {
+    replies.retain(|reply| reply.body.accounts.len() == 1);
+    remove_forged_statements(network, request_hash, replies);
+}
+
+/// Keeps the validly signed statements of distinct validators.
+pub(crate) fn remove_forged_statements<T: Statement>(
+    network: &Network,
+    context: &T::Context,
+    statements: &mut Vec<Signed<T>>,
+) {
     let committee = network.get_committee();
     let (mut signers, mut signatures) = (ValidatorSet::default(), Vec::new());
-    replies.retain(|reply| {
-        let is_well_formed = reply.body.accounts.len() == 1 && !signers.contains(reply.signer);
-        signers.insert(reply.signer);
-        let signature = reply.prepare_signature(committee, request_hash).filter(|_| is_well_formed);
+    statements.retain(|statement| {
+        let is_first = !signers.contains(statement.signer);
+        signers.insert(statement.signer);
+        let signature = statement.prepare_signature(committee, context).filter(|_| is_first);
         signatures.extend(signature);
         signature.is_some()
     });
     for index in committee.get_prepared_keys().find_invalid(&signatures).into_iter().rev() {
-        replies.remove(index);
+        statements.remove(index);
     }
 }

@@ -46,6 +46,7 @@ impl Request {
             Self::Read(_) => RequestClass::Read,
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
+            | Self::QuerySignedSlot { .. }
             | Self::SubmitProofs(_)
             | Self::ListRecords { .. }
             | Self::FetchRecords(_)
@@ -83,6 +84,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
             (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES)
         }
         Request::QuerySlots(slots) => slots.len() * SLOT_STATUS_BYTES,
+        Request::QuerySignedSlot { .. } => SLOT_STATUS_BYTES,
         Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
         Request::Audit { .. } | Request::ListLocks { .. } => RECORD_BYTES,
         Request::Report { .. } | Request::Recover(RecoveryInput::Page(_)) => 4 * RECORD_BYTES,

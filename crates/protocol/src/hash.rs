@@ -31,6 +31,7 @@ pub enum Domain {
     AccountQuery = 17,
     Delegation = 18,
     Heartbeat = 19,
+    SlotState = 23,
 }
 
 impl Domain {

@@ -92,6 +92,9 @@ pub enum Request {
     /// Votes on some leaves of a batch, and refuses all its others, whatever an earlier vote said about
     /// them. The validator does not keep it for `Certify`. Answered by [`Response::Vote`].
     PartialVote(PartialBatch),
+    /// [`Request::QuerySlots`] for a wallet that receives the response through a gateway. Answered by
+    /// [`Response::SignedSlot`].
+    QuerySignedSlot { query: SlotQuery, nonce: [u8; 16] },
 }
 
 impl Request {
@@ -146,6 +149,10 @@ pub enum Response {
     Delegation(Delegation),
     Heartbeat(Option<Signed<Heartbeat>>),
     Evidence(#[borsh(deserialize_with = "read_list")] Vec<Evidence>),
+    SignedSlot {
+        state: Signed<SlotState>,
+        status: SlotStatus,
+    },
 }
 
 /// Why a validator did not serve a request.
@@ -263,6 +270,33 @@ pub enum SlotStatus {
         lock: Option<Box<SignedTransfer>>,
         proof: Option<Box<EquivocationProof>>,
     },
+}
+
+/// A [`SlotStatus`] without its transfers. A validator signs it, so that a gateway cannot hide a lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SlotState {
+    Applied,
+    SequenceGap,
+    Unlocked,
+    /// The validator holds a lock or an equivocation proof.
+    Locked,
+}
+
+impl From<&SlotStatus> for SlotState {
+    fn from(status: &SlotStatus) -> Self {
+        match status {
+            SlotStatus::Applied => Self::Applied,
+            SlotStatus::SequenceGap => Self::SequenceGap,
+            SlotStatus::Open { lock: None, proof: None } => Self::Unlocked,
+            SlotStatus::Open { .. } => Self::Locked,
+        }
+    }
+}
+
+impl Statement for SlotState {
+    const DOMAIN: Domain = Domain::SlotState;
+    /// The request's nonce and slot.
+    type Context = ([u8; 16], Slot);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

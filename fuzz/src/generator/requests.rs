@@ -46,6 +46,9 @@ impl Generator<'_> {
                 let addresses = self.generate_long_list(Self::generate_address);
                 Request::Read(ReadRequest { nonce: [0; 16], addresses })
             }
+            9 if self.choose_rarely(2) => {
+                Request::QuerySignedSlot { query: self.generate_slot_query(), nonce: [0; 16] }
+            }
             9 => Request::QuerySlots(self.generate_long_list(Self::generate_slot_query)),
             10 => Request::GetCertificate(self.generate_slot_query()),
             11 => Request::SubmitProofs(self.generate_list(|this| {
@@ -98,7 +101,9 @@ impl Generator<'_> {
             }
             4 => Operation::Read { address, min_sequence: sequence },
             5 => Operation::ReadSigned { address, sequence, nonce: [0; 16] },
-            6 => Operation::QuerySlot { slot, proof: self.generate_slot_proof(slot) },
+            6 => {
+                Operation::QuerySlot { slot, proof: self.generate_slot_proof(slot), nonce: [0; 16] }
+            }
             _ => Operation::SubmitCertificate(self.generate_certificate(slot)),
         }
     }

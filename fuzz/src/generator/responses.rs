@@ -46,6 +46,11 @@ impl Generator<'_> {
                     this.generate_slot_status(slot)
                 }))
             }
+            Request::QuerySignedSlot { query, nonce } => {
+                let status = self.generate_slot_status(query.slot);
+                let state = Self::sign_statement(signer, &(*nonce, query.slot), (&status).into());
+                Response::SignedSlot { state, status }
+            }
             Request::GetCertificate(query) => Response::Certificate(
                 self.generate_option(|this| this.generate_certificate(query.slot)),
             ),

@@ -1,8 +1,12 @@
 //! Quorum reads and wallet queries.
 
-use quorumpay_driver::{Failure, Operation, Reply, SlotReport};
+use quorumpay_driver::{Failure, Operation, Reply, SlotReport, Verifier};
 use quorumpay_protocol::{
-    AccountState, Amount, Sequence, access::SlotProof, message::Request, testing::TestNetwork,
+    AccountState, Amount, Sequence,
+    access::SlotProof,
+    message::Request,
+    message::{Response, SlotState},
+    testing::TestNetwork,
 };
 use quorumpay_testkit::byzantine::ReadMutation;
 
@@ -85,8 +89,55 @@ fn slot_query_counts_replies_and_returns_only_genuine_transfers() {
     simulation.lock_transfer(5..7, &locked);
     simulation.set_round_trip(5..7, 400);
     let (slot, proof) = (*locked.transfer.get_slot(), SlotProof::Transfer((&locked).into()));
-    let tag = simulation.submit_operation(Operation::QuerySlot { slot, proof });
+    let tag = simulation.submit_operation(Operation::QuerySlot { slot, proof, nonce: [7; 16] });
     simulation.run_until_idle();
-    let expected = SlotReport { reply_count: 6, transfers: vec![locked], ..SlotReport::default() };
-    assert_eq!(simulation.get_reply(tag), Reply::Slot(expected));
+    let Reply::Slot(report) = simulation.get_reply(tag) else { panic!("no report") };
+    let locked_count = report.states.iter().filter(|state| state.body == SlotState::Locked).count();
+    assert_eq!((report.reply_count, report.applied_count, report.gap_count), (6, 0, 0));
+    assert_eq!((locked_count, report.transfers), (3, vec![locked]));
+}
+
+#[test]
+fn gateway_cannot_hide_a_lock() {
+    let mut simulation = Simulation::new(4);
+    let locked = simulation.sign_transfer(0, 0, &[(1, 1)]);
+    let (slot, proof) = (*locked.transfer.get_slot(), SlotProof::Transfer((&locked).into()));
+    let query_states = |simulation: &mut Simulation, nonce| {
+        let tag = simulation.submit_operation(Operation::QuerySlot { slot, proof, nonce });
+        simulation.run_until_idle();
+        let Reply::Slot(report) = simulation.get_reply(tag) else { panic!("no report") };
+        report.states
+    };
+    let replayed = query_states(&mut simulation, [1; 16]);
+    simulation.lock_transfer(0..2, &locked);
+    let genuine = query_states(&mut simulation, [2; 16]);
+    let (mut omitted, mut altered) = (genuine.clone(), genuine.clone());
+    omitted.retain(|state| state.body == SlotState::Unlocked);
+    altered.iter_mut().for_each(|state| state.body = SlotState::Unlocked);
+    let repeated = [omitted.clone(), omitted.clone()].concat();
+
+    let verifier = Verifier::new(simulation.cluster.test.network.clone());
+    let operation = Operation::QuerySlot { slot, proof, nonce: [2; 16] };
+    let verdicts = [genuine, replayed, omitted, altered, repeated].map(|states| {
+        verifier.verify_reply(&operation, Reply::Slot(SlotReport::new(states, vec![]))).is_some()
+    });
+    assert_eq!(verdicts, [true, false, false, false, false]);
+}
+
+#[test]
+fn signed_read_replaces_a_forged_signature_with_a_slow_reply() {
+    let mut simulation = Simulation::new(4);
+    simulation.cluster.nodes[0].interceptor = Some(Box::new(|_, mut response| {
+        if let Response::Read(reply) = &mut response {
+            reply.signature[0] ^= 1;
+        }
+        Some(response)
+    }));
+    simulation.set_round_trip(3..4, 400);
+    let (address, sequence) = (TestNetwork::derive_address(0), Sequence::ZERO);
+    let tag =
+        simulation.submit_operation(Operation::ReadSigned { address, sequence, nonce: [7; 16] });
+    simulation.run_until_idle();
+    let Reply::SignedAccounts(replies) = simulation.get_reply(tag) else { panic!("no replies") };
+    assert_eq!(replies.iter().map(|reply| reply.signer.0).collect::<Vec<_>>(), [1, 2, 3]);
 }

@@ -48,11 +48,22 @@ pub struct ReadParameters {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct SignedReadParameters {
-    /// The gateway answers as soon as a quorum shows exactly this next sequence, and otherwise with
+    /// The gateway answers as soon as a quorum has reached this next sequence, and otherwise with
     /// the replies that it has.
     sequence: Integer,
     /// 16 random bytes in hexadecimal, which each signature covers.
     #[serde(deserialize_with = "deserialize_nonce")]
+    #[param(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
+    nonce: [u8; 16],
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SlotParameters {
+    /// 16 random bytes in hexadecimal, which each signature covers. The default is zeros, with which
+    /// a gateway can replay old states.
+    #[serde(default, deserialize_with = "deserialize_nonce")]
     #[param(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
     nonce: [u8; 16],
 }
@@ -65,7 +76,8 @@ fn deserialize_nonce<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 
 
 /// Read an account
 ///
-/// Returns the median of each field over a quorum of validators. It is for display, not for signing.
+/// Returns the median of each field over a quorum of validators. It is unsigned, so it is only as
+/// trustworthy as the gateway.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{address}",
@@ -141,6 +153,7 @@ pub async fn read_signed_account(
 pub async fn query_slot(
     Extension(client): Extension<Arc<GatewayContext>>,
     path: Result<Path<(String, Integer)>, PathRejection>,
+    parameters: Result<Query<SlotParameters>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
@@ -148,16 +161,17 @@ pub async fn query_slot(
     let slot = Slot { sender: parse_address(&client, &address)?, sequence: sequence.into() };
     let proof = SlotProof::Query(parse_account_query(&headers)?);
     let convert_transfer = |signed| SignedTransfer::new(client.handle.get_network(), &signed);
-    let report =
-        execute_operation(&client, Operation::QuerySlot { slot, proof }, |reply| match reply {
-            Reply::Slot(report) => Some(SlotReport {
-                reply_count: report.reply_count,
-                applied_count: report.applied_count,
-                gap_count: report.gap_count,
-                transfers: report.transfers.into_iter().map(convert_transfer).collect(),
-            }),
-            _ => None,
-        });
+    let operation = Operation::QuerySlot { slot, proof, nonce: parameters?.nonce };
+    let report = execute_operation(&client, operation, |reply| match reply {
+        Reply::Slot(report) => Some(SlotReport {
+            reply_count: report.reply_count,
+            applied_count: report.applied_count,
+            gap_count: report.gap_count,
+            states: report.states.into_iter().map(Into::into).collect(),
+            transfers: report.transfers.into_iter().map(convert_transfer).collect(),
+        }),
+        _ => None,
+    });
     Ok((NO_STORE, Json(report.await?)))
 }
 

@@ -134,6 +134,7 @@ async fn final_transfer_is_readable_and_its_resubmission_needs_no_validator() {
     assert_eq!(api.query_first_slot(9).await.0, 401, "the recipient's key does not open it");
     let (_, slot) = api.query_first_slot(0).await;
     assert!(slot["applied_count"].as_u64().unwrap() >= 2, "{slot}");
+    assert_eq!(slot["states"].as_array().unwrap().len(), slot["reply_count"]);
     let (status, problem) = api.get_json(&format!("{path}?min_sequence=2")).await;
     assert_eq!((status, &problem["code"]), (409, &json!("sequence_not_reached")));
     assert_eq!(problem["detail"], "too few validators have reached min_sequence 2");

@@ -7,6 +7,7 @@ mod authorization;
 mod certificates;
 mod messages;
 mod signatures;
+mod slots;
 mod text;
 mod transfers;
 

@@ -16,7 +16,7 @@ use quorumpay_protocol::{
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
     message::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
-        Rejection, Request, Response, SlotStatus, Status, VoteReply,
+        Rejection, Request, Response, SlotState, SlotStatus, Status, VoteReply,
     },
     recovery::{
         ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
@@ -117,6 +117,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
             cover: vec![[6; 32]],
             batch: Batch { transfers: vec![signed.clone()] }.into(),
         }),
+        Request::QuerySignedSlot { query: SlotQuery { slot, proof: Some(QUERY) }, nonce: [3; 16] },
     ]
 }
 
@@ -198,6 +199,10 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Heartbeat(None),
         Response::Heartbeat(Some(wrap_statement(HEARTBEAT))),
         Response::Evidence(list_evidence(signed, certificate).into()),
+        Response::SignedSlot {
+            state: wrap_statement(SlotState::Applied),
+            status: SlotStatus::Applied,
+        },
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }
@@ -228,7 +233,7 @@ fn list_replies(
         Reply::Spendable,
         Reply::Account(STATE),
         Reply::SignedAccounts(vec![wrap_statement(ReadReply { accounts: vec![STATE] })]),
-        Reply::Slot(SlotReport { reply_count: 7, applied_count: 1, gap_count: 2, transfers }),
+        Reply::Slot(SlotReport::new(vec![wrap_statement(SlotState::Locked)], transfers)),
         Reply::Acknowledged,
     ];
     let outcomes = outcomes.into_iter().chain(pending).map(Reply::Outcome);
@@ -244,7 +249,7 @@ fn message_vectors_are_unchanged() {
         Operation::Submit { transfer: signed.clone(), notify_spendable: true },
         Operation::Read { address: slot.sender, min_sequence: Sequence(1) },
         Operation::ReadSigned { address: slot.sender, sequence: Sequence(1), nonce: [3; 16] },
-        Operation::QuerySlot { slot, proof: QUERY },
+        Operation::QuerySlot { slot, proof: QUERY, nonce: [3; 16] },
         Operation::SubmitCertificate(certificate.clone().into()),
     ];
     let finals = GatewayMessage::Final(FinalTransfers {

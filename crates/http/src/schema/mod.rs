@@ -13,7 +13,10 @@ use quorumpay_protocol::{
     self as protocol, Sequence, Vote,
     codec::{self, read_validator_list},
 };
-pub use reads::{Account, NetworkDescription, SignedAccount, SignedAccounts, SlotReport};
+pub use reads::{
+    Account, NetworkDescription, SignedAccount, SignedAccounts, SignedSlotState, SlotReport,
+    SlotState,
+};
 use serde::{Deserialize, Serialize};
 pub use transfers::{
     BulkRequest, BulkResponse, Certificate, Output, PendingCode, RefusalCode, SignedTransfer,

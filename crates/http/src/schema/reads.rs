@@ -1,6 +1,9 @@
 //! Accounts, slots and the network description.
 
-use quorumpay_protocol::{AccountState, Network, Signed, message::ReadReply};
+use quorumpay_protocol::{
+    AccountState, Network, Signed,
+    message::{self, ReadReply},
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -58,6 +61,37 @@ pub struct SignedAccounts {
     pub replies: Vec<SignedAccount>,
 }
 
+/// `locked` means that the validator holds a lock or an equivocation proof for the slot.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SlotState {
+    Applied,
+    SequenceGap,
+    Unlocked,
+    Locked,
+}
+
+/// One validator's signed statement of a slot. The client verifies the signature.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignedSlotState {
+    /// The signer's index in the committee.
+    pub validator: u8,
+    pub state: SlotState,
+    pub signature: Signature,
+}
+
+impl From<Signed<message::SlotState>> for SignedSlotState {
+    fn from(signed: Signed<message::SlotState>) -> Self {
+        let state = match signed.body {
+            message::SlotState::Applied => SlotState::Applied,
+            message::SlotState::SequenceGap => SlotState::SequenceGap,
+            message::SlotState::Unlocked => SlotState::Unlocked,
+            message::SlotState::Locked => SlotState::Locked,
+        };
+        Self { validator: signed.signer.0, state, signature: Signature(signed.signature) }
+    }
+}
+
 /// One sequence of an account at all validators that answered. The counts are not signed.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct SlotReport {
@@ -66,6 +100,9 @@ pub struct SlotReport {
     pub applied_count: u16,
     /// Validators that have not applied an earlier sequence.
     pub gap_count: u16,
+    /// The states at a quorum of distinct validators or more. A quorum of valid `unlocked` states
+    /// permits signing for the sequence.
+    pub states: Vec<SignedSlotState>,
     /// The transfers that validators have locked. Two are an equivocation.
     #[schema(max_items = 2)]
     pub transfers: Vec<SignedTransfer>,

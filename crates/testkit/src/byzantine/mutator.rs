@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quorumpay_protocol::{
     AccountState, Announcement, BatchId, BatchTree, Hash, HintedBatch, IndexSet, Network, Signed,
     SigningKey, Statement, ValidatorIndex, VoteBody,
-    message::{ReadReply, Request, Response, SlotStatus, VoteReply},
+    message::{ReadReply, Request, Response, SlotState, SlotStatus, VoteReply},
     recovery::{Attestation, Challenge, Phase, ReportPage},
     testing::TestNetwork,
 };
@@ -50,6 +50,7 @@ pub enum SigningContext {
         indexes: IndexSet,
     },
     Read(Hash),
+    Slot(<SlotState as Statement>::Context),
     Challenge(Challenge),
     Unsigned,
 }
@@ -86,6 +87,7 @@ impl ResponseMutator {
                 })
             }
             Request::Read(read) => SigningContext::Read(read.compute_hash()),
+            Request::QuerySignedSlot { query, nonce } => SigningContext::Slot((*nonce, query.slot)),
             Request::Attest(challenge) | Request::Report { challenge, .. } => {
                 SigningContext::Challenge(*challenge)
             }
@@ -107,6 +109,9 @@ impl ResponseMutator {
                 self.sign_again(id, &mut reply.vote)
             }
             (SigningContext::Read(hash), Response::Read(reply)) => self.sign_again(hash, reply),
+            (SigningContext::Slot(context), Response::SignedSlot { state, status }) => {
+                *state = self.sign_statement(context, SlotState::from(&*status))
+            }
             (SigningContext::Challenge(challenge), Response::Attestation(attestation)) => {
                 self.sign_again(challenge, &mut **attestation)
             }

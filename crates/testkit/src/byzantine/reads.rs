@@ -30,7 +30,17 @@ pub enum ReadMutation {
 }
 
 impl Mutation for ReadMutation {
-    fn apply_to(&self, response: &mut Response, Context { random, .. }: &mut Context) {
+    fn apply_to(&self, response: &mut Response, context: &mut Context) {
+        if let Response::SignedSlot { status, .. } = response {
+            let mut unsigned = Response::Slots(vec![status.clone()]);
+            self.apply_to(&mut unsigned, context);
+            if let Response::Slots(mut statuses) = unsigned
+                && let Some(mutated) = statuses.pop()
+            {
+                *status = mutated;
+            }
+        }
+        let random = &mut context.random;
         match (self, response) {
             (Self::ReplaceAccounts(state), Response::Read(reply)) => {
                 reply.body.accounts.fill(*state)

@@ -68,6 +68,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::GetStatus => (Anyone, Status, AnyPhase, Reads),
         // A validator that may have forgotten a lock must not report its slot as unlocked.
         Request::QuerySlots(queries) => (get_slot_access(queries), Query, Active, Reads),
+        Request::QuerySignedSlot { query, .. } => {
+            (get_slot_access(&[*query]), Query, Active, Reads)
+        }
         Request::GetCertificate(query) => (get_slot_access(&[*query]), Query, AnyPhase, Reads),
         Request::SubmitProofs(_) | Request::Announce(_) => (Anyone, Query, AnyPhase, Writes),
         Request::Attest(_) => (Anyone, Query, AnyPhase, Reads),

@@ -18,7 +18,9 @@ use super::{
         archive_server::ArchiveServer,
         certificate_pipeline::{CertificatePipeline, queue_compact_records, queue_records},
         double_signing::{DoubleSigningDetector, EvidenceStore},
-        lock_queries::{filter_locks, list_locks, query_slots, store_proofs, submit_proofs},
+        lock_queries::{
+            filter_locks, list_locks, query_signed_slot, query_slots, store_proofs, submit_proofs,
+        },
         record_queries::{RecordFormat, fetch_records, find_certificate, list_records},
         recovery::Recovery,
         report_server::{ReportServer, record_request_view},
@@ -283,6 +285,9 @@ impl Validator {
                 send_result(context, permit, reply.map(Response::Read).ok_or(Rejection::NotActive));
             }
             Request::QuerySlots(queries) => query_slots(context, server, permit, queries),
+            Request::QuerySignedSlot { query, nonce } => {
+                query_signed_slot(context, server, permit, query, nonce)
+            }
             Request::GetCertificate(query) => find_certificate(context, server, permit, query),
             Request::SubmitProofs(proofs) => submit_proofs(context, server, permit, proofs),
             Request::ListRecords { start, limit } => list_records(server, permit, start, limit),

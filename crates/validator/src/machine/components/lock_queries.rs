@@ -5,7 +5,7 @@ use quorumpay_protocol::{
     access::{AccessError, SlotQuery, verify_slot_proofs},
     codec::get_encoded_length,
     limits::TARGET_LIST_BYTES,
-    message::Response,
+    message::{Response, SlotState},
 };
 
 use super::archive_server::ArchiveServer;
@@ -52,6 +52,24 @@ pub(crate) fn query_slots(
             }
         }
         Ok(Response::Slots(statuses))
+    });
+}
+
+pub(crate) fn query_signed_slot(
+    context: &Context,
+    server: &mut ArchiveServer,
+    permit: AdmissionPermit,
+    query: SlotQuery,
+    nonce: [u8; 16],
+) {
+    let location = context.ledger.get_locks().locate_slots(&[query.slot]).remove(0);
+    let check_proofs = create_proof_check(context, permit.class, vec![query]);
+    let signer = context.signer.clone();
+    server.queue_query_after_commit(context, permit, move |archives| {
+        check_proofs()?;
+        let status = archives.read_slot(location)?;
+        let state = signer.sign_statement(&(nonce, query.slot), SlotState::from(&status));
+        Ok(Response::SignedSlot { state, status })
     });
 }
 
