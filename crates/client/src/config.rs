@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::SigningKey;
+use tokio::sync::mpsc::UnboundedSender;
 
 /// How operations reach the validators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,11 +27,23 @@ pub struct ClientConfig {
     /// With `false`, a gateway's `overloaded` is returned at once, for a caller that has its own
     /// retry budget.
     pub resend_overloaded: bool,
+    /// The same for a gateway's `pending`.
+    pub resend_pending: bool,
+    /// Receives an operation's tag whenever a gateway answers `overloaded`.
+    pub overload_observer: Option<UnboundedSender<u64>>,
 }
 
 impl ClientConfig {
     pub fn new(route: Route) -> Self {
         let timeout = Duration::from_secs(10);
-        Self { route, timeout, identity: None, home_gateway: None, resend_overloaded: true }
+        Self {
+            route,
+            timeout,
+            identity: None,
+            home_gateway: None,
+            resend_overloaded: true,
+            resend_pending: true,
+            overload_observer: None,
+        }
     }
 }

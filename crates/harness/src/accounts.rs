@@ -2,11 +2,12 @@
 //!
 //! Deriving an address costs as much as a signature, so each host derives them once, on all cores,
 //! into the genesis file. The generator then maps that file and looks addresses up in it.
+//! With `genesis_accounts`, the network starts from a shorter file beside that one.
 
 use std::{
     fs::{self, File},
     io::BufWriter,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -38,6 +39,8 @@ pub fn derive_key(seed: u64, role: &str, index: u64) -> SigningKey {
 pub struct Accounts {
     seed: u64,
     file: Mmap,
+    /// The network's genesis file, which `summary` describes.
+    genesis_path: PathBuf,
     summary: GenesisSummary,
 }
 
@@ -46,7 +49,11 @@ impl Accounts {
     pub fn open_or_create(workload: &Workload, path: &Path) -> Result<Self> {
         let open = || {
             let summary = (!path.exists()).then(|| create_genesis(workload, path)).transpose()?;
-            Self::open(workload, path, summary)
+            let mut accounts = Self::open(workload, path, summary)?;
+            if workload.genesis_account_count < workload.account_count {
+                accounts.truncate_genesis(workload.genesis_account_count)?;
+            }
+            anyhow::Ok(accounts)
         };
         open().with_context(|| format!("genesis file {}", path.display()))
     }
@@ -56,7 +63,8 @@ impl Accounts {
         // SAFETY: a genesis file gets its name only when it is complete, and is never modified.
         let file = unsafe { Mmap::map(&File::open(path)?)? };
         let (count, seed) = (workload.account_count, workload.seed);
-        let mut accounts = Self { seed, file, summary: GenesisSummary::default() };
+        let mut accounts =
+            Self { seed, file, genesis_path: path.into(), summary: GenesisSummary::default() };
         let has_balance =
             |index| accounts.get_entry(index).1 == workload.get_genesis_balance(index);
         let is_matching = accounts.file.len() == HEADER.len() + count as usize * ACCOUNT_BYTES
@@ -76,11 +84,32 @@ impl Accounts {
         Ok(accounts)
     }
 
+    /// Writes a genesis of the first `count` accounts, and the funding account with the remaining supply.
+    fn truncate_genesis(&mut self, count: u32) -> Result<()> {
+        self.genesis_path.as_mut_os_string().push(format!(".first-{count}"));
+        let entries = (0..count).map(|index| self.get_entry(index));
+        let remainder = self.summary.supply.0 - entries.clone().map(|entry| entry.1).sum::<u64>();
+        let funding_entry = (Address::from(&self.derive_funding_key()), remainder);
+        let entries = entries.chain([funding_entry]);
+        let accounts = entries.map(|(address, balance)| (address, Amount(balance)));
+        self.summary = write_genesis_file(&self.genesis_path, accounts)?;
+        Ok(())
+    }
+
+    /// Derives the key of the account that funds those outside the genesis.
+    pub fn derive_funding_key(&self) -> SigningKey {
+        derive_key(self.seed, "funding", 0)
+    }
+
+    pub fn get_genesis_path(&self) -> &Path {
+        &self.genesis_path
+    }
+
     pub fn get_summary(&self) -> GenesisSummary {
         self.summary
     }
 
-    /// Returns the ledger at genesis, with checksums under `audit_seed`.
+    /// Returns the ledger of a genesis that has all accounts, with checksums under `audit_seed`.
     pub fn summarize_genesis_ledger(&self, audit_seed: u64) -> LedgerSummary {
         let add_account = |mut part: LedgerSummary, index| {
             let (address, balance) = self.get_entry(index);
@@ -123,19 +152,26 @@ fn create_genesis(workload: &Workload, path: &Path) -> Result<GenesisSummary> {
         let key = derive_key(workload.seed, "account", index.into());
         (Address::from(&key), Amount(workload.get_genesis_balance(index)))
     };
-    let partial_path = path.with_extension(format!("partial-{}", std::process::id()));
-    let writer = BufWriter::with_capacity(1 << 20, File::create(&partial_path)?);
     // One thread hashes and writes a chunk while the pool derives the next.
     let (sender, receiver) = std::sync::mpsc::sync_channel::<Vec<GenesisAccount>>(1);
-    let summary = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         scope.spawn(move || {
             (0..workload.account_count).step_by(CHUNK_ACCOUNTS as usize).try_for_each(|start| {
                 let end = start.saturating_add(CHUNK_ACCOUNTS).min(workload.account_count);
                 sender.send((start..end).into_par_iter().map(derive_account).collect())
             })
         });
-        write_genesis(receiver.into_iter().flatten(), writer)
-    });
+        write_genesis_file(path, receiver.into_iter().flatten())
+    })
+}
+
+fn write_genesis_file(
+    path: &Path,
+    accounts: impl Iterator<Item = GenesisAccount>,
+) -> Result<GenesisSummary> {
+    let partial_path = path.with_extension(format!("partial-{}", std::process::id()));
+    let writer = BufWriter::with_capacity(1 << 20, File::create(&partial_path)?);
+    let summary = write_genesis(accounts, writer);
     match summary {
         Ok(_) => fs::rename(&partial_path, path)?,
         Err(_) => fs::remove_file(&partial_path)?,

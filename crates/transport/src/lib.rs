@@ -47,3 +47,4 @@ pub use tls::PRIVATE_KEY_PREFIX;
 
 /// An Ed25519 public key.
 pub type PublicKey = [u8; 32];
+pub use tls_session::SENT_BYTES_METRIC;

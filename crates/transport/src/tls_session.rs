@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, IoSlice, Write};
 
+use metrics::counter;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -10,6 +11,9 @@ use crate::{Lease, TransportError};
 /// The most bytes that one system call reads or writes: a 150 KB batch fits, and the buffer stays
 /// in the L2 cache.
 pub(crate) const MAX_IO_LENGTH: usize = 256 << 10;
+
+/// Counts what the process sends on all of its connections, with TLS overhead.
+pub const SENT_BYTES_METRIC: &str = "quorumpay_network_sent_bytes_total";
 
 /// The limit that a connection counts against.
 pub(crate) enum Admission {
@@ -79,5 +83,6 @@ fn take_records(tls: &mut rustls::Connection) -> io::Result<Vec<u8>> {
     while tls.wants_write() {
         tls.write_tls(&mut records)?;
     }
+    counter!(SENT_BYTES_METRIC).increment(records.len() as u64);
     Ok(records)
 }

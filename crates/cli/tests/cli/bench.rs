@@ -41,6 +41,7 @@ fn every_traffic_kind_passes_the_audit_and_the_checker() {
         { name = 'payroll', kind = 'payroll', rate = 3, outputs = 4_100, amount = [1, 9] },
         { name = 'chain', kind = 'chain', rate = 10, hops = 3 },
         { name = 'replay', kind = 'replay', rate = 20 },
+        { name = 'gaps', kind = 'sequence_gap', rate = 20, outputs = 3, senders = { count = 10 } },
         { name = 'forgery', kind = 'invalid_signature', rate = 20 },
         { name = 'overdraft', kind = 'overdraft', rate = 20, senders = { first = 900, count = 100 } },
         { name = 'unfunded', kind = 'payment', rate = 20, amount = [1_000_000_000_000, 1_000_000_000_000] },
@@ -63,7 +64,7 @@ fn every_traffic_kind_passes_the_audit_and_the_checker() {
         "abandoned",
     ];
     assert_all_arrivals(&report, "completed", &honest);
-    assert_all_arrivals(&report, "refused", &["forgery", "overdraft", "unfunded"]);
+    assert_all_arrivals(&report, "refused", &["forgery", "gaps", "overdraft", "unfunded"]);
     assert!(report["sources"]["replay"]["completed"].as_u64() > Some(0));
     // Three of four votes certify the larger group's transfer.
     let equivocation = &report["equivocation"];
@@ -71,12 +72,36 @@ fn every_traffic_kind_passes_the_audit_and_the_checker() {
     assert!(equivocation["locked_at_quorum"].as_u64() > equivocation["certified_once"].as_u64());
     assert_eq!(report["audit"]["validator_count"], 4);
 
+    let count_offered = |name| report["sources"][name]["offered"].as_u64().unwrap();
+    let payment_sources = ["retail", "direct", "http", "signups", "payroll", "unfunded"];
+    assert_eq!(
+        report["payments"]["offered"],
+        payment_sources.map(count_offered).iter().sum::<u64>()
+    );
+    assert_eq!(report["honest_unfinished"], 0);
+    // A quorum of three gets each transfer's signature.
+    assert!(report["gateway"]["network_bytes_per_transfer"].as_f64() > Some(3.0 * 64.0));
+
     let verdict = shell.run_command("bench check history");
     assert_eq!(verdict["item_counts"].as_object().unwrap().len(), 8, "{verdict}");
     shell
         .run_command("bench render report.json --html report.html --svg plot --mark 0.5..1=outage");
     assert!(shell.read_file("report.html").contains("outage"));
     assert!(shell.read_file("plot-latency.svg").starts_with("<svg"));
+}
+
+#[test]
+fn accounts_outside_the_genesis_are_funded_and_pay_beside_a_throttled_validator() {
+    let signups = "{ name = 'late', kind = 'payment', rate = 40, senders = { first = 8_990 } },";
+    let keys = "genesis_accounts = 5\nfaults = [{ kind = 'throttle', cores = 0.5, at_s = 0, duration_s = 1, count = 1 }]";
+    let shell = create_shell(&[PAYMENTS_AND_READS, signups], keys);
+    // Three funding transfers, of which the last is not full.
+    shell.write_file("workload.toml", shell.read_file("workload.toml").replace("2_000", "9_000"));
+    let report = shell.run_command("bench --workload workload.toml --history history");
+    shell.run_command("bench check history");
+    assert_eq!(report["initial_transfers"], 3);
+    assert_all_arrivals(&report, "completed", &["retail", "reads", "late"]);
+    assert_eq!(report["recoveries"][0]["fault"], "throttle");
 }
 
 #[test]
@@ -99,7 +124,7 @@ fn clients_without_a_gateway_do_not_count_as_connected() {
         "faults = [{ kind = 'kill', role = 'gateway', at_s = 0, duration_s = 2, count = 2 }]";
     let shell = create_shell(&[PAYMENTS_AND_READS], faults);
     let connections = &shell.run_command("bench --workload workload.toml")["connections"];
-    assert_eq!([&connections["clients"], &connections["min_open"]], [8, 0]);
+    assert_eq!([&connections["clients"], &connections["min_open"]], [7, 0]);
 }
 
 #[test]
@@ -188,6 +213,8 @@ fn runs_follow_each_other_on_prepared_hosts() {
     let merged = shell.run_command(&format!("bench merge results {network}"));
     assert!(merged["initial_transfers"].as_u64() > Some(0));
     assert_all_arrivals(&merged, "completed", &["retail", "reads", "equivocation"]);
+    assert_eq!(merged["payments"], merged["sources"]["retail"]);
+    assert!(merged["machines"]["idle_share"].is_number(), "{merged}");
     // Six clients for `retail`, and one in each shard for the other sources.
     assert_eq!(merged["connections"]["clients"], 8);
     assert!(merged["connections"]["min_open"].as_u64() > Some(0), "{merged}");

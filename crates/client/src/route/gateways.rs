@@ -223,9 +223,14 @@ impl GatewayBackend {
         let is_result = match reply {
             Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded) => {
                 self.gateways.record_overload(now, gateway);
+                if let Some(observer) = &self.config.overload_observer {
+                    observer.send(open.caller_tag).ok();
+                }
                 !self.config.resend_overloaded && open.is_assigned_to(gateway)
             }
-            Reply::Outcome(Outcome::Pending(reason)) => reason == PendingReason::OutcomeUnknown,
+            Reply::Outcome(Outcome::Pending(reason)) => {
+                reason == PendingReason::OutcomeUnknown || !self.config.resend_pending
+            }
             Reply::Failed(failure) => failure == Failure::InvalidCertificate,
             Reply::Account(_) => {
                 open.record_latency(now, gateway, &mut self.gateways);

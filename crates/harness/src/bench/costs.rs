@@ -1,4 +1,4 @@
-//! The costs per transfer of a local cluster's processes, as the operating system counts them.
+//! The costs per transfer of a local cluster's processes.
 
 use quorumpay_protocol::ValidatorIndex;
 use tokio::time::{Instant, sleep_until};
@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     cluster::{LocalCluster, Usage},
     process_id::ProcessId,
-    report::{Report, ValidatorCosts},
+    report::{GatewayCosts, Report, ValidatorCosts},
     workload::Role,
 };
 
@@ -51,6 +51,17 @@ impl Costs {
         cpu.busiest_validator = list_cpu_us(Role::Validator).into_iter().reduce(f64::max);
         cpu.relay = Some(get_mean(list_cpu_us(Role::Relay)));
         cpu.gateway = Some(list_cpu_us(Role::Gateway).iter().sum());
+        let sent_bytes = list_costs(Role::Gateway, |usage| usage.network_bytes);
+        report.gateway = Some(GatewayCosts { network_bytes_per_transfer: sent_bytes.iter().sum() });
+        // Until after the run, so that the requests for every admitted transfer are included.
+        let list_transfer_counts = |role| {
+            let pairs = self.0[0].iter().zip(last).filter(move |((id, _), _)| is_counted(id, role));
+            pairs.map(|((_, start), (_, end))| {
+                end.transfer_count.saturating_sub(start.transfer_count)
+            })
+        };
+        let requested_count = list_transfer_counts(Role::Validator).max().unwrap_or(0);
+        let admitted_count: u64 = list_transfer_counts(Role::Gateway).sum();
         let validators = last.iter().filter(|(id, _)| is_counted(id, Role::Validator));
         report.validator = Some(ValidatorCosts {
             network_bytes_per_transfer: get_mean(list_costs(Role::Validator, |usage| {
@@ -59,6 +70,8 @@ impl Costs {
             disk_bytes_per_transfer: get_mean(list_costs(Role::Validator, |usage| {
                 usage.disk_bytes
             })),
+            vote_amplification: (requested_count > 0 && admitted_count > 0)
+                .then(|| requested_count as f64 / admitted_count as f64),
             peak_rss_bytes: validators.map(|(_, usage)| usage.peak_rss_bytes).max().unwrap_or(0),
         });
     }

@@ -29,7 +29,7 @@ pub async fn run_local(bench: Bench<'_>, executable: &Path, directory: &Path) ->
         fault_seed: workload.seed,
         max_log_bytes: workload.estimate_log_bytes(),
         http_tls_seed: Some(workload.seed),
-        ..ClusterOptions::new(executable, directory, count, &bench.genesis_path, genesis)
+        ..ClusterOptions::new(executable, directory, count, accounts.get_genesis_path(), genesis)
     };
     let start = Instant::now();
     let cluster = LocalCluster::start(options).await?;

@@ -2,6 +2,7 @@
 
 mod baseline;
 mod costs;
+mod funding;
 mod local;
 mod monitor;
 mod prepare;
@@ -14,7 +15,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{join_all, try_join},
+};
 pub use local::run_local;
 pub use prepare::{Endpoint, HostOptions, prepare_host};
 use quorumpay_monitor::audit::{audit_validators, fetch_summary};
@@ -25,7 +29,7 @@ use self::baseline::Baseline;
 use crate::{
     accounts::Accounts,
     deployment::derive_credential,
-    generator::{Partition, Plan, SenderStates, generate_load},
+    generator::{Partition, Plan, SenderOwners, SenderStates, generate_load},
     history::{Event, HistoryWriter},
     report::{Machines, Measurements, Report, RunDescription},
     workload::Workload,
@@ -95,6 +99,7 @@ impl<'a> Bench<'a> {
         get_byzantine: Box<dyn Fn() -> Vec<ValidatorIndex> + Send + Sync>,
     ) -> Result<Run<'a>> {
         let Self { workload, shard, notify, .. } = self;
+        funding::fund_accounts(&workload, &network, &accounts, shard, notify).await?;
         let set_up_start = Instant::now();
         let history = self.history_path.as_deref().map(HistoryWriter::create).transpose()?;
         // Shards need one audit seed without talking to each other.
@@ -112,6 +117,7 @@ impl<'a> Bench<'a> {
             )?;
         }
         let sender_states = SenderStates::new(&workload, accounts.clone(), shard, baseline.senders);
+        let owners = SenderOwners::assign(&workload, &network, &accounts, shard);
         let start_time = self.start_time.unwrap_or(SystemTime::now() + CONNECT_TIME);
         let delay = start_time.duration_since(SystemTime::now()).map_err(|error| {
             let cause = match baseline.applied_count {
@@ -142,6 +148,7 @@ impl<'a> Bench<'a> {
             count: 1,
             cores: std::thread::available_parallelism()?.get(),
             crypto_backend: quorumpay_crypto::get_backend_name().into(),
+            idle_share: None,
         };
         let result = ShardResult {
             run,
@@ -157,6 +164,7 @@ impl<'a> Bench<'a> {
             start: Instant::now() + delay,
             used_sender_counts: baseline.used_sender_counts,
             sender_states,
+            owners,
             progress: Default::default(),
             workload,
             network,
@@ -184,8 +192,10 @@ impl Run<'_> {
         std::thread::spawn(move || sender.send(generate_load(&plan)).ok());
         let mut result = self.result.clone();
         let sample_lag = monitor::sample_lag(&self.plan, monitored, &mut result.lag);
-        result.measurements = tokio::select! {
-            measurements = receiver => measurements.context("the generator panicked")??,
+        let measurements = async { receiver.await.context("the generator panicked")? };
+        let idle_share = monitor::measure_idle_share(&self.plan).map(Ok);
+        (result.measurements, result.machines.idle_share) = tokio::select! {
+            outputs = try_join(measurements, idle_share) => outputs?,
             never = monitor::report_progress(&self.plan, self.notify) => match never {},
             never = sample_lag, if self.plan.shard.index == 0 => match never {},
         };

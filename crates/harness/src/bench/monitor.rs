@@ -1,12 +1,13 @@
-//! What a run observes once per second: the generator's progress, and the validators' lag.
+//! What a run observes: the generator's progress, the machine's load, and the validators' lag.
 
 use std::{convert::Infallible, time::Duration};
 
 use futures::future::join_all;
+use procfs::{CurrentSI, KernelStats};
 use quorumpay_client::ValidatorConnection;
 use quorumpay_monitor::status::{find_honest_maximum, is_voting, request_status};
 use quorumpay_protocol::{Network, ValidatorIndex, message::Status};
-use tokio::time::{Interval, interval_at, timeout};
+use tokio::time::{Interval, interval_at, sleep_until, timeout};
 
 use super::Notify;
 use crate::{generator::Plan, report::LagSample};
@@ -49,6 +50,20 @@ pub async fn report_progress(plan: &Plan, notify: Notify<'_>) -> Infallible {
             progress.transfer_count,
         ));
     }
+}
+
+/// Returns the share of this machine's CPU time that is idle in the measured time.
+pub async fn measure_idle_share(plan: &Plan) -> Option<f64> {
+    let read_ticks_at = async |time: Duration| {
+        sleep_until((plan.start + time).into()).await;
+        let ticks = KernelStats::current().ok()?.total;
+        let other: u64 = [ticks.irq, ticks.softirq, ticks.steal].iter().flatten().sum();
+        let idle = ticks.idle + ticks.iowait.unwrap_or(0);
+        Some([idle, idle + ticks.user + ticks.nice + ticks.system + other].map(|sum| sum as f64))
+    };
+    let [start_idle, start_total] = read_ticks_at(plan.workload.warmup).await?;
+    let [idle, total] = read_ticks_at(plan.get_arrivals_end()).await?;
+    (total > start_total).then(|| (idle - start_idle) / (total - start_total))
 }
 
 /// Appends a sample to `samples` each second, from the end of the warm-up.

@@ -104,14 +104,14 @@ pub fn prepare_host(
     create_directory(&options.directory)?;
     let genesis_path =
         options.genesis_path.clone().unwrap_or(options.directory.join(GENESIS_FILE_NAME));
-    let genesis = Accounts::open_or_create(workload, &genesis_path)?.get_summary();
+    let accounts = Accounts::open_or_create(workload, &genesis_path)?;
     let list_members = |endpoints: &[Endpoint], create_id: fn(usize) -> ProcessId| {
         let keys = (0..).map(|index| derive_public_key(workload.seed, create_id(index)));
         Vec::from_iter(keys.zip(endpoints.iter().map(Endpoint::to_string)))
     };
     let validators = list_members(&options.validators, ProcessId::validator);
     let gateways = list_members(&options.gateways, ProcessId::gateway);
-    let network = Network::new(build_network_file(genesis, validators, gateways))?;
+    let network = Network::new(build_network_file(accounts.get_summary(), validators, gateways))?;
     write_file(&options.directory.join(NETWORK_FILE_NAME), &network.get_file().to_toml())?;
     let validator_key = derive_validator_key(workload.seed);
     write_credential(&network, &validator_key, &options.directory.join(AUDITOR_KEY_NAME))?;
@@ -126,7 +126,7 @@ pub fn prepare_host(
     let is_local =
         |(_, endpoint): &(usize, &Endpoint)| Some(&endpoint.host) == options.host.as_ref();
     for (index, endpoint) in options.validators.iter().enumerate().filter(is_local) {
-        host.write_validator(index, endpoint, &genesis_path)
+        host.write_validator(index, endpoint, accounts.get_genesis_path())
             .with_context(|| format!("validator {index}"))?;
     }
     for (index, endpoint) in options.gateways.iter().enumerate().filter(is_local) {

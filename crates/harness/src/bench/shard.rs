@@ -20,7 +20,7 @@ use crate::{
 };
 
 const PREFIX: &str = "quorumpay-shard-";
-const VERSION: &str = "4";
+const VERSION: &str = "5";
 /// A decompressed result: a day of twenty sources at 500 bytes per second each, rounded up.
 const MAX_RESULT_BYTES: u64 = 1 << 30;
 
@@ -88,6 +88,8 @@ impl ShardResult {
             );
             total.machines.count += machines.count;
             total.machines.cores += machines.cores;
+            let idle_shares = [total.machines.idle_share, machines.idle_share];
+            total.machines.idle_share = idle_shares.into_iter().flatten().reduce(f64::min);
             if !total
                 .machines
                 .crypto_backend

@@ -187,23 +187,18 @@ impl Process {
         Ok(sum_metric(&fetch_page(self.setup.admin, "/metrics").await?, name))
     }
 
-    /// Returns the usage since the first start. A validator that cannot answer keeps the network
-    /// bytes of its last sample.
+    /// Returns the usage since the first start. A process that cannot answer keeps the metrics
+    /// of its last sample.
     pub async fn sample_usage(&self) -> Usage {
         self.state.lock().update_usage();
         let pid = self.get_pid();
         let is_readable = pid.is_some() && !self.state.lock().is_paused;
-        if self.id.role == Role::Validator
+        if matches!(self.id.role, Role::Validator | Role::Gateway)
             && is_readable
             && let Ok(page) = fetch_page(self.setup.admin, "/metrics").await
             && self.get_pid() == pid
         {
-            let names = [
-                "quorumpay_validator_received_bytes_total",
-                "quorumpay_validator_sent_bytes_total",
-            ];
-            let byte_count: f64 = names.iter().map(|name| sum_metric(&page, name)).sum();
-            self.state.lock().current_usage.network_bytes = byte_count as u64;
+            self.state.lock().current_usage.update_from_metrics(self.id.role, &page);
         }
         let state = self.state.lock();
         state.earlier_usage.add_usage(state.current_usage)

@@ -1,8 +1,12 @@
-//! The resources that a process has used, as the operating system counts them.
+//! The resources that a process has used, as the operating system and its metrics count them.
 
 use std::time::Duration;
 
 use procfs::{ProcResult, process::Process, ticks_per_second};
+use quorumpay_transport::SENT_BYTES_METRIC;
+
+use super::sum_metric;
+use crate::workload::Role;
 
 /// What one process has used, over all of its restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -11,8 +15,10 @@ pub struct Usage {
     pub cpu_time: Duration,
     /// Bytes that the process caused to be written to a block device.
     pub disk_bytes: u64,
-    /// Payload bytes sent and received. Only validators count them.
+    /// The payload bytes that a validator sent and received, or the bytes that a gateway sent.
     pub network_bytes: u64,
+    /// The transfers that a gateway admitted, or that gateways asked a validator to vote on.
+    pub transfer_count: u64,
     pub peak_rss_bytes: u64,
 }
 
@@ -23,7 +29,22 @@ impl Usage {
             cpu_time: self.cpu_time + other.cpu_time,
             disk_bytes: self.disk_bytes + other.disk_bytes,
             network_bytes: self.network_bytes + other.network_bytes,
+            transfer_count: self.transfer_count + other.transfer_count,
             peak_rss_bytes: self.peak_rss_bytes.max(other.peak_rss_bytes),
+        }
+    }
+
+    /// Reads every field that a process of `role` exports on its metrics `page`.
+    pub(super) fn update_from_metrics(&mut self, role: Role, page: &str) {
+        let get_count = |name| sum_metric(page, name) as u64;
+        if role == Role::Validator {
+            self.network_bytes = get_count("quorumpay_validator_received_bytes_total")
+                + get_count("quorumpay_validator_sent_bytes_total");
+            self.transfer_count =
+                get_count(r#"quorumpay_validator_requested_transfers_total{class="gateway"}"#);
+        } else {
+            self.network_bytes = get_count(SENT_BYTES_METRIC);
+            self.transfer_count = get_count("quorumpay_gateway_admitted_transfers_total");
         }
     }
 

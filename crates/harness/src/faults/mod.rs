@@ -4,6 +4,7 @@ pub mod disk;
 mod monitor;
 mod plan;
 mod target;
+mod throttle;
 
 use std::{collections::HashMap, time::Duration};
 
@@ -189,7 +190,12 @@ impl<'a> Injector<'a> {
         sleep_until(start).await;
         target.begin_fault(kind, copy).await?;
         sleep_until(stop).await;
-        if is_measured && matches!(kind, FaultKind::Partition | FaultKind::Delay { .. }) {
+        if is_measured
+            && matches!(
+                kind,
+                FaultKind::Partition | FaultKind::Delay { .. } | FaultKind::Throttle { .. }
+            )
+        {
             kept_count = self.monitor.fetch_applied_count(&[index]).await.or(kept_count);
         }
         target.end_fault(kind).await?;

@@ -3,7 +3,10 @@
 use anyhow::Result;
 use parking_lot::Mutex;
 
-use super::disk::{DataCopy, wipe_data};
+use super::{
+    disk::{DataCopy, wipe_data},
+    throttle::{BusyCore, pin_process},
+};
 use crate::{
     cluster::{Impairment, LocalCluster, Process},
     workload::{FaultKind, Role},
@@ -25,11 +28,18 @@ pub(super) struct Target<'a> {
     pub fault_state: Mutex<FaultState>,
     /// Locked for the whole of a change, because a kill and a disk fault take time.
     faults: tokio::sync::Mutex<Vec<FaultKind>>,
+    busy_core: Mutex<Option<BusyCore>>,
 }
 
 impl<'a> Target<'a> {
     pub fn new(cluster: &'a LocalCluster, process: &'a Process) -> Self {
-        Self { cluster, process, fault_state: Mutex::default(), faults: Default::default() }
+        Self {
+            cluster,
+            process,
+            fault_state: Mutex::default(),
+            faults: Default::default(),
+            busy_core: Mutex::default(),
+        }
     }
 
     /// Begins a fault. `copy` is the data that a rollback returns to.
@@ -57,12 +67,16 @@ impl<'a> Target<'a> {
     async fn apply_faults(&self, faults: &[FaultKind]) -> Result<()> {
         let (mut is_down, mut is_paused) = (false, false);
         let (mut impairment, mut latest_behavior) = (Impairment::default(), None);
+        let mut max_busy_loops = None;
         for fault in faults {
             match *fault {
                 FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback { .. } => is_down = true,
                 FaultKind::Pause => is_paused = true,
                 FaultKind::Partition => impairment.is_partitioned = true,
                 FaultKind::Delay { delay } => impairment.delay += delay,
+                FaultKind::Throttle { busy_loop_count } => {
+                    max_busy_loops = max_busy_loops.max(Some(busy_loop_count));
+                }
                 FaultKind::Byzantine { behavior } => latest_behavior = Some(behavior),
             }
         }
@@ -72,15 +86,25 @@ impl<'a> Target<'a> {
             self.cluster.set_behavior(id.index, latest_behavior)?;
         }
         self.process.check_exit()?;
+        if is_down || is_paused {
+            // Its metrics are about to become unreadable.
+            self.process.sample_usage().await;
+        }
         match (is_down, self.process.get_pid()) {
-            (true, Some(_)) => {
-                // The network byte count is lost with the process.
-                self.process.sample_usage().await;
-                self.process.kill().await?;
-            }
+            (true, Some(_)) => self.process.kill().await?,
             (false, None) => self.process.start()?,
             _ => {}
         }
+        self.set_throttle(max_busy_loops)?;
         self.process.set_paused(is_paused)
+    }
+
+    fn set_throttle(&self, busy_loop_count: Option<usize>) -> Result<()> {
+        let mut busy_core = self.busy_core.lock();
+        if busy_core.is_none() && busy_loop_count.is_none() {
+            return Ok(());
+        }
+        *busy_core = busy_loop_count.map(BusyCore::start).transpose()?;
+        self.process.get_pid().map_or(Ok(()), |pid| pin_process(pid, busy_core.as_ref()))
     }
 }

@@ -18,7 +18,6 @@ use rand::seq::SliceRandom;
 use super::{
     Partition, Plan,
     connections::Connections,
-    is_equivocation,
     lock_check::LockCheck,
     outputs::OutputSampler,
     recorder::{ArrivalResult, PUBLISH_INTERVAL, Recorder},
@@ -77,17 +76,13 @@ pub struct Equivocator<'a> {
 }
 
 impl<'a> Equivocator<'a> {
-    pub fn new(plan: &'a Plan, partition: Partition) -> Result<Self> {
-        let traffic = &plan.workload.traffic;
-        let sources = traffic.iter().enumerate().filter(|(_, each)| is_equivocation(each));
-        let sources = sources.map(|(index, each)| {
-            let used_count = plan.used_sender_counts.get(&index);
-            (index, each.senders.first + used_count.unwrap_or(&0))
-        });
+    pub fn new(plan: &'a Plan, source: usize, partition: Partition) -> Result<Self> {
+        let traffic = &plan.workload.traffic[source];
+        let used_count = plan.used_sender_counts.get(&source).unwrap_or(&0);
+        let sources = [(source, traffic.senders.first + used_count)];
+        let is_owned = move |sender| partition.contains(sender);
         let mut gateways = Connections::default();
-        let uses_gateways = (traffic.iter())
-            .any(|each| matches!(each.kind, TrafficKind::Equivocation { via_gateways: true, .. }));
-        if uses_gateways {
+        if let TrafficKind::Equivocation { via_gateways: true, .. } = traffic.kind {
             let gateway_count = plan.network.get_file().gateways.len();
             anyhow::ensure!(gateway_count > 0, "`via_gateways` is set, and there is no gateway");
             for number in 0..gateway_count {
@@ -96,7 +91,7 @@ impl<'a> Equivocator<'a> {
         }
         Ok(Self {
             plan,
-            schedule: Schedule::new(&plan.workload, plan.traffic_seed, partition, sources),
+            schedule: Schedule::new(&plan.workload, plan.traffic_seed, is_owned, sources),
             recorder: Recorder::new(plan),
             client: VoteClient::connect(plan.network.clone()),
             gateways,

@@ -1,10 +1,11 @@
 //! The open-loop load generator.
 //!
-//! Each thread owns a [`Partition`] of the senders, its own connections and its own measurements,
-//! so the hot path takes no lock. Equivocating senders have separate threads: verifying their
-//! votes must not delay the honest traffic that the run measures.
+//! Each thread has its own senders, connections and measurements, so the hot path waits for no lock.
+//! Each dishonest source has separate threads, and so cannot delay the honest traffic that the run
+//! measures.
 
 mod abandoned;
+mod attacker;
 mod connections;
 mod equivocation;
 mod http;
@@ -12,9 +13,12 @@ mod job;
 mod lock_check;
 mod outputs;
 mod recorder;
+mod replay;
 mod resolution;
+mod retries;
 mod schedule;
 mod sender_states;
+mod threads;
 mod timer;
 mod votes;
 mod worker;
@@ -33,29 +37,27 @@ use quorumpay_protocol::{Network, ValidatorIndex};
 pub use recorder::Progress;
 pub use schedule::Partition;
 pub use sender_states::SenderStates;
+pub use threads::SenderOwners;
 pub(crate) use votes::Acceptances;
 
-use self::{equivocation::Equivocator, worker::Worker};
+use self::{
+    attacker::Attacker, equivocation::Equivocator, replay::ReplayWindow,
+    threads::choose_thread_count, worker::Worker,
+};
 use crate::{
     accounts::Accounts,
     history::HistoryWriter,
     report::Measurements,
-    workload::{DRAIN, Interface, Traffic, TrafficKind, Workload},
+    workload::{DRAIN, Traffic, TrafficKind, Workload},
 };
 
-/// Honest arrivals per second of one thread. At 14 us each they take a third of a core. Each thread
-/// also wakes up every millisecond, so halving this costs half a core at the peak.
-const RATE_PER_WORKER: f64 = 25_000.0;
-/// Equivocations per second of one thread, each with a frame and a vote for every validator.
-const RATE_PER_EQUIVOCATOR: f64 = 1_250.0;
-/// A balance read costs about this fraction of a transfer, because it is not signed.
-const READ_COST: f64 = 0.1;
-/// An HTTP request, with its own TLS record, JSON and Merkle path, costs about this many transfers.
-const HTTP_COST: f64 = 8.0;
-/// A replay's certificate is often of a batch whose votes the connection has to verify again.
-const REPLAY_COST: f64 = 3.0;
-/// A direct payment takes two requests to each validator.
-const DIRECT_COST: f64 = 100.0;
+/// The least time between two rounds of arrivals: the arrivals of one round share a frame.
+const PACING_INTERVAL: Duration = Duration::from_millis(1);
+/// Arrivals between two flushes: 2.5 ms of signing, after which replies get their turn.
+const MAX_ARRIVALS_PER_ROUND: usize = 256;
+/// The open arrivals of one thread: 300 MB, or 40 s of its arrivals. Further arrivals count as
+/// unfinished without being sent.
+const MAX_BACKLOG: usize = 1 << 20;
 
 /// Everything that the threads of one run share.
 pub struct Plan {
@@ -68,6 +70,7 @@ pub struct Plan {
     pub traffic_seed: u64,
     pub audit_seed: u64,
     pub sender_states: SenderStates,
+    pub owners: SenderOwners,
     /// For each equivocation source, the number of senders that earlier runs have used.
     pub used_sender_counts: HashMap<usize, u32>,
     /// The start of the warm-up. Every time in the generator counts from it.
@@ -92,59 +95,41 @@ impl Plan {
     pub fn get_drain_end(&self) -> Duration {
         self.get_arrivals_end() + DRAIN
     }
-
-    /// Returns this shard's peak arrivals per second, with each source weighted by `get_weight`.
-    fn get_peak_load(&self, get_weight: impl Fn(&Traffic) -> f64) -> f64 {
-        let loads =
-            self.workload.traffic.iter().map(|each| each.rate.get_peak() * get_weight(each));
-        loads.sum::<f64>() / f64::from(self.shard.count)
-    }
-
-    /// Returns the number of workers and of equivocators.
-    fn choose_thread_counts(&self) -> (u32, u32) {
-        let core_count = thread::available_parallelism().map_or(1, usize::from) as u32;
-        let honest_load = self.get_peak_load(|traffic| match traffic.kind {
-            TrafficKind::Equivocation { .. } => 0.0,
-            _ if traffic.interface == Interface::Http => HTTP_COST,
-            _ if traffic.interface == Interface::Direct => DIRECT_COST,
-            TrafficKind::Abandoned { .. } => DIRECT_COST,
-            TrafficKind::Replay => REPLAY_COST,
-            TrafficKind::BalanceRead => READ_COST,
-            _ => 1.0,
-        });
-        let equivocation_load = self.get_peak_load(|traffic| is_equivocation(traffic).into());
-        // Half a thread of headroom keeps a small pool within its share of a saturated machine.
-        let mut worker_count = (honest_load / RATE_PER_WORKER + 0.5).ceil() as u32;
-        let gateway_count = self.network.get_file().gateways.len() as u32;
-        if worker_count > gateway_count {
-            // Then one connection for each worker loads the gateways evenly.
-            worker_count = worker_count.next_multiple_of(gateway_count.max(1));
-        }
-        let equivocator_count = (equivocation_load / RATE_PER_EQUIVOCATOR).ceil() as u32;
-        (worker_count.clamp(1, core_count), equivocator_count.min(core_count))
-    }
 }
 
 fn is_equivocation(traffic: &Traffic) -> bool {
     matches!(traffic.kind, TrafficKind::Equivocation { .. })
 }
 
+/// Returns the time of a thread's next round, given that of its last and the `due_times` of its work.
+fn choose_round_time(last_time: Duration, due_times: [Option<Duration>; 2]) -> Duration {
+    let due_times = due_times.into_iter().flatten();
+    let due_time = due_times.fold(last_time + recorder::PUBLISH_INTERVAL, Duration::min);
+    due_time.max(last_time + PACING_INTERVAL)
+}
+
 /// Generates the traffic of `plan`, and blocks until every slot that it signed for is resolved.
 pub fn generate_load(plan: &Plan) -> Result<Measurements> {
-    let (worker_count, equivocator_count) = plan.choose_thread_counts();
+    let replay_window = &ReplayWindow::new(plan);
     thread::scope(|scope| {
         let mut threads = Vec::new();
-        for index in 0..worker_count {
-            let partition = plan.shard.split(index, worker_count);
+        for index in 0..plan.owners.get_worker_count() {
             threads.push(spawn_thread(scope, "load", async move || {
-                Worker::new(plan, partition)?.run().await
+                Worker::new(plan, index, replay_window)?.run().await
             })?);
         }
-        for index in 0..equivocator_count {
-            let partition = plan.shard.split(index, equivocator_count);
-            threads.push(spawn_thread(scope, "equivocation", async move || {
-                Equivocator::new(plan, partition)?.run().await
-            })?);
+        let sources = plan.workload.traffic.iter().enumerate();
+        for (source, traffic) in sources.filter(|(_, traffic)| !traffic.kind.is_honest()) {
+            let thread_count = choose_thread_count([traffic], plan.shard);
+            for index in 0..thread_count {
+                let partition = plan.shard.split(index, thread_count);
+                threads.push(spawn_thread(scope, "attack", async move || {
+                    match is_equivocation(traffic) {
+                        true => Equivocator::new(plan, source, partition)?.run().await,
+                        false => Attacker::new(plan, source, partition, replay_window)?.run().await,
+                    }
+                })?);
+            }
         }
         let mut total = Measurements::new(&plan.workload, plan.audit_seed);
         for thread in threads {

@@ -1,6 +1,8 @@
 //! The recipients, amounts and memos of generated transfers.
 
-use quorumpay_protocol::{Address, Amount, Memo, Output, limits::MAX_MEMO_BYTES};
+use quorumpay_protocol::{
+    Address, Amount, Memo, Output, Outputs, Slot, Transfer, limits::MAX_MEMO_BYTES,
+};
 use rand::Rng;
 
 use super::schedule::{AccountSampler, Random};
@@ -8,6 +10,11 @@ use crate::{
     accounts::Accounts,
     workload::{Recipients, Traffic},
 };
+
+/// Builds a transfer of the kind that the wallet signs.
+pub fn build_transfer(slot: Slot, outputs: Outputs, _random: &mut Random) -> Transfer {
+    Transfer::new(slot, outputs).expect("the workload's amounts are validated")
+}
 
 /// Draws the outputs of one source.
 pub struct OutputSampler<'a> {

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use quorumpay_protocol::Transfer;
+use quorumpay_client::Reply;
+use quorumpay_protocol::{SignedTransfer, Transfer};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::{Plan, connections::Connections, schedule::Arrival};
 use crate::{
     history::{Event, HistoryBuffer},
-    report::{Latency, Measurements},
+    report::{LATENCY_LIMITS, Latency, Measurements},
 };
 
 /// How often a thread adds to the shared [`Progress`].
@@ -70,11 +71,30 @@ impl<'a> Recorder<'a> {
         }
     }
 
+    /// Adds the state of `account` before the run to the history.
+    pub fn record_initial_state(&mut self, account: u32) {
+        if let Some(history) = &mut self.history {
+            let state = self.plan.sender_states.get_initial_state(account);
+            history.record_account(self.plan.accounts.get_address(account), state);
+        }
+    }
+
+    /// Adds a reply to `signed` to the history.
+    pub fn record_reply(&mut self, signed: &SignedTransfer, reply: &Reply) {
+        if let Some(history) = &mut self.history {
+            history.record_reply(|| signed.transfer.compute_id(self.plan.network.get_id()), reply);
+        }
+    }
+
     /// Records that the thread took `arrival` from the schedule at `now`.
     pub fn record_arrival(&mut self, arrival: &Arrival, now: Duration) {
         self.progress.arrival_count += 1;
         if arrival.time >= self.plan.workload.warmup {
-            self.measurements.pacing_delay.record(now.saturating_sub(arrival.time));
+            let delays = match self.measurements.sources[arrival.source].is_honest {
+                true => &mut self.measurements.pacing_delay,
+                false => &mut self.measurements.attack_pacing_delay,
+            };
+            delays.record(now.saturating_sub(arrival.time));
         }
     }
 
@@ -89,12 +109,20 @@ impl<'a> Recorder<'a> {
         self.progress.result_count += 1;
         if result == ArrivalResult::Completed {
             self.progress.latency.record(latency);
+            if let Some(second) = self.get_measured_second(now) {
+                self.measurements.sources[arrival.source].seconds[second].goodput += 1;
+            }
         }
         let Some(second) = self.get_measured_second(arrival.time) else { return };
         let source = &mut self.measurements.sources[arrival.source];
         let second = &mut source.seconds[second];
         match result {
-            ArrivalResult::Completed => second.completed += 1,
+            ArrivalResult::Completed => {
+                second.completed += 1;
+                for (count, limit) in source.timely_counts.iter_mut().zip(LATENCY_LIMITS) {
+                    *count += u64::from(latency <= limit);
+                }
+            }
             ArrivalResult::Refused => second.refused += 1,
             ArrivalResult::Unfinished => second.unfinished += 1,
             ArrivalResult::Shed => {

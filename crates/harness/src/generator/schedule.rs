@@ -137,10 +137,10 @@ impl ArrivalProcess<'_> {
     }
 }
 
-/// The arrivals of some sources whose senders are in one partition, in the order of their times.
+/// The arrivals of some sources whose senders one thread owns, in the order of their times.
 pub struct Schedule<'a> {
     streams: Vec<ArrivalProcess<'a>>,
-    partition: Partition,
+    is_owned: Box<dyn Fn(u32) -> bool + 'a>,
     warmup_s: f64,
     duration_s: f64,
     /// The sources that ended early because they had no unused sender left.
@@ -152,12 +152,12 @@ impl<'a> Schedule<'a> {
     pub fn new(
         workload: &'a Workload,
         seed: u64,
-        partition: Partition,
-        sources: impl Iterator<Item = (usize, u32)>,
+        is_owned: impl Fn(u32) -> bool + 'a,
+        sources: impl IntoIterator<Item = (usize, u32)>,
     ) -> Self {
         let (warmup_s, duration_s) =
             (workload.warmup.as_secs_f64(), workload.duration.as_secs_f64());
-        let streams = sources.map(|(source, first_unused)| {
+        let streams = sources.into_iter().map(|(source, first_unused)| {
             let traffic = &workload.traffic[source];
             let unused = first_unused..traffic.senders.get_range().end;
             let mut stream = ArrivalProcess {
@@ -174,7 +174,13 @@ impl<'a> Schedule<'a> {
             stream
         });
         let streams = streams.collect();
-        Self { streams, partition, warmup_s, duration_s, exhausted_sources: Vec::new() }
+        Self {
+            streams,
+            is_owned: Box::new(is_owned),
+            warmup_s,
+            duration_s,
+            exhausted_sources: Vec::new(),
+        }
     }
 
     /// Returns a time that is not after the next arrival, or `None` after the last.
@@ -198,7 +204,7 @@ impl<'a> Schedule<'a> {
                 continue;
             };
             stream.draw_next_arrival(self.duration_s);
-            if self.partition.contains(sender) {
+            if (self.is_owned)(sender) {
                 let time = Duration::from_secs_f64(time_s + self.warmup_s);
                 return Some(Arrival { source: stream.source, time, sender });
             }
@@ -220,7 +226,8 @@ mod tests {
 
     fn list_arrivals(partition: Partition) -> (Vec<Arrival>, Vec<usize>) {
         let workload = Workload::from_toml(WORKLOAD).unwrap();
-        let mut schedule = Schedule::new(&workload, 1, partition, [(0, 10), (1, 950)].into_iter());
+        let mut schedule =
+            Schedule::new(&workload, 1, |sender| partition.contains(sender), [(0, 10), (1, 950)]);
         let arrivals = std::iter::from_fn(|| schedule.pop_due(Duration::from_secs(9))).collect();
         assert_eq!(schedule.get_next_time(), None);
         (arrivals, schedule.exhausted_sources)

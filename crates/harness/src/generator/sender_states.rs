@@ -1,7 +1,7 @@
 //! What the generator knows about each account: enough to sign only funded transfers, and to bound
 //! the result of a read.
 //!
-//! Any thread adds credits, and only a sender's own thread touches its activity. The tables are
+//! Any thread adds credits, and only a sender's own thread changes its activity. The tables are
 //! filled in the set-up, so that no page fault on them delays an arrival.
 
 use std::{
@@ -15,7 +15,7 @@ use std::{
     },
 };
 
-use quorumpay_protocol::{AccountState, Amount, Sequence};
+use quorumpay_protocol::{AccountState, Amount, Sequence, Slot};
 use rayon::prelude::*;
 
 use super::Partition;
@@ -81,6 +81,10 @@ impl SenderStates {
     pub fn get_next_sequence(&self, sender: u32) -> Sequence {
         let certified_count = self.get_activity(sender).certified_count.load(Relaxed);
         Sequence(self.get_initial_state(sender).1 + u64::from(certified_count))
+    }
+
+    pub fn get_next_slot(&self, sender: u32) -> Slot {
+        Slot { sender: self.accounts.get_address(sender), sequence: self.get_next_sequence(sender) }
     }
 
     /// Records a transfer that is about to be signed, unless certificates do not fund it.

@@ -13,6 +13,7 @@ const MAX_VIOLATIONS: usize = 20;
 /// The significant bits of a latency in the histogram of one second: an error of at most 1.6%, and
 /// 1.2 MB for a shard's result with 15 minutes of four busy sources.
 const SECOND_LATENCY_BITS: u32 = 7;
+pub const LATENCY_LIMITS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(5)];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Measurements {
@@ -24,8 +25,10 @@ pub struct Measurements {
     pub output_count: u64,
     /// The CPU time of the generator's threads during the measured time.
     pub generator_cpu: Duration,
-    /// From a scheduled arrival until the generator handled it. It is part of every latency.
+    /// From an honest arrival's time until the generator handled it. It is part of every latency.
     pub pacing_delay: Latency,
+    /// The same for dishonest sources.
+    pub attack_pacing_delay: Latency,
     pub connections: ConnectionCounts,
     pub equivocation: EquivocationCounts,
     pub lock_check: LockCheckCounts,
@@ -38,6 +41,10 @@ pub struct Measurements {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SourceMeasurements {
     pub name: String,
+    pub is_honest: bool,
+    pub is_payment: bool,
+    /// The arrivals that completed within each of [`LATENCY_LIMITS`].
+    pub timely_counts: [u64; 2],
     pub latency: Latency,
     pub spendable: Latency,
     /// From sending a first attempt until the reply that shed it.
@@ -53,6 +60,8 @@ pub struct SecondMeasurements {
     pub unfinished: u64,
     /// Those of `unfinished` whose last reply was `overloaded`.
     pub shed: u64,
+    /// The arrivals that completed in this second, whenever they were scheduled.
+    pub goodput: u64,
     latency: Latency<2>,
 }
 
@@ -104,6 +113,8 @@ impl Measurements {
         let second_count = workload.duration.as_secs_f64().ceil() as usize;
         let sources = workload.traffic.iter().map(|traffic| SourceMeasurements {
             name: traffic.name.clone(),
+            is_honest: traffic.kind.is_honest(),
+            is_payment: traffic.kind.is_payment(),
             seconds: vec![SecondMeasurements::default(); second_count],
             ..SourceMeasurements::default()
         });
@@ -113,6 +124,7 @@ impl Measurements {
             output_count: 0,
             generator_cpu: Duration::ZERO,
             pacing_delay: Latency::default(),
+            attack_pacing_delay: Latency::default(),
             connections: ConnectionCounts::default(),
             equivocation: EquivocationCounts::default(),
             lock_check: LockCheckCounts::default(),
@@ -131,10 +143,7 @@ impl Measurements {
     /// Adds `other`, which is of the same run.
     pub fn merge(&mut self, other: Self) {
         for (source, other) in self.sources.iter_mut().zip(&other.sources) {
-            source.latency.merge(&other.latency);
-            source.spendable.merge(&other.spendable);
-            source.overload_refusal.merge(&other.overload_refusal);
-            source.seconds.iter_mut().zip(&other.seconds).for_each(|(sum, term)| sum.merge(term));
+            source.merge(other);
         }
         for (count, other) in self.transfer_counts.iter_mut().zip(other.transfer_counts) {
             *count += other;
@@ -142,6 +151,7 @@ impl Measurements {
         self.output_count += other.output_count;
         self.generator_cpu += other.generator_cpu;
         self.pacing_delay.merge(&other.pacing_delay);
+        self.attack_pacing_delay.merge(&other.attack_pacing_delay);
         self.connections.clients += other.connections.clients;
         self.connections.min_open += other.connections.min_open;
         self.equivocation.slots += other.equivocation.slots;
@@ -152,6 +162,16 @@ impl Measurements {
         self.ledger.add_change(&other.ledger);
         other.violations.into_iter().for_each(|violation| self.add_violation(violation));
         self.warnings.extend(other.warnings);
+    }
+}
+
+impl SourceMeasurements {
+    pub fn merge(&mut self, other: &Self) {
+        self.latency.merge(&other.latency);
+        self.spendable.merge(&other.spendable);
+        self.overload_refusal.merge(&other.overload_refusal);
+        self.timely_counts.iter_mut().zip(other.timely_counts).for_each(|(sum, term)| *sum += term);
+        self.seconds.iter_mut().zip(&other.seconds).for_each(|(sum, term)| sum.merge(term));
     }
 }
 
@@ -172,6 +192,7 @@ impl SecondMeasurements {
         self.refused += other.refused;
         self.unfinished += other.unfinished;
         self.shed += other.shed;
+        self.goodput += other.goodput;
         self.latency.merge(&other.latency);
     }
 

@@ -13,8 +13,8 @@ pub(crate) mod tests;
 use indexmap::IndexMap;
 pub use latency::{Latency, Quantiles};
 pub use measurements::{
-    ConnectionCounts, EquivocationCounts, LockCheckCounts, Measurements, SecondMeasurements,
-    SourceMeasurements,
+    ConnectionCounts, EquivocationCounts, LATENCY_LIMITS, LockCheckCounts, Measurements,
+    SecondMeasurements, SourceMeasurements,
 };
 use quorumpay_protocol::NetworkId;
 use serde::{Deserialize, Serialize};
@@ -34,11 +34,17 @@ pub struct Report {
     pub transfers_per_s: f64,
     pub outputs_per_s: f64,
     pub sources: IndexMap<String, SourceReport>,
+    /// The `payment` and `payroll` sources together.
+    pub payments: Option<SourceReport>,
+    /// The sum of `unfinished` over all honest sources.
+    pub honest_unfinished: Option<u64>,
     /// Certified transfers in each measured second, by the time at which the certificate arrived.
     pub transfer_timeline: Vec<u64>,
     pub cpu_us_per_transfer: CpuPerTransfer,
     pub validator: Option<ValidatorCosts>,
+    pub gateway: Option<GatewayCosts>,
     pub pacing_delay_ms: Option<Quantiles>,
+    pub attack_pacing_delay_ms: Option<Quantiles>,
     #[serde(default)]
     pub connections: ConnectionCounts,
     pub validator_lag: Vec<LagSample>,
@@ -70,12 +76,14 @@ pub struct RunDescription {
 }
 
 /// The machines that ran the generator, and with it a local cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Machines {
     pub count: usize,
     /// Of all machines together.
     pub cores: usize,
     pub crypto_backend: String,
+    /// The idle share of CPU time in the measured time, on the busiest machine.
+    pub idle_share: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,6 +96,9 @@ pub struct SourceReport {
     #[serde(default)]
     pub shed: u64,
     pub latency_ms: Option<Quantiles>,
+    /// The share of the samples of `latency_ms` that completed in time.
+    pub share_within_1_s: Option<f64>,
+    pub share_within_5_s: Option<f64>,
     pub spendable_ms: Option<Quantiles>,
     pub overload_refusal_ms: Option<Quantiles>,
     /// The ten consecutive seconds with the highest p99, or the whole of a shorter run.
@@ -101,6 +112,9 @@ pub struct Interval {
     pub time_s: usize,
     pub offered: u64,
     pub completed: u64,
+    /// The arrivals that completed in the interval, whenever they were scheduled.
+    #[serde(default)]
+    pub goodput: u64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
 }
@@ -123,6 +137,14 @@ pub struct ValidatorCosts {
     pub network_bytes_per_transfer: f64,
     pub disk_bytes_per_transfer: f64,
     pub peak_rss_bytes: u64,
+    /// The most transfers that gateways asked one honest validator to vote on, per admitted transfer.
+    pub vote_amplification: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GatewayCosts {
+    /// What all gateways sent.
+    pub network_bytes_per_transfer: f64,
 }
 
 /// How many transfers the validators are behind the most advanced ones.
@@ -161,15 +183,26 @@ impl Report {
         let generator = (transfer_count > 0).then(|| generator_us / transfer_count as f64);
         let violations = [measurements.violations, audit_violations].concat();
         let sources = measurements.sources.iter().map(|each| (each.name.clone(), each.into()));
+        let honest = measurements.sources.iter().filter(|source| source.is_honest);
+        let honest_seconds = honest.flat_map(|source| &source.seconds);
+        let payments = measurements.sources.iter().filter(|source| source.is_payment).cloned();
+        let payments = payments.reduce(|mut sum, source| {
+            sum.merge(&source);
+            sum
+        });
         Self {
             version: Self::VERSION,
             machines,
             transfers_per_s: transfer_count as f64 / run.duration_s,
             outputs_per_s: measurements.output_count as f64 / run.duration_s,
             sources: sources.collect(),
+            payments: payments.as_ref().map(SourceReport::from),
+            honest_unfinished: Some(honest_seconds.map(|second| second.unfinished).sum()),
             transfer_timeline: measurements.transfer_counts,
             cpu_us_per_transfer: CpuPerTransfer { generator, ..CpuPerTransfer::default() },
             validator: None,
+            gateway: None,
+            attack_pacing_delay_ms: measurements.attack_pacing_delay.get_quantiles(),
             pacing_delay_ms: measurements.pacing_delay.get_quantiles(),
             connections: measurements.connections,
             validator_lag: Vec::new(),
@@ -196,6 +229,9 @@ impl From<&SourceMeasurements> for SourceReport {
         };
         let get_p99 = |interval: &Interval| interval.p99_ms.unwrap_or(0.0);
         let total = SecondMeasurements::sum(&source.seconds);
+        let sample_count = total.completed + total.unfinished;
+        let get_share = |count| (sample_count > 0).then(|| count as f64 / sample_count as f64);
+        let [share_within_1_s, share_within_5_s] = source.timely_counts.map(get_share);
         Self {
             offered: total.get_offered_count(),
             completed: total.completed,
@@ -203,6 +239,8 @@ impl From<&SourceMeasurements> for SourceReport {
             unfinished: total.unfinished,
             shed: total.shed,
             latency_ms: source.latency.get_quantiles(),
+            share_within_1_s,
+            share_within_5_s,
             spendable_ms: source.spendable.get_quantiles(),
             overload_refusal_ms: source.overload_refusal.get_quantiles(),
             worst_10_s: list_intervals(WORST_INTERVAL_SECONDS)
@@ -220,6 +258,7 @@ impl Interval {
             time_s,
             offered: sum.get_offered_count(),
             completed: sum.completed,
+            goodput: sum.goodput,
             p50_ms: quantiles.map(|quantiles| quantiles.p50),
             p99_ms: quantiles.map(|quantiles| quantiles.p99),
         }

@@ -26,6 +26,14 @@ fn format_figure(figure: Option<f64>) -> String {
     figure.map_or("-".into(), |figure| format!("{figure:.2}"))
 }
 
+/// Formats a percentage, rounded down so that it never overstates a share.
+fn format_share(share: Option<f64>, decimals: usize) -> String {
+    let scale = 10f64.powi(decimals as i32);
+    share.map_or("-".into(), |share| {
+        format!("{:.decimals$}%", (share * 100.0 * scale).floor() / scale)
+    })
+}
+
 impl Report {
     /// Returns the conditions of the run in one line.
     pub(super) fn describe_run(&self) -> String {
@@ -119,11 +127,16 @@ impl Report {
             let text = format!("at least {min_open} of {clients} clients connected throughout");
             figures.push(("connections", text));
         }
-        if let Some(delay) = self.pacing_delay_ms {
-            figures.push((
-                "pacing delay",
-                format!("p50 {:.2} ms, p99 {:.2} ms", delay.p50, delay.p99),
-            ));
+        for (label, delay) in
+            [("pacing delay", self.pacing_delay_ms), ("  of attacks", self.attack_pacing_delay_ms)]
+        {
+            if let Some(Quantiles { p50, p99, .. }) = delay {
+                figures.push((label, format!("p50 {p50:.2} ms, p99 {p99:.2} ms")));
+            }
+        }
+        if let Some(costs) = self.gateway {
+            let text = format!("{:.0} bytes sent per transfer", costs.network_bytes_per_transfer);
+            figures.push(("all gateways", text));
         }
         if let Some(costs) = self.validator {
             let text = format!(
@@ -158,7 +171,34 @@ impl Report {
         }
         let verdict = if self.audit.passed { "passed" } else { "FAILED" };
         figures.push(("audit", format!("{verdict} on {} validators", self.audit.validator_count)));
+        figures.extend(
+            self.describe_payments().map(|text| ("payments", format!("{text}; audit {verdict}"))),
+        );
         figures
+    }
+
+    /// Returns the figures by which a run is judged, in one line.
+    fn describe_payments(&self) -> Option<String> {
+        let payments = self.payments.as_ref()?;
+        let Quantiles { p50, p99, p9999, max, .. } = payments.latency_ms?;
+        let goodputs = Vec::from_iter(payments.timeline.iter().map(|second| second.goodput));
+        let mean_goodput = goodputs.iter().sum::<u64>() as f64 / self.run.duration_s;
+        let pairs = goodputs.windows(2).take((self.run.duration_s as usize).saturating_sub(1));
+        let [min_goodput, unfinished] =
+            [pairs.map(|pair| pair[0].midpoint(pair[1])).min(), self.honest_unfinished]
+                .map(|count| count.map_or("-".into(), |count| count.to_string()));
+        let [within_1_s, within_5_s] = [payments.share_within_1_s, payments.share_within_5_s]
+            .map(|share| format_share(share, 4));
+        let amplification =
+            format_figure(self.validator.and_then(|costs| costs.vote_amplification));
+        let pacing_p99 = format_figure(self.pacing_delay_ms.map(|delay| delay.p99));
+        let idle = format_share(self.machines.idle_share, 0);
+        Some(format!(
+            "{mean_goodput:.0}/s (worst 2 s {min_goodput}/s); p50 {p50:.1} p99 {p99:.1} p99.99 \
+             {p9999:.1} max {max:.1} ms; {within_1_s} in 1 s, {within_5_s} in 5 s; honest \
+             unfinished {unfinished}; amplification {amplification}; pacing p99 {pacing_p99} ms; \
+             idle {idle}"
+        ))
     }
 }
 

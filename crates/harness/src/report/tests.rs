@@ -37,7 +37,8 @@ pub fn build_report(measurements: Measurements) -> Report {
         warmup_s: 5.0,
         duration_s: 30.0,
     };
-    let machines = Machines { count: 1, cores: 2, crypto_backend: "portable".into() };
+    let machines =
+        Machines { count: 1, cores: 2, crypto_backend: "portable".into(), idle_share: Some(0.25) };
     Report::new(run, machines, measurements, (4, Vec::new()))
 }
 
@@ -57,12 +58,30 @@ fn merged_measurements_give_the_quantiles_of_all_samples() {
 }
 
 #[test]
+fn payments_combine_the_payment_sources_and_count_unfinished_arrivals_as_late() {
+    let mut measurements = build_measurements(|_| 1);
+    measurements.sources[0].timely_counts = [30, 30];
+    let mut payroll = build_measurements(|_| 2_000).sources.remove(0);
+    payroll.timely_counts = [0, 30];
+    payroll.seconds.iter_mut().for_each(|second| second.goodput = 10);
+    (payroll.seconds[7].unfinished, payroll.seconds[7].goodput) = (20, 4);
+    let reads = SourceMeasurements { is_payment: false, ..payroll.clone() };
+    let replays = SourceMeasurements { is_honest: false, ..reads.clone() };
+    measurements.sources.extend([payroll, reads, replays]);
+    let text = build_report(measurements).to_string();
+    let expected = "10/s (worst 2 s 7/s); p50 1.0 p99 2000.9 p99.99 2000.9 max 2000.9 ms; \
+                    37.5000% in 1 s, 75.0000% in 5 s; honest unfinished 40; amplification -; \
+                    pacing p99 - ms; idle 25%; audit passed";
+    assert!(text.ends_with(expected), "{text}");
+}
+
+#[test]
 fn generator_violation_fails_the_audit() {
     let mut measurements = build_measurements(|_| 1);
     measurements.add_violation("false read".into());
     let report = build_report(measurements);
     assert!(!report.audit.passed);
-    assert!(report.to_string().ends_with("FAILED on 4 validators"), "{report}");
+    assert!(report.to_string().ends_with("audit FAILED"), "{report}");
 }
 
 #[test]

@@ -7,6 +7,9 @@ use strum::{Display, EnumString};
 
 use super::{KeyPath, Workload, WorkloadError};
 
+/// Bounds the busy loops of one target, each of which is a thread, to 255.
+const MIN_THROTTLE_CORES: f64 = 1.0 / 256.0;
+
 /// One fault, or one series of faults. Times count from the end of the warm-up.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fault {
@@ -48,6 +51,7 @@ pub enum FaultKind {
     Pause,
     Partition,
     Delay { delay: Duration },
+    Throttle { busy_loop_count: usize },
     Wipe,
     Rollback { age: Duration },
     Byzantine { behavior: Behavior },
@@ -80,6 +84,7 @@ pub(super) struct FaultTable {
     indexes: Option<Vec<usize>>,
     repeat_every_s: Option<f64>,
     delay_ms: Option<f64>,
+    cores: Option<f64>,
     age_s: Option<f64>,
     behavior: Option<Behavior>,
 }
@@ -91,6 +96,7 @@ enum KindName {
     Pause,
     Partition,
     Delay,
+    Throttle,
     Wipe,
     Rollback,
     Byzantine,
@@ -124,6 +130,11 @@ impl FaultTable {
                 let delay_ms = key_path.take_required("delay_ms", &mut self.delay_ms)?;
                 FaultKind::Delay { delay: key_path.parse_length("delay_ms", delay_ms)? / 1000 }
             }
+            KindName::Throttle => {
+                let cores = key_path.take_required("cores", &mut self.cores)?;
+                key_path.check_range("cores", cores, MIN_THROTTLE_CORES, 1.0)?;
+                FaultKind::Throttle { busy_loop_count: cores.recip().round() as usize - 1 }
+            }
             KindName::Wipe => FaultKind::Wipe,
             KindName::Rollback => {
                 let age_s = key_path.take_required("age_s", &mut self.age_s)?;
@@ -140,6 +151,7 @@ impl FaultTable {
         }
         key_path.reject_unused(&[
             ("delay_ms", self.delay_ms.is_some()),
+            ("cores", self.cores.is_some()),
             ("age_s", self.age_s.is_some()),
             ("behavior", self.behavior.is_some()),
         ])?;

@@ -41,6 +41,8 @@ pub struct Workload {
     pub validator_count: usize,
     pub gateway_count: usize,
     pub account_count: u32,
+    /// The accounts beyond these are opened and funded by transfers, before the warm-up.
+    pub genesis_account_count: u32,
     pub initial_balance: u64,
     /// Exceptions to `initial_balance`. Where they overlap, the last one holds.
     pub balances: Vec<BalanceRange>,
@@ -67,6 +69,7 @@ struct WorkloadTable {
     validators: Option<usize>,
     gateways: Option<usize>,
     accounts: u32,
+    genesis_accounts: Option<u32>,
     initial_balance: Option<u64>,
     #[serde(default)]
     balances: Vec<BalanceRange>,
@@ -101,6 +104,12 @@ impl Workload {
             )?,
             gateway_count: key_path.check_range("gateways", table.gateways.unwrap_or(2), 1, 256)?,
             account_count: key_path.check_range("accounts", table.accounts, 1, u32::MAX)?,
+            genesis_account_count: key_path.check_range(
+                "genesis_accounts",
+                table.genesis_accounts.unwrap_or(table.accounts),
+                0,
+                table.accounts,
+            )?,
             initial_balance: table.initial_balance.unwrap_or(100_000_000_000),
             balances: table.balances,
             warmup: key_path.parse_time("warmup_s", table.warmup_s.unwrap_or(5.0))?,
@@ -149,10 +158,10 @@ impl Workload {
     }
 
     /// Returns the accounts that the source at `index` must not use as senders: those of every
-    /// other dishonest source.
+    /// other source that equivocates or overdraws.
     pub fn get_excluded_senders(&self, index: usize) -> Vec<Range<u32>> {
         let others = self.traffic.iter().enumerate().filter(|(other, _)| *other != index);
-        let dishonest = others.filter(|(_, traffic)| traffic.kind.is_dishonest());
+        let dishonest = others.filter(|(_, traffic)| traffic.kind.has_exclusive_senders());
         dishonest.map(|(_, traffic)| traffic.senders.get_range()).collect()
     }
 

@@ -31,7 +31,7 @@ pub struct Traffic {
 }
 
 /// What one arrival is.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum TrafficKind {
     Payment,
     Payroll {
@@ -50,13 +50,29 @@ pub enum TrafficKind {
         via_gateways: bool,
     },
     Overdraft,
-    Replay,
+    /// `miss_ratio` is the share that goes to another gateway than the one that settled the transfer.
+    Replay {
+        miss_ratio: f64,
+    },
     InvalidSignature,
+    SequenceGap {
+        outputs: u32,
+    },
 }
 
 impl TrafficKind {
+    pub fn is_honest(&self) -> bool {
+        self.is_payment()
+            || matches!(self, Self::Chain { .. } | Self::BalanceRead | Self::Abandoned { .. })
+    }
+
+    /// Returns whether the source counts in the report's `payments`.
+    pub fn is_payment(&self) -> bool {
+        matches!(self, Self::Payment | Self::Payroll { .. })
+    }
+
     /// Returns whether the source makes its senders unusable for other sources.
-    pub fn is_dishonest(&self) -> bool {
+    pub fn has_exclusive_senders(&self) -> bool {
         matches!(self, Self::Equivocation { .. } | Self::Overdraft)
     }
 }
@@ -114,6 +130,7 @@ pub(super) struct TrafficTable {
     deliver_to: Option<usize>,
     split: Option<Vec<u32>>,
     via_gateways: Option<bool>,
+    miss_ratio: Option<f64>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -128,6 +145,7 @@ enum KindName {
     Overdraft,
     Replay,
     InvalidSignature,
+    SequenceGap,
 }
 
 #[derive(Default, Deserialize)]
@@ -213,7 +231,18 @@ impl TrafficTable {
                 TrafficKind::Equivocation { split, via_gateways }
             }
             KindName::Overdraft => TrafficKind::Overdraft,
-            KindName::Replay => TrafficKind::Replay,
+            KindName::Replay => {
+                let miss_ratio = self.miss_ratio.take().unwrap_or(0.5);
+                TrafficKind::Replay {
+                    miss_ratio: key_path.check_range("miss_ratio", miss_ratio, 0.0, 1.0)?,
+                }
+            }
+            KindName::SequenceGap => {
+                let outputs = self.outputs.take().unwrap_or(1);
+                TrafficKind::SequenceGap {
+                    outputs: key_path.check_range("outputs", outputs, 1, MAX_OUTPUTS as u32)?,
+                }
+            }
             KindName::InvalidSignature => TrafficKind::InvalidSignature,
         };
         key_path.reject_unused(&[
@@ -222,6 +251,7 @@ impl TrafficTable {
             ("deliver_to", self.deliver_to.is_some()),
             ("split", self.split.is_some()),
             ("via_gateways", self.via_gateways.is_some()),
+            ("miss_ratio", self.miss_ratio.is_some()),
         ])?;
         Ok(kind)
     }

@@ -2,18 +2,16 @@
 
 use std::{collections::hash_map::Entry, time::Duration};
 
-use quorumpay_protocol::{
-    Address, Amount, Outputs, Sequence, SignedTransfer, SigningKey, Slot, Transfer,
-    limits::MAX_OUTPUTS,
-};
+use quorumpay_protocol::{Address, Outputs, Sequence, SigningKey, Slot, limits::MAX_OUTPUTS};
 use rand::Rng;
 use smallvec::SmallVec;
 
 use super::Worker;
 use crate::{
-    disposable_key::DisposableKey,
     generator::{
+        MAX_BACKLOG,
         job::{Payment, Task},
+        outputs::build_transfer,
         recorder::ArrivalResult,
         schedule::Arrival,
     },
@@ -21,9 +19,6 @@ use crate::{
     workload::{Interface, TrafficKind},
 };
 
-/// Jobs and waiting arrivals of one thread: 300 MB, or 40 s of its arrivals. Further arrivals count
-/// as unfinished without being sent.
-const MAX_BACKLOG: usize = 1 << 20;
 /// Payments per second of one source, at its peak, whose time until spendable is measured.
 const SPENDABLE_SAMPLE_RATE: f64 = 500.0;
 /// Over HTTP a sample is a submitted certificate, whose votes every validator verifies.
@@ -31,39 +26,16 @@ const HTTP_SPENDABLE_SAMPLE_RATE: f64 = 10.0;
 
 impl Worker<'_> {
     pub(super) fn handle_arrival(&mut self, arrival: Arrival, now: Duration) {
-        let kind = &self.plan.workload.traffic[arrival.source].kind;
-        let settled = self.settled.as_ref().filter(|settled| !settled.is_empty());
-        let replayed = match (kind, settled) {
-            (TrafficKind::Replay, None) => return,
-            (TrafficKind::Replay, Some(settled)) => {
-                Some(settled[self.random.random_range(0..settled.len())].clone())
-            }
-            _ => None,
-        };
         self.recorder.record_arrival(&arrival, now);
         if self.jobs.len() + self.waiting_count >= MAX_BACKLOG || now > self.plan.get_drain_end() {
             return self.record_unsent(&arrival, now);
         }
-        if let Some(history) = self.recorder.get_history() {
-            let address = self.plan.accounts.get_address(arrival.sender);
-            history
-                .record_account(address, self.plan.sender_states.get_initial_state(arrival.sender));
+        self.recorder.record_initial_state(arrival.sender);
+        if self.plan.workload.traffic[arrival.source].kind != TrafficKind::BalanceRead {
+            return self.queue_payment(arrival, now);
         }
-        let task = match (kind, replayed) {
-            (_, Some(signed)) => Task::Replay(signed),
-            (TrafficKind::BalanceRead, _) => Task::Read {
-                address: self.plan.accounts.get_address(arrival.sender),
-                min_sequence: self.plan.sender_states.get_next_sequence(arrival.sender),
-            },
-            (TrafficKind::Overdraft | TrafficKind::InvalidSignature, _) => {
-                Task::Invalid(self.sign_invalid(&arrival, kind))
-            }
-            _ => return self.queue_payment(arrival, now),
-        };
-        if let Some(signed) = task.get_transfer() {
-            self.recorder.record_event(|| Event::Sent { signed: signed.clone(), is_honest: false });
-        }
-        self.start_job(arrival, task, now);
+        let Slot { sender, sequence } = self.plan.sender_states.get_next_slot(arrival.sender);
+        self.start_job(arrival, Task::Read { address: sender, min_sequence: sequence }, now);
     }
 
     /// Records an arrival that is never sent as unfinished, in the sample of spendable times too.
@@ -80,28 +52,6 @@ impl Worker<'_> {
         traffic.kind == TrafficKind::Payment
             && self.random.random::<f64>() * traffic.rate.get_peak()
                 < get_sample_rate(traffic.interface)
-    }
-
-    fn sign_invalid(&mut self, arrival: &Arrival, kind: &TrafficKind) -> SignedTransfer {
-        let accounts = &self.plan.accounts;
-        let (mut output, _) = self.sources[arrival.source].outputs.draw_output(&mut self.random);
-        let key = match kind {
-            TrafficKind::Overdraft => {
-                // No credit can fund more than the supply, so the transfer never becomes valid.
-                let supply = accounts.get_summary().supply;
-                output.amount = Amount(output.amount.0.saturating_add(supply.0));
-                accounts.get_key(arrival.sender)
-            }
-            // A well-formed signature by another key, so that the verifier does all of its work.
-            _ => DisposableKey::new(self.random.random(), accounts.get_address(arrival.sender)),
-        };
-        let transfer = Transfer::new(self.get_next_slot(arrival.sender), [output]);
-        key.sign_transfer(self.plan.network.get_id(), transfer.expect("the output is valid"))
-    }
-
-    fn get_next_slot(&self, sender: u32) -> Slot {
-        let sequence = self.plan.sender_states.get_next_sequence(sender);
-        Slot { sender: self.plan.accounts.get_address(sender), sequence }
     }
 
     fn queue_payment(&mut self, arrival: Arrival, now: Duration) {
@@ -159,8 +109,8 @@ impl Worker<'_> {
             recipients.extend(account.filter(|_| !is_chain));
         }
         let recipient_key = is_chain.then(|| self.redirect_to_new_account(&mut outputs));
-        let transfer = Transfer::new(self.get_next_slot(arrival.sender), outputs);
-        let transfer = transfer.expect("the amounts are validated");
+        let slot = self.plan.sender_states.get_next_slot(arrival.sender);
+        let transfer = build_transfer(slot, outputs, &mut self.random);
         if !self.plan.sender_states.try_debit(arrival.sender, transfer.get_total()) {
             // Like a wallet, the sender refuses to sign what is not provably funded.
             self.recorder.record_result(&arrival, ArrivalResult::Refused, now);
@@ -192,10 +142,10 @@ impl Worker<'_> {
     ) {
         let mut outputs = Outputs::from(previous.signed.transfer.get_outputs());
         let recipient_key = Some(self.redirect_to_new_account(&mut outputs));
-        let transfer =
-            Transfer::new(Slot { sender: Address::from(key), sequence: Sequence::ZERO }, outputs);
+        let slot = Slot { sender: Address::from(key), sequence: Sequence::ZERO };
+        let transfer = build_transfer(slot, outputs, &mut self.random);
         let payment = Payment {
-            signed: transfer.expect("the output was valid").sign(self.plan.network.get_id(), key),
+            signed: transfer.sign(self.plan.network.get_id(), key),
             sender: None,
             recipients: SmallVec::new(),
             remaining_count: previous.remaining_count - 1,

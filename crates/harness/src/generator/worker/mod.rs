@@ -1,4 +1,7 @@
-//! One thread of every traffic kind but equivocation: its event loop and its jobs.
+//! One thread of all honest sources: its event loop and its jobs.
+//!
+//! The client resends each operation until its timeout. Only then does the worker submit it again,
+//! as a wallet does.
 //!
 //! After the drain, a worker keeps resending the transfers that it signed until each is final.
 //! Relays could complete them at any later time, so the ledger is exact only when none is open.
@@ -10,29 +13,24 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use anyhow::Result;
 use foldhash::HashMap;
-use quorumpay_protocol::{HashedRecord, SignedTransfer};
+use quorumpay_protocol::HashedRecord;
+use tokio::sync::mpsc;
 
 use super::{
-    Partition, Plan,
+    MAX_ARRIVALS_PER_ROUND, Partition, Plan,
     abandoned::AbandonedTransferGenerator,
+    choose_round_time,
     connections::Connections,
-    is_equivocation,
-    job::{Job, Payment, RetryQueue, Task},
+    job::{Job, Payment, Task},
     outputs::OutputSampler,
-    recorder::{ArrivalResult, PUBLISH_INTERVAL, Recorder},
+    recorder::{ArrivalResult, Recorder},
+    replay::{ReplayWindow, SettledTransfer},
+    retries::RetryQueue,
     schedule::{Arrival, Random, Schedule, create_random},
     timer::Timer,
 };
 use crate::{report::Measurements, workload::TrafficKind};
 
-/// The least time between two rounds of arrivals: the arrivals of one round share a frame.
-const PACING_INTERVAL: Duration = Duration::from_millis(1);
-/// Arrivals between two flushes: 2.5 ms of signing, after which replies get their turn.
-const MAX_ARRIVALS_PER_ROUND: usize = 256;
-/// The share of the thread's peak rate that resends may add while arrivals continue.
-const RETRY_SHARE: f64 = 0.25;
-/// The least budget of resends per second, for threads with a low rate.
-const MIN_RETRY_RATE: f64 = 2_000.0;
 /// After the drain, the run fails if no open transfer becomes final for this long.
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long an abandoning sender waits for a quorum before it asks again.
@@ -48,12 +46,15 @@ struct Source<'a> {
 
 pub struct Worker<'a> {
     plan: &'a Plan,
+    /// Selects its share of the connections. [`Plan::owners`] selects its senders.
     partition: Partition,
     random: Random,
     schedule: Schedule<'a>,
     sources: Vec<Source<'a>>,
     recorder: Recorder<'a>,
     connections: Connections,
+    /// The tags of the jobs that a gateway has shed, and that their client resends.
+    shed_tags: mpsc::UnboundedReceiver<u64>,
     abandoned_generator: Option<AbandonedTransferGenerator>,
     jobs: HashMap<u64, Job>,
     next_tag: u64,
@@ -64,40 +65,46 @@ pub struct Worker<'a> {
     /// The jobs with a [`Task::Payment`].
     open_payment_count: usize,
     last_certificate_time: Duration,
-    /// The latest final transfers, if a source replays them.
-    settled: Option<VecDeque<SignedTransfer>>,
+    replay_window: &'a ReplayWindow,
+    /// Final transfers that are not in `replay_window` yet.
+    settled: Vec<SettledTransfer>,
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(plan: &'a Plan, partition: Partition) -> Result<Self> {
+    pub fn new(plan: &'a Plan, index: u32, replay_window: &'a ReplayWindow) -> Result<Self> {
         let traffic = &plan.workload.traffic;
-        let mut connections = Connections::default();
+        let partition = plan.shard.split(index, plan.owners.get_worker_count());
+        let is_owned = move |sender| plan.owners.is_owner(index, sender);
+        let (overload_observer, shed_tags) = mpsc::unbounded_channel();
+        let mut connections = Connections::with_default_clients(overload_observer);
         let mut sources: Vec<Source> = Vec::new();
         for each in traffic {
             // Sources without a `connections` key share the pool of their interface.
             let shared = traffic.iter().zip(&sources).find(|(other, _)| {
-                other.interface == each.interface
+                other.kind.is_honest()
+                    && other.interface == each.interface
                     && other.connections.or(each.connections).is_none()
             });
             let pool = match shared {
+                _ if !each.kind.is_honest() => 0..0,
                 Some((_, source)) => source.pool.clone(),
-                None => connections.open_pool(plan, partition, each.interface, each.connections)?,
+                None => connections.open_pool(plan, partition, each)?,
             };
             sources.push(Source { outputs: OutputSampler::new(each, &plan.accounts), pool });
         }
-        let scheduled = traffic.iter().enumerate().filter(|(_, each)| !is_equivocation(each));
+        let scheduled = traffic.iter().enumerate().filter(|(_, each)| each.kind.is_honest());
         let scheduled = scheduled.map(|(index, each)| (index, each.senders.first));
         let abandons =
             traffic.iter().any(|each| matches!(each.kind, TrafficKind::Abandoned { .. }));
-        let replays = traffic.iter().any(|each| each.kind == TrafficKind::Replay);
         Ok(Self {
             plan,
             partition,
             random: create_random(plan.traffic_seed, "outputs", partition.index.into()),
-            schedule: Schedule::new(&plan.workload, plan.traffic_seed, partition, scheduled),
+            schedule: Schedule::new(&plan.workload, plan.traffic_seed, is_owned, scheduled),
             sources,
             recorder: Recorder::new(plan),
             connections,
+            shed_tags,
             abandoned_generator: abandons
                 .then(|| AbandonedTransferGenerator::connect(plan.network.clone())),
             jobs: HashMap::default(),
@@ -107,7 +114,8 @@ impl<'a> Worker<'a> {
             waiting_count: 0,
             open_payment_count: 0,
             last_certificate_time: Duration::ZERO,
-            settled: replays.then(VecDeque::new),
+            replay_window,
+            settled: Vec::new(),
         })
     }
 
@@ -118,9 +126,13 @@ impl<'a> Worker<'a> {
         while !self.is_finished(self.plan.get_time()) {
             tokio::select! {
                 biased;
+                Some(tag) = self.shed_tags.recv() => self.handle_overload(tag),
                 completions = self.connections.receive() => self.handle_completions(completions),
                 certified = receive_abandoned(&mut self.abandoned_generator) => self.handle_abandoned(certified),
                 result = timer.sleep_until(self.plan.start + deadline) => result?,
+            }
+            while let Ok(tag) = self.shed_tags.try_recv() {
+                self.handle_overload(tag);
             }
             while let Some(completions) = self.connections.try_receive() {
                 self.handle_completions(completions);
@@ -134,19 +146,15 @@ impl<'a> Worker<'a> {
             }
             self.connections.flush();
             let times = [self.schedule.get_next_time(), self.retries.get_next_time()];
-            let due =
-                times.into_iter().flatten().fold(round_time + PUBLISH_INTERVAL, Duration::min);
-            deadline = due.max(round_time + PACING_INTERVAL);
+            deadline = choose_round_time(round_time, times);
         }
         self.finish()
     }
 
     /// Starts the arrivals and resends that are due. Returns whether more arrivals are due.
     fn run_round(&mut self, now: Duration) -> bool {
-        let share = if now < self.plan.get_arrivals_end() { RETRY_SHARE } else { 1.0 };
-        let shard_share = f64::from(self.plan.shard.count) / f64::from(self.partition.count);
-        let retry_rate = self.plan.get_peak_load(|_| share * shard_share).max(MIN_RETRY_RATE);
-        while let Some(tag) = self.retries.pop_due(now, retry_rate) {
+        self.replay_window.try_append(&mut self.settled);
+        while let Some(tag) = self.retries.pop_due(now) {
             self.send_job(tag, now);
         }
         for _ in 0..MAX_ARRIVALS_PER_ROUND {
@@ -198,7 +206,7 @@ impl<'a> Worker<'a> {
         let job = Job {
             arrival,
             task,
-            start_time: now,
+            start_time: Some(now),
             attempt_count: 0,
             expiry_result: ArrivalResult::Unfinished,
         };
@@ -210,8 +218,8 @@ impl<'a> Worker<'a> {
     fn send_job(&mut self, tag: u64, now: Duration) {
         let Some(job) = self.jobs.get_mut(&tag) else { return };
         job.attempt_count += 1;
-        let Arrival { source, sender, .. } = job.arrival;
-        if let TrafficKind::Abandoned { .. } = self.plan.workload.traffic[source].kind
+        let arrival = job.arrival;
+        if let TrafficKind::Abandoned { .. } = self.plan.workload.traffic[arrival.source].kind
             && let (Some(abandoned_generator), Task::Payment(payment)) =
                 (&mut self.abandoned_generator, &job.task)
         {
@@ -222,10 +230,13 @@ impl<'a> Worker<'a> {
             abandoned_generator.cancel_request(tag);
         }
         if let Some(operation) = job.task.to_operation() {
-            let pool = &self.sources[source].pool;
-            let index = pool.start + self.partition.get_position(sender) % pool.len();
-            self.connections.queue_operation(index, tag, operation);
+            self.connections.queue_operation(self.select_connection(&arrival), tag, operation);
         }
+    }
+
+    fn select_connection(&self, arrival: &Arrival) -> usize {
+        let pool = &self.sources[arrival.source].pool;
+        pool.start + self.partition.get_position(arrival.sender) % pool.len()
     }
 }
 

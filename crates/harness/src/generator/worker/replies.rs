@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_client::{Completion, Failure, Outcome, PendingReason, Reply};
+use quorumpay_client::{Completion, Failure, Outcome, Reply};
 use quorumpay_protocol::HashedRecord;
 
 use super::Worker;
@@ -10,28 +10,36 @@ use crate::{
     generator::{
         job::{Job, Task},
         recorder::ArrivalResult,
+        replay::SettledTransfer,
     },
     history::Event,
     workload::TrafficKind,
 };
 
-/// The final transfers that a replay draws from: the last second of one thread.
-const REPLAY_WINDOW: usize = 25_000;
-
 impl Worker<'_> {
     pub(super) fn handle_completions(&mut self, completions: Vec<Completion>) {
         let now = self.plan.get_time();
         for Completion { tag, reply } in completions {
+            if is_overloaded(&reply) {
+                self.handle_overload(tag);
+            }
             let Some(job) = self.jobs.remove(&tag) else { continue };
-            if let Some(history) = self.recorder.get_history()
-                && let Some(signed) = job.task.get_transfer()
-            {
-                history.record_reply(
-                    || signed.transfer.compute_id(self.plan.network.get_id()),
-                    &reply,
-                );
+            if let Some(signed) = job.task.get_transfer() {
+                self.recorder.record_reply(signed, &reply);
             }
             self.handle_reply(tag, job, reply, now);
+        }
+    }
+
+    /// Records that the latest attempt of the job with `tag` was shed.
+    pub(super) fn handle_overload(&mut self, tag: u64) {
+        let Some(job) = self.jobs.get_mut(&tag) else { return };
+        let now = self.plan.get_time();
+        if let Some(start_time) = job.start_time.take() {
+            self.recorder.record_overload_refusal(&job.arrival, now - start_time);
+        }
+        if now <= self.plan.get_drain_end() {
+            job.expiry_result = ArrivalResult::Shed;
         }
     }
 
@@ -58,7 +66,7 @@ impl Worker<'_> {
     }
 
     fn handle_reply(&mut self, tag: u64, job: Job, reply: Reply, now: Duration) {
-        use Outcome::{Final, Invalid, Overloaded, Pending, Refused, Superseded};
+        use Outcome::{Final, Invalid, Superseded};
         let arrival = job.arrival;
         let (result, violation) = match (&job.task, &reply) {
             (Task::Payment(payment), Reply::Outcome(Final(certified)))
@@ -86,26 +94,6 @@ impl Worker<'_> {
                     .then(|| format!("false read of {address:?}: {state:?} is outside {bounds:?}"));
                 (ArrivalResult::Completed, violation)
             }
-            (Task::Invalid(signed), Reply::Outcome(Final(_))) => {
-                let slot = signed.transfer.get_slot();
-                let violation = format!("an overdraft or a forgery is certified for {slot:?}");
-                (ArrivalResult::Completed, Some(violation))
-            }
-            (Task::Invalid(_), Reply::Outcome(Superseded(_) | Invalid | Refused(_)))
-            | (Task::Replay(_), Reply::Outcome(Pending(PendingReason::OutcomeUnknown))) => {
-                (ArrivalResult::Refused, None)
-            }
-            (Task::Replay(_), Reply::Outcome(Final(_))) => (ArrivalResult::Completed, None),
-            (Task::Replay(signed), Reply::Outcome(Superseded(_))) => {
-                let violation = format!("{:?} is certified twice", signed.transfer.get_slot());
-                (ArrivalResult::Refused, Some(violation))
-            }
-            (_, Reply::Outcome(Overloaded) | Reply::Failed(Failure::Overloaded))
-                if job.attempt_count == 1 =>
-            {
-                self.recorder.record_overload_refusal(&arrival, now - job.start_time);
-                return self.schedule_retry(tag, job, &reply, now);
-            }
             _ => return self.schedule_retry(tag, job, &reply, now),
         };
         let result = if now > self.plan.get_drain_end() { job.expiry_result } else { result };
@@ -114,10 +102,13 @@ impl Worker<'_> {
     }
 
     fn schedule_retry(&mut self, tag: u64, mut job: Job, reply: &Reply, now: Duration) {
-        if now <= self.plan.get_drain_end() {
-            job.expiry_result = job.task.get_expiry_result(reply);
-        } else if !matches!(job.task, Task::Payment(_)) {
+        job.start_time = None;
+        let is_expired = now > self.plan.get_drain_end();
+        if is_expired && !matches!(job.task, Task::Payment(_)) {
             return self.record_expired(&job, now);
+        }
+        if !is_expired && !is_overloaded(reply) {
+            job.expiry_result = ArrivalResult::Unfinished;
         }
         self.retries.push_with_backoff(tag, job.attempt_count, now);
         self.jobs.insert(tag, job);
@@ -151,14 +142,16 @@ impl Worker<'_> {
             self.release_sender(sender, now);
         }
         let is_payment = self.plan.workload.traffic[arrival.source].kind == TrafficKind::Payment;
-        if let Some(settled) = self.settled.as_mut().filter(|_| is_payment) {
-            if settled.len() == REPLAY_WINDOW {
-                settled.pop_front();
-            }
-            settled.push_back(payment.signed.clone());
+        if is_payment && self.replay_window.is_used {
+            let home_gateway = self.connections.get_home_gateway(self.select_connection(&arrival));
+            self.settled.push(SettledTransfer { signed: payment.signed.clone(), home_gateway });
         }
         if payment.notify_spendable && !is_expired {
-            self.jobs.insert(tag, Job { task: Task::Spendable, ..job });
+            self.jobs.insert(tag, Job { task: Task::Spendable, start_time: None, ..job });
         }
     }
+}
+
+fn is_overloaded(reply: &Reply) -> bool {
+    matches!(reply, Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded))
 }
