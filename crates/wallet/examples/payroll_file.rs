@@ -20,7 +20,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut output = BufWriter::new(io::stdout().lock());
     writeln!(output, "address,amount,memo")?;
     for index in 0..row_count.parse::<u64>()? {
-        let address = network.format_address(&Address(rand::random()));
+        let address = network.format_address(&Address::from(&quorumpay_wallet::generate_key()?));
         let cents = rand::random_range(100..100_000);
         writeln!(output, "{address},{}.{:02},Salary {index}", cents / 100, cents % 100)?;
     }

@@ -1,14 +1,10 @@
-//! Amounts as spreadsheets write them: `1234.5`, `1,234.50`, `1.234,50`, `1 234,50`, `1'234.50`.
+//! Amounts as spreadsheets write them: `1234.5`, `1,234.50`, `1.234,50`, `1 234,50`, `1'234.50`,
+//! `5e-05`.
 
 use quorumpay_protocol::{Amount, AmountError};
 
 /// Characters that can only separate groups of digits.
 const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
-
-/// The decimal digits that a binary floating-point number always preserves, and spreadsheets show.
-const SIGNIFICANT_DIGITS: usize = 15;
-/// From this value on, 15 significant digits end before the sixth decimal place.
-const MIN_INEXACT_VALUE: f64 = 1e9;
 
 /// The character before an amount's fraction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -26,14 +22,10 @@ pub enum CellAmountError {
          with a decimal comma; pass --decimal-separator point or --decimal-separator comma"
     )]
     Ambiguous { text: String, with_point: Amount, with_comma: Amount },
-    #[error("amount {0:?} is not an unsigned number without a currency or an exponent")]
+    #[error("amount {0:?} is not an unsigned number without a currency or a positive exponent")]
     Malformed(String),
     #[error("amount {0:?} does not fit the given --decimal-separator")]
     WrongSeparator(String),
-    #[error(
-        "amount {0} has more than the {SIGNIFICANT_DIGITS} digits that a numeric cell preserves; round it, or enter it as text"
-    )]
-    Inexact(String),
     #[error(transparent)]
     OutOfRange(AmountError),
 }
@@ -58,19 +50,6 @@ pub fn parse_amount(
     amount.map_err(CellAmountError::OutOfRange)
 }
 
-/// Parses the text of a workbook's numeric cell. As a spreadsheet does, it rounds away the binary
-/// error of a result such as 0.1 + 0.2, but never a digit that an amount can hold.
-pub fn parse_numeric_cell(text: &str) -> Result<Amount, CellAmountError> {
-    let parse_float =
-        |text: &str| text.parse::<f64>().map_err(|_| CellAmountError::Malformed(text.into()));
-    let value = parse_float(text)?;
-    let rounded = parse_float(&format!("{value:.*e}", SIGNIFICANT_DIGITS - 1))?;
-    if rounded != value && value >= MIN_INEXACT_VALUE {
-        return Err(CellAmountError::Inexact(text.into()));
-    }
-    parse_amount(&rounded.to_string(), Some(DecimalSeparator::Point))
-}
-
 /// Returns whether `text` has the form of an amount, whatever its size and precision.
 pub fn is_number(text: &str, separator: Option<DecimalSeparator>) -> bool {
     use CellAmountError::{Malformed, WrongSeparator};
@@ -83,6 +62,8 @@ fn parse_with_separators(
     decimal_separator: char,
     group_separator: char,
 ) -> Option<Result<Amount, AmountError>> {
+    let expanded = expand_exponent(text, decimal_separator);
+    let text = expanded.as_deref().unwrap_or(text);
     let (integer, fraction) = text.split_once(decimal_separator).unwrap_or((text, "0"));
     let is_separator = |c: &char| *c == group_separator || GROUP_SEPARATORS.contains(c);
     let separator = integer.chars().find(is_separator).unwrap_or(group_separator);
@@ -100,6 +81,16 @@ fn parse_with_separators(
     }
     let fraction = fraction.trim_end_matches('0');
     Some(format!("{}.{fraction:0<1}", groups.concat()).parse())
+}
+
+/// Rewrites `1.5e-05` as `0.000015`. A positive exponent stays an error, because a spreadsheet
+/// exports `123456789012` as `1.23457E+11`.
+fn expand_exponent(text: &str, decimal_separator: char) -> Option<String> {
+    let (mantissa, exponent) = text.split_once(['e', 'E'])?;
+    let zero_count = usize::try_from(-1 - exponent.parse::<i8>().ok()?).ok()?;
+    let (integer, fraction) = mantissa.split_once(decimal_separator).unwrap_or((mantissa, ""));
+    let zeros = "0".repeat(zero_count);
+    (integer.len() == 1).then(|| format!("0{decimal_separator}{zeros}{integer}{fraction}"))
 }
 
 #[cfg(test)]
@@ -123,6 +114,8 @@ mod tests {
             ("1234,567", "1234.567"),
             ("12.500000000", "12.5"),
             ("0042", "42"),
+            ("5e-05", "0.00005"),
+            ("1,250E-03", "0.00125"),
         ];
         for (text, expected) in cases {
             assert_eq!(parse_amount(text, None), Ok(expected.parse().unwrap()), "{text}");
@@ -147,7 +140,7 @@ mod tests {
         {
             assert_eq!(parse_amount(text, None), Err(CellAmountError::Malformed(text.into())));
         }
-        for text in ["0.1234567", "18446744073710"] {
+        for text in ["0.1234567", "5e-07", "18446744073710"] {
             assert!(matches!(parse_amount(text, None), Err(CellAmountError::OutOfRange(_))));
         }
     }

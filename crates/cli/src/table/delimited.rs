@@ -6,13 +6,11 @@ use std::{
 };
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use quorumpay_protocol::AddressPrefix;
 
 use super::{
-    amount::{DecimalSeparator, is_number},
-    error::{RowError, TableError},
-    header::Header,
-    row::{Row, is_blank, trim_cell},
+    error::TableError,
+    header::{ColumnNames, Header},
+    row::Row,
 };
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -20,98 +18,37 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_HEADER_OFFSET: u64 = 64 << 10;
 /// Thirty-two cells of the greatest length that Excel allows.
 const MAX_ROW_BYTES: u64 = 1 << 20;
-/// More than the largest amount with group separators and the 17 decimal places of an unrounded one.
-const MAX_NUMBER_BYTES: usize = 48;
 
-/// Passes the header and each row below it to `consume`.
+/// Passes the header and each row below it to `consume`, and returns the header.
 pub fn read_rows(
     file: impl Read,
+    names: &ColumnNames,
     mut consume: impl FnMut(&Header, &Row) -> Result<(), TableError>,
-) -> Result<(), TableError> {
+) -> Result<Header, TableError> {
     let text = DecodeReaderBytesBuilder::new().strip_bom(true).utf8_passthru(true).build(file);
     let mut text = LineFeedReader { inner: text.chain(&b"\n"[..]), follows_return: false };
     let mut start = Vec::new();
     text.by_ref().take(MAX_HEADER_OFFSET).read_to_end(&mut start)?;
-    let (delimiter, header) = find_header(&start)?;
+    let (delimiter, header) = find_header(&start, names)?;
     let mut rows = RowReader::new(start.as_slice().chain(text), delimiter);
     while let Some(row) = rows.read_row()? {
         if row.number > header.row_number {
             consume(&header, row)?;
         }
     }
-    Ok(())
+    Ok(header)
 }
 
-fn find_header(start: &[u8]) -> Result<(u8, Header), TableError> {
+fn find_header(start: &[u8], names: &ColumnNames) -> Result<(u8, Header), TableError> {
     for delimiter in DELIMITERS {
         let mut rows = RowReader::new(start, delimiter);
         while let Some(row) = rows.read_row()? {
-            if let Some(header) = Header::parse_row(row)? {
+            if let Some(header) = Header::parse_row(row, names)? {
                 return Ok((delimiter, header));
             }
         }
     }
-    Err(TableError::NoHeader(MAX_HEADER_OFFSET))
-}
-
-/// Detects wrong quoting, which would otherwise change an amount or hide rows.
-pub fn check_cell_boundaries(
-    header: &Header,
-    row: &Row,
-    prefix: AddressPrefix,
-    separator: Option<DecimalSeparator>,
-) -> Result<(), RowError> {
-    let cells = &row.cells;
-    let mut continuations = cells.iter().flat_map(|cell| cell.split(|b| *b == b'\n').skip(1));
-    let has_address = |line| {
-        let line = String::from_utf8_lossy(line);
-        line.split(|c: char| !c.is_alphanumeric()).any(|word| prefix.parse_address(word).is_ok())
-    };
-    if continuations.any(has_address) {
-        return Err(RowError::UnclosedQuote);
-    }
-    // A trailing delimiter is harmless, unless it may come from an unquoted `1,234.50`.
-    let may_continue_amount =
-        cells.get(header.amount + 1).and_then(<[u8]>::first).is_some_and(u8::is_ascii_digit);
-    if cells.iter().skip(header.cell_count).any(|cell| may_continue_amount || !is_blank(cell)) {
-        return Err(RowError::ExtraCells { expected: header.cell_count, actual: cells.len() });
-    }
-    find_split_number(header, row, separator)
-        .map_or(Ok(()), |text| Err(RowError::SplitNumber(text)))
-}
-
-/// Finds unquoted cells that also read as one number with commas, if that changes the amount.
-fn find_split_number(
-    header: &Header,
-    row: &Row,
-    separator: Option<DecimalSeparator>,
-) -> Option<String> {
-    let get_text = |index| str::from_utf8(row.cells.get(index)?).ok();
-    let is_numeric = |text: &str| is_number(strip_currency(trim_cell(text)), separator);
-    // A split in or before the amount moves digits into the next column. One before the address
-    // makes the address invalid.
-    get_text(header.amount + 1).filter(|text| is_numeric(text))?;
-    for start in header.address + 1..=header.amount {
-        let Some(mut text) = get_text(start).map(String::from) else { continue };
-        for cell in (start + 1..).map_while(get_text) {
-            if text.len() + cell.len() >= MAX_NUMBER_BYTES {
-                break;
-            }
-            text.extend([",", cell]);
-            // A quotation mark or another delimiter between the cells makes the source differ.
-            if is_numeric(&text) && memchr::memmem::find(&row.source, text.as_bytes()).is_some() {
-                return Some(text);
-            }
-        }
-    }
-    None
-}
-
-/// Removes a trailing currency sign or ISO 4217 code.
-fn strip_currency(text: &str) -> &str {
-    let letterless = text.trim_end_matches(|c: char| c.is_ascii_uppercase());
-    let text = if text.len() - letterless.len() == 3 { letterless } else { text };
-    text.trim_end_matches(|c: char| !c.is_alphanumeric() && c != ',')
+    Err(TableError::NoHeader(names.to_string(), MAX_HEADER_OFFSET))
 }
 
 /// Reads rows that end with a line feed, and numbers them as a spreadsheet does.

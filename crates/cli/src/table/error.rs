@@ -8,6 +8,7 @@ use super::amount::CellAmountError;
 
 /// More errors than this have a common cause, and are only counted.
 const MAX_LISTED_ERRORS: usize = 100;
+const COLUMN_ADVICE: &str = "--address-column and --amount-column name other columns";
 
 /// Why one row is invalid.
 #[derive(Debug, thiserror::Error)]
@@ -22,7 +23,7 @@ pub enum RowError {
     ExtraCells { expected: usize, actual: usize },
     #[error(
         "{0:?} is ambiguous: it can be one number or several cells; put the number in quotation \
-         marks, or use an .xlsx file"
+         marks, or confirm the separate cells with --expected-total"
     )]
     SplitNumber(String),
     #[error("the {name} has {actual} bytes, and the limit of a cell is {limit}")]
@@ -30,9 +31,31 @@ pub enum RowError {
     #[error("the {0} is the spreadsheet error {1:?}")]
     ErrorCell(&'static str, String),
     #[error(
-        "the {0} is a formula without a stored result; open the file in a spreadsheet and save it"
+        "the {0} is a formula without a stored result, or with the result 0; recalculate and save the file in a spreadsheet, or enter the value"
     )]
     UncalculatedCell(&'static str),
+    #[error("the {0} is covered by a merged cell; unmerge it")]
+    CoveredCell(&'static str),
+    #[error("it is hidden or filtered out; show it, or delete it")]
+    HiddenRow,
+    #[error(
+        "the amount is {stored}, but is displayed as {displayed:?}; change its number format, or use ROUND"
+    )]
+    MisleadingFormat { stored: f64, displayed: String },
+    #[error("the number format {0:?} is not supported for this value; change it, or enter text")]
+    UnsupportedFormat(String),
+    #[error(
+        "{0:?} has more than the 15 digits that a numeric cell preserves; round it, or enter it as text"
+    )]
+    InexactNumber(f64),
+    #[error("{1} (cell {0})")]
+    InCell(String, Box<Self>),
+    #[error("the total is {stated}, but the rows above it add up to {sum}")]
+    WrongTotal { stated: Amount, sum: Amount },
+    #[error("it is below the total in row {0}, which must be the last row")]
+    BelowTotal(u64),
+    #[error("the address is not a valid public key, so its coins would be lost")]
+    InvalidRecipient,
     #[error("the amount is the date {0}; format the cell as a number, and enter it again")]
     DateAmount(String),
     #[error("a cell contains the following rows; close its quotation mark")]
@@ -54,10 +77,10 @@ pub enum TableError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(
-        "no header row: expected the columns `address` and `amount`, separated by a comma, \
-         semicolon, tab or vertical bar, within the first {0} bytes"
+        "no header row: expected {0}, separated by a comma, semicolon, tab or vertical bar, within \
+         the first {1} bytes; {COLUMN_ADVICE}"
     )]
-    NoHeader(u64),
+    NoHeader(String, u64),
     #[error(
         "the row after row {previous_number} exceeds the limit of {limit} bytes; check its quotation marks"
     )]
@@ -68,12 +91,19 @@ pub enum TableError {
     UnsupportedWorkbook,
     #[error("the workbook's decompressed {0} exceed the limit of {1} bytes; save the sheet as CSV")]
     WorkbookTooLarge(&'static str, usize),
+    #[error("the workbook has more than {0} shared strings; save the sheet as CSV")]
+    TooManyStrings(usize),
+    #[error("no header row: expected {0} within the first {1} rows of a sheet; {COLUMN_ADVICE}")]
+    NoSheetHeader(String, u64),
     #[error(
-        "no header row: expected the columns `address` and `amount` within the first {0} rows of a sheet"
+        "the active sheet {active:?} has addresses, but only sheet {other:?} has {columns}; choose \
+         one with --sheet; {COLUMN_ADVICE}"
     )]
-    NoSheetHeader(u64),
+    InactiveSheet { active: String, other: String, columns: String },
+    #[error("column {column} of sheet {sheet:?} would be used, but is hidden; show it")]
+    HiddenColumn { sheet: String, column: String },
     #[error(
-        "sheets {0:?} and {1:?} both have the columns `address` and `amount`; choose one with --sheet"
+        "sheets {0:?} and {1:?} both have an address and an amount column; choose one with --sheet"
     )]
     AmbiguousSheet(String, String),
     #[error("--sheet is {name:?}, expected one of {names:?}")]
@@ -83,7 +113,14 @@ pub enum TableError {
     #[error("the amounts add up to {actual}, but --expected-total is {expected}")]
     WrongTotal { expected: Amount, actual: Amount },
     #[error("the header in row {row_number} has more than one `{name}` column")]
-    RepeatedColumn { row_number: u64, name: &'static str },
+    RepeatedColumn { row_number: u64, name: String },
+    #[error("--memo-column is {name:?}, but the header in row {row_number} has no such column")]
+    NoMemoColumn { row_number: u64, name: String },
+    #[error(
+        "the header in row {row_number} has {name:?} instead of `memo`; pass --memo-column {name:?} \
+         to use it, or --memo-column '' for no memos"
+    )]
+    AmbiguousMemoColumn { row_number: u64, name: String },
     #[error(transparent)]
     Limit(RowError),
     #[error("{0}")]

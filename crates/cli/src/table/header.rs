@@ -1,17 +1,45 @@
-//! The columns of a table, and the conversion of a row to an output.
+//! The header of a table: which columns hold the address, the amount and the memo.
 
-use quorumpay_protocol::{AddressPrefix, Memo, Output};
+use std::fmt;
+
+use quorumpay_service::truncate_middle;
 use unicode_normalization::UnicodeNormalization;
 
 use super::{
-    amount::{DecimalSeparator, parse_amount, parse_numeric_cell},
-    error::{RowError, TableError},
-    row::{CellKind, Row, trim_cell},
+    error::TableError,
+    row::{MAX_CELL_BYTES, Row, trim_cell},
 };
 
-/// Bounds what an error quotes. An address has up to 90 bytes, and normalization shortens a memo to
-/// a third at most.
-const MAX_CELL_BYTES: usize = 256;
+/// More than a payroll system's export has. It bounds the summary.
+const MAX_LISTED_COLUMNS: usize = 256;
+
+/// The headers of the columns, where they differ from the standard ones.
+#[derive(Default, clap::Args)]
+pub struct ColumnNames {
+    /// The header of the column with the addresses [default: address].
+    #[arg(long, value_name = "NAME")]
+    address_column: Option<String>,
+    /// The header of the column with the amounts [default: amount].
+    #[arg(long, value_name = "NAME")]
+    amount_column: Option<String>,
+    /// The header of the column with the memos, or '' for none [default: memo].
+    #[arg(long, value_name = "NAME")]
+    memo_column: Option<String>,
+}
+
+impl ColumnNames {
+    fn get_required_names(&self) -> [&str; 2] {
+        let (address, amount) = (self.address_column.as_deref(), self.amount_column.as_deref());
+        [address.unwrap_or("address"), amount.unwrap_or("amount")]
+    }
+}
+
+impl fmt::Display for ColumnNames {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [address, amount] = self.get_required_names();
+        write!(formatter, "the columns `{address}` and `{amount}`")
+    }
+}
 
 /// The header's row and the indexes of its columns.
 pub struct Header {
@@ -19,62 +47,65 @@ pub struct Header {
     pub cell_count: usize,
     pub address: usize,
     pub amount: usize,
-    memo: Option<usize>,
+    pub memo: Option<usize>,
+    pub ignored_columns: Vec<String>,
 }
 
 impl Header {
     /// Returns `None` unless `row` names an address and an amount column.
-    pub fn parse_row(row: &Row) -> Result<Option<Self>, TableError> {
+    pub fn parse_row(row: &Row, names: &ColumnNames) -> Result<Option<Self>, TableError> {
         let (row_number, cell_count) = (row.number, row.cells.len());
-        let find_column = |name: &'static str| {
-            let names = row.cells.iter().map(String::from_utf8_lossy).enumerate();
-            let mut matches = names.filter(|(_, cell)| trim_cell(cell).eq_ignore_ascii_case(name));
+        let cells = || row.cells.iter().map(String::from_utf8_lossy).enumerate();
+        let find_column = |name: &str| {
+            let name = normalize_label(name);
+            let mut matches = cells().filter(|(_, cell)| normalize_label(cell) == name);
             match (matches.next(), matches.next()) {
                 (first, None) => Ok(first.map(|(index, _)| index)),
                 _ => Err(TableError::RepeatedColumn { row_number, name }),
             }
         };
-
-        let (Some(address), Some(amount)) = (find_column("address")?, find_column("amount")?)
-        else {
-            return Ok(None);
+        let [address, amount] = names.get_required_names().map(find_column);
+        let (Some(address), Some(amount)) = (address?, amount?) else { return Ok(None) };
+        let memo = match names.memo_column.as_deref() {
+            None => find_column("memo")?,
+            Some("") => None,
+            Some(name) => Some(
+                find_column(name)?
+                    .ok_or(TableError::NoMemoColumn { row_number, name: name.into() })?,
+            ),
         };
-        Ok(Some(Self { row_number, cell_count, address, amount, memo: find_column("memo")? }))
+
+        let ignored_columns: Vec<String> = cells()
+            .filter(|(index, _)| ![Some(address), Some(amount), memo].contains(&Some(*index)))
+            .map(|(_, cell)| truncate_middle(trim_cell(&cell), MAX_CELL_BYTES).into_owned())
+            .filter(|name| !name.is_empty())
+            .take(MAX_LISTED_COLUMNS)
+            .collect();
+        if memo.is_none()
+            && names.memo_column.is_none()
+            && let Some(name) = ignored_columns.iter().find(|name| mentions_memo(name))
+        {
+            return Err(TableError::AmbiguousMemoColumn { row_number, name: name.clone() });
+        }
+        Ok(Some(Self { row_number, cell_count, address, amount, memo, ignored_columns }))
     }
 
-    pub fn parse_output(
-        &self,
-        row: &Row,
-        prefix: AddressPrefix,
-        separator: Option<DecimalSeparator>,
-    ) -> Result<Output, RowError> {
-        let get_required_text = |index, name| match get_text(row, index, name)? {
-            "" => Err(RowError::EmptyCell(name)),
-            text => Ok(text),
-        };
-        let recipient = prefix.parse_address(get_required_text(self.address, "address")?)?;
-        let text = get_required_text(self.amount, "amount")?;
-        let amount = match row.get_kind(self.amount) {
-            CellKind::Number => parse_numeric_cell(text)?,
-            CellKind::Date => return Err(RowError::DateAmount(text.into())),
-            _ => parse_amount(text, separator)?,
-        };
-        let memo = self.memo.map_or(Ok(""), |index| get_text(row, index, "memo"))?;
-        // Equal text gives equal bytes, whichever program saved the file.
-        let memo: String = memo.nfc().collect();
-        Ok(Output { recipient, amount, memo: Memo::new(memo.as_bytes())? })
+    pub fn iter_used_columns(&self) -> impl Iterator<Item = usize> {
+        [self.address, self.amount].into_iter().chain(self.memo)
     }
 }
 
-fn get_text<'a>(row: &'a Row, index: usize, name: &'static str) -> Result<&'a str, RowError> {
-    let bytes = row.cells.get(index).unwrap_or_default();
-    let text = str::from_utf8(bytes).map(trim_cell).map_err(|_| RowError::NotUtf8(name))?;
-    if text.len() > MAX_CELL_BYTES {
-        return Err(RowError::LongCell { name, actual: text.len(), limit: MAX_CELL_BYTES });
-    }
-    match row.get_kind(index) {
-        CellKind::Error => Err(RowError::ErrorCell(name, text.into())),
-        CellKind::Uncalculated => Err(RowError::UncalculatedCell(name)),
-        _ => Ok(text),
-    }
+/// Removes what cannot change a label's meaning. A unit can, so `Amount (cents)` is not `amount`.
+pub fn normalize_label(text: &str) -> String {
+    let text = trim_cell(text).nfc().collect::<String>().to_lowercase();
+    let words = text.split(|c: char| c.is_whitespace() || "()[]*:".contains(c));
+    let words: Vec<_> =
+        words.filter(|word| !matches!(*word, "" | "optional" | "required")).collect();
+    words.join(" ")
+}
+
+fn mentions_memo(name: &str) -> bool {
+    name.to_lowercase()
+        .split(|c: char| !c.is_alphabetic())
+        .any(|word| matches!(word, "memo" | "memos"))
 }

@@ -1,18 +1,23 @@
 //! Tables of addresses and amounts in CSV or `.xlsx` files: payrolls and genesis balances.
 //!
 //! The header is the first row that names an address and an amount column. Rows above it, empty
-//! rows and other columns are ignored.
+//! rows and other columns are ignored. A last row `Total` is checked against the sum.
 
 mod amount;
+mod archive;
 mod delimited;
+mod display;
 mod error;
 mod header;
+mod parser;
+mod quoting;
 mod row;
 #[cfg(test)]
 mod tests;
 mod workbook;
 
 use std::{
+    fmt,
     fs::File,
     io::{BufRead, BufReader},
     path::Path,
@@ -21,8 +26,13 @@ use std::{
 use amount::DecimalSeparator;
 pub use error::RowError;
 use error::{RowErrors, TableError};
-use quorumpay_protocol::{AddressPrefix, Amount, Output};
+use header::{ColumnNames, Header};
+use parser::RowParser;
+use quorumpay_crypto::is_valid_public_key;
+use quorumpay_protocol::{Address, AddressPrefix, Amount, Output};
+use rayon::iter::ParallelIterator;
 use row::Row;
+use serde::Serialize;
 
 use crate::error::{CommandError, CommandResult, ErrorKind};
 
@@ -42,6 +52,19 @@ pub struct TableOptions {
     /// The sheet of an .xlsx file. Needed only if several have the columns address and amount.
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
+    #[command(flatten)]
+    columns: ColumnNames,
+}
+
+/// How a file was interpreted. As text, each line starts with a line feed.
+#[derive(Debug, Default, Serialize)]
+pub struct TableSummary {
+    sheet: Option<String>,
+    ignored_columns: Vec<String>,
+    /// The rows whose number format rounds the stored amount.
+    rounded_row_count: usize,
+    /// The number of the row `Total`.
+    total_row: Option<u64>,
 }
 
 impl TableOptions {
@@ -52,53 +75,67 @@ impl TableOptions {
         path: &Path,
         prefix: AddressPrefix,
         consume: impl FnMut(u64, Output) -> Result<(), RowError>,
-    ) -> CommandResult {
+    ) -> CommandResult<TableSummary> {
         let file = File::open(path).map_err(TableError::from);
         let result = file.and_then(|file| self.parse_rows(BufReader::new(file), prefix, consume));
-        result.map_err(|error| {
-            CommandError::new(ErrorKind::InvalidInput, format_args!("{}: {error}", path.display()))
-        })
+        result.map_err(|error| report_invalid_file(path, error))
     }
 
     fn parse_rows(
         &self,
         mut file: impl BufRead,
         prefix: AddressPrefix,
-        mut consume: impl FnMut(u64, Output) -> Result<(), RowError>,
-    ) -> Result<(), TableError> {
-        let (mut errors, mut total) = (RowErrors::default(), Amount::ZERO);
-        let mut consume_row = |row: &Row, output: Result<Output, RowError>| {
-            // Each caller refuses a total that overflows.
-            let output = output.inspect(|output| total.0 = total.0.saturating_add(output.amount.0));
-            match output.and_then(|output| consume(row.number, output)) {
-                Err(error @ RowError::TooManyRows(_)) => return Err(TableError::Limit(error)),
-                Err(error) if !row.is_blank() => errors.push(row.number, error),
-                _ => {}
-            }
-            Ok(())
-        };
-        let (separator, sheet) = (self.decimal_separator, self.sheet.as_deref());
-        match file.fill_buf()? {
+        consume: impl FnMut(u64, Output) -> Result<(), RowError>,
+    ) -> Result<TableSummary, TableError> {
+        let mut parser = RowParser::new(self, prefix, consume);
+        let add_row = |header: &Header, row: &Row| parser.add_row(header, row);
+        let (header, sheet) = match file.fill_buf()? {
             start if start.starts_with(ZIP_SIGNATURE) => {
-                workbook::read_rows(file, sheet, |header, row| {
-                    consume_row(row, header.parse_output(row, prefix, separator))
-                })
+                let (header, sheet) = workbook::read_rows(file, self, prefix, add_row)?;
+                (header, Some(sheet))
             }
             start if start.starts_with(COMPOUND_FILE_SIGNATURE) => {
-                Err(TableError::UnsupportedWorkbook)
+                return Err(TableError::UnsupportedWorkbook);
             }
-            _ if sheet.is_some() => Err(TableError::NotWorkbook),
-            _ => delimited::read_rows(file, |header, row| {
-                let checked = delimited::check_cell_boundaries(header, row, prefix, separator);
-                consume_row(row, checked.and_then(|()| header.parse_output(row, prefix, separator)))
-            }),
-        }?;
-        match self.expected_total {
-            _ if errors.count > 0 => Err(TableError::InvalidRows(errors)),
-            Some(expected) if expected != total => {
-                Err(TableError::WrongTotal { expected, actual: total })
-            }
-            _ => Ok(()),
+            _ if self.sheet.is_some() => return Err(TableError::NotWorkbook),
+            _ => (delimited::read_rows(file, &self.columns, add_row)?, None),
+        };
+        parser.build_summary(header, sheet)
+    }
+}
+
+/// Fails if one of the numbered `recipients` of the file `path` is no point or has small order. It is
+/// a separate, parallel pass, because decoding a point costs more than parsing its row.
+pub fn check_recipients(
+    path: &Path,
+    recipients: impl ParallelIterator<Item = (u64, Address)>,
+) -> CommandResult {
+    let invalid = recipients.filter(|(_, address)| !is_valid_public_key(&address.0));
+    let mut errors = RowErrors::default();
+    for row_number in invalid.map(|(row_number, _)| row_number).collect::<Vec<_>>() {
+        errors.push(row_number, RowError::InvalidRecipient);
+    }
+    if errors.count == 0 { Ok(()) } else { Err(report_invalid_file(path, errors)) }
+}
+
+pub fn report_invalid_file(path: &Path, cause: impl fmt::Display) -> CommandError {
+    CommandError::new(ErrorKind::InvalidInput, format_args!("{}: {cause}", path.display()))
+}
+
+impl fmt::Display for TableSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(sheet) = &self.sheet {
+            write!(formatter, "\nsheet: {sheet:?}")?;
         }
+        if !self.ignored_columns.is_empty() {
+            write!(formatter, "\nignored columns: {:?}", self.ignored_columns)?;
+        }
+        if self.rounded_row_count > 0 {
+            write!(formatter, "\nrounded as displayed: {} row(s)", self.rounded_row_count)?;
+        }
+        if let Some(row_number) = self.total_row {
+            write!(formatter, "\nthe total in row {row_number} matches")?;
+        }
+        Ok(())
     }
 }

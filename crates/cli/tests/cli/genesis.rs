@@ -6,7 +6,7 @@ use quorumpay_service::write_key_file;
 use serde_json::Value;
 use tokio::net::TcpSocket;
 
-use crate::shell::Shell;
+use crate::{payroll::format_invalid_recipients, shell::Shell};
 
 const BUILD: &str = "genesis build --network-name main --address-prefix qp --balances balances.csv";
 
@@ -126,6 +126,9 @@ fn invalid_descriptors_and_balances_are_refused() {
     }
     shell.write_file("balances.csv", format!("address,amount\n{address},1\n\n{address},2\n"));
     assert!(shell.expect_error(3, &format!("{build} 3.toml")).contains("rows 2 and 4"));
+    shell.write_file("balances.csv", format_invalid_recipients("qp"));
+    let message = shell.expect_error(3, &format!("{build} 3.toml"));
+    assert_eq!(message.matches("not a valid public key").count(), 2, "{message}");
     assert!(!shell.get_path("out").exists());
 }
 

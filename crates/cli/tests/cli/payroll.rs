@@ -2,10 +2,18 @@
 
 use std::{collections::BTreeSet, fs, thread::sleep, time::Instant};
 
+use quorumpay_protocol::{Address, AddressPrefix};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::shell::Shell;
+
+/// Returns a table with a key of small order and one that is no point.
+pub fn format_invalid_recipients(prefix: &str) -> String {
+    let prefix = AddressPrefix::new(prefix).unwrap();
+    let [first, second] = [0, 2].map(|byte| prefix.format_address(&Address([byte; 32])));
+    format!("address,amount\n{first},1\n{second},1\n")
+}
 
 #[test]
 fn payroll_killed_at_random_points_pays_each_row_exactly_once() {
@@ -124,6 +132,10 @@ fn nothing_is_signed_before_validation_and_confirmation() {
     let message =
         shell.expect_error(3, "wallet payroll split.csv --wallet firm --run-id May --yes");
     assert!(message.contains("row 2: \"4,200.50\" is ambiguous"), "{message}");
+    shell.write_file("invalid.csv", format_invalid_recipients("qpt"));
+    let message =
+        shell.expect_error(3, "wallet payroll invalid.csv --wallet firm --run-id May --yes");
+    assert_eq!(message.matches("not a valid public key").count(), 2, "{message}");
     shell.expect_error(2, &format!("{payroll} --yes --results ./p.csv"));
     assert_eq!(shell.run_command(&format!("{payroll} --dry-run"))["unpaid"]["amount"], "10.000000");
     assert_eq!(shell.run_command("wallet resume --wallet firm")["next_sequence"], 0);

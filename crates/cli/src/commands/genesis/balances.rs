@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use quorumpay_protocol::{Address, AddressPrefix, Amount, genesis::GenesisAccount};
-use rayon::slice::ParallelSliceMut;
+use rayon::prelude::*;
 
 use crate::{
-    error::{CommandError, CommandResult, ErrorKind},
-    table::TableOptions,
+    error::CommandResult,
+    table::{TableOptions, TableSummary, check_recipients, report_invalid_file},
 };
 
 /// Reads a table, and returns its accounts by ascending address, without those of zero balance.
@@ -16,12 +16,13 @@ pub fn read_balances(
     path: &Path,
     options: &TableOptions,
     prefix: AddressPrefix,
-) -> CommandResult<impl Iterator<Item = GenesisAccount> + use<>> {
+) -> CommandResult<(impl Iterator<Item = GenesisAccount> + use<>, TableSummary)> {
     let mut rows: Vec<(Address, u64, Amount)> = Vec::new();
-    options.read_rows(path, prefix, |row_number, output| {
+    let table = options.read_rows(path, prefix, |row_number, output| {
         rows.push((output.recipient, row_number, output.amount));
         Ok(())
     })?;
+    check_recipients(path, rows.par_iter().map(|&(address, row_number, _)| (row_number, address)))?;
     rows.par_sort_unstable();
 
     let repeated = rows.array_windows().find(|[first, second]| first.0 == second.0);
@@ -35,8 +36,8 @@ pub fn read_balances(
         (_, Some(Amount::ZERO)) => "the supply is zero, and can never grow".into(),
         (None, Some(_)) => {
             let accounts = rows.into_iter().map(|(address, _, balance)| (address, balance));
-            return Ok(accounts.filter(|(_, balance)| *balance != Amount::ZERO));
+            return Ok((accounts.filter(|(_, balance)| *balance != Amount::ZERO), table));
         }
     };
-    Err(CommandError::new(ErrorKind::InvalidInput, format_args!("{}: {problem}", path.display())))
+    Err(report_invalid_file(path, problem))
 }

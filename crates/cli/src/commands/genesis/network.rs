@@ -87,7 +87,9 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
     };
     // The committee is checked first, because the balances can take minutes.
     Network::new(file.clone())?;
-    let accounts = read_balances(&arguments.balances, &arguments.table, arguments.address_prefix)?;
+    let (accounts, table) =
+        read_balances(&arguments.balances, &arguments.table, arguments.address_prefix)?;
+    console.print_notice(format_args!("read {}{table}", arguments.balances.display()));
 
     let directory = &arguments.output_directory;
     fs::create_dir_all(directory)

@@ -34,7 +34,7 @@ use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
     prompt::require_confirmation,
-    table::TableOptions,
+    table::{TableOptions, TableSummary},
 };
 
 #[derive(clap::Args)]
@@ -79,6 +79,8 @@ struct Subtotal {
 #[derive(Serialize)]
 struct Summary<'a> {
     run_id: &'a str,
+    #[serde(flatten)]
+    table: &'a TableSummary,
     row_count: usize,
     total: Amount,
     largest_amount: Amount,
@@ -296,6 +298,7 @@ impl<'a> Run<'a> {
         };
         Summary {
             run_id: &self.arguments.run_id,
+            table: &self.payroll.table,
             row_count: self.results.len(),
             total: self.payroll.total,
             largest_amount: amounts.clone().max().unwrap_or_default(),
@@ -313,10 +316,10 @@ impl<'a> Run<'a> {
 
 impl fmt::Display for Summary<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { run_id, row_count, total, largest_amount, .. } = self;
+        let Self { run_id, table, row_count, total, largest_amount, .. } = self;
         write!(
             formatter,
-            "run {run_id:?}: {row_count} row(s), total {total}, largest {largest_amount}"
+            "run {run_id:?}: {row_count} row(s), total {total}, largest {largest_amount}{table}"
         )?;
         if self.repeated_row_count > 0 {
             write!(

@@ -4,10 +4,11 @@ use std::{collections::HashSet, path::Path};
 
 use quorumpay_protocol::{AddressPrefix, Amount, Output};
 use quorumpay_wallet::MAX_QUEUED_PAYMENTS;
+use rayon::prelude::*;
 
 use crate::{
-    error::{CommandError, CommandResult, ErrorKind},
-    table::{RowError, TableOptions},
+    error::CommandResult,
+    table::{RowError, TableOptions, TableSummary, check_recipients, report_invalid_file},
     text::escape_memo,
 };
 
@@ -21,12 +22,13 @@ pub struct Payroll {
     pub total: Amount,
     /// Rows that equal an earlier row. Each is a payment of its own.
     pub repeated_count: usize,
+    pub table: TableSummary,
 }
 
 impl Payroll {
     pub fn read(path: &Path, options: &TableOptions, prefix: AddressPrefix) -> CommandResult<Self> {
         let (mut row_numbers, mut outputs) = (Vec::new(), Vec::new());
-        options.read_rows(path, prefix, |row_number, output| {
+        let table = options.read_rows(path, prefix, |row_number, output| {
             if output.amount == Amount::ZERO {
                 return Err(RowError::ZeroAmount);
             }
@@ -37,19 +39,18 @@ impl Payroll {
             row_numbers.push(row_number);
             Ok(())
         })?;
+        let recipients = outputs.par_iter().map(|output| output.recipient);
+        check_recipients(path, row_numbers.par_iter().copied().zip(recipients))?;
         let mut amounts = outputs.iter().map(|output| output.amount);
         let problem = match amounts.try_fold(Amount::ZERO, Amount::checked_add) {
             None => format!("the total exceeds the maximum of {}", Amount(u64::MAX)),
             Some(Amount::ZERO) => "it has no rows below the header".into(),
             Some(total) => {
                 let repeated_count = outputs.len() - outputs.iter().collect::<HashSet<_>>().len();
-                return Ok(Self { row_numbers, outputs, total, repeated_count });
+                return Ok(Self { row_numbers, outputs, total, repeated_count, table });
             }
         };
-        Err(CommandError::new(
-            ErrorKind::InvalidInput,
-            format_args!("{}: {problem}", path.display()),
-        ))
+        Err(report_invalid_file(path, problem))
     }
 }
 

@@ -1,7 +1,7 @@
-use std::io::{self, Cursor, Read};
+mod workbook;
 
+use clap::{Args, FromArgMatches};
 use quorumpay_protocol::{Memo, testing::TestNetwork};
-use zip::{ZipWriter, write::SimpleFileOptions};
 
 use super::*;
 
@@ -10,6 +10,11 @@ fn expand_addresses(template: &str) -> String {
     let prefix = AddressPrefix::new("qpt").unwrap();
     let format = |account| prefix.format_address(&TestNetwork::derive_address(account));
     template.replace("$A", &format(0)).replace("$B", &format(1))
+}
+
+fn parse_options(arguments: &[&str]) -> TableOptions {
+    let command = TableOptions::augment_args(clap::Command::new("test").no_binary_name(true));
+    TableOptions::from_arg_matches(&command.try_get_matches_from(arguments).unwrap()).unwrap()
 }
 
 fn parse_bytes(bytes: &[u8]) -> Result<Vec<(u64, Output)>, String> {
@@ -23,7 +28,7 @@ fn parse_with_options(bytes: &[u8], options: &TableOptions) -> Result<Vec<(u64, 
         rows.push((number, output));
         Ok(())
     });
-    result.map(|()| rows).map_err(|error| error.to_string())
+    result.map(|_| rows).map_err(|error| error.to_string())
 }
 
 fn parse_template(template: &str) -> Result<Vec<(u64, Output)>, String> {
@@ -67,7 +72,7 @@ fn errors_name_every_row_and_its_cause() {
     let long_memo = "m".repeat(65);
     let template = format!(
         "address,amount,memo\n$Ax,1,\n\n$A,\"1,234\",\n$A,,\n$A,1,{long_memo}\n$A,1,234.50,\n\
-         $A,1,a,b\nTotal,5,\n$A,1,\"open\n$B,2,\n"
+         $A,1,a,b\nName,5,\n$A,1,\"open\n$B,2,\n"
     );
     let message = parse_template(&template).unwrap_err();
     let expected = [
@@ -78,7 +83,7 @@ fn errors_name_every_row_and_its_cause() {
         ("row 6:", "65 bytes"),
         ("row 7:", "4 cells"),
         ("row 8:", "4 cells"),
-        ("row 9:", "\"Total\""),
+        ("row 9:", "\"Name\""),
         ("row 10:", "quotation mark"),
     ];
     assert_eq!(message.lines().count(), expected.len(), "{message}");
@@ -111,6 +116,14 @@ fn unquoted_number_with_commas_is_ambiguous() {
         ("address,amount,memo", "$A, 4200,5 "),
         ("address,amount,memo", "$A,4.200,50 €"),
         ("address,amount,memo", "$A,4,200.50 USD"),
+        ("address,amount,memo", "$A,4, 200.50"),
+        ("address,amount,memo", "$A,4 ,200.50"),
+        ("address,amount,owner", "$A, 1, 000"),
+        ("address,amount,memo", "$A,4,200.50 usd"),
+        ("address,amount,memo", "$A,4,200.50 USDC"),
+        ("address,amount,memo", "$A,4,50 Fr."),
+        ("address,gross,amount,memo", "$A,$5,200.00,4100.00"),
+        ("address,gross,amount,memo", "$A,USD 5,200.00,USD 900"),
         ("address,amount,memo", "$A,3333,33333333333"),
         ("address,amount,name,memo", "$A,1,234,567.50"),
         ("address,amount,,", "\"$A\",4,200.50,"),
@@ -127,7 +140,9 @@ fn numeric_memo_is_accepted_where_it_cannot_continue_the_amount() {
         "address,amount,memo\n$A,\"4\",200.50",
         "address,amount,memo\n$A,4,\"200.50\"",
         "address,amount,memo\n$A,4.00,200",
-        "address,amount,memo\n$A, 4, 200",
+        "address,amount,memo\n$A,4,Q2",
+        "address,id,amount,memo\n$A,17,4,INV 1047",
+        "address,id,amount,memo\n$A,17,4,May 2027",
         "address,amount,memo\n$A,4,2027-05",
         "address,amount,memo\n$A,4,15 May",
         "address;amount;memo\n$A;4;200",
@@ -157,136 +172,55 @@ fn long_cells_and_rows_get_short_errors() {
     assert!(parse_template(&template).unwrap_err().contains("exceeds the limit"));
 }
 
-fn build_archive(parts: impl IntoIterator<Item = (String, impl Read)>) -> Vec<u8> {
-    let mut archive = ZipWriter::new(Cursor::new(Vec::new()));
-    for (name, mut contents) in parts {
-        archive.start_file(name, SimpleFileOptions::default()).unwrap();
-        io::copy(&mut contents, &mut archive).unwrap();
-    }
-    archive.finish().unwrap().into_inner()
-}
-
-/// Takes each sheet's name, state and rows. `|` separates cells, which are text or a `<c>` element.
-/// Style 1 is a date, and shared string 0 has 1 MiB.
-fn build_workbook(sheets: &[(&str, &str, &str)]) -> Vec<u8> {
-    let format_cell = |cell: &str| match cell.starts_with('<') {
-        true => cell.into(),
-        false => format!("<c t='inlineStr'><is><t>{cell}</t></is></c>"),
+#[test]
+fn expected_total_confirms_separate_cells_and_nothing_else() {
+    let parse_cells = |cells: &str, total| {
+        let text = expand_addresses(&format!("address,amount,memo\n$A,{cells}"));
+        parse_with_options(text.as_bytes(), &parse_options(&["--expected-total", total]))
     };
-    let format_link = |id: &str, kind: &str, target: &str| {
-        let namespace = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
-        format!("<Relationship Id='{id}' Type='{namespace}/{kind}' Target='{target}'/>")
-    };
-    let (mut parts, mut entries, mut links) = (Vec::new(), String::new(), String::new());
-    for (name, state, template) in sheets {
-        let rows: String = (expand_addresses(template).lines())
-            .map(|row| {
-                format!("<row>{}</row>", row.split('|').map(format_cell).collect::<String>())
-            })
-            .collect();
-        let path = format!("worksheets/{name}.xml");
-        entries += &format!("<sheet name='{name}' state='{state}' r:id='{name}'/>");
-        links += &format_link(name, "worksheet", &path);
-        parts.push((
-            format!("xl/{path}"),
-            format!("<worksheet><sheetData>{rows}</sheetData></worksheet>"),
-        ));
-    }
-    let root_link = format_link("root", "officeDocument", "xl/workbook.xml");
-    let styles =
-        "<styleSheet><cellXfs><xf numFmtId='0'/><xf numFmtId='14'/></cellXfs></styleSheet>";
-    let common_parts = [
-        ("_rels/.rels", format!("<Relationships>{root_link}</Relationships>")),
-        ("xl/workbook.xml", format!("<workbook><sheets>{entries}</sheets></workbook>")),
-        ("xl/_rels/workbook.xml.rels", format!("<Relationships>{links}</Relationships>")),
-        ("xl/styles.xml", styles.into()),
-        ("xl/sharedStrings.xml", format!("<sst><si><t>{}</t></si></sst>", "x".repeat(1 << 20))),
-    ];
-    parts.extend(common_parts.map(|(name, text)| (name.into(), text)));
-    build_archive(parts.into_iter().map(|(name, text)| (name, Cursor::new(text))))
-}
-
-fn parse_sheet(rows: &str) -> Result<Vec<(u64, Output)>, String> {
-    parse_bytes(&build_workbook(&[("May", "visible", &format!("address|amount|memo\n{rows}"))]))
+    assert_eq!(parse_cells("3900,1047", "3900").unwrap()[0].1.memo.as_bytes(), b"1047");
+    assert!(parse_cells("4,200.50", "4200.50").unwrap_err().contains("row 2: \"4,200.50\""));
+    assert!(parse_cells("3900,1047\n$Bx,1", "3900").unwrap_err().contains("typo"));
 }
 
 #[test]
-fn workbook_gives_the_rows_of_its_only_table_or_of_the_named_sheet() {
-    let table =
-        "Payroll\n\n|Address|Amount|Memo\n|$A|1.234,50|José, May|note\n\n|$B|<c><v>7</v></c>";
-    let build_file = |state| {
-        let april = ("April", state, "address|amount\n$A|1");
-        build_workbook(&[("Notes", "visible", "text"), april, ("May", "visible", table)])
-    };
-    assert_eq!(parse_bytes(&build_file("hidden")), Ok(build_expected_rows([4, 6])));
-    let file = build_file("visible");
-    assert!(parse_bytes(&file).unwrap_err().contains("\"April\" and \"May\" both have"));
-    let parse_named_sheet = |name: &str| {
-        parse_with_options(&file, &TableOptions { sheet: Some(name.into()), ..Default::default() })
-    };
-    assert_eq!(parse_named_sheet("may"), Ok(build_expected_rows([4, 6])));
-    assert!(parse_named_sheet("Notes").unwrap_err().contains("no header row"));
-    assert!(parse_named_sheet("June").unwrap_err().contains("expected one of [\"Notes\""));
-}
-
-#[test]
-fn numeric_cells_give_exact_amounts() {
-    for (stored, expected) in [
-        ("1.234", "1.234"),
-        ("4200.1000000000004", "4200.1"),
-        ("0.30000000000000004", "0.3"),
-        ("9.9999999999999995E-7", "0.000001"),
-        ("999999999.99999905", "999999999.999999"),
-        ("1234567890123.45", "1234567890123.45"),
-    ] {
-        let rows = parse_sheet(&format!("$A|<c><f>D2+E2</f><v>{stored}</v></c>")).unwrap();
-        assert_eq!(rows[0].1.amount, expected.parse().unwrap(), "{stored}");
+fn total_row_is_checked_and_skipped() {
+    let parse_ending =
+        |rows| parse_template(&format!("name,address,amount\nTotal,$A,100\nBen,$B,200\n{rows}"));
+    for ending in [",Total,300", "\nTOTAL:,,300.00\n,,\n", "Sum,,300"] {
+        assert_eq!(parse_ending(ending).unwrap().len(), 2, "{ending}");
     }
-}
-
-#[test]
-fn typed_memo_cells_become_text() {
-    for (cell, expected) in [
-        ("<c s='1'><v>46508</v></c>", "2027-05-01"),
-        ("<c s='1'><v>46508.5</v></c>", "2027-05-01T12:00:00"),
-        ("<c><v>1047</v></c>", "1047"),
-        ("<c t='str'><f>\"\"</f><v></v></c>", ""),
-    ] {
-        let rows = parse_sheet(&format!("$A|4|{cell}")).unwrap();
-        assert_eq!(rows[0].1.memo.as_bytes(), expected.as_bytes());
-    }
-}
-
-#[test]
-fn cells_without_an_exact_value_are_errors() {
-    for (row, expected) in [
-        ("$A|<c s='1'><v>46508</v></c>", "row 2: the amount is the date 2027-05-01"),
-        ("$A|<c s='1'><v>1e300</v></c>|<c s='1'><v>-1e300</v></c>", "row 2: the amount"),
-        ("$A|<c><v>3333.3333333333335</v></c>", "more than 6 decimal places"),
-        ("$A|<c><v>1234567890.123456</v></c>", "enter it as text"),
-        ("$A|<c><v>-5</v></c>", "not an unsigned number"),
-        ("$A|4|<c t='e'><v>#REF!</v></c>", "the memo is the spreadsheet error \"#REF!\""),
+    for (ending, expected) in [
         (
-            "<c><f>D2</f></c>|<c><f>E2</f><v/></c>",
-            "the address is a formula without a stored result",
+            ",Total,301",
+            "row 4: the total is 301.000000, but the rows above it add up to 300.000000",
         ),
-        ("$A|<c r='ZZZZ2'><v>1</v></c>", "column number overflow"),
-        ("$A|1|<c r='B2'><v>2</v></c>", "out of order"),
+        (",Total,300\nCleo,$A,5", "row 5: it is below the total in row 4"),
+        ("Total Energy,,300", "row 4: the address is empty"),
     ] {
-        let message = parse_sheet(row).unwrap_err();
+        let message = parse_ending(ending).unwrap_err();
         assert!(message.contains(expected), "{message}");
     }
 }
 
 #[test]
-fn decompression_bombs_are_refused() {
-    let build_bomb =
-        |name: &str, length| build_archive([(name.into(), io::repeat(b' ').take(length))]);
-    for (result, expected) in [
-        (parse_bytes(&build_bomb("xl/sharedStrings.xml", 257 << 20)), "contents exceed the limit"),
-        (parse_bytes(&build_bomb("xl/Styles.xml", 5 << 20)), "styles exceed the limit"),
-        (parse_sheet(&"$A|1||<c t='s'><v>0</v></c>\n".repeat(257)), "contents exceed the limit"),
+fn options_name_the_columns_and_no_memo_column_is_dropped() {
+    let parse_header = |header: &str, arguments: &[&str]| {
+        let text = expand_addresses(&format!("{header}\n$A;1234.5;José, May\n$B;7;"));
+        parse_with_options(text.as_bytes(), &parse_options(arguments))
+    };
+    let expected = Ok(build_expected_rows([2, 3]));
+    let arguments = ["--address-column=receiver", "--amount-column=NET", "--memo-column=Référence"];
+    assert_eq!(parse_header("Receiver;Net;RÉFÉRENCE", &arguments), expected);
+    assert_eq!(parse_header("Address *;Amount:;Memo (optional)", &[]), expected);
+    for (header, arguments, cause) in [
+        ("receiver;amount;memo", &[][..], "--address-column"),
+        ("address;Amount (cents);memo", &[], "--amount-column"),
+        ("address;amount;Internal memo", &[], "--memo-column \"Internal memo\""),
+        ("receiver;net;memo", &arguments, "has no such column"),
     ] {
-        assert!(result.unwrap_err().contains(expected));
+        assert!(parse_header(header, arguments).unwrap_err().contains(cause), "{header}");
     }
+    let rows = parse_header("address;amount;Internal memo", &["--memo-column="]).unwrap();
+    assert_eq!(rows[0].1.memo, Memo::default());
 }

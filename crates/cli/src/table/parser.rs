@@ -1,0 +1,152 @@
+//! Converts the rows below a header to outputs, and checks their sum.
+
+use quorumpay_protocol::{AddressPrefix, Amount, Memo, Output};
+use unicode_normalization::UnicodeNormalization;
+
+use super::{
+    TableOptions, TableSummary,
+    amount::parse_amount,
+    display::display_amount,
+    error::{RowError, RowErrors, TableError},
+    header::{Header, normalize_label},
+    quoting::{check_cell_boundaries, find_split_number},
+    row::{CellKind, Row, is_blank},
+};
+
+const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
+
+pub struct RowParser<'a, F> {
+    options: &'a TableOptions,
+    prefix: AddressPrefix,
+    consume: F,
+    errors: RowErrors,
+    /// How many of `errors` are [`RowError::SplitNumber`] in a row that is otherwise valid.
+    ambiguous_row_count: usize,
+    rounded_row_count: usize,
+    /// It saturates: each caller refuses a sum that overflows.
+    sum: Amount,
+    total_row: Option<u64>,
+}
+
+impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
+    pub fn new(options: &'a TableOptions, prefix: AddressPrefix, consume: F) -> Self {
+        Self {
+            options,
+            prefix,
+            consume,
+            errors: RowErrors::default(),
+            ambiguous_row_count: 0,
+            rounded_row_count: 0,
+            sum: Amount::ZERO,
+            total_row: None,
+        }
+    }
+
+    /// Records an invalid row for [`Self::build_summary`], and fails only at a limit.
+    pub fn add_row(&mut self, header: &Header, row: &Row) -> Result<(), TableError> {
+        if row.is_blank() {
+            return Ok(());
+        }
+        let is_csv = row.metadata.is_empty();
+        if is_csv && let Err(error) = check_cell_boundaries(header, row, self.prefix) {
+            self.errors.push(row.number, error);
+            return Ok(());
+        }
+        let separator = self.options.decimal_separator;
+        let split_number = is_csv.then(|| find_split_number(header, row, separator)).flatten();
+        match (self.parse_row(header, row), split_number) {
+            (Err(error @ RowError::TooManyRows(_)), _) => return Err(TableError::Limit(error)),
+            (result, Some(text)) => {
+                self.ambiguous_row_count += usize::from(result.is_ok());
+                self.errors.push(row.number, RowError::SplitNumber(text));
+            }
+            (Err(error), None) => self.errors.push(row.number, error),
+            (Ok(()), None) => {}
+        }
+        Ok(())
+    }
+
+    /// Fails if a row or the sum is wrong.
+    pub fn build_summary(
+        self,
+        header: Header,
+        sheet: Option<String>,
+    ) -> Result<TableSummary, TableError> {
+        let Self { options, errors, rounded_row_count, sum, total_row, .. } = self;
+        // A sum from outside the file confirms that no amount was split.
+        let is_confirmed =
+            options.expected_total == Some(sum) && errors.count == self.ambiguous_row_count;
+        if errors.count > 0 && !is_confirmed {
+            return Err(TableError::InvalidRows(errors));
+        }
+        if let Some(expected) = options.expected_total.filter(|expected| *expected != sum) {
+            return Err(TableError::WrongTotal { expected, actual: sum });
+        }
+        let ignored_columns = header.ignored_columns;
+        Ok(TableSummary { sheet, ignored_columns, rounded_row_count, total_row })
+    }
+
+    fn parse_row(&mut self, header: &Header, row: &Row) -> Result<(), RowError> {
+        if row.is_hidden {
+            return Err(RowError::HiddenRow);
+        }
+        if let Some(total_row) = self.total_row {
+            return Err(RowError::BelowTotal(total_row));
+        }
+        if is_total_row(header, row) {
+            self.total_row = Some(row.number);
+            let (stated, _) = self.parse_amount_cell(row, header.amount)?;
+            // The sum lacks the invalid rows, which have their own errors.
+            let is_wrong = stated != self.sum && self.errors.count == self.ambiguous_row_count;
+            return if is_wrong {
+                Err(RowError::WrongTotal { stated, sum: self.sum })
+            } else {
+                Ok(())
+            };
+        }
+
+        let recipient = row.parse_cell(header.address, || {
+            match &*row.display_cell(header.address, "address")? {
+                "" => Err(RowError::EmptyCell("address")),
+                text => Ok(self.prefix.parse_address(text)?),
+            }
+        })?;
+        let (amount, is_rounded) = self.parse_amount_cell(row, header.amount)?;
+        let memo = header.memo.map(|index| parse_memo_cell(row, index)).transpose()?;
+        self.sum.0 = self.sum.0.saturating_add(amount.0);
+        self.rounded_row_count += usize::from(is_rounded);
+        (self.consume)(row.number, Output { recipient, amount, memo: memo.unwrap_or_default() })
+    }
+
+    /// Returns the amount, and whether the cell's format has rounded it.
+    fn parse_amount_cell(&self, row: &Row, index: usize) -> Result<(Amount, bool), RowError> {
+        let display_cell = || row.display_cell(index, "amount");
+        row.parse_cell(index, || match row.get_kind(index) {
+            CellKind::Number(value) => display_amount(value, row.get_format(index)),
+            CellKind::Date(_) => Err(RowError::DateAmount(display_cell()?.into())),
+            _ => match &*display_cell()? {
+                "" => Err(RowError::EmptyCell("amount")),
+                text => Ok((parse_amount(text, self.options.decimal_separator)?, false)),
+            },
+        })
+    }
+}
+
+fn parse_memo_cell(row: &Row, index: usize) -> Result<Memo, RowError> {
+    row.parse_cell(index, || {
+        // Equal text gives equal bytes, whichever program saved the file.
+        let text: String = row.display_cell(index, "memo")?.nfc().collect();
+        Ok(Memo::new(text.as_bytes())?)
+    })
+}
+
+/// The label of a total is in the address column or, if that cell is empty, in any other.
+fn is_total_row(header: &Header, row: &Row) -> bool {
+    let is_label =
+        |cell: &[u8]| TOTAL_LABELS.contains(&&*normalize_label(&String::from_utf8_lossy(cell)));
+    match row.cells.get(header.address).filter(|cell| !is_blank(cell)) {
+        // Every address has a digit, so ordinary rows are not normalized.
+        Some(cell) => !cell.iter().any(u8::is_ascii_digit) && is_label(cell),
+        None => row.cells.iter().any(is_label),
+    }
+}

@@ -1,0 +1,226 @@
+use std::io::{self, Cursor, Read};
+
+use zip::{ZipWriter, write::SimpleFileOptions};
+
+use super::*;
+
+/// Saved by LibreOffice 7.4. `generate_workbook.py` beside it lists the cells.
+const SAVED_WORKBOOK: &[u8] = include_bytes!("../../../tests/fixtures/libreoffice.xlsx");
+
+fn build_archive(parts: impl IntoIterator<Item = (String, impl Read)>) -> Vec<u8> {
+    let mut archive = ZipWriter::new(Cursor::new(Vec::new()));
+    for (name, mut contents) in parts {
+        archive.start_file(name, SimpleFileOptions::default()).unwrap();
+        io::copy(&mut contents, &mut archive).unwrap();
+    }
+    archive.finish().unwrap().into_inner()
+}
+
+/// Takes each sheet's name, state and rows. `|` separates cells, which are text or a `<c>` element.
+/// Style 1 is a date, 2 has a time too, and 3 is malformed. Shared string 0 has 1 MiB.
+fn build_workbook(sheets: &[(&str, &str, &str)]) -> Vec<u8> {
+    let format_cell = |cell: &str| match cell.starts_with('<') {
+        true => cell.into(),
+        false => format!("<c t='inlineStr'><is><t>{cell}</t></is></c>"),
+    };
+    let format_link = |id: &str, kind: &str, target: &str| {
+        let namespace = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
+        format!("<Relationship Id='{id}' Type='{namespace}/{kind}' Target='{target}'/>")
+    };
+    let (mut parts, mut entries, mut links) = (Vec::new(), String::new(), String::new());
+    for (name, state, template) in sheets {
+        let rows: String = (expand_addresses(template).lines())
+            .map(|row| {
+                format!("<row>{}</row>", row.split('|').map(format_cell).collect::<String>())
+            })
+            .collect();
+        let path = format!("worksheets/{name}.xml");
+        entries += &format!("<sheet name='{name}' state='{state}' r:id='{name}'/>");
+        links += &format_link(name, "worksheet", &path);
+        parts.push((
+            format!("xl/{path}"),
+            format!("<worksheet><sheetData>{rows}</sheetData></worksheet>"),
+        ));
+    }
+    let root_link = format_link("root", "officeDocument", "xl/workbook.xml");
+    let styles = "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='é]General'/></numFmts>\
+         <cellXfs><xf numFmtId='0'/><xf numFmtId='14'/><xf numFmtId='22'/>\
+         <xf numFmtId='164'/></cellXfs></styleSheet>";
+    let common_parts = [
+        ("_rels/.rels", format!("<Relationships>{root_link}</Relationships>")),
+        ("xl/workbook.xml", format!("<workbook><sheets>{entries}</sheets></workbook>")),
+        ("xl/_rels/workbook.xml.rels", format!("<Relationships>{links}</Relationships>")),
+        ("xl/styles.xml", styles.into()),
+        ("xl/sharedStrings.xml", format!("<sst><si><t>{}</t></si></sst>", "x".repeat(1 << 20))),
+    ];
+    parts.extend(common_parts.map(|(name, text)| (name.into(), text)));
+    build_archive(parts.into_iter().map(|(name, text)| (name, Cursor::new(text))))
+}
+
+fn parse_sheet(rows: &str) -> Result<Vec<(u64, Output)>, String> {
+    parse_bytes(&build_workbook(&[("May", "visible", &format!("address|amount|memo\n{rows}"))]))
+}
+
+#[test]
+fn workbook_gives_the_rows_of_its_only_table_or_of_the_named_sheet() {
+    let table =
+        "Payroll\n\n|Address|Amount|Memo\n|$A|1.234,50|José, May|note\n\n|$B|<c><v>7</v></c>";
+    let build_file = |state| {
+        let april = ("April", state, "address|amount\n$A|1");
+        build_workbook(&[("Notes", "visible", "text"), april, ("May", "visible", table)])
+    };
+    assert_eq!(parse_bytes(&build_file("hidden")), Ok(build_expected_rows([4, 6])));
+    let file = build_file("visible");
+    assert!(parse_bytes(&file).unwrap_err().contains("\"April\" and \"May\" both have"));
+    let parse_named_sheet = |name: &str| {
+        parse_with_options(&file, &TableOptions { sheet: Some(name.into()), ..Default::default() })
+    };
+    assert_eq!(parse_named_sheet("may"), Ok(build_expected_rows([4, 6])));
+    assert!(parse_named_sheet("Notes").unwrap_err().contains("no header row"));
+    assert!(parse_named_sheet("June").unwrap_err().contains("expected one of [\"Notes\""));
+}
+
+#[test]
+fn numeric_cells_give_exact_amounts() {
+    for (stored, expected) in [
+        ("1.234", "1.234"),
+        ("4200.1000000000004", "4200.1"),
+        ("0.30000000000000004", "0.3"),
+        ("9.9999999999999995E-7", "0.000001"),
+        ("999999999.99999905", "999999999.999999"),
+        ("1234567890123.45", "1234567890123.45"),
+    ] {
+        let rows = parse_sheet(&format!("$A|<c><f>D2+E2</f><v>{stored}</v></c>")).unwrap();
+        assert_eq!(rows[0].1.amount, expected.parse().unwrap(), "{stored}");
+    }
+}
+
+#[test]
+fn typed_memo_cells_become_text() {
+    for (cell, expected) in [
+        ("<c s='1'><v>46508</v></c>", "2027-05-01"),
+        ("<c s='1'><v>46508.5</v></c>", "2027-05-01"),
+        ("<c s='2'><v>46508.5</v></c>", "2027-05-01T12:00:00"),
+        ("<c><v>1047</v></c>", "1047"),
+        ("<c t='str'><f>\"\"</f><v></v></c>", ""),
+    ] {
+        let rows = parse_sheet(&format!("$A|4|{cell}")).unwrap();
+        assert_eq!(rows[0].1.memo.as_bytes(), expected.as_bytes());
+    }
+}
+
+#[test]
+fn cells_without_an_exact_value_are_errors() {
+    for (row, expected) in [
+        ("$A|<c s='1'><v>46508</v></c>", "row 2: the amount is the date 2027-05-01"),
+        ("$A|<c s='1'><v>1e300</v></c>|<c s='1'><v>-1e300</v></c>", "(cell B2)"),
+        ("$A|<c s='3'><v>1</v></c>", "is not supported"),
+        ("$A|1|<c><v>1234567890123450000</v></c>", "enter it as text (cell C2)"),
+        ("$A|<c><v>3333.3333333333335</v></c>", "more than 6 decimal places"),
+        ("$A|<c><v>1234567890.123456</v></c>", "enter it as text"),
+        ("$A|<c><v>-5</v></c>", "not an unsigned number"),
+        ("$A|4|<c t='e'><v>#REF!</v></c>", "the memo is the spreadsheet error \"#REF!\""),
+        (
+            "<c><f>D2</f></c>|<c><f>E2</f><v/></c>",
+            "the address is a formula without a stored result",
+        ),
+        ("$A|<c r='ZZZZ2'><v>1</v></c>", "column number overflow"),
+        ("$A|1|<c r='B2'><v>2</v></c>", "out of order"),
+    ] {
+        let message = parse_sheet(row).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn decompression_bombs_are_refused() {
+    let build_bomb =
+        |name: &str, length| build_archive([(name.into(), io::repeat(b' ').take(length))]);
+    for (result, expected) in [
+        (parse_bytes(&build_bomb("xl/sharedStrings.xml", 257 << 20)), "contents exceed the limit"),
+        (parse_bytes(&build_bomb("xl/Styles.xml", 5 << 20)), "styles exceed the limit"),
+        (parse_sheet(&"$A|1||<c t='s'><v>0</v></c>\n".repeat(257)), "contents exceed the limit"),
+    ] {
+        assert!(result.unwrap_err().contains(expected));
+    }
+}
+
+fn select_sheet(name: &str) -> TableOptions {
+    parse_options(&["--sheet", name])
+}
+
+#[test]
+fn saved_workbook_gives_what_it_displays() {
+    let rows = parse_with_options(SAVED_WORKBOOK, &select_sheet("Formats")).unwrap();
+    let actual: Vec<_> = rows
+        .iter()
+        .map(|(_, row)| (row.amount, str::from_utf8(row.memo.as_bytes()).unwrap()))
+        .collect();
+    let expected = [
+        ("801.38", "37:30"),
+        ("50.1", "160:00"),
+        ("1.01", "007"),
+        ("4200.5", "May 2027"),
+        ("1234.5", "01.05.2027"),
+        ("0.00005", "09:30"),
+        ("0.5", "INV-1047"),
+        ("3900", "May"),
+    ];
+    assert_eq!(actual, expected.map(|(amount, memo)| (amount.parse().unwrap(), memo)));
+}
+
+#[test]
+fn summary_names_the_sheet_and_what_was_ignored_or_rounded() {
+    for (sheet, last_line) in
+        [("Formats", "rounded as displayed: 2 row(s)"), ("Total", "the total in row 4 matches")]
+    {
+        let prefix = AddressPrefix::new("qpt").unwrap();
+        let summary = select_sheet(sheet).parse_rows(SAVED_WORKBOOK, prefix, |_, _| Ok(()));
+        let expected = format!("\nsheet: {sheet:?}\nignored columns: [\"Name\"]\n{last_line}");
+        assert_eq!(summary.unwrap().to_string(), expected);
+    }
+}
+
+#[test]
+fn what_a_saved_workbook_does_not_display_is_refused() {
+    for (sheet, expected) in [
+        ("Hidden & filtered", "1 invalid row(s)\n  row 3: it is hidden"),
+        ("Hidden column", "column C of sheet \"Hidden column\""),
+        (
+            "Merged",
+            "1 invalid row(s)\n  row 3: the memo is covered by a merged cell; unmerge it (cell D3)",
+        ),
+        ("Zero", "or with the result 0"),
+        (
+            "Misleading",
+            "4 invalid row(s)\n  row 2: the amount is 4200.5, but is displayed as \"4201\"",
+        ),
+        ("German", "is not supported for this value; change it, or enter text (cell D2)"),
+        ("Active", "--amount-column"),
+    ] {
+        let message = parse_with_options(SAVED_WORKBOOK, &select_sheet(sheet)).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn active_sheet_with_addresses_is_not_passed_over() {
+    let file = build_workbook(&[
+        ("June", "visible", "address|Amount (EUR)\n$A|2"),
+        ("May", "visible", "address|amount\n$A|1"),
+    ]);
+    assert!(parse_bytes(&file).unwrap_err().contains("the active sheet \"June\" has addresses"));
+    for (arguments, units) in
+        [(["--sheet", "May"], 1_000_000), (["--amount-column", "amount (eur)"], 2_000_000)]
+    {
+        let rows = parse_with_options(&file, &parse_options(&arguments)).unwrap();
+        assert_eq!(rows[0].1.amount, Amount(units));
+    }
+}
+
+#[test]
+fn shared_strings_are_counted_before_they_are_loaded() {
+    let strings = Cursor::new("<si/>".repeat((4 << 20) + 1));
+    let message = parse_bytes(&build_archive([("xl/sharedStrings.xml".into(), strings)]));
+    assert!(message.unwrap_err().contains("more than 4194304 shared strings"));
+}
