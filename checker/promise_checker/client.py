@@ -206,7 +206,7 @@ class Client:
     async def send_to_validator(self, validator: int, request: bytes) -> Decoder | None:
         """Returns the response, from its variant number on, or None for silence."""
         server = self.cluster.validator_endpoints[validator], self.network.validator_keys[validator]
-        decoder = await call_server(*server, b"quorumpay-validator/2", request)
+        decoder = await call_server(*server, b"quorumpay-validator/3", request)
         if decoder and decoder.read_integer(8) != 0:
             raise ProtocolError(f"validator {validator} sent the frame {decoder.data.hex()}")
         return decoder
@@ -214,7 +214,7 @@ class Client:
     async def send_to_gateway(self, gateway: int, operation: bytes) -> Decoder | None:
         """Returns the reply, from its variant number on, or None for silence."""
         server = self.cluster.gateway_streams[gateway]
-        decoder = await call_server(*server, b"quorumpay-gateway/2", operation)
+        decoder = await call_server(*server, b"quorumpay-gateway/3", operation)
         if decoder and (decoder.read_integer(1), decoder.read_integer(8)) != (REPLY_MESSAGE, 0):
             raise ProtocolError(f"gateway {gateway} sent the frame {decoder.data.hex()}")
         return decoder

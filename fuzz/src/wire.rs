@@ -7,7 +7,8 @@ use quorumpay_client::{
     verify_operations,
 };
 use quorumpay_protocol::{
-    CertificateFile, Record, TransferId, codec, compute_transfer_ids,
+    CertificateFile, IndexSet, Record, TransferId, codec, compute_transfer_ids,
+    limits::MAX_BATCH_TRANSFERS,
     message::{Envelope, Request, Response},
 };
 
@@ -16,9 +17,24 @@ use crate::{
     generator::Generator,
 };
 
+/// Returns whether `input` equals `canonical`, except for a set in place of a reference, which is the
+/// expanded form of a vote list.
+fn is_same_encoding(canonical: &[u8], input: &[u8]) -> bool {
+    let Some(offset) = canonical.iter().zip(input).position(|(left, right)| left != right) else {
+        return canonical.len() == input.len();
+    };
+    // The first of the two bytes of a reference may equal that of the set.
+    (offset.saturating_sub(1)..=offset).any(|offset| {
+        let (mut canonical, mut input) = (&canonical[offset..], &input[offset..]);
+        codec::read_varint::<usize>(&mut canonical).is_ok_and(|value| value >= MAX_BATCH_TRANSFERS)
+            && IndexSet::deserialize(&mut input).is_ok_and(|set| !set.is_empty())
+            && is_same_encoding(canonical, input)
+    })
+}
+
 fn decode_canonical<T: BorshDeserialize + BorshSerialize>(input: &[u8]) -> Option<T> {
     let value = limit_memory(input, || codec::decode(input)).ok()?;
-    assert_eq!(codec::encode(&value), input, "a value has two encodings");
+    assert!(is_same_encoding(&codec::encode(&value), input), "a value has two encodings");
     Some(value)
 }
 
@@ -40,7 +56,7 @@ pub fn generate_message_seeds() -> Vec<Vec<u8>> {
 fn decode_canonical_frame<M: BorshDeserialize + BorshSerialize>(input: &[u8]) -> Option<Vec<M>> {
     let messages: Vec<M> = limit_memory(input, || decode_frame(input)).ok()?;
     let encoding: Vec<u8> = messages.iter().flat_map(codec::encode).collect();
-    assert_eq!(encoding, input, "a frame has two encodings");
+    assert!(is_same_encoding(&encoding, input), "a frame has two encodings");
     Some(messages)
 }
 
@@ -80,7 +96,11 @@ pub fn assert_certified(id: &TransferId) {
 
 pub fn check_certificates(input: &[u8]) {
     if let Ok(file) = limit_memory(input, || CertificateFile::decode(input)) {
-        assert_eq!(file.encode(), input, "a certificate file has two encodings");
+        // The magic and the version take 5 bytes, and version 1 is rewritten as 2.
+        assert!(
+            is_same_encoding(&file.encode()[5..], &input[5..]),
+            "a certificate file has two encodings"
+        );
         file.verify(&TEST.network).iter().for_each(assert_certified);
     }
     if let Some(Ok(hashed)) = decode_canonical::<Record>(input).map(|r| r.verify(&TEST.network)) {

@@ -9,8 +9,8 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorumpay_protocol::{
-    BatchTree, Certificate, Hash, IndexSet, Record, Transfer, TransferId, Vote,
-    codec::{self, DecodeError, read_list, read_validator_list},
+    BatchTree, Certificate, Hash, IndexSet, Record, Transfer, TransferId, VoteList,
+    codec::{self, DecodeError, read_list},
     limits::MAX_FRAME_BYTES,
 };
 use quorumpay_transport::ConnectionOptions;
@@ -18,7 +18,7 @@ use quorumpay_transport::ConnectionOptions;
 use crate::{Operation, Outcome, Reply};
 
 /// The protocol name and version that the TLS handshake negotiates.
-pub const GATEWAY_PROTOCOL: &str = "quorumpay-gateway/2";
+pub const GATEWAY_PROTOCOL: &str = "quorumpay-gateway/3";
 /// A frame ends with the first message that takes it past this size: about 430 payments.
 const TARGET_FRAME_BYTES: usize = 64 << 10;
 /// A client's frame: the target size plus the largest transfer (440 KB) and its votes.
@@ -65,8 +65,7 @@ pub struct FinalTransfers {
     pub indexes: IndexSet,
     #[borsh(deserialize_with = "read_list")]
     pub cover: Vec<Hash>,
-    #[borsh(deserialize_with = "read_validator_list")]
-    pub votes: Arc<[Vote]>,
+    pub votes: VoteList,
 }
 
 impl FinalTransfers {

@@ -3,10 +3,10 @@
 //! A signature is verified only when its vote is about to enter a certificate, so a batch normally
 //! costs one verification of exactly q signatures.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use quorumpay_protocol::{
-    BatchId, Committee, IndexSet, ValidatorIndex, Vote,
+    BatchId, Committee, IndexSet, ValidatorIndex, Vote, VoteList,
     message::{RefusalReason, VoteReply},
 };
 
@@ -99,7 +99,7 @@ impl Tally {
         committee: &Committee,
         counted: ValidatorSet,
         health: &mut Health,
-    ) -> Option<(IndexSet, Arc<[Vote]>)> {
+    ) -> Option<(IndexSet, VoteList)> {
         let quorum = committee.get_quorum();
         // Each iteration but the last removes a forged vote.
         while self.iter_entries(counted).count() >= quorum {

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Batch, BatchId, BatchTree, CoordinateHint, HashedRecord, HintedBatch, IndexSet, MISSING_HINT,
-    Network, Record, SignedTransfer, TransferId, ValidatorIndex, Vote,
+    Network, Record, SignedTransfer, TransferId, ValidatorIndex, Vote, VoteList,
     message::{Request, Response, VoteReply},
 };
 
@@ -58,7 +58,7 @@ struct OpenBatch {
 }
 
 impl OpenBatch {
-    fn build_record(&self, indexes: IndexSet, votes: Arc<[Vote]>) -> HashedRecord {
+    fn build_record(&self, indexes: IndexSet, votes: VoteList) -> HashedRecord {
         let (mut ids, mut transfers) =
             (Vec::with_capacity(indexes.len()), Vec::with_capacity(indexes.len()));
         for index in indexes.iter() {

@@ -10,6 +10,7 @@ mod metering;
 mod problem;
 mod router;
 pub mod schema;
+mod version;
 
 pub use body::BodyReader;
 pub use clients::ClientContext;
@@ -17,3 +18,4 @@ pub use config::{HttpConfig, TlsConfig};
 pub use listener::HttpListener;
 pub use problem::{Problem, ProblemCode};
 pub use router::{complete_router, render_openapi_document};
+pub use version::{PROTOCOL_HEADER, PROTOCOL_VERSION};

@@ -48,12 +48,13 @@ pub enum ProblemCode {
     OutcomeUnknown,
     UnknownCursor,
     StorageFailure,
+    UnsupportedVersion,
 }
 
 impl ProblemCode {
     fn get_status(self) -> StatusCode {
         match self {
-            Self::InvalidRequest => StatusCode::BAD_REQUEST,
+            Self::InvalidRequest | Self::UnsupportedVersion => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,

@@ -8,9 +8,9 @@ use axum::{
     body::Bytes,
     http::{
         Method, Uri,
-        header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER},
+        header::{AUTHORIZATION, CONTENT_TYPE, DATE, RETRY_AFTER},
     },
-    middleware::map_response,
+    middleware::{from_fn, map_response},
     routing::get,
 };
 use tower_http::cors::{AllowOrigin, CorsLayer};
@@ -21,6 +21,7 @@ use crate::{
     HttpConfig,
     escape::escape_json_body,
     problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode},
+    version::{PROTOCOL_HEADER, negotiate_version},
 };
 
 /// The longest time for which Chromium caches a preflight response.
@@ -40,7 +41,8 @@ pub fn render_openapi_document(mut document: utoipa::openapi::OpenApi) -> String
     document.to_pretty_json().expect("the document has only string keys") + "\n"
 }
 
-/// Adds to `routes` their OpenAPI document, CORS, and problems for unknown paths and methods.
+/// Adds to `routes` their OpenAPI document, CORS, the version header, and problems for unknown paths
+/// and methods.
 pub fn complete_router(routes: OpenApiRouter, config: &HttpConfig) -> anyhow::Result<Router> {
     let (router, document) = routes.split_for_parts();
     let document = Bytes::from(render_openapi_document(document));
@@ -55,6 +57,7 @@ pub fn complete_router(routes: OpenApiRouter, config: &HttpConfig) -> anyhow::Re
             let detail = format!("{} does not accept the method {method}", uri.path());
             Problem::new(ProblemCode::MethodNotAllowed, detail)
         });
+    let router = router.layer(from_fn(negotiate_version));
     Ok(router.layer(map_response(escape_json_body)).layer(build_cors_layer(config)?))
 }
 
@@ -72,7 +75,7 @@ fn build_cors_layer(config: &HttpConfig) -> anyhow::Result<CorsLayer> {
     Ok(CorsLayer::new()
         .allow_origin(origins)
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([AUTHORIZATION, CONTENT_TYPE])
-        .expose_headers([RETRY_AFTER])
+        .allow_headers([AUTHORIZATION, CONTENT_TYPE, PROTOCOL_HEADER])
+        .expose_headers([DATE, RETRY_AFTER, PROTOCOL_HEADER])
         .max_age(PREFLIGHT_MAX_AGE))
 }

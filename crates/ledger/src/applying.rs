@@ -1,9 +1,9 @@
 //! Runs the apply rule over certified transfers: applies, defers, logs and archives them.
 
-use std::{borrow::Cow, sync::Arc};
+use std::borrow::Cow;
 
 use quorumpay_protocol::{
-    BatchId, BatchTree, HashedRecord, IndexSet, NetworkId, Record, Vote, compact::RecordHeader,
+    BatchId, BatchTree, HashedRecord, IndexSet, NetworkId, Record, VoteList, compact::RecordHeader,
     message::ApplyResult,
 };
 
@@ -61,7 +61,7 @@ impl<'a> RecordApplier<'a> {
     pub fn apply_leaves(
         mut self,
         tree: &BatchTree,
-        votes: &Arc<[Vote]>,
+        votes: &VoteList,
         leaves: &[Leaf],
         source: RecordSource,
     ) -> ApplyResult {
@@ -133,7 +133,7 @@ impl<'a> RecordApplier<'a> {
     fn apply_step<'b>(
         &mut self,
         tree: &BatchTree,
-        votes: &Arc<[Vote]>,
+        votes: &VoteList,
         leaves: &[Leaf<'b>],
     ) -> Vec<Leaf<'b>> {
         let (mut indexes, mut blocked) = (IndexSet::default(), Vec::new());
@@ -166,7 +166,7 @@ impl<'a> RecordApplier<'a> {
     }
 
     /// Adds `blocked` to the deferred set unless it is full, and returns whether it holds them all.
-    fn defer_leaves(&mut self, tree: &BatchTree, votes: &Arc<[Vote]>, blocked: &[Leaf]) -> bool {
+    fn defer_leaves(&mut self, tree: &BatchTree, votes: &VoteList, blocked: &[Leaf]) -> bool {
         let LocalState { deferred, log, .. } = self.local;
         let new: Vec<_> = (blocked.iter().map(|(index, resolved)| (*index, resolved.transfer)))
             .filter(|(_, transfer)| !deferred.contains_slot(transfer.get_slot()))

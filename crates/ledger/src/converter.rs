@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// A little below the size of a payment between two accounts of a large table.
-const TYPICAL_TRANSFER_BYTES: usize = 12;
+const TYPICAL_TRANSFER_BYTES: usize = 16;
 
 /// Converts records without the ledger. It knows the accounts that existed when it was created, and
 /// so covers every archive entry up to then.

@@ -12,7 +12,7 @@ pub enum LoadError {
     Genesis(#[from] GenesisError),
     #[error("the genesis file or the snapshot lists the address {0:?} twice")]
     RepeatedAddress(Address),
-    #[error("stored data has format version {actual}, expected {expected}")]
+    #[error("stored data has format version {actual}, expected 1 to {expected}")]
     UnsupportedVersion { expected: u8, actual: u8 },
     #[error(
         "stored data belongs to the network {actual}, but the network file has the id {expected}"

@@ -10,8 +10,9 @@ use quorumpay_protocol::{
 
 use crate::error::LoadError;
 
-/// The first byte of each log payload, archive entry and snapshot chunk.
-pub const FORMAT_VERSION: u8 = 1;
+/// The first byte of each log payload, archive entry and snapshot chunk. Version 2 adds transfers
+/// of kind 1 and shared refused sets, and its decoders read version 1 too.
+pub const FORMAT_VERSION: u8 = 2;
 
 /// A log payload is the version byte and then any number of these.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -53,7 +54,7 @@ pub enum ConflictKind {
 /// Checks the version byte of `bytes`, and returns the bytes after it.
 pub fn strip_version(bytes: &[u8]) -> Result<&[u8], LoadError> {
     match *bytes {
-        [FORMAT_VERSION, ref rest @ ..] => Ok(rest),
+        [1..=FORMAT_VERSION, ref rest @ ..] => Ok(rest),
         [actual, ..] => Err(LoadError::UnsupportedVersion { expected: FORMAT_VERSION, actual }),
         [] => Err(io::Error::other("the version byte is missing").into()),
     }

@@ -4,7 +4,7 @@ use std::{io::Read, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Announcement, Batch, BatchTree, HashedRecord, IndexSet, Network, SignedTransfer, Transfer,
-    Vote,
+    VoteList,
     message::{ApplyResult, RefusalReason},
 };
 
@@ -139,7 +139,7 @@ impl Ledger {
         resolved_accounts: &ResolvedAccounts,
         tree: &BatchTree,
         certified: &IndexSet,
-        votes: &Arc<[Vote]>,
+        votes: &VoteList,
     ) -> ApplyResult {
         let transfers = resolved_accounts.attach_transfers(batch.iter_transfers());
         let leaves: Vec<Leaf> = certified.iter().map(|index| (index, transfers[index])).collect();

@@ -3,14 +3,14 @@
 //!
 //! Times are since the Unix epoch. A wrong clock can deny or prolong access, but cannot affect a payment.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{fmt, io, str::FromStr, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_crypto::{HashBatch, SignedDigest, SigningKey};
+use quorumpay_crypto::{SignedDigest, SigningKey};
 
 use crate::{
     Address, Committee, Domain, Hash, NetworkId, Sequence, Signature, Signed, SignedTransfer, Slot,
-    Statement, TransferHeader, codec,
+    Statement, TransferHeader, TransferKind, codec,
 };
 
 /// Why a signature grants no access.
@@ -152,8 +152,9 @@ impl FromStr for AccountQuery {
 
 /// A signed transfer, reduced to what verifying its signature needs besides the slot. A certificate
 /// lacks the sender's signature, so a recipient cannot build this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TransferProof {
+    pub kind: TransferKind,
     pub output_count: u16,
     pub output_root: Hash,
     pub signature: Signature,
@@ -161,11 +162,26 @@ pub struct TransferProof {
 
 impl From<&SignedTransfer> for TransferProof {
     fn from(SignedTransfer { transfer, signature }: &SignedTransfer) -> Self {
-        Self {
-            output_count: transfer.get_header().output_count,
-            output_root: transfer.build_output_tree().get_root(),
-            signature: *signature,
-        }
+        let TransferHeader { kind, output_count, .. } = transfer.get_header();
+        let output_root = transfer.build_output_tree().get_root();
+        Self { kind, output_count, output_root, signature: *signature }
+    }
+}
+
+impl BorshSerialize for TransferProof {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.kind.get_shape(self.output_count) as u16).serialize(writer)?;
+        self.kind.write_nonce(writer)?;
+        (self.output_root, self.signature).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for TransferProof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let shape = u16::deserialize_reader(reader)?;
+        let (kind, output_count) = TransferKind::split_shape(shape.into(), reader)?;
+        let (output_root, signature) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { kind, output_count, output_root, signature })
     }
 }
 
@@ -208,11 +224,10 @@ impl SlotProof {
                 let scope = QueryScope::Slot(slot.sequence);
                 query.to_signed_digest(network_id, &slot.sender, scope, now)
             }
-            Self::Transfer(TransferProof { output_count, output_root, signature }) => {
-                let mut ids = HashBatch::with_capacity(1);
-                let header = TransferHeader { slot: *slot, output_count };
-                header.push_id(network_id, &output_root, &mut ids);
-                Ok(SignedDigest { public_key: slot.sender.0, digest: ids.finish()[0], signature })
+            Self::Transfer(TransferProof { kind, output_count, output_root, signature }) => {
+                let header = TransferHeader { kind, slot: *slot, output_count };
+                let digest = header.compute_id(network_id, &output_root).0;
+                Ok(SignedDigest { public_key: slot.sender.0, digest, signature })
             }
         }
     }

@@ -1,14 +1,14 @@
 //! Certificates of one transfer or one payment, which verify offline.
 
-use std::sync::Arc;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::HashBatch;
 
 use crate::{
-    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, Transfer, TransferHeader,
-    TransferId, Vote,
-    codec::{self, DecodeError, read_list, read_validator_list},
+    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, Salt, Transfer,
+    TransferHeader, TransferId, TransferKind, VoteList,
+    codec::{self, DecodeError, read_list},
     limits::MAX_BATCH_TRANSFERS,
     merkle::MerkleTree,
 };
@@ -20,8 +20,7 @@ pub struct FinalityProof {
     pub index: u16,
     #[borsh(deserialize_with = "read_list")]
     pub path: Vec<Hash>,
-    #[borsh(deserialize_with = "read_validator_list")]
-    pub votes: Arc<[Vote]>,
+    pub votes: VoteList,
 }
 
 impl FinalityProof {
@@ -49,7 +48,7 @@ pub struct Certificate {
 
 impl Certificate {
     /// Builds the certificate of `transfer`, which is the leaf at `index` of `tree`.
-    pub fn new(transfer: Transfer, tree: &BatchTree, index: usize, votes: Arc<[Vote]>) -> Self {
+    pub fn new(transfer: Transfer, tree: &BatchTree, index: usize, votes: VoteList) -> Self {
         let (leaf_count, path) = (tree.get_leaf_count(), tree.get_cover([index]));
         Self { transfer, proof: FinalityProof { leaf_count, index: index as u16, path, votes } }
     }
@@ -75,6 +74,7 @@ impl Certificate {
             header: self.transfer.get_header(),
             output_index: index as u16,
             output: self.transfer.get_outputs().get(index)?.clone(),
+            salt: self.transfer.derive_salt(index),
             output_path: output_tree.get_cover([index].into_iter()),
             proof: self.proof.clone(),
         })
@@ -82,12 +82,13 @@ impl Certificate {
 }
 
 /// One output of a final transfer, such as one salary of a payroll, without the other outputs.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentCertificate {
     pub header: TransferHeader,
     pub output_index: u16,
+    /// Present exactly if the kind is [`TransferKind::Salted`].
+    pub salt: Option<Salt>,
     pub output: Output,
-    #[borsh(deserialize_with = "read_list")]
     pub output_path: Vec<Hash>,
     pub proof: FinalityProof,
 }
@@ -96,14 +97,35 @@ impl PaymentCertificate {
     /// Returns the transfer id if the output belongs to a transfer that is final on `network`.
     pub fn verify(&self, network: &Network) -> Result<TransferId, CertificateError> {
         let mut leaf = HashBatch::default();
-        self.output.push_leaf(&mut leaf);
+        self.output.push_leaf(self.salt.as_ref(), &mut leaf);
         let leaves = vec![(self.output_index.into(), leaf.finish()[0])];
         let output_count = self.header.output_count.into();
         let tree =
             MerkleTree::build_partial(Domain::OutputNode, output_count, leaves, &self.output_path)?;
-        let mut id = HashBatch::default();
-        self.header.push_id(network.get_id(), &tree.get_root(), &mut id);
-        self.proof.verify(network, TransferId(id.finish()[0]))
+        self.proof.verify(network, self.header.compute_id(network.get_id(), &tree.get_root()))
+    }
+}
+
+impl BorshSerialize for PaymentCertificate {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.header, self.output_index).serialize(writer)?;
+        self.salt.map_or(Ok(()), |salt| writer.write_all(&salt))?;
+        (&self.output, &self.output_path, &self.proof).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for PaymentCertificate {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (header, output_index) = <(TransferHeader, u16)>::deserialize_reader(reader)?;
+        let is_salted = header.kind == TransferKind::Salted;
+        Ok(Self {
+            header,
+            output_index,
+            salt: is_salted.then(|| Salt::deserialize_reader(reader)).transpose()?,
+            output: Output::deserialize_reader(reader)?,
+            output_path: read_list(reader)?,
+            proof: FinalityProof::deserialize_reader(reader)?,
+        })
     }
 }
 
@@ -116,7 +138,8 @@ pub enum CertificateFile {
 
 impl CertificateFile {
     const MAGIC: [u8; 4] = *b"QPCF";
-    const VERSION: u8 = 1;
+    /// Version 2 adds kind 1 and shared refused sets. Its decoder reads version 1 too.
+    const VERSION: u8 = 2;
 
     pub fn encode(&self) -> Vec<u8> {
         codec::encode(&(Self::MAGIC, Self::VERSION, self))
@@ -124,7 +147,7 @@ impl CertificateFile {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let reason = match bytes.strip_prefix(&Self::MAGIC) {
-            Some([Self::VERSION, body @ ..]) => return codec::decode(body),
+            Some([1..=Self::VERSION, body @ ..]) => return codec::decode(body),
             Some([version, ..]) => format!("certificate file version {version} is unsupported"),
             _ => "not a certificate file".into(),
         };

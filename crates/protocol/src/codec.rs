@@ -1,6 +1,7 @@
 //! The canonical encoding: Borsh, plus minimal LEB128 integers where bytes per transfer matter.
 //!
-//! Each value has exactly one encoding, and decoding rejects trailing bytes.
+//! Each value has exactly one encoding, and decoding rejects trailing bytes. The exception is
+//! [`VoteList`](crate::VoteList), whose expanded form stays readable.
 
 use std::io::{Error, ErrorKind, Read, Result, Write};
 
@@ -132,11 +133,17 @@ pub fn read_validator_list<T: BorshDeserialize, C: From<Vec<T>>>(
     read_bounded_list(reader, MAX_VALIDATORS).map(C::from)
 }
 
-fn read_bounded_list<T: BorshDeserialize>(reader: &mut impl Read, limit: usize) -> Result<Vec<T>> {
+/// Reads the item count of a list, which is at most `limit`.
+pub(crate) fn read_list_length(reader: &mut impl Read, limit: usize) -> Result<usize> {
     let length = u32::deserialize_reader(reader)? as usize;
     if length > limit {
         return Err(build_decode_error(format!("list has {length} items, the limit is {limit}")));
     }
+    Ok(length)
+}
+
+fn read_bounded_list<T: BorshDeserialize>(reader: &mut impl Read, limit: usize) -> Result<Vec<T>> {
+    let length = read_list_length(reader, limit)?;
     let mut items = Vec::with_capacity(length);
     for _ in 0..length {
         items.push(T::deserialize_reader(reader)?);

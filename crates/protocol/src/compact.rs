@@ -1,24 +1,29 @@
-//! The compact form of transfers: account indexes instead of addresses, about 15 bytes each.
+//! The compact form of transfers: account indexes instead of addresses, about 19 bytes each.
 //!
 //! ```text
-//! transfer = account varint(sequence) varint(output count) { account amount memo }
+//! transfer = account varint(sequence) varint(shape) [nonce | seed] { account amount memo }
 //! account  = varint(index + 1) | 0x00 address
 //! ```
+//!
+//! The shape is `kind * 8192 + output count`, so each transfer states its kind, and kind 0 has the bytes
+//! of format version 1. The usual shape, kind 1 with one output, is written as 0 to save a byte.
 //!
 //! A validator's log and archive use its own indexes. Catch-up uses only those of genesis accounts,
 //! which are the same at every validator.
 
-use std::{io, sync::Arc};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Address, Amount, Hash, IndexSet, Memo, Output, Outputs, Record, Slot, Transfer, Vote,
+    Address, Amount, Hash, IndexSet, Memo, Output, Outputs, Record, Slot, Transfer, TransferKind,
+    VoteList,
     batch::check_output_total,
     codec::{
-        self, DecodeError, build_decode_error, encode_into, read_list, read_sequence,
-        read_validator_list, read_varint, write_varint,
+        self, DecodeError, build_decode_error, encode_into, read_list, read_sequence, read_varint,
+        write_varint,
     },
+    transfer_kind::PAYMENT_SHAPE,
 };
 
 /// An account's position in a validator's table. The genesis accounts come first, in the order of
@@ -41,8 +46,7 @@ pub struct RecordHeader {
     pub indexes: IndexSet,
     #[borsh(deserialize_with = "read_list")]
     pub cover: Vec<Hash>,
-    #[borsh(deserialize_with = "read_validator_list")]
-    pub votes: Arc<[Vote]>,
+    pub votes: VoteList,
 }
 
 /// A [`RecordHeader`] and one compact transfer for each of its indexes, in which only genesis
@@ -106,9 +110,15 @@ pub fn push_transfer(
         None => encode_into(&(0u8, address), bytes),
     };
     let (slot, outputs) = (transfer.get_slot(), transfer.get_outputs());
+    let kind = transfer.get_randomness().get_kind();
+    let shape = kind.get_shape(outputs.len() as u16);
     push_account(&slot.sender, bytes);
     push_varint(slot.sequence.0, bytes);
-    push_varint(outputs.len() as u64, bytes);
+    push_varint(if shape == PAYMENT_SHAPE { 0 } else { shape.into() }, bytes);
+    kind.write_nonce(bytes).expect("writing to a vector cannot fail");
+    if let Some(seed) = transfer.get_seed() {
+        bytes.extend_from_slice(seed);
+    }
     for output in outputs {
         push_account(&output.recipient, bytes);
         encode_into(&(output.amount, &output.memo), bytes);
@@ -125,13 +135,23 @@ pub fn read_transfer(
 ) -> io::Result<Transfer> {
     let sender = read_account(bytes, account_count, accounts)?;
     let sequence = read_sequence(bytes)?;
+    let shape = match read_varint(bytes)? {
+        0 => PAYMENT_SHAPE,
+        PAYMENT_SHAPE => {
+            return Err(build_decode_error("kind 1 with one output needs the shape 0"));
+        }
+        shape => shape,
+    };
+    let (kind, output_count) = TransferKind::split_shape(shape, bytes)?;
+    let randomness = kind.read_randomness(bytes)?;
     let mut outputs = Outputs::new();
-    for _ in 0..read_varint::<u16>(bytes)? {
+    for _ in 0..output_count {
         let recipient = read_account(bytes, account_count, accounts)?;
         let (amount, memo) = (Amount::deserialize(bytes)?, Memo::deserialize(bytes)?);
         outputs.push(Output { recipient: Address(*recipient), amount, memo });
     }
-    Transfer::new(Slot { sender: Address(*sender), sequence }, outputs).map_err(build_decode_error)
+    let slot = Slot { sender: Address(*sender), sequence };
+    Transfer::from_parts(slot, outputs, randomness).map_err(build_decode_error)
 }
 
 /// Returns the address by reference, because moving it out of a `Result` stalls store forwarding.

@@ -4,7 +4,6 @@
 //! never produces, even across restarts and disk losses. So nobody else can fabricate it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_crypto::HashBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -62,11 +61,10 @@ impl Acceptance {
     /// Returns the transfer's id if the vote is valid and accepts it.
     fn verify(&self, network: &Network) -> Option<TransferId> {
         let index = Some(usize::from(self.index)).filter(|index| *index < MAX_BATCH_TRANSFERS)?;
-        let mut ids = HashBatch::default();
-        self.header.push_id(network.get_id(), &self.output_root, &mut ids);
-        let (id, indexes) = (TransferId(ids.finish()[0]), IndexSet::from_iter([index]));
+        let id = self.header.compute_id(network.get_id(), &self.output_root);
+        let indexes = IndexSet::from_iter([index]);
         let tree = BatchTree::build_partial(self.leaf_count, &indexes, &[id], &self.path).ok()?;
-        let is_accepted = self.vote.body.refused.iter().all(|refused| refused != index);
+        let is_accepted = !self.vote.body.refused.contains(index);
         (is_accepted && self.vote.verify(network.get_committee(), &tree.get_batch_id()))
             .then_some(id)
     }

@@ -32,6 +32,8 @@ pub enum Domain {
     Delegation = 18,
     Heartbeat = 19,
     SlotState = 23,
+    OutputSalt = 24,
+    SaltedOutput = 25,
 }
 
 impl Domain {

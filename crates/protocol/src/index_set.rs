@@ -1,68 +1,136 @@
 //! Sets of indexes into a batch, stored as runs because they are nearly always empty or full.
 
-use std::{io, ops::Range};
+use std::{cmp::Ordering, io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use smallvec::SmallVec;
 
 use crate::{
     codec::{build_decode_error, read_varint, write_varint},
     limits::MAX_BATCH_TRANSFERS,
 };
 
-/// A set of indexes below [`MAX_BATCH_TRANSFERS`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Run {
+    start: u16,
+    end: u16,
+}
+
+/// A set of indexes below [`MAX_BATCH_TRANSFERS`]. A clone shares its memory, and compares equal in
+/// constant time.
+///
+/// The runs are ascending and not empty, with a gap between any two.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct IndexSet {
-    /// Ascending and not empty, with a gap between any two.
-    runs: SmallVec<[Range<u16>; 4]>,
+    /// The last run, or `0..0` in the empty set. One run needs no allocation.
+    last: Run,
+    /// The other runs, if there are any.
+    earlier: Option<Arc<Vec<Run>>>,
 }
 
 impl IndexSet {
     /// Adds an index that is greater than all in the set.
     #[inline]
     pub fn push(&mut self, index: usize) {
+        self.push_run(index..index + 1);
+    }
+
+    /// Adds a non-empty range of indexes that are greater than all in the set.
+    #[inline]
+    pub fn push_run(&mut self, Range { start, end }: Range<usize>) {
         assert!(
-            (self.get_end()..MAX_BATCH_TRANSFERS).contains(&index),
-            "index {index} is out of order"
+            self.get_end() <= start && start < end && end <= MAX_BATCH_TRANSFERS,
+            "index run {start}..{end} is out of order"
         );
-        let index = index as u16;
-        match self.runs.last_mut() {
-            Some(run) if run.end == index => run.end += 1,
-            _ => self.runs.push(index..index + 1),
+        if start > self.get_end() {
+            if !self.is_empty() {
+                Arc::make_mut(self.earlier.get_or_insert_default()).push(self.last);
+            }
+            self.last.start = start as u16;
         }
+        self.last.end = end as u16;
     }
 
     pub fn len(&self) -> usize {
-        self.runs.iter().map(|run| run.len()).sum()
+        self.iter_runs().map(|run| run.len()).sum()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.last.end == 0
     }
 
     /// Returns the greatest index plus one, or 0 for the empty set.
     #[inline]
     pub fn get_end(&self) -> usize {
-        self.runs.last().map_or(0, |run| run.end.into())
+        self.last.end.into()
     }
 
     pub fn contains(&self, index: usize) -> bool {
-        let position = self.runs.partition_point(|run| usize::from(run.end) <= index);
-        self.runs.get(position).is_some_and(|run| usize::from(run.start) <= index)
+        let earlier = self.get_earlier_runs();
+        let position = earlier.partition_point(|run| usize::from(run.end) <= index);
+        let Run { start, end } = *earlier.get(position).unwrap_or(&self.last);
+        (start.into()..end.into()).contains(&index)
     }
 
     /// Returns the indexes below `end` that are not in the set, in time linear in its runs.
     pub fn build_complement(&self, end: usize) -> Self {
         assert!((self.get_end()..=MAX_BATCH_TRANSFERS).contains(&end), "end {end} is out of range");
-        let starts = [0].into_iter().chain(self.runs.iter().map(|run| run.end));
-        let ends = self.runs.iter().map(|run| run.start).chain([end as u16]);
-        let gaps = starts.zip(ends).map(|(start, end)| start..end);
-        Self { runs: gaps.filter(|gap| !gap.is_empty()).collect() }
+        let starts = [0].into_iter().chain(self.iter_runs().map(|run| run.end));
+        let ends = self.iter_runs().map(|run| run.start).chain([end]);
+        let mut complement = Self::default();
+        for (start, end) in starts.zip(ends).filter(|(start, end)| start < end) {
+            complement.push_run(start..end);
+        }
+        complement
     }
 
     /// Iterates in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = usize> + Clone + '_ {
-        self.runs.iter().cloned().flatten().map(usize::from)
+        self.iter_runs().flatten()
+    }
+
+    /// Iterates over the maximal ranges of consecutive indexes, in ascending order.
+    pub fn iter_runs(&self) -> impl Iterator<Item = Range<usize>> + Clone + '_ {
+        let last = (!self.is_empty()).then_some(&self.last);
+        self.get_earlier_runs().iter().chain(last).map(|run| run.start.into()..run.end.into())
+    }
+
+    fn get_earlier_runs(&self) -> &[Run] {
+        self.earlier.as_deref().map_or(&[], Vec::as_slice)
+    }
+
+    /// Reads the encoding of a set after its `run_count`.
+    pub(crate) fn read_runs(run_count: u16, reader: &mut impl io::Read) -> io::Result<Self> {
+        let mut set = Self::default();
+        for _ in 0..run_count {
+            let gap = usize::from(read_varint::<u16>(reader)?);
+            let length = usize::from(read_varint::<u16>(reader)?);
+            let start = set.get_end() + gap;
+            let end = start + length;
+            if length == 0 || (gap == 0 && !set.is_empty()) || end > MAX_BATCH_TRANSFERS {
+                return Err(build_decode_error(format!(
+                    "index run {start}..{end} is empty, adjacent or too high"
+                )));
+            }
+            set.push_run(start..end);
+        }
+        Ok(set)
+    }
+}
+
+/// An arbitrary total order, for maps.
+impl Ord for IndexSet {
+    fn cmp(&self, other: &Self) -> Ordering {
+        // `Arc` compares pointers first for equality, but not for order.
+        if self == other {
+            return Ordering::Equal;
+        }
+        (self.last, &self.earlier).cmp(&(other.last, &other.earlier))
+    }
+}
+
+impl PartialOrd for IndexSet {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
@@ -77,11 +145,12 @@ impl FromIterator<usize> for IndexSet {
 
 impl BorshSerialize for IndexSet {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_varint(&(self.runs.len() as u16), writer)?;
+        let run_count = self.get_earlier_runs().len() + usize::from(!self.is_empty());
+        write_varint(&(run_count as u16), writer)?;
         let mut end = 0;
-        for run in &self.runs {
-            write_varint(&(run.start - end), writer)?;
-            write_varint(&(run.end - run.start), writer)?;
+        for run in self.iter_runs() {
+            write_varint(&((run.start - end) as u16), writer)?;
+            write_varint(&(run.len() as u16), writer)?;
             end = run.end;
         }
         Ok(())
@@ -90,19 +159,26 @@ impl BorshSerialize for IndexSet {
 
 impl BorshDeserialize for IndexSet {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut set = Self::default();
-        for _ in 0..read_varint::<u16>(reader)? {
-            let gap = usize::from(read_varint::<u16>(reader)?);
-            let length = usize::from(read_varint::<u16>(reader)?);
-            let start = set.get_end() + gap;
-            let end = start + length;
-            if length == 0 || (gap == 0 && !set.is_empty()) || end > MAX_BATCH_TRANSFERS {
-                return Err(build_decode_error(format!(
-                    "index run {start}..{end} is empty, adjacent or too high"
-                )));
-            }
-            set.runs.push(start as u16..end as u16);
+        Self::read_runs(read_varint(reader)?, reader)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ValidatorIndex, Vote, VoteBody, VoteList, codec};
+
+    #[test]
+    fn equal_sets_of_a_vote_list_share_one_allocation() {
+        let build_vote = |signer| {
+            let body = VoteBody { refused: IndexSet::from_iter([1, 3]), ..VoteBody::default() };
+            Vote { signer: ValidatorIndex(signer), body, signature: [0; 64] }
+        };
+        let collected: VoteList = (0..3).map(build_vote).collect();
+        let encodings = [codec::encode(&collected), collected.encode_expanded()];
+        let [shared, expanded] = encodings.map(|bytes| codec::decode(&bytes).unwrap());
+        for votes in [collected, shared, expanded] {
+            assert_eq!(votes[0].body.refused.earlier.as_ref().map(Arc::strong_count), Some(3));
         }
-        Ok(set)
     }
 }

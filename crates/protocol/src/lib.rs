@@ -32,7 +32,10 @@ mod statement;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transfer;
+mod transfer_error;
+mod transfer_kind;
 mod vote;
+mod vote_list;
 
 pub use account::{AccountState, Address, AddressError, AddressPrefix};
 pub use amount::{Amount, AmountError};
@@ -51,6 +54,9 @@ pub use slot_evidence::{ReportedTransfer, SlotEvidence};
 pub use statement::{Signature, Signed, Statement};
 pub use transfer::{
     EquivocationProof, Memo, Output, Outputs, SenderSignatures, SignedTransfer, Slot, Transfer,
-    TransferError, TransferHeader, compute_transfer_ids,
+    TransferHeader, compute_transfer_ids,
 };
-pub use vote::{BatchCertificate, Vote, VoteBody, get_certified_indexes, verify_votes};
+pub use transfer_error::TransferError;
+pub use transfer_kind::{Nonce, Randomness, Salt, Seed, TransferKind};
+pub use vote::{Vote, VoteBody, get_certified_indexes, verify_votes};
+pub use vote_list::{BatchCertificate, VoteList};

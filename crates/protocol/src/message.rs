@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The protocol name and version that the TLS handshake negotiates.
-pub const VALIDATOR_PROTOCOL: &str = "quorumpay-validator/2";
+pub const VALIDATOR_PROTOCOL: &str = "quorumpay-validator/3";
 
 /// A message with the id that the client chose for the request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

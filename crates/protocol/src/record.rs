@@ -1,14 +1,14 @@
 //! Records: certified transfers of one batch, with everything needed to verify them alone.
 
-use std::{io, sync::Arc};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BatchTree, Certificate, CertificateError, Committee, Hash, IndexSet, Network, NetworkId,
-    RecordId, Transfer, TransferId, Vote,
+    RecordId, Transfer, TransferId, Vote, VoteList,
     batch::check_batch_size,
-    codec::{self, DecodeError, read_list, read_validator_list},
+    codec::{self, DecodeError, read_list},
     compute_transfer_ids, get_certified_indexes, verify_votes,
     vote::prepare_votes,
 };
@@ -20,8 +20,7 @@ pub struct Record {
     pub indexes: IndexSet,
     #[borsh(deserialize_with = "read_list")]
     pub cover: Vec<Hash>,
-    #[borsh(deserialize_with = "read_validator_list")]
-    pub votes: Arc<[Vote]>,
+    pub votes: VoteList,
     #[borsh(deserialize_with = "read_transfers")]
     pub transfers: Vec<Transfer>,
 }

@@ -68,12 +68,31 @@ impl TestNetwork {
             amount: Amount(*units),
             memo: Memo::default(),
         });
-        Transfer::new(
-            Slot { sender: Address::from(&key), sequence: Sequence(sequence) },
-            outputs.collect::<Vec<_>>(),
-        )
-        .expect("the outputs are valid")
-        .sign(self.network.get_id(), &key)
+        let slot = Slot { sender: Address::from(&key), sequence: Sequence(sequence) };
+        Self::build_transfer(sender, slot, outputs.collect()).sign(self.network.get_id(), &key)
+    }
+
+    /// Does what [`Self::sign_transfer`] does, but always with kind 0, as in the fixtures of old releases.
+    pub fn sign_kind_0_transfer(
+        &self,
+        sender: usize,
+        sequence: u64,
+        outputs: &[(usize, u64)],
+    ) -> SignedTransfer {
+        let any_kind = self.sign_transfer(sender, sequence, outputs).transfer;
+        Transfer::new(*any_kind.get_slot(), any_kind.get_outputs())
+            .expect("the outputs are valid")
+            .sign(self.network.get_id(), &Self::derive_account_key(sender))
+    }
+
+    /// Builds a transfer of the account number `sender`. It has kind 0 if `sender + slot.sequence` is 2
+    /// modulo 3, and otherwise kind 1, so that tests mix the kinds.
+    pub fn build_transfer(sender: usize, slot: Slot, outputs: Vec<Output>) -> Transfer {
+        let transfer = match slot.sequence.0.wrapping_add(sender as u64) % 3 {
+            2 => Transfer::new(slot, outputs),
+            _ => Transfer::new_randomized(slot, outputs, *b"not random bytes"),
+        };
+        transfer.expect("the outputs are valid")
     }
 
     pub fn sign_vote(&self, validator: usize, batch_id: &BatchId, vote_body: VoteBody) -> Vote {

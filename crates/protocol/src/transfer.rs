@@ -9,27 +9,11 @@ use smallvec::SmallVec;
 use crate::{
     Address, Amount, Domain, Hash, NetworkId, Sequence, Signature, TransferId,
     codec::{build_decode_error, read_sequence, read_varint, write_sequence, write_varint},
-    limits::{MAX_MEMO_BYTES, MAX_OUTPUTS},
+    limits::MAX_MEMO_BYTES,
     merkle::MerkleTree,
+    transfer_error::{TransferError, check_output_count},
+    transfer_kind::{Nonce, Randomness, Salt, Seed, TransferKind, derive_salts},
 };
-
-/// The first byte of a transfer: a payment authorized by one Ed25519 signature.
-const PAYMENT_KIND: u8 = 0;
-
-/// A transfer that violates a rule of the format.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TransferError {
-    #[error("transfer kind {0} is unknown")]
-    UnknownKind(u8),
-    #[error("transfer has {0} outputs, expected 1 to {MAX_OUTPUTS}")]
-    InvalidOutputCount(usize),
-    #[error("output {0} has an amount of zero")]
-    ZeroAmount(usize),
-    #[error("the sum of the output amounts exceeds 64 bits")]
-    TotalOverflow,
-    #[error("memo has {0} bytes, the limit is {MAX_MEMO_BYTES}")]
-    MemoTooLong(usize),
-}
 
 /// One position in a sender's sequence. At most one transfer is ever certified for it.
 #[derive(
@@ -92,27 +76,67 @@ pub struct Output {
 impl Output {
     /// Queues the output's leaf in the transfer's Merkle tree.
     #[inline]
-    pub(crate) fn push_leaf(&self, hashes: &mut HashBatch) {
-        let amount = self.amount.0.to_le_bytes();
-        hashes.push(&[&[Domain::Output as u8], &self.recipient.0, &amount, self.memo.as_bytes()]);
+    pub(crate) fn push_leaf(&self, salt: Option<&Salt>, hashes: &mut HashBatch) {
+        let (recipient, memo) = (&self.recipient.0, self.memo.as_bytes());
+        let amount = &self.amount.0.to_le_bytes();
+        match salt {
+            None => hashes.push(&[&[Domain::Output as u8], recipient, amount, memo]),
+            Some(salt) => {
+                hashes.push(&[&[Domain::SaltedOutput as u8], salt, recipient, amount, memo])
+            }
+        }
     }
 }
 
 /// The outputs of a transfer. One output needs no allocation.
 pub type Outputs = SmallVec<[Output; 1]>;
 
-/// An atomic debit of one account and 1 to [`MAX_OUTPUTS`] positive credits.
+/// An atomic debit of one account and 1 to [`MAX_OUTPUTS`](crate::limits::MAX_OUTPUTS) positive credits.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Transfer {
     slot: Slot,
-    outputs: Outputs,
-    total: Amount,
+    body: Body,
+}
+
+/// The seed and the total overlay the single output, so they add nothing to the size of a payment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Body {
+    Single { output: Output, nonce: Option<Nonce> },
+    Multiple { outputs: Vec<Output>, total: Amount, seed: Option<Seed> },
 }
 
 impl Transfer {
+    /// Builds a transfer of kind 0, whose id and leaves anyone can compute from a guess of its outputs.
+    /// Wallets use [`Self::new_randomized`].
     #[inline]
     pub fn new(slot: Slot, outputs: impl Into<Outputs>) -> Result<Self, TransferError> {
+        Self::from_parts(slot, outputs, Randomness::None)
+    }
+
+    /// Builds a transfer of kind 1. `random_bytes` come from a cryptographic generator, and serve this
+    /// transfer alone. They become its seed or, with one output, their first four its nonce.
+    #[inline]
+    pub fn new_randomized(
+        slot: Slot,
+        outputs: impl Into<Outputs>,
+        random_bytes: Seed,
+    ) -> Result<Self, TransferError> {
         let outputs = outputs.into();
+        let randomness = match outputs.len() {
+            1 => Randomness::Nonce(std::array::from_fn(|index| random_bytes[index])),
+            _ => Randomness::Seed(random_bytes),
+        };
+        Self::from_parts(slot, outputs, randomness)
+    }
+
+    /// Builds a transfer of either kind, for a decoder.
+    #[inline]
+    pub fn from_parts(
+        slot: Slot,
+        outputs: impl Into<Outputs>,
+        randomness: Randomness,
+    ) -> Result<Self, TransferError> {
+        let mut outputs = outputs.into();
         check_output_count(outputs.len())?;
         let mut total = Amount::ZERO;
         for (index, output) in outputs.iter().enumerate() {
@@ -121,32 +145,71 @@ impl Transfer {
             }
             total = total.checked_add(output.amount).ok_or(TransferError::TotalOverflow)?;
         }
-        Ok(Self { slot, outputs, total })
+        let (nonce, seed) = match (randomness, outputs.len()) {
+            (Randomness::None, _) => (None, None),
+            (Randomness::Nonce(nonce), 1) => (Some(nonce), None),
+            (Randomness::Nonce(_), count) => return Err(TransferError::UnexpectedNonce(count)),
+            (Randomness::Seed(_), 1) => return Err(TransferError::UnexpectedSeed),
+            (Randomness::Seed(seed), _) => (None, Some(seed)),
+        };
+        let body = match outputs.len() {
+            1 => Body::Single { output: outputs.swap_remove(0), nonce },
+            _ => Body::Multiple { outputs: outputs.into_vec(), total, seed },
+        };
+        Ok(Self { slot, body })
     }
 
     pub fn get_slot(&self) -> &Slot {
         &self.slot
     }
 
+    #[inline]
     pub fn get_outputs(&self) -> &[Output] {
-        &self.outputs
+        match &self.body {
+            Body::Single { output, .. } => std::slice::from_ref(output),
+            Body::Multiple { outputs, .. } => outputs,
+        }
+    }
+
+    #[inline]
+    pub fn get_randomness(&self) -> Randomness {
+        match self.body {
+            Body::Single { nonce, .. } => nonce.map_or(Randomness::None, Randomness::Nonce),
+            Body::Multiple { seed, .. } => seed.map_or(Randomness::None, Randomness::Seed),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_seed(&self) -> Option<&Seed> {
+        match &self.body {
+            Body::Single { .. } => None,
+            Body::Multiple { seed, .. } => seed.as_ref(),
+        }
     }
 
     /// Iterates over the sender and then each recipient.
     pub fn iter_addresses(&self) -> impl Iterator<Item = &Address> {
-        let recipients = self.outputs.iter().map(|output| &output.recipient);
+        let recipients = self.get_outputs().iter().map(|output| &output.recipient);
         std::iter::once(&self.slot.sender).chain(recipients)
     }
 
     /// Iterates over the sender and then each recipient, for a decoder that fills them in later.
     pub fn iter_addresses_mut(&mut self) -> impl Iterator<Item = &mut Address> {
-        let recipients = self.outputs.iter_mut().map(|output| &mut output.recipient);
+        let outputs = match &mut self.body {
+            Body::Single { output, .. } => std::slice::from_mut(output),
+            Body::Multiple { outputs, .. } => outputs,
+        };
+        let recipients = outputs.iter_mut().map(|output| &mut output.recipient);
         std::iter::once(&mut self.slot.sender).chain(recipients)
     }
 
     /// Returns the sum of the outputs, which is the debit.
+    #[inline]
     pub fn get_total(&self) -> Amount {
-        self.total
+        match &self.body {
+            Body::Single { output, .. } => output.amount,
+            Body::Multiple { total, .. } => *total,
+        }
     }
 
     /// Computes the id. [`compute_transfer_ids`] is faster for many transfers.
@@ -160,19 +223,26 @@ impl Transfer {
         SignedTransfer { transfer: self, signature }
     }
 
+    #[inline]
     pub fn get_header(&self) -> TransferHeader {
-        TransferHeader { slot: self.slot, output_count: self.outputs.len() as u16 }
+        let (kind, output_count) = (self.get_randomness().get_kind(), self.get_outputs().len());
+        TransferHeader { kind, slot: self.slot, output_count: output_count as u16 }
+    }
+
+    /// Returns the salt of the output at `index`, if the transfer has a seed.
+    pub(crate) fn derive_salt(&self, index: usize) -> Option<Salt> {
+        derive_salts(self.get_seed()?, index..index + 1).next()
     }
 
     pub(crate) fn build_output_tree(&self) -> MerkleTree {
-        let mut leaves = HashBatch::with_capacity(self.outputs.len());
-        self.outputs.iter().for_each(|output| output.push_leaf(&mut leaves));
+        let outputs = self.get_outputs();
+        let mut salts = self.get_seed().map(|seed| derive_salts(seed, 0..outputs.len()));
+        let mut leaves = HashBatch::with_capacity(outputs.len());
+        for output in outputs {
+            output.push_leaf(salts.as_mut().and_then(Iterator::next).as_ref(), &mut leaves);
+        }
         MerkleTree::build(Domain::OutputNode, leaves.finish().into_iter())
     }
-}
-
-fn check_output_count(count: usize) -> Result<(), TransferError> {
-    (1..=MAX_OUTPUTS).contains(&count).then_some(()).ok_or(TransferError::InvalidOutputCount(count))
 }
 
 /// Computes the ids of `transfers` with multi-buffer hashing.
@@ -185,11 +255,11 @@ pub fn compute_transfer_ids<'a>(
     // The root of a single output is its leaf, so all those roots share one pass.
     let mut leaves = HashBatch::with_capacity(count);
     for transfer in transfers.clone() {
-        transfer.outputs[0].push_leaf(&mut leaves);
+        transfer.get_outputs()[0].push_leaf(None, &mut leaves);
     }
     let mut ids = HashBatch::with_capacity(count);
     for (transfer, first_leaf) in transfers.zip(leaves.finish()) {
-        let root = match transfer.outputs.len() {
+        let root = match transfer.get_outputs().len() {
             1 => first_leaf,
             _ => transfer.build_output_tree().get_root(),
         };
@@ -202,7 +272,8 @@ impl BorshSerialize for Transfer {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.get_header().serialize(writer)?;
-        self.outputs.iter().try_for_each(|output| output.serialize(writer))
+        self.get_seed().map_or(Ok(()), |seed| writer.write_all(seed))?;
+        self.get_outputs().iter().try_for_each(|output| output.serialize(writer))
     }
 }
 
@@ -210,33 +281,51 @@ impl BorshDeserialize for Transfer {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let header = TransferHeader::deserialize_reader(reader)?;
+        let randomness = header.kind.read_randomness(reader)?;
         let mut outputs = Outputs::new();
         for _ in 0..header.output_count {
             outputs.push(Output::deserialize_reader(reader)?);
         }
-        Self::new(header.slot, outputs).map_err(build_decode_error)
+        Self::from_parts(header.slot, outputs, randomness).map_err(build_decode_error)
     }
 }
 
-/// A transfer without its outputs.
+/// A transfer without its outputs and its seed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TransferHeader {
+    pub kind: TransferKind,
     pub slot: Slot,
     pub output_count: u16,
 }
 
 impl TransferHeader {
-    /// Queues the id of the transfer whose outputs have the Merkle root `output_root`.
+    /// Computes the id of the transfer whose outputs have the Merkle root `output_root`.
+    pub(crate) fn compute_id(&self, network_id: &NetworkId, output_root: &Hash) -> TransferId {
+        let mut ids = HashBatch::with_capacity(1);
+        self.push_id(network_id, output_root, &mut ids);
+        TransferId(ids.finish()[0])
+    }
+
     #[inline]
-    pub(crate) fn push_id(&self, network_id: &NetworkId, output_root: &Hash, ids: &mut HashBatch) {
+    fn push_id(&self, network_id: &NetworkId, output_root: &Hash, ids: &mut HashBatch) {
+        // Each arm inlines `push` with constant lengths.
+        match &self.kind {
+            TransferKind::Nonce(nonce) => self.push_message(network_id, output_root, nonce, ids),
+            _ => self.push_message(network_id, output_root, &[], ids),
+        }
+    }
+
+    #[inline(always)]
+    fn push_message(&self, network_id: &NetworkId, root: &Hash, nonce: &[u8], ids: &mut HashBatch) {
         ids.push(&[
             &[Domain::Transfer as u8],
             &network_id.0,
-            &[PAYMENT_KIND],
+            &[self.kind.get_number()],
             &self.slot.sender.0,
             &self.slot.sequence.0.to_le_bytes(),
             &self.output_count.to_le_bytes(),
-            output_root,
+            root,
+            nonce,
         ]);
     }
 }
@@ -244,22 +333,20 @@ impl TransferHeader {
 impl BorshSerialize for TransferHeader {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (PAYMENT_KIND, &self.slot).serialize(writer)?;
-        write_varint(&self.output_count, writer)
+        (self.kind.get_number(), &self.slot).serialize(writer)?;
+        write_varint(&self.output_count, writer)?;
+        self.kind.write_nonce(writer)
     }
 }
 
 impl BorshDeserialize for TransferHeader {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let kind = u8::deserialize_reader(reader)?;
-        if kind != PAYMENT_KIND {
-            return Err(build_decode_error(TransferError::UnknownKind(kind)));
-        }
+        let number = u8::deserialize_reader(reader)?;
         let slot = Slot::deserialize_reader(reader)?;
-        let output_count: u16 = read_varint(reader)?;
-        check_output_count(output_count.into()).map_err(build_decode_error)?;
-        Ok(Self { slot, output_count })
+        let output_count = read_varint(reader)?;
+        let kind = TransferKind::read_kind(number.into(), output_count, reader)?;
+        Ok(Self { kind, slot, output_count })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Votes, and the rule that turns a set of votes into a set of certified transfers.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::PreparedSignature;
@@ -8,9 +8,7 @@ use quorumpay_crypto::PreparedSignature;
 use crate::{
     BatchId, CertificateError, Committee, Domain, Incarnation, IncarnationVector, IndexSet,
     LogPosition, Signed, Statement,
-    codec::{
-        read_log_position, read_validator_list, read_varint, write_log_position, write_varint,
-    },
+    codec::{read_log_position, read_varint, write_log_position, write_varint},
 };
 
 /// A validator's decision on a batch: it accepts, and has locked, each transfer outside `refused`.
@@ -44,14 +42,6 @@ impl Vote {
     pub fn get_progress(&self) -> (Incarnation, LogPosition) {
         (self.get_incarnation(), self.body.log_position)
     }
-}
-
-/// Compatible votes of distinct validators, ascending by signer, for a batch that the receiver has.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BatchCertificate {
-    pub batch_id: BatchId,
-    #[borsh(deserialize_with = "read_validator_list")]
-    pub votes: Arc<[Vote]>,
 }
 
 /// Verifies the votes of a certificate, and returns the indexes of the transfers that they certify.
@@ -98,13 +88,27 @@ pub(crate) fn prepare_votes(
 }
 
 /// Returns the indexes that a quorum of `votes` accepts. It checks neither signers nor signatures.
+/// Its cost follows the runs of the distinct refused sets, and not `leaf_count`.
 pub fn get_certified_indexes(committee: &Committee, leaf_count: u16, votes: &[Vote]) -> IndexSet {
     let leaf_count = usize::from(leaf_count).min(crate::limits::MAX_BATCH_TRANSFERS);
-    let mut acceptances = vec![votes.len(); leaf_count];
+    let mut vote_counts = BTreeMap::<&IndexSet, isize>::new();
     for vote in votes {
-        for index in vote.body.refused.iter().take_while(|index| *index < leaf_count) {
-            acceptances[index] -= 1;
-        }
+        *vote_counts.entry(&vote.body.refused).or_default() += 1;
     }
-    (0..leaf_count).filter(|index| acceptances[*index] >= committee.get_quorum()).collect()
+    // Each index at which the acceptance count changes, with the change.
+    let mut changes = vec![(leaf_count, 0)];
+    for (refused, count) in vote_counts {
+        changes.extend(refused.iter_runs().flat_map(|run| [(run.start, -count), (run.end, count)]));
+    }
+    // The stable sort merges the ascending sequences.
+    changes.sort_by_key(|(index, _)| *index);
+    let mut certified = IndexSet::default();
+    let (mut start, mut acceptance_count) = (0, votes.len() as isize);
+    for (end, change) in changes.into_iter().take_while(|(index, _)| *index <= leaf_count) {
+        if start < end && acceptance_count >= committee.get_quorum() as isize {
+            certified.push_run(start..end);
+        }
+        (start, acceptance_count) = (end, acceptance_count + change);
+    }
+    certified
 }

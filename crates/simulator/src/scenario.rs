@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Address, Amount, Memo, Network, Output, Sequence, SignedTransfer, SigningKey, Slot, Transfer,
+    Address, Amount, Memo, Network, Output, Sequence, SignedTransfer, SigningKey, Slot,
     ValidatorIndex, testing::TestNetwork,
 };
 use quorumpay_testkit::byzantine::ResponseMutator;
@@ -123,12 +123,9 @@ impl Scenario {
         sequence: u64,
         outputs: Vec<Output>,
     ) -> SignedTransfer {
-        Transfer::new(
-            Slot { sender: self.addresses[sender], sequence: Sequence(sequence) },
-            outputs,
-        )
-        .expect("the simulation's outputs are valid")
-        .sign(self.network.get_id(), &self.account_keys[sender])
+        let slot = Slot { sender: self.addresses[sender], sequence: Sequence(sequence) };
+        TestNetwork::build_transfer(sender, slot, outputs)
+            .sign(self.network.get_id(), &self.account_keys[sender])
     }
 
     /// Returns a mutator with the key of a compromised validator.

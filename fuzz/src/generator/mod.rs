@@ -16,7 +16,7 @@ use quorumpay_protocol::{
     Address, Amount, Announcement, ArchivePosition, Batch, BatchId, BatchTree, Certificate,
     ChainHash, EquivocationProof, Incarnation, IndexSet, LogPosition, Memo, Output, PartialBatch,
     Record, RecordId, Sequence, Signed, SignedTransfer, Slot, Statement, Transfer, ValidatorIndex,
-    Vote, VoteBody,
+    Vote, VoteBody, VoteList,
     compact::{AccountIndex, CompactRecord},
     limits::{MAX_BATCH_TRANSFERS, MAX_MEMO_BYTES, MAX_OUTPUTS},
     recovery::{ArchiveCursor, Challenge},
@@ -126,7 +126,11 @@ impl<'a> Generator<'a> {
             outputs = outputs.into_iter().cycle().take(MAX_OUTPUTS).collect();
         }
         let smallest = Output { recipient: slot.sender, amount: Amount(1), memo: Memo::default() };
-        let transfer = Transfer::new(slot, outputs).or_else(|_| Transfer::new(slot, [smallest]));
+        let transfer = match self.choose_index(3) {
+            0 => Transfer::new(slot, outputs),
+            byte => Transfer::new_randomized(slot, outputs, [byte as u8; 16]),
+        };
+        let transfer = transfer.or_else(|_| Transfer::new(slot, [smallest]));
         let key = ACCOUNT_KEYS.iter().find(|key| Address::from(*key) == slot.sender);
         let key = key.filter(|_| !self.choose_rarely(64)).unwrap_or(&TEST.validator_keys[0]);
         transfer.expect("one small output is valid").sign(TEST.network.get_id(), key)
@@ -187,7 +191,7 @@ impl<'a> Generator<'a> {
         (Self::sign_statement(signer, &tree.get_batch_id(), vote_body), announcements)
     }
 
-    fn generate_votes(&mut self, tree: &BatchTree) -> Arc<[Vote]> {
+    fn generate_votes(&mut self, tree: &BatchTree) -> VoteList {
         let signers = match self.choose_index(8) {
             0..5 => [1, 2, 3].map(ValidatorIndex).into(),
             5..7 => [0, 1, 2, 3].map(ValidatorIndex).into(),

@@ -25,7 +25,7 @@ use super::{
     client::{GatewayContext, execute_operation},
     schema::{
         BulkRequest, BulkResponse, Bytes32, Certificate, PendingCode, RefusalCode, SignedTransfer,
-        TransferResult, VotesResponse,
+        TransferResult, VoteEncoding, VotesResponse,
     },
 };
 
@@ -65,6 +65,7 @@ pub struct SubmitParameters {
 pub async fn submit_transfer(
     State(api): State<Arc<Api>>,
     Extension(client): Extension<Arc<GatewayContext>>,
+    Extension(encoding): Extension<VoteEncoding>,
     parameters: Result<Query<SubmitParameters>, QueryRejection>,
     request: Request,
 ) -> Result<Json<TransferResult>, Problem> {
@@ -72,7 +73,7 @@ pub async fn submit_transfer(
     client.charge_operations(1).map_err(add_result)?;
     let mode = parameters?.votes;
     let signed = api.bodies.read_json(request).await?;
-    let result = execute_transfer(&api, &client, &signed, mode).await;
+    let result = execute_transfer(&api, &client, &signed, mode, encoding).await;
     match describe_problem(&result) {
         Some(problem) => Err(problem.with_result(result)),
         None => Ok(Json(result)),
@@ -92,6 +93,7 @@ pub async fn submit_transfer(
 pub async fn submit_transfers(
     State(api): State<Arc<Api>>,
     Extension(client): Extension<Arc<GatewayContext>>,
+    Extension(encoding): Extension<VoteEncoding>,
     parameters: Result<Query<SubmitParameters>, QueryRejection>,
     request: Request,
 ) -> Result<Json<BulkResponse>, Problem> {
@@ -104,7 +106,8 @@ pub async fn submit_transfers(
         return Err(Problem::new(ProblemCode::TooLarge, detail));
     }
     client.charge_operations(count.saturating_sub(1))?;
-    let results = transfers.iter().map(|signed| execute_transfer(&api, &client, signed, mode));
+    let results =
+        transfers.iter().map(|signed| execute_transfer(&api, &client, signed, mode, encoding));
     Ok(Json(BulkResponse { results: join_all(results).await }))
 }
 
@@ -160,6 +163,7 @@ async fn execute_transfer(
     client: &GatewayContext,
     signed: &SignedTransfer,
     mode: VotesMode,
+    encoding: VoteEncoding,
 ) -> TransferResult {
     let network = client.handle.get_network();
     let operation = match signed.parse(network) {
@@ -173,11 +177,11 @@ async fn execute_transfer(
     match outcome {
         Outcome::Final(certified) => TransferResult::Final {
             transfer_id: Bytes32(certified.get_id().0),
-            certificate: build_certificate(api, network, &certified, mode),
+            certificate: build_certificate(api, network, &certified, mode, encoding),
         },
         Outcome::Superseded(certified) => TransferResult::Superseded {
             transfer_id: Bytes32(certified.get_id().0),
-            certificate: build_certificate(api, network, &certified, mode),
+            certificate: build_certificate(api, network, &certified, mode, encoding),
         },
         Outcome::Invalid => {
             let message = format!("signature is not the sender's on network {}", network.get_id());
@@ -201,9 +205,10 @@ fn build_certificate(
     network: &Network,
     certified: &CertifiedTransfer,
     mode: VotesMode,
+    encoding: VoteEncoding,
 ) -> Certificate {
     let certificate = certified.to_certificate();
-    let encoded = api.votes.encode_votes(&certificate.proof.votes);
+    let encoded = api.votes.encode_votes(&certificate.proof.votes, encoding);
     let certificate = Certificate::without_votes(network, &certificate);
     match mode {
         VotesMode::Include => Certificate { votes: Some(encoded.votes), ..certificate },

@@ -5,9 +5,9 @@
 use lru::LruCache;
 use parking_lot::Mutex;
 use quorumpay_crypto::sha256;
-use quorumpay_protocol::{Vote, codec};
+use quorumpay_protocol::VoteList;
 
-use super::schema::{Bytes32, Votes};
+use super::schema::{Bytes32, VoteEncoding, Votes};
 
 /// At 40 validators and 200 batches per second, the base64 text of the last 55 seconds.
 const MAX_CACHED_BYTES: usize = 32 << 20;
@@ -33,8 +33,8 @@ impl Default for VoteCache {
 
 impl VoteCache {
     /// Returns the encoding of `votes`, which the certificates of one record share.
-    pub fn encode_votes(&self, votes: &[Vote]) -> EncodedVotes {
-        let bytes = codec::encode(&votes);
+    pub fn encode_votes(&self, votes: &VoteList, encoding: VoteEncoding) -> EncodedVotes {
+        let bytes = encoding.encode_votes(votes);
         let id = Bytes32(sha256(&[&bytes]));
         let Entries { votes_by_id, byte_count } = &mut *self.0.lock();
         if let Some(votes) = votes_by_id.get(&id) {
@@ -60,11 +60,11 @@ impl VoteCache {
 mod tests {
     use std::sync::Arc;
 
-    use quorumpay_protocol::{ValidatorIndex, VoteBody};
+    use quorumpay_protocol::{ValidatorIndex, Vote, VoteBody};
 
     use super::*;
 
-    fn build_votes(timestamp_ms: u64) -> Arc<[Vote]> {
+    fn build_votes(timestamp_ms: u64) -> VoteList {
         let body = VoteBody { timestamp_ms, ..VoteBody::default() };
         vec![Vote { signer: ValidatorIndex(0), body, signature: [0; 64] }; 256].into()
     }
@@ -73,16 +73,19 @@ mod tests {
     fn cache_encodes_once_and_evicts_the_least_recently_used() {
         let cache = VoteCache::default();
         let votes = build_votes(0);
-        let first = cache.encode_votes(&votes);
-        assert!(Arc::ptr_eq(&first.votes.0, &cache.encode_votes(&votes).votes.0));
-        let second = cache.encode_votes(&build_votes(1));
+        let first = cache.encode_votes(&votes, VoteEncoding::Shared);
+        assert!(Arc::ptr_eq(
+            &first.votes.0,
+            &cache.encode_votes(&votes, VoteEncoding::Shared).votes.0
+        ));
+        let second = cache.encode_votes(&build_votes(1), VoteEncoding::Shared);
         let capacity = (MAX_CACHED_BYTES / first.votes.0.len()) as u64;
         for timestamp_ms in 2..capacity / 2 {
-            cache.encode_votes(&build_votes(timestamp_ms));
+            cache.encode_votes(&build_votes(timestamp_ms), VoteEncoding::Shared);
         }
-        assert_eq!(cache.encode_votes(&build_votes(0)).id, first.id);
+        assert_eq!(cache.encode_votes(&build_votes(0), VoteEncoding::Shared).id, first.id);
         for timestamp_ms in capacity / 2..capacity + 2 {
-            cache.encode_votes(&build_votes(timestamp_ms));
+            cache.encode_votes(&build_votes(timestamp_ms), VoteEncoding::Shared);
         }
         assert!(cache.find_votes(&second.id).is_none());
         assert_eq!(cache.find_votes(&first.id).unwrap().0, first.votes.0);

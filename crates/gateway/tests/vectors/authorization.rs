@@ -26,11 +26,12 @@ fn authorization_vectors_are_unchanged() {
             "authorization": format!("{} {query}", AccountQuery::SCHEME),
         })
     });
-    let transfers = [1, 3].map(|output_count| {
-        let signed = test.sign_transfer(0, 7, &vec![(1, 5); output_count]);
+    let transfers = [(1, 8), (3, 8), (1, 7), (3, 7)].map(|(output_count, sequence)| {
+        let signed = test.sign_transfer(0, sequence, &vec![(1, 5); output_count]);
+        let kind = signed.transfer.get_header().kind.get_number();
         let proof = encode_hex(&TransferProof::from(&signed));
         json!({
-            "name": format!("output count {output_count}"),
+            "name": format!("kind {kind}, output count {output_count}"),
             "encoding": encode_hex(&signed),
             "authorization": format!("QuorumPay-Transfer {proof}"),
         })

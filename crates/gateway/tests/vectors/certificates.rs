@@ -3,12 +3,15 @@
 use quorumpay_gateway::http::schema;
 use quorumpay_protocol::{
     Amount, BatchTree, Certificate, CertificateFile, Incarnation, LogPosition, Memo, Network,
-    NetworkFile, PaymentCertificate, Transfer, TransferId, ValidatorIndex, Vote, VoteBody, codec,
-    testing::TestNetwork,
+    NetworkFile, PaymentCertificate, SignedTransfer, Transfer, TransferId, ValidatorIndex, Vote,
+    VoteBody, codec, testing::TestNetwork,
 };
 use serde_json::{Value, json};
 
-use crate::{check_file, create_network, transfers::sign_outputs};
+use crate::{
+    check_file, create_network, encode_hex,
+    transfers::{sign_kind_0, sign_outputs},
+};
 
 const LEAF_COUNT: usize = 11;
 const INDEX: usize = 6;
@@ -74,10 +77,36 @@ fn build_vote_body(refused: &[usize], view: &[(u8, u32)]) -> VoteBody {
     }
 }
 
+/// Two distinct non-empty sets, each in several votes, and the empty set.
+fn build_shared_refusals() -> [VoteBody; 6] {
+    let (first, second): (&[usize], &[usize]) = (&[0, 1, 5], &[INDEX]);
+    [first, &[], second, first, second, first].map(|refused| build_vote_body(refused, &[]))
+}
+
+/// Returns a file of version 1, whose votes repeat their sets, and the file of version 2 that it equals.
+fn describe_expanded() -> Value {
+    let test = create_network();
+    let fixture = Fixture { transfer: sign_kind_0(&test, 4, &[(1, b"")]).transfer, test };
+    let certificate = fixture.certify(7, &build_shared_refusals());
+    let votes = certificate.proof.votes.clone();
+    let file = CertificateFile::Transfer(certificate);
+    let canonical = hex::encode(file.encode());
+    let expanded = canonical.replacen("5150434602", "5150434601", 1);
+    let expanded = expanded.replace(&encode_hex(&votes), &hex::encode(votes.encode_expanded()));
+    assert!(expanded.len() > canonical.len());
+    assert_eq!(CertificateFile::decode(&hex::decode(&expanded).unwrap()).as_ref(), Ok(&file));
+    let transfer_id = file.verify(&fixture.test.network).unwrap();
+    json!({ "file": expanded, "canonical_file": canonical, "transfer_id": transfer_id })
+}
+
 fn list_valid(fixture: &Fixture) -> Vec<Value> {
     let network = &fixture.test.network;
     let refusals = [build_vote_body(&[0, 1, 5, 7, 10], &[]), build_vote_body(&[5, INDEX, 7], &[])];
     let views = [build_vote_body(&[], &[(1, 2), (6, 1)]), build_vote_body(&[], &[(1, 3)])];
+    let build_other =
+        |signed: SignedTransfer| Fixture { test: create_network(), transfer: signed.transfer };
+    let kind_0 = build_other(sign_kind_0(&fixture.test, 4, &[(1, b""), (2, b"")]));
+    let one_output = build_other(sign_outputs(&fixture.test, 4, &[(1, b"")]));
     let plain = vec![VoteBody::default(); 5];
     let certificates = [
         ("quorum", fixture.certify(5, &[])),
@@ -86,6 +115,9 @@ fn list_valid(fixture: &Fixture) -> Vec<Value> {
         ("largest batch", fixture.certify_at(4096, 4095, &plain)),
         ("one of six votes refuses", fixture.certify(6, &refusals)),
         ("compatible views", fixture.certify(5, &views)),
+        ("shared refused sets", fixture.certify(7, &build_shared_refusals())),
+        ("kind 0", kind_0.certify(5, &[])),
+        ("one output", one_output.certify(5, &[])),
     ];
     let describe = |(name, certificate): (&str, Certificate)| {
         let transfer_id = certificate.verify(network).unwrap();
@@ -147,6 +179,7 @@ fn list_invalid(fixture: &Fixture) -> Vec<Value> {
     ];
     let payments = [
         ("changed amount", fixture.change_payment(|p| p.output.amount = Amount(12_500_001))),
+        ("changed salt", fixture.change_payment(|p| p.salt = Some([0; 16]))),
         ("changed memo", fixture.change_payment(|p| p.output.memo = Memo::default())),
         ("changed recipient", fixture.change_payment(|p| p.output.recipient.0[0] ^= 1)),
         ("another output index", fixture.change_payment(|p| p.output_index = 1)),
@@ -169,10 +202,20 @@ fn list_malformed(fixture: &Fixture) -> Vec<Value> {
     let replace_vote_body = |refused: &str, view: &str| {
         file.replacen(&vote_body, &format!("{refused}{numbers}{view}"), 1)
     };
+    let shared = CertificateFile::Transfer(fixture.certify(7, &build_shared_refusals()));
+    let replace_reference = |refused: &str| {
+        hex::encode(shared.encode()).replacen(
+            &format!("8020{numbers}"),
+            &format!("{refused}{numbers}"),
+            1,
+        )
+    };
     let files = [
+        ("reference to an undefined set", replace_reference("8220")),
+        ("repeated set beside a reference", replace_reference("0200020301")),
         ("another magic", file.replacen("51504346", "51504347", 1)),
-        ("another version", file.replacen("5150434601", "5150434602", 1)),
-        ("unknown variant", file.replacen("515043460100", "515043460102", 1)),
+        ("another version", file.replacen("5150434602", "5150434603", 1)),
+        ("unknown variant", file.replacen("515043460200", "515043460202", 1)),
         ("truncated", file[..file.len() - 2].into()),
         ("trailing byte", format!("{file}00")),
         ("empty run", replace_vote_body("010100", "00")),
@@ -194,7 +237,34 @@ fn certificate_vectors_are_unchanged() {
     let vectors = json!({
         "valid": list_valid(&fixture),
         "invalid": list_invalid(&fixture),
+        "expanded": describe_expanded(),
         "malformed": list_malformed(&fixture),
     });
     check_file("certificates", vectors);
+}
+
+/// Release 0.2.0 wrote these vectors, and nothing regenerates them.
+#[test]
+fn certificates_of_version_1_keep_their_verdicts() {
+    let vectors = include_str!("../../../../test-vectors/certificates-v1.json");
+    let vectors: Value = serde_json::from_str(vectors).unwrap();
+    let network = create_network().network;
+    let verify_file = |file: &Value| {
+        let file = CertificateFile::decode(&hex::decode(file.as_str().unwrap()).unwrap()).ok()?;
+        Some(file.verify(&network).ok())
+    };
+    let list_cases = |name| vectors[name].as_array().unwrap();
+    for case in list_cases("valid") {
+        let id: TransferId = case["transfer_id"].as_str().unwrap().parse().unwrap();
+        for file in case["payment_files"].as_array().unwrap().iter().chain([&case["file"]]) {
+            assert_eq!(verify_file(file), Some(Some(id)));
+        }
+        let json: schema::Certificate = serde_json::from_value(case["json"].clone()).unwrap();
+        assert_eq!(json.parse(&network).unwrap().verify(&network), Ok(id));
+    }
+    for (name, expected) in [("invalid", Some(None)), ("malformed", None)] {
+        for case in list_cases(name) {
+            assert_eq!(verify_file(&case["file"]), expected, "{}", case["name"]);
+        }
+    }
 }

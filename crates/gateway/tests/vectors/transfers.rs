@@ -11,8 +11,15 @@ use serde_json::json;
 
 use crate::{check_file, create_network, encode_hex};
 
-/// Signs a transfer of account 0 with one output for each `(amount, memo)`.
+/// Signs a transfer of kind 1 from account 0 with one output for each `(amount, memo)`.
 pub fn sign_outputs(test: &TestNetwork, sequence: u64, outputs: &[(u64, &[u8])]) -> SignedTransfer {
+    let plain = sign_kind_0(test, sequence, outputs).transfer;
+    let transfer =
+        Transfer::new_randomized(*plain.get_slot(), plain.get_outputs(), *b"0123456789abcdef");
+    transfer.unwrap().sign(test.network.get_id(), &TestNetwork::derive_account_key(0))
+}
+
+pub fn sign_kind_0(test: &TestNetwork, sequence: u64, outputs: &[(u64, &[u8])]) -> SignedTransfer {
     let outputs = outputs.iter().enumerate().map(|(index, (units, memo))| Output {
         recipient: TestNetwork::derive_address(index + 1),
         amount: Amount(*units),
@@ -28,11 +35,14 @@ fn transfer_vectors_are_unchanged() {
     let test = create_network();
     let five_outputs = [1, 127, 128, 16_384, (1 << 53) + 1].map(|units| (units, &b"salary"[..]));
     let valid = [
-        ("one output", sign_outputs(&test, 0, &[(12_500_000, b"")])),
-        ("text memo", sign_outputs(&test, 1, &[(1, "caf\u{e9} 1047".as_bytes())])),
-        ("two outputs", sign_outputs(&test, 128, &[(5, b"a"), (6, b"\0")])),
-        ("unpaired Merkle nodes", sign_outputs(&test, 300, &five_outputs)),
-        ("greatest values", sign_outputs(&test, u64::MAX, &[(u64::MAX, &[0xff; 64])])),
+        ("one output", sign_kind_0(&test, 0, &[(12_500_000, b"")])),
+        ("text memo", sign_kind_0(&test, 1, &[(1, "caf\u{e9} 1047".as_bytes())])),
+        ("two outputs", sign_kind_0(&test, 128, &[(5, b"a"), (6, b"\0")])),
+        ("unpaired Merkle nodes", sign_kind_0(&test, 300, &five_outputs)),
+        ("greatest values", sign_kind_0(&test, u64::MAX, &[(u64::MAX, &[0xff; 64])])),
+        ("kind 1, one output", sign_outputs(&test, 0, &[(12_500_000, b"")])),
+        ("kind 1, two outputs", sign_outputs(&test, 128, &[(5, b"a"), (6, &[0xff; 64])])),
+        ("kind 1, unpaired Merkle nodes", sign_outputs(&test, 300, &five_outputs)),
     ];
     let valid = valid.map(|(name, signed)| {
         json!({
@@ -52,7 +62,9 @@ fn transfer_vectors_are_unchanged() {
     let control = build("00", "00", &one_output);
     codec::decode::<SignedTransfer>(&hex::decode(&control).unwrap()).unwrap();
     let malformed = [
-        ("unknown kind", build("01", "00", &one_output)),
+        ("unknown kind", build("02", "00", &one_output)),
+        ("kind 1 without a nonce", build("01", "00", &one_output)),
+        ("kind 1 without a seed", build("01", "00", &format!("02{key}0100{key}0100"))),
         ("padded varint", build("00", "8000", &one_output)),
         ("varint above 64 bits", build("00", "ffffffffffffffffff02", &one_output)),
         ("no outputs", build("00", "00", "00")),

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use quorumpay_client::VALIDATOR_OPTIONS;
 use quorumpay_protocol::{
     Batch, BatchId, BatchTree, IncarnationVector, Network, SignedTransfer, TransferId,
-    ValidatorIndex, Vote, codec,
+    ValidatorIndex, Vote, VoteList, codec,
     message::{Envelope, Request, Response},
 };
 use quorumpay_transport::{LinkEvent, LinkEvents, Links, Peer};
@@ -121,7 +121,7 @@ impl Acceptances {
     ///
     /// An attacker may leave out the votes that know of a later incarnation. So this tries the view
     /// of each vote as the upper limit of the views, and then all votes.
-    pub fn find_quorum(&self, quorum: usize) -> Option<Arc<[Vote]>> {
+    pub fn find_quorum(&self, quorum: usize) -> Option<VoteList> {
         if self.0.len() < quorum {
             return None;
         }

@@ -8,19 +8,15 @@ mod transfers;
 use std::{fmt::Display, sync::Arc};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use borsh::BorshDeserialize;
-use quorumpay_protocol::{
-    self as protocol, Sequence, Vote,
-    codec::{self, read_validator_list},
-};
+use quorumpay_protocol::{self as protocol, Sequence, VoteList, codec};
 pub use reads::{
     Account, NetworkDescription, SignedAccount, SignedAccounts, SignedSlotState, SlotReport,
     SlotState,
 };
 use serde::{Deserialize, Serialize};
 pub use transfers::{
-    BulkRequest, BulkResponse, Certificate, Output, PendingCode, RefusalCode, SignedTransfer,
-    Transfer, TransferResult, VotesResponse,
+    BulkRequest, BulkResponse, Certificate, Nonce, Output, PendingCode, RefusalCode, Seed,
+    SignedTransfer, Transfer, TransferResult, VotesResponse,
 };
 use utoipa::ToSchema;
 
@@ -86,6 +82,24 @@ pub struct Bytes32(#[serde(with = "hex")] pub [u8; 32]);
 #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
 pub struct Signature(#[serde(with = "hex")] pub protocol::Signature);
 
+/// The form of vote lists that a request's client decodes. Every request has it as an extension.
+#[derive(Clone, Copy, Debug)]
+pub enum VoteEncoding {
+    Shared,
+    /// For a request without [`crate::PROTOCOL_HEADER`]. A wallet that could not decode the certificate of its
+    /// final payment would report a timeout, and its user might pay again.
+    Expanded,
+}
+
+impl VoteEncoding {
+    pub fn encode_votes(self, votes: &VoteList) -> Vec<u8> {
+        match self {
+            Self::Shared => codec::encode(votes),
+            Self::Expanded => votes.encode_expanded(),
+        }
+    }
+}
+
 /// The binary encoding of a list of votes, in base64.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[schema(value_type = String, format = Byte)]
@@ -97,9 +111,7 @@ impl Votes {
         Self(BASE64_STANDARD.encode(bytes).into())
     }
 
-    fn decode(&self) -> anyhow::Result<Arc<[Vote]>> {
-        #[derive(BorshDeserialize)]
-        struct List(#[borsh(deserialize_with = "read_validator_list")] Arc<[Vote]>);
-        Ok(codec::decode::<List>(&BASE64_STANDARD.decode(&*self.0)?)?.0)
+    fn decode(&self) -> anyhow::Result<VoteList> {
+        Ok(codec::decode(&BASE64_STANDARD.decode(&*self.0)?)?)
     }
 }

@@ -3,11 +3,11 @@
 use std::fmt::Display;
 
 use quorumpay_driver::{Outcome, PendingReason, Refusal};
-use quorumpay_protocol::{self as protocol, FinalityProof, Memo, Network, Slot, codec};
+use quorumpay_protocol::{self as protocol, FinalityProof, Memo, Network, Randomness, Slot};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Amount, Bytes32, FieldError, Integer, Signature, Votes};
+use super::{Amount, Bytes32, FieldError, Integer, Signature, VoteEncoding, Votes};
 
 /// One credit of a transfer.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -22,13 +22,28 @@ pub struct Output {
     pub memo_hex: Vec<u8>,
 }
 
-/// An atomic debit of the sender and its credits.
+/// The 4 random bytes of a transfer of kind 1 with one output, in hexadecimal.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{8}$")]
+pub struct Nonce(#[serde(with = "hex")] pub protocol::Nonce);
+
+/// The 16 random bytes of a transfer of kind 1 with several outputs, in hexadecimal.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
+pub struct Seed(#[serde(with = "hex")] pub protocol::Seed);
+
+/// An atomic debit of the sender and its credits. It has kind 1 with `nonce` or `seed`, and kind 0
+/// with neither.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Transfer {
     /// A bech32m address.
     pub sender: String,
     pub sequence: Integer,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<Nonce>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seed: Option<Seed>,
     #[schema(min_items = 1, max_items = 4096)]
     pub outputs: Vec<Output>,
 }
@@ -42,7 +57,12 @@ impl Transfer {
         });
         let Slot { sender, sequence } = transfer.get_slot();
         let sender = network.format_address(sender);
-        Self { sender, sequence: Integer::from(*sequence), outputs: outputs.collect() }
+        let (nonce, seed) = match transfer.get_randomness() {
+            Randomness::None => (None, None),
+            Randomness::Nonce(nonce) => (Some(Nonce(nonce)), None),
+            Randomness::Seed(seed) => (None, Some(Seed(seed))),
+        };
+        Self { sender, sequence: Integer::from(*sequence), nonce, seed, outputs: outputs.collect() }
     }
 
     pub fn parse(&self, network: &Network) -> Result<protocol::Transfer, FieldError> {
@@ -60,7 +80,16 @@ impl Transfer {
             })
         });
         let outputs: protocol::Outputs = outputs.collect::<Result<_, _>>()?;
-        protocol::Transfer::new(Slot { sender, sequence: self.sequence.into() }, outputs)
+        let randomness = match (self.nonce, self.seed) {
+            (None, None) => Randomness::None,
+            (Some(Nonce(nonce)), None) => Randomness::Nonce(nonce),
+            (None, Some(Seed(seed))) => Randomness::Seed(seed),
+            (Some(_), Some(_)) => {
+                Err(FieldError::new("transfer.seed", "not allowed with `nonce`"))?
+            }
+        };
+        let slot = Slot { sender, sequence: self.sequence.into() };
+        protocol::Transfer::from_parts(slot, outputs, randomness)
             .map_err(|error| FieldError::new("transfer.outputs", error))
     }
 }
@@ -103,7 +132,15 @@ pub struct Certificate {
 
 impl Certificate {
     pub fn new(network: &Network, certificate: &protocol::Certificate) -> Self {
-        let votes = Votes::new(&codec::encode(&certificate.proof.votes));
+        Self::with_encoding(network, certificate, VoteEncoding::Shared)
+    }
+
+    pub fn with_encoding(
+        network: &Network,
+        certificate: &protocol::Certificate,
+        encoding: VoteEncoding,
+    ) -> Self {
+        let votes = Votes::new(&encoding.encode_votes(&certificate.proof.votes));
         Self { votes: Some(votes), ..Self::without_votes(network, certificate) }
     }
 

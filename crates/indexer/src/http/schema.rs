@@ -97,7 +97,7 @@ pub struct AccountCounts {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct FinalTransfer {
     pub transfer_id: Bytes32,
-    /// Present if the caller may see every output.
+    /// Present unless `account` is a recipient of a transfer with several outputs.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub certificate: Option<Certificate>,
     /// Otherwise, the outputs that pay `account`.

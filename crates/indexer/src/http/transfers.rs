@@ -10,7 +10,7 @@ use axum::{
 };
 use quorumpay_http::{
     Problem, ProblemCode,
-    schema::{self, Bytes32, FieldError, Integer},
+    schema::{self, Bytes32, FieldError, Integer, VoteEncoding},
 };
 use quorumpay_protocol::{CertificateFile, Slot, TransferId};
 use serde::Deserialize;
@@ -41,7 +41,7 @@ pub struct TransferParameters {
 pub struct CertificateParameters {
     /// The sender or recipient that asks. A signed query needs it.
     account: Option<String>,
-    /// Certifies this output alone. It is required if `account` may not see the others.
+    /// Certifies this output alone. A recipient needs it unless the transfer has one output.
     output_index: Option<u16>,
 }
 
@@ -56,13 +56,14 @@ pub struct CertificateParameters {
     responses((status = OK, description = "The final transfer", body = FinalTransfer)),
 )]
 pub async fn find_by_id(
+    Extension(encoding): Extension<VoteEncoding>,
     Extension(client): Extension<IndexerContext>,
     headers: HeaderMap,
     id: Result<Path<TransferId>, PathRejection>,
     parameters: Result<Query<TransferParameters>, QueryRejection>,
 ) -> Result<Json<FinalTransfer>, Problem> {
     let (Path(id), Query(TransferParameters { account })) = (id?, parameters?);
-    describe_transfer(&client, find_view(&client, &headers, id, account).await?).await
+    describe_transfer(&client, encoding, find_view(&client, &headers, id, account).await?).await
 }
 
 /// Find the transfer that is final for a sender's sequence
@@ -78,6 +79,7 @@ pub async fn find_by_id(
     responses((status = OK, description = "The final transfer", body = FinalTransfer)),
 )]
 pub async fn find_by_slot(
+    Extension(encoding): Extension<VoteEncoding>,
     Extension(client): Extension<IndexerContext>,
     headers: HeaderMap,
     path: Result<Path<(String, Integer)>, PathRejection>,
@@ -87,7 +89,7 @@ pub async fn find_by_slot(
     client.charge_operations(OPERATIONS_PER_LOOKUP)?;
     api.access.authorize_request(&headers, Resource::Slot(slot))?;
     let view = api.store.run_blocking(move |store| store.find_transfer_by_slot(&slot)).await?;
-    describe_transfer(&client, charge_view(&client, view)?).await
+    describe_transfer(&client, encoding, charge_view(&client, view)?).await
 }
 
 /// Download a certificate file
@@ -123,7 +125,9 @@ pub async fn download_certificate(
 fn check_output_index(view: &TransferView, output_index: Option<u16>) -> Result<(), Problem> {
     let detail = match output_index {
         None if view.is_whole() => return Ok(()),
-        None => Err(FieldError::new("output_index", "required, as the transfer pays others too"))?,
+        None => {
+            Err(FieldError::new("output_index", "required, as the transfer has several outputs"))?
+        }
         Some(index) if view.contains_output(index.into()) => return Ok(()),
         Some(index) if view.is_whole() => {
             let count = view.get_output_count();
@@ -164,12 +168,14 @@ fn charge_view(
 
 async fn describe_transfer(
     client: &IndexerContext,
+    encoding: VoteEncoding,
     view: TransferView,
 ) -> Result<Json<FinalTransfer>, Problem> {
     let network = client.handle.network.clone();
     let transfer = client.handle.store.run_blocking(move |store| {
         let (certificate, payments) = if view.is_whole() {
-            (Some(schema::Certificate::new(&network, &store.read_certificate(&view)?)), None)
+            let certificate = store.read_certificate(&view)?;
+            (Some(schema::Certificate::with_encoding(&network, &certificate, encoding)), None)
         } else {
             let payments = store.read_received_payments(&view)?.into_iter();
             (None, Some(payments.map(|payment| Payment::new(&network, payment)).collect()))

@@ -87,7 +87,8 @@ impl HistoryStore {
         let received = credits.into_iter().map(|(_, position)| position).collect_vec();
         Ok(match received.len() {
             0 => None,
-            length if length == count => Some(view),
+            // A whole transfer with several outputs would disclose its seed.
+            1 if count == 1 => Some(view),
             _ => Some(TransferView { received: Some(received), ..view }),
         })
     }

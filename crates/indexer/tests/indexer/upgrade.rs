@@ -41,7 +41,7 @@ fn build_records(keys: &TestNetwork) -> [Record; 3] {
         let build_transfer = |sender| {
             let mut outputs: Vec<_> = (1..sender).map(|index| (index % 3, index as u64)).collect();
             outputs.push((MERCHANT, sender as u64));
-            keys.sign_transfer(sender, 0, &outputs).transfer
+            keys.sign_kind_0_transfer(sender, 0, &outputs).transfer
         };
         senders.map(build_transfer).collect()
     };

@@ -132,8 +132,8 @@ fn foreign_genesis_and_unknown_version_are_errors() {
     let result = Ledger::from_genesis(network.network.clone(), &other.genesis[..]);
     assert!(matches!(result, Err(LoadError::Genesis(_))));
     assert!(matches!(
-        create_loader(&network).replay_payload(&[2, 0]),
-        Err(LoadError::UnsupportedVersion { expected: 1, actual: 2 })
+        create_loader(&network).replay_payload(&[3, 0]),
+        Err(LoadError::UnsupportedVersion { expected: 2, actual: 3 })
     ));
 }
 

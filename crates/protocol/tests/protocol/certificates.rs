@@ -1,5 +1,3 @@
-use std::sync::Arc;
-
 use proptest::prelude::*;
 use quorumpay_protocol::{
     Amount, BatchTree, Certificate, CertificateError, CertificateFile, Incarnation,
@@ -22,7 +20,7 @@ fn verify_with_votes(
     let (mut certificate, tree) = create_certificate(network);
     let mut votes = certificate.proof.votes.to_vec();
     edit(&mut votes, &tree);
-    certificate.proof.votes = Arc::from(votes);
+    certificate.proof.votes = votes.into();
     certificate.verify(&network.network)
 }
 
@@ -58,7 +56,8 @@ fn verifying_records_together_rejects_exactly_the_invalid_ones() {
     records[2].votes = records[2].votes[1..].into();
     let batch_id = records[4].clone().verify(&network.network).unwrap().tree.get_batch_id();
     let refusal = VoteBody { refused: IndexSet::from_iter([0]), ..VoteBody::default() };
-    records[4].votes = [0, 1, 2].map(|i| network.sign_vote(i, &batch_id, refusal.clone())).into();
+    records[4].votes =
+        [0, 1, 2].map(|i| network.sign_vote(i, &batch_id, refusal.clone()))[..].into();
 
     let results = Record::verify_all(records.map(Some).into_iter().chain([None]), &network.network);
     let validity: Vec<_> = results.iter().map(Option::is_some).collect();

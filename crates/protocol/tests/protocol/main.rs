@@ -3,3 +3,5 @@
 mod access;
 mod certificates;
 mod encodings;
+mod kinds;
+mod vote_lists;

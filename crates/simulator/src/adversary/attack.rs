@@ -9,7 +9,7 @@ use std::{
 use quorumpay_driver::Operation;
 use quorumpay_protocol::{
     Batch, BatchCertificate, BatchTree, CertificateError, IncarnationVector, IndexSet, Record,
-    SignedTransfer, Vote, VoteBody, codec,
+    SignedTransfer, Vote, VoteBody, VoteList, codec,
     message::{Envelope, Request, Response},
     verify_votes,
 };
@@ -261,7 +261,7 @@ impl Attack {
         let (network, batch) =
             (environment.scenario.network.clone(), self.script.batches[index].clone());
         let tree = BatchTree::build(&batch.compute_ids(network.get_id()));
-        let mut best = (Arc::from([]), IndexSet::default());
+        let mut best = (VoteList::default(), IndexSet::default());
         for _ in 0..ASSEMBLY_ATTEMPT_COUNT {
             let votes = self.draw_votes(environment, index, &tree);
             let result = verify_votes(
@@ -322,7 +322,7 @@ impl Attack {
         environment: &mut Environment,
         index: usize,
         tree: &BatchTree,
-    ) -> Arc<[Vote]> {
+    ) -> VoteList {
         let (random, scenario) = (&mut environment.scheduler.random, &environment.scenario);
         let mut held: Vec<Vote> =
             self.votes[index].values().map(|votes| random.draw_item(votes)).collect();

@@ -112,5 +112,6 @@ fn falsify_slot(status: &mut SlotStatus, random: &mut dyn RngCore) {
 pub(super) fn redirect_transfer(transfer: &Transfer, random: &mut dyn RngCore) -> Transfer {
     let mut outputs = transfer.get_outputs().to_vec();
     outputs[0].recipient = Address(random.random());
-    Transfer::new(*transfer.get_slot(), outputs).expect("only a recipient differs")
+    Transfer::from_parts(*transfer.get_slot(), outputs, transfer.get_randomness())
+        .expect("only a recipient differs")
 }

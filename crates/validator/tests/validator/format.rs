@@ -33,7 +33,11 @@ struct Round {
 impl Round {
     fn new(test: &TestNetwork, index: usize) -> Self {
         let sign = |sender, sequence, amount| {
-            test.sign_transfer(4 * index + sender, sequence, &[(ACCOUNT_COUNT + index, amount)])
+            test.sign_kind_0_transfer(
+                4 * index + sender,
+                sequence,
+                &[(ACCOUNT_COUNT + index, amount)],
+            )
         };
         let (signer, key) = (ValidatorIndex(2 + index as u8), &test.validator_keys[2 + index]);
         Self {

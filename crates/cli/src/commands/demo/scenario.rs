@@ -111,8 +111,9 @@ impl Scenario<'_> {
         self.printer.add_line("size", format_args!("{byte_count} bytes"))?;
 
         let inflated = Amount(PRICE.0 * 10);
+        let outputs = [build_output(self.alice, inflated)];
         let transfer =
-            Transfer::new(*transfer.get_slot(), vec![build_output(self.alice, inflated)])?;
+            Transfer::from_parts(*transfer.get_slot(), outputs, transfer.get_randomness())?;
         let forged = Certificate { transfer, proof: proof.clone() };
         ensure!(forged.verify(self.network).is_err(), "a certificate with another amount verifies");
         let text = format_args!("the same votes with the amount {inflated} do not verify");
@@ -237,7 +238,8 @@ impl Scenario<'_> {
     fn sign_conflicting_transfers(&self, sequence: Sequence) -> Result<[SignedTransfer; 2]> {
         let slot = Slot { sender: Address::from(&self.mallory), sequence };
         let sign = |recipient| -> Result<SignedTransfer> {
-            let transfer = Transfer::new(slot, vec![build_output(recipient, STAKE)])?;
+            let transfer =
+                Transfer::new_randomized(slot, [build_output(recipient, STAKE)], rand::random())?;
             Ok(transfer.sign(self.network.get_id(), &self.mallory))
         };
         Ok([sign(self.alice)?, sign(self.bob)?])

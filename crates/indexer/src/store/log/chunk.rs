@@ -41,8 +41,9 @@ impl StoredTransfer {
     fn new(transfer: &Transfer, id: TransferId, vote_time_ms: u64) -> Self {
         let outputs = transfer.get_outputs();
         let head: Outputs = outputs.iter().take(HEAD_LENGTH).cloned().collect();
+        let head = Transfer::from_parts(*transfer.get_slot(), head, transfer.get_randomness());
         Self {
-            head: Transfer::new(*transfer.get_slot(), head).expect("a prefix of outputs is valid"),
+            head: head.expect("a prefix of outputs is valid"),
             whole: (outputs.len() > HEAD_LENGTH).then_some((id, outputs.len() as u16)),
             vote_time_ms,
         }

@@ -13,14 +13,15 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistM
 use jiff::Timestamp;
 use quorumpay_protocol::{
     ChainHash, HashedRecord, IndexSet, NetworkId, Output, Record, RecordId, Slot, Transfer,
-    TransferId, ValidatorIndex, Vote, codec, recovery::ArchiveCursor,
+    TransferId, ValidatorIndex, VoteList, codec, recovery::ArchiveCursor,
 };
 
 use self::chunk::{CHUNK_LENGTH, build_chunks, iter_segments};
 use super::{Position, Result, StoreError, read_required, read_value};
 
-/// Covers the keys and values of the log and of the indexes.
-const FORMAT_VERSION: u8 = 2;
+/// Covers the keys and values of the log and of the indexes. Version 3 adds transfers of kind 1 and
+/// shared refused sets, and its decoders read the values of version 2.
+const FORMAT_VERSION: u8 = 3;
 const IDENTITY_KEY: &str = "identity";
 
 /// A verified record, and the positions in `record.transfers` whose slots it was first to bring.
@@ -48,13 +49,13 @@ struct Header {
     leaf_count: u16,
     indexes: IndexSet,
     cover: Vec<[u8; 32]>,
-    votes: Vec<Vote>,
+    votes: VoteList,
 }
 
 impl Header {
     fn build_entry(self, network_id: &NetworkId, transfers: Vec<Transfer>) -> Result<LogEntry> {
         let Self { new_transfers, leaf_count, indexes, cover, votes, .. } = self;
-        let record = Record { leaf_count, indexes, cover, votes: votes.into(), transfers };
+        let record = Record { leaf_count, indexes, cover, votes, transfers };
         let record = record.compute_hashes(network_id).map_err(StoreError::from_corruption)?;
         Ok(LogEntry { record, new_transfers })
     }
@@ -125,7 +126,7 @@ impl RecordLog {
                 leaf_count: record.leaf_count,
                 indexes: record.indexes.clone(),
                 cover: record.cover.clone(),
-                votes: record.votes.to_vec(),
+                votes: record.votes.clone(),
             };
             batch.insert(&self.headers, number.to_be_bytes(), codec::encode(&header));
             self.insert_transfers(&mut batch, number, hashed);

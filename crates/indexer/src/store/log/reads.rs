@@ -36,7 +36,7 @@ impl RecordLog {
             .map_err(StoreError::from_corruption)?;
         let index = indexes.iter().nth(transfer_index % CHUNK_LENGTH);
         let index = index.ok_or(StoreError::MissingPayment(position))?;
-        Ok(Certificate::new(transfer, &tree, index, header.votes.into()))
+        Ok(Certificate::new(transfer, &tree, index, header.votes))
     }
 
     /// Returns the payment at each of `positions`. Consecutive positions share the read of a chunk or
@@ -76,7 +76,8 @@ impl RecordLog {
         for start in stored.iter_segment_starts() {
             outputs.extend(self.read_segment(position, start)?);
         }
-        Transfer::new(*stored.head.get_slot(), outputs).map_err(StoreError::from_corruption)
+        Transfer::from_parts(*stored.head.get_slot(), outputs, stored.head.get_randomness())
+            .map_err(StoreError::from_corruption)
     }
 
     fn read_chunk(&self, position: Position) -> Result<Chunk> {
