@@ -35,7 +35,13 @@ pub fn escape_memo_cell(memo: &Memo) -> String {
         if start.starts_with(FORMULA_PREFIXES) {
             cell.push('\'');
         }
-        cell.push_str(part);
+        // LibreOffice also offers the space as a delimiter, and starts a formula only with `=`.
+        for (index, word) in part.split_inclusive(' ').enumerate() {
+            if index > 0 && word.trim_start_matches('"').starts_with(['=', '＝']) {
+                cell.push('\'');
+            }
+            cell.push_str(word);
+        }
     }
     cell
 }
@@ -80,11 +86,12 @@ mod tests {
 
     #[test]
     fn memos_stay_text() {
-        let cases: [(&[u8], &str, &str); 6] = [
+        let cases: [(&[u8], &str, &str); 7] = [
             ("José's \"bonus\" 給与".as_bytes(), "José's \"bonus\" 給与", "José's \"bonus\" 給与"),
             (b"\x1b[2Jpaid\r\n", r"\u{1b}[2Jpaid\r\n", r"\u{1b}[2Jpaid\r\n"),
             ("a\u{202e}b\u{9b}".as_bytes(), r"a\u{202e}b\u{9b}", r"a\u{202e}b\u{9b}"),
             (b"\xff\\xff", r"\xff\\xff", r"\xff\\xff"),
+            (b"x =1+6 - y", "x =1+6 - y", "x '=1+6 - y"),
             (b"=1+2", "=1+2", "'=1+2"),
             (b" @SUM(A1)", " @SUM(A1)", "' @SUM(A1)"),
         ];
@@ -103,7 +110,7 @@ mod tests {
         for number in 0..100_000 {
             let memo = [1, 10, 100, 1000, 10_000].map(|weight| alphabet[number / weight % 10]);
             let text = escape_memo_cell(&Memo::new(&memo).unwrap());
-            for cell in text.split([',', ';', '|', '\t', '\r', '\n']) {
+            for cell in text.split([' ', ',', ';', '|', '\t', '\r', '\n']) {
                 assert!(!cell.replace(['"', ' '], "").starts_with('='), "{text}");
             }
         }
