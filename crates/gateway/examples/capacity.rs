@@ -92,7 +92,12 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     }
     let listen = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let public_key = generate_key_file(&key_path)?.get_public_key();
-    file.gateways.push(GatewayEntry { public_key, endpoint: listen.to_string(), http_url: None });
+    file.gateways.push(GatewayEntry {
+        public_key,
+        endpoint: listen.to_string(),
+        http_url: None,
+        validator: None,
+    });
     fs::write(&network_path, file.to_toml())?;
     let mut config = Config::new(network_path, key_path, listen);
     config.spare_votes = arguments.all_votes.then_some(SpareVotes::All);

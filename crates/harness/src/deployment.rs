@@ -127,6 +127,7 @@ pub fn build_network_file(
         public_key,
         endpoint,
         http_url: None,
+        validator: None,
     });
     NetworkFile {
         version: NetworkFile::VERSION,

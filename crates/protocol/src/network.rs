@@ -57,6 +57,9 @@ pub struct GatewayEntry {
     /// Base URL of the HTTP API.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub http_url: Option<String>,
+    /// The index of the validator whose operator's descriptor lists this gateway, if it is recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub validator: Option<usize>,
 }
 
 impl NetworkFile {

@@ -178,3 +178,77 @@ fn old_descriptor_stays_readable_and_does_not_revert_an_endpoint() {
     }
     assert!(shell.read_file("a/network.toml").contains("moved.example"));
 }
+
+const VERIFY: &str = "genesis verify --network a/network.toml";
+const UPDATE: &str = "genesis update --network a/network.toml";
+const DESCRIPTORS: &str = "0.toml 1.toml 2.toml 3.toml";
+
+/// Writes the descriptor `INDEX.toml` with a new gateway key at `port`, and returns that key.
+fn describe_gateway(shell: &Shell, index: usize, port: u16) -> String {
+    describe_operator(shell, index, &format!("{index}.example:1"));
+    fs::remove_file(shell.get_path(format!("keys-{index}/gateway.key"))).unwrap();
+    let keys = shell.run_command(&format!("genesis keygen --key-directory keys-{index}"));
+    shell.run_command(&format!(
+        "genesis describe --key-directory keys-{index} --network-name main --name operator-{index} \
+         --endpoint {index}.example:1 --gateway-endpoint {index}.example:{port} --output {index}.toml"
+    ));
+    keys["gateway_key"].as_str().unwrap().into()
+}
+
+/// Builds the network `a` with a gateway for each operator, and returns their keys.
+fn build_with_gateways(shell: &Shell) -> [String; 4] {
+    let keys = [0, 1, 2, 3].map(|index| describe_gateway(shell, index, 2));
+    let address = create_address(shell, "treasury");
+    shell.write_file("balances.csv", format!("address,amount\n{address},1\n"));
+    shell.run_command(&format!("{BUILD} --output-directory a {DESCRIPTORS}"));
+    keys
+}
+
+#[test]
+fn verify_refuses_an_added_gateway_and_another_epoch() {
+    let shell = Shell::new();
+    build_with_gateways(&shell);
+    for (descriptors, unverified_count) in [(DESCRIPTORS, 0), ("0.toml", 3)] {
+        let result = shell.run_command(&format!("{VERIFY} {descriptors}"));
+        assert_eq!(result["unverified_gateways"].as_array().unwrap().len(), unverified_count);
+    }
+    let (original, key) = (shell.read_file("a/network.toml"), "ab".repeat(32));
+    let entry = format!("[[gateways]]\npublic_key = '{key}'\nendpoint = 'other.example:2'");
+    shell.write_file("a/network.toml", format!("{original}{entry}"));
+    for descriptors in [DESCRIPTORS, "0.toml", ""] {
+        assert!(shell.expect_error(4, &format!("{VERIFY} {descriptors}")).contains(&key));
+    }
+    shell.run_command(&format!("{VERIFY} {DESCRIPTORS} --gateway-key {key}"));
+    shell.write_file("a/network.toml", original.replace("epoch = 0", "epoch = 1"));
+    assert!(shell.expect_error(4, VERIFY).contains("the epoch is 1"));
+}
+
+#[test]
+fn update_removes_a_replaced_gateway_key() {
+    let shell = Shell::new();
+    let keys = build_with_gateways(&shell);
+    let expect_removal = |arguments: &str, key: &str| {
+        let result = shell.run_command(&format!("{UPDATE} {arguments}"));
+        assert_eq!(result["removed_gateways"][0]["public_key"], key);
+        assert!(!shell.read_file("a/network.toml").contains(key));
+        shell.run_command(&format!("{VERIFY} {DESCRIPTORS}"));
+    };
+    shell.write_file("old.toml", shell.read_file("0.toml"));
+    let new_key = describe_gateway(&shell, 0, 3);
+    expect_removal("0.toml", &keys[0]);
+    describe_operator(&shell, 0, "0.example:1");
+    expect_removal("0.toml", &new_key);
+    shell.expect_error(4, &format!("{UPDATE} old.toml"));
+
+    // Earlier releases did not record whose each gateway is.
+    let text = shell.read_file("a/network.toml").replace("\nvalidator = ", "\n# ");
+    shell.write_file("a/network.toml", text);
+    describe_gateway(&shell, 1, 2);
+    expect_removal("1.toml", &keys[1]);
+    describe_gateway(&shell, 2, 3);
+    assert!(shell.expect_error(3, &format!("{UPDATE} 2.toml")).contains("--previous-gateway"));
+    expect_removal(&format!("2.toml --previous-gateway {}", keys[2]), &keys[2]);
+    describe_gateway(&shell, 0, 2);
+    shell.run_command(&format!("{UPDATE} 0.toml --previous-gateway none"));
+    shell.run_command(&format!("{VERIFY} {DESCRIPTORS}"));
+}

@@ -70,6 +70,7 @@ impl Cluster {
             public_key: derive_gateway_key().get_public_key(),
             endpoint: address.to_string(),
             http_url: None,
+            validator: None,
         }));
         Arc::new(Network::new(file).unwrap())
     }

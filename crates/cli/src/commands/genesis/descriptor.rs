@@ -93,14 +93,23 @@ impl Descriptor {
         Ok(())
     }
 
-    /// Returns whether `file` has these keys, names and endpoints, whenever they were signed.
+    /// Returns whether `file` has these keys, names and endpoints, whenever they were signed, and no
+    /// other gateway of this operator.
     pub fn is_contained_in(&self, file: &NetworkFile) -> bool {
         let signed_at_ms = self.validator.signed_at_ms;
         let is_equal = |entry: &ValidatorEntry| {
             ValidatorEntry { signed_at_ms, ..entry.clone() } == self.validator
         };
-        file.validators.iter().any(is_equal)
-            && self.gateway.as_ref().is_none_or(|entry| file.gateways.contains(entry))
+        let Some(index) = file.validators.iter().position(is_equal) else { return false };
+        let mut owned = file.gateways.iter().filter(|entry| entry.validator == Some(index));
+        owned.all(|entry| self.has_gateway(entry))
+            && (self.gateway.is_none() || file.gateways.iter().any(|entry| self.has_gateway(entry)))
+    }
+
+    /// Returns whether `entry` has the key and the endpoints of this descriptor's gateway.
+    pub fn has_gateway(&self, entry: &GatewayEntry) -> bool {
+        let validator = entry.validator;
+        self.gateway.clone().is_some_and(|gateway| GatewayEntry { validator, ..gateway } == *entry)
     }
 
     fn compute_digest(&self) -> Hash {

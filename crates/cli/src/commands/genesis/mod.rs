@@ -2,6 +2,7 @@
 
 mod balances;
 mod descriptor;
+mod gateways;
 mod network;
 mod operator;
 
@@ -17,7 +18,7 @@ pub enum Arguments {
     Build(network::BuildArguments),
     /// Check a network file against its genesis file, a network id and descriptors.
     Verify(network::VerifyArguments),
-    /// Put an operator's new endpoints into a network file. The network id stays the same.
+    /// Put an operator's new endpoints and gateway into a network file. The network id stays the same.
     Update(network::UpdateArguments),
 }
 

@@ -8,13 +8,20 @@ use std::{
 
 use anyhow::Context;
 use quorumpay_protocol::{
-    AddressPrefix, Network, NetworkFile, NetworkId,
+    AddressPrefix, GatewayEntry, Network, NetworkFile, NetworkId,
     genesis::{read_genesis, write_genesis},
 };
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use super::{balances::read_balances, descriptor::Descriptor};
+use super::{
+    balances::read_balances,
+    descriptor::Descriptor,
+    gateways::{
+        PreviousGateway, format_gateways, list_unverified_gateways, parse_previous_gateway,
+        parse_public_key, replace_gateway,
+    },
+};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
@@ -50,7 +57,7 @@ pub struct BuildArguments {
 
 #[derive(clap::Args)]
 pub struct VerifyArguments {
-    /// Descriptors that the network file must contain unchanged, such as the operator's own.
+    /// Descriptors that the network file must contain unchanged. Pass all of them to verify every gateway.
     #[arg(value_name = "DESCRIPTOR")]
     descriptors: Vec<PathBuf>,
     /// The network file.
@@ -62,6 +69,9 @@ pub struct VerifyArguments {
     /// The id that the other operators have published.
     #[arg(long, value_name = "ID")]
     network_id: Option<NetworkId>,
+    /// Accept the gateway with this key, which is in no descriptor. It can be repeated.
+    #[arg(long = "gateway-key", value_name = "KEY", value_parser = parse_public_key)]
+    gateway_keys: Vec<[u8; 32]>,
 }
 
 #[derive(clap::Args)]
@@ -71,6 +81,9 @@ pub struct UpdateArguments {
     /// The network file to rewrite.
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
+    /// The operator's gateway key until now, or `none`. Needed only if the file does not record it.
+    #[arg(long, value_name = "KEY", value_parser = parse_previous_gateway)]
+    previous_gateway: Option<PreviousGateway>,
 }
 
 pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResult {
@@ -83,7 +96,11 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
         indexers: arguments.indexers,
         genesis: Default::default(),
         validators: descriptors.iter().map(|descriptor| descriptor.validator.clone()).collect(),
-        gateways: descriptors.into_iter().filter_map(|descriptor| descriptor.gateway).collect(),
+        gateways: (descriptors.into_iter().enumerate())
+            .filter_map(|(index, descriptor)| {
+                Some(GatewayEntry { validator: Some(index), ..descriptor.gateway? })
+            })
+            .collect(),
     };
     // The committee is checked first, because the balances can take minutes.
     Network::new(file.clone())?;
@@ -107,7 +124,7 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
     }
     persist_file(genesis_file, &directory.join(GENESIS_FILE_NAME))?;
     write_network_file(&network_path, &network)?;
-    print_network(&network, console)
+    print_network(&network, None, console)
 }
 
 /// Returns the verified descriptors by ascending validator key, which is the committee's order.
@@ -140,16 +157,24 @@ pub fn verify_network(arguments: VerifyArguments, console: Console) -> CommandRe
     if let Some(expected) = arguments.network_id.filter(|expected| expected != id) {
         return fail(format!("the network id is {id}, expected {expected}"));
     }
+    if file.epoch != 0 {
+        return fail(format!("the epoch is {}, expected 0", file.epoch));
+    }
+    let mut descriptors = Vec::new();
     for path in &arguments.descriptors {
-        if !Descriptor::load(path, &file.name)?.is_contained_in(file) {
+        let descriptor = Descriptor::load(path, &file.name)?;
+        if !descriptor.is_contained_in(file) {
             return fail(format!("the network file lacks or alters descriptor {}", path.display()));
         }
+        descriptors.push(descriptor);
     }
+    let unverified = list_unverified_gateways(file, &descriptors, &arguments.gateway_keys)
+        .map_err(|error| CommandError::new(ErrorKind::VerificationFailed, error))?;
     let path =
         arguments.genesis.unwrap_or_else(|| arguments.network.with_file_name(GENESIS_FILE_NAME));
     let genesis = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
     match read_genesis(genesis, &file.genesis, |_| ()) {
-        Ok(()) => print_network(&network, console),
+        Ok(()) => print_network(&network, Some(("unverified", unverified)), console),
         Err(error) => fail(format!("{}: {error}", path.display())),
     }
 }
@@ -166,6 +191,7 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
         CommandError::new(ErrorKind::VerificationFailed, message)
     })?;
     let entry = &mut file.validators[usize::from(index)];
+    let is_latest = validator.signed_at_ms >= entry.signed_at_ms;
     if validator.signed_at_ms > entry.signed_at_ms {
         *entry = validator;
     } else if !is_applied {
@@ -178,15 +204,15 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
         );
         return Err(CommandError::new(ErrorKind::VerificationFailed, message));
     }
-    if let Some(gateway) = gateway {
-        match file.gateways.iter_mut().find(|entry| entry.public_key == gateway.public_key) {
-            Some(entry) => *entry = gateway,
-            None => file.gateways.push(gateway),
-        }
+    let mut removed = Vec::new();
+    if is_latest {
+        removed =
+            replace_gateway(&mut file.gateways, index.into(), gateway, arguments.previous_gateway)
+                .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;
     }
     let network = Network::new(file)?;
     write_network_file(&arguments.network, &network)?;
-    print_network(&network, console)
+    print_network(&network, Some(("removed", removed.iter().collect())), console)
 }
 
 fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
@@ -207,18 +233,29 @@ fn persist_file(file: NamedTempFile, path: &Path) -> anyhow::Result<()> {
     file.persist(path).map(drop).with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn print_network(network: &Network, console: Console) -> CommandResult {
+/// Prints `network`, and then the `labeled_gateways` that the command reports on.
+fn print_network(
+    network: &Network,
+    labeled_gateways: Option<(&str, Vec<&GatewayEntry>)>,
+    console: Console,
+) -> CommandResult {
     let (id, file) = (network.get_id(), network.get_file());
     let (account_count, supply) = (file.genesis.account_count, file.genesis.supply);
     let mut text = format!("network id {id}\n{account_count} account(s), supply {supply}");
     for (index, entry) in file.validators.iter().enumerate() {
         text += &format!("\nvalidator {index}: {:?} at {:?}", entry.name, entry.endpoint);
     }
-    let document = json!({
+    text += &format_gateways("gateway", &file.gateways);
+    let mut document = json!({
         "network_id": id,
         "account_count": account_count,
         "supply": supply,
         "validators": file.validators,
+        "gateways": file.gateways,
     });
+    if let Some((label, gateways)) = labeled_gateways {
+        document[format!("{label}_gateways")] = json!(gateways);
+        text += &format_gateways(&format!("{label} gateway"), gateways);
+    }
     Ok(console.print_result(&document, text)?)
 }

@@ -79,7 +79,12 @@ pub fn write_descriptor(arguments: DescribeArguments, console: Console) -> Comma
     if let Some(endpoint) = arguments.gateway_endpoint {
         keys.push(load_key("gateway")?);
         let http_url = arguments.gateway_http_url;
-        gateway = Some(GatewayEntry { public_key: keys[1].get_public_key(), endpoint, http_url });
+        gateway = Some(GatewayEntry {
+            public_key: keys[1].get_public_key(),
+            endpoint,
+            http_url,
+            validator: None,
+        });
     }
     let descriptor = Descriptor::sign(arguments.network_name, validator, gateway, &keys)
         .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;
