@@ -4,4 +4,5 @@
 
 pub mod console;
 pub mod error;
+pub mod output_file;
 pub mod table;

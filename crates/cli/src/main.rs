@@ -12,7 +12,7 @@ mod text;
 use std::process::ExitCode;
 
 use clap::{Parser, error::ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand};
-use quorumpay::{console, error, table};
+use quorumpay::{console, error, output_file, table};
 
 use crate::{
     commands::Command,

@@ -11,6 +11,7 @@ use serde_json::json;
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
+    output_file::write_output_file,
     text::OutputView,
 };
 
@@ -113,5 +114,5 @@ pub fn read_certificate_file(path: &Path) -> CommandResult<CertificateFile> {
 
 /// Creates or replaces a certificate file.
 pub fn write_certificate_file(path: &Path, file: &CertificateFile) -> anyhow::Result<()> {
-    std::fs::write(path, file.encode()).with_context(|| format!("cannot write {}", path.display()))
+    write_output_file(path, file.encode())
 }

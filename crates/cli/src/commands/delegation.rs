@@ -11,6 +11,7 @@ use serde_json::json;
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
+    output_file::check_output_path,
 };
 
 #[derive(clap::Subcommand)]
@@ -80,6 +81,7 @@ fn write_delegation(arguments: &SignArguments, console: Console) -> CommandResul
                 validator_key.display()
             ))
         })?;
+    check_output_path(output)?;
     let path = output.display();
     write_delegation_file(output, &delegation).with_context(|| format!("cannot write {path}"))?;
     let document = json!({ "expires_at": delegation.body.expires_at });

@@ -13,6 +13,7 @@ mod indexer;
 mod network;
 mod operations;
 mod outages;
+mod output_files;
 mod payroll;
 mod payroll_runs;
 mod shell;

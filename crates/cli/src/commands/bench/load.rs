@@ -22,6 +22,7 @@ use super::{
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
+    output_file::check_output_path,
 };
 
 #[derive(clap::Args)]
@@ -71,6 +72,7 @@ fn parse_unix_time(text: &str) -> anyhow::Result<SystemTime> {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    arguments.history.as_deref().map(check_output_path).transpose()?;
     // The generator has its own threads. These serve the monitors and the proxies of faults.
     tokio::runtime::Runtime::new()?.block_on(async {
         tokio::select! {

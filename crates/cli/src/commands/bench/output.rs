@@ -1,9 +1,6 @@
 //! The forms in which `quorumpay bench` writes a report, and `quorumpay bench render`.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use quorumpay_harness::{faults::FaultInterval, report::Report};
@@ -13,6 +10,7 @@ use super::input::{MAX_INPUT_BYTES, reject_input};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
+    output_file::write_output_file,
 };
 
 /// A time in a fault mark from this value on is a Unix time. No run lasts 30 years.
@@ -55,16 +53,16 @@ impl OutputArguments {
         }
         console.print_result(&report, &report)?;
         if let Some(path) = &self.report {
-            write_output(path, &serde_json::to_string_pretty(&report)?)?;
+            write_output_file(path, serde_json::to_string_pretty(&report)?)?;
         }
         if let Some(path) = &self.html {
-            write_output(path, &report.to_html()?)?;
+            write_output_file(path, report.to_html()?)?;
         }
         if let Some(prefix) = self.svg {
             for plot in report.draw_plots()? {
                 let mut path = prefix.clone();
                 path.as_mut_os_string().push(format!("-{}.svg", plot.name));
-                write_output(&path, &plot.svg)?;
+                write_output_file(&path, &plot.svg)?;
             }
         }
         match report.audit.passed {
@@ -72,10 +70,6 @@ impl OutputArguments {
             false => Err(CommandError::from_printed_result(ErrorKind::VerificationFailed)),
         }
     }
-}
-
-fn write_output(path: &Path, text: &str) -> anyhow::Result<()> {
-    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
 #[derive(clap::Args)]

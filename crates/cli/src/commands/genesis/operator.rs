@@ -1,7 +1,7 @@
 //! The steps that each operator takes on its own machine: `genesis keygen` and `genesis describe`.
 
 use std::{
-    fs::{self, DirBuilder},
+    fs::DirBuilder,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
@@ -16,6 +16,7 @@ use super::descriptor::Descriptor;
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
+    output_file::write_output_file,
 };
 
 #[derive(clap::Args)]
@@ -89,7 +90,6 @@ pub fn write_descriptor(arguments: DescribeArguments, console: Console) -> Comma
     let descriptor = Descriptor::sign(arguments.network_name, validator, gateway, &keys)
         .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;
     let path = arguments.output.display();
-    let written = fs::write(&arguments.output, toml::to_string(&descriptor)?);
-    written.with_context(|| format!("cannot write {path}"))?;
+    write_output_file(&arguments.output, toml::to_string(&descriptor)?)?;
     Ok(console.print_result(&descriptor, format_args!("wrote {path}"))?)
 }

@@ -1,6 +1,6 @@
 //! `quorumpay wallet pay`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use quorumpay_protocol::{Amount, CertificateFile, Memo, Output};
@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     commands::certificate::write_certificate_file, console::Console, error::CommandResult,
+    output_file::check_output_path,
 };
 
 #[derive(clap::Args)]
@@ -55,7 +56,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         amount: arguments.amount.parse::<Amount>()?,
         memo: Memo::new(arguments.memo.as_bytes())?,
     };
-    arguments.certificate.as_deref().map(check_writable).transpose()?;
+    arguments.certificate.as_deref().map(check_output_path).transpose()?;
     let machine = session.open_machine()?;
 
     // Without a key, a command that equals an interrupted one is its retry, not a second payment.
@@ -89,14 +90,6 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let payment = PaymentView::new(&session.network, &payment, &results[0]);
     let report = Report { payment, is_repeat, resumed };
     Ok(console.print_result(&report, &report.payment)?)
-}
-
-/// Fails, before anything is paid, if the directory of `path` does not accept a new file.
-pub fn check_writable(path: &Path) -> anyhow::Result<()> {
-    anyhow::ensure!(!path.is_dir(), "cannot write {}: it is a directory", path.display());
-    let directory = std::path::absolute(path)?.with_file_name("");
-    let probe = tempfile::tempfile_in(directory);
-    probe.map(drop).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Returns the whole certificate, which the payee can hand to validators, unless it would disclose

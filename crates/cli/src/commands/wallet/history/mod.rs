@@ -17,6 +17,7 @@ use super::session::{Session, SessionArguments};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
+    output_file::check_output_path,
     text::escape_memo_cell,
 };
 
@@ -42,6 +43,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let session = Session::open(&arguments.session)?;
+    arguments.csv.as_deref().map(check_output_path).transpose()?;
     let urls = match arguments.indexer {
         Some(url) => vec![url],
         None => session.network.get_file().indexers.clone(),

@@ -26,13 +26,11 @@ use results::{RowResult, RowStatus, write_certificates, write_results};
 use rows::Payroll;
 use serde::Serialize;
 
-use super::{
-    pay::check_writable,
-    session::{Session, SessionArguments},
-};
+use super::session::{Session, SessionArguments};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
+    output_file::check_output_path,
     prompt::require_confirmation,
     table::{TableOptions, TableSummary},
 };
@@ -143,7 +141,7 @@ impl Arguments {
                     "--results would overwrite the payroll file",
                 ));
             }
-            check_writable(path)?;
+            check_output_path(path)?;
         }
         if let Some(directory) = &self.certificates {
             fs::create_dir_all(directory)

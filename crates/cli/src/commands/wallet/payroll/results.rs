@@ -8,7 +8,10 @@ use quorumpay_wallet::{PaymentStatus, Receipt};
 use serde::Serialize;
 
 use super::rows::Payroll;
-use crate::{commands::certificate::write_certificate_file, text::escape_memo_cell};
+use crate::{
+    commands::certificate::write_certificate_file, output_file::create_output_file,
+    text::escape_memo_cell,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -62,10 +65,11 @@ pub fn write_results(
     payroll: &Payroll,
     results: &[RowResult],
 ) -> anyhow::Result<()> {
+    let file = create_output_file(path)?;
     let write_records = || -> csv::Result<()> {
         // Quotes keep a memo in one cell where the spreadsheet's delimiter is the semicolon.
         let mut builder = csv::WriterBuilder::new();
-        let mut writer = builder.quote_style(csv::QuoteStyle::NonNumeric).from_path(path)?;
+        let mut writer = builder.quote_style(csv::QuoteStyle::NonNumeric).from_writer(file);
         for ((row, output), result) in payroll.row_numbers.iter().zip(&payroll.outputs).zip(results)
         {
             writer.serialize(ResultRecord {
