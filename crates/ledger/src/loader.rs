@@ -46,6 +46,14 @@ impl LedgerLoader {
         self.ledger.get_log()
     }
 
+    /// Returns what [`Self::get_log`] would after a snapshot that starts with `first_chunk`.
+    pub fn read_snapshot_log(first_chunk: &[u8]) -> Result<ChangeLog, LoadError> {
+        match SnapshotItem::deserialize(&mut strip_version(first_chunk)?)? {
+            SnapshotItem::Header(header) => Ok(ChangeLog::from_end_positions(header.end_positions)),
+            _ => Err(std::io::Error::other("the snapshot does not start with its header").into()),
+        }
+    }
+
     /// Loads the next chunk of a snapshot. [`Self::check_snapshot`] follows the last one.
     pub fn load_snapshot_chunk(&mut self, chunk: &[u8]) -> Result<(), LoadError> {
         let mut bytes = strip_version(chunk)?;

@@ -37,7 +37,7 @@ pub enum Phase {
     /// It may have forgotten votes.
     Recovering,
     Active,
-    /// Files are missing or unusable, and it writes nothing until a quorum of others is active.
+    /// Files are missing, outdated or unusable. It writes nothing until a quorum of others is active.
     Standby,
 }
 

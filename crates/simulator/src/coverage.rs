@@ -31,6 +31,8 @@ pub enum Counter {
     /// Standbys that ended with a quorum of active validators, and with a mount.
     ConfirmedStandbys,
     CorrectedStandbys,
+    /// Logs that returned after a recovery on a wrong directory had announced its incarnation.
+    ReturnsAfterAnnouncing,
     SnapshotsLoaded,
     RecoveriesCompleted,
     OverlappingRecoveries,

@@ -29,6 +29,8 @@ pub enum Fault {
     Disk(usize, DiskFault),
     /// Skipped if more than f validators would need a recovery, because none could then complete.
     Damage(usize, Damage),
+    SetWrongPath(usize),
+    CorrectPath(usize),
     RestartClient {
         client: ClientId,
         downtime: Duration,
@@ -49,10 +51,12 @@ enum Kind {
     Damage,
     /// Any number of validators restart while some of their disks are unmounted.
     MissingFiles,
+    /// Any number of validators restart on empty directories or old copies, and may start to recover.
+    WrongPath,
     RestartClient,
 }
 
-const KINDS: [Kind; 10] = [
+const KINDS: [Kind; 11] = [
     Kind::FrameFaults,
     Kind::Partition,
     Kind::Crash,
@@ -62,6 +66,7 @@ const KINDS: [Kind; 10] = [
     Kind::FullDisk,
     Kind::Damage,
     Kind::MissingFiles,
+    Kind::WrongPath,
     Kind::RestartClient,
 ];
 
@@ -165,6 +170,22 @@ fn draw_faults(
                 ]
             };
             random.draw_subset(&validators).into_iter().flat_map(list_steps).collect()
+        }
+        Kind::WrongPath => {
+            let (mut faults, mut time) = (Vec::new(), start);
+            for validator in random.draw_subset(&validators) {
+                faults.extend([
+                    (start.mul_f64(random.random()), Fault::Disk(validator, DiskFault::SaveImages)),
+                    (time, Fault::SetWrongPath(validator)),
+                    (end, Fault::CorrectPath(validator)),
+                ]);
+                // The next fault may interrupt this recovery.
+                time = (time + random.draw_ms(0..200)).min(end);
+            }
+            if random.random() {
+                faults.push((time, Fault::Damage(validator, draw_damage(random))));
+            }
+            faults
         }
         Kind::RestartClient => vec![(
             start,

@@ -248,6 +248,8 @@ impl Simulation {
             Fault::Disk(validator, fault) => {
                 self.hosts[validator].inject_disk_fault(environment, fault)
             }
+            Fault::SetWrongPath(validator) => self.hosts[validator].set_wrong_path(environment),
+            Fault::CorrectPath(validator) => self.hosts[validator].correct_path(environment),
             Fault::Damage(validator, damage) => {
                 let others =
                     || self.hosts.iter().enumerate().filter(|(index, _)| *index != validator);

@@ -10,7 +10,7 @@
 //!    never change. A partial tail beyond them is truncated when the archive is opened.
 //! 5. It writes a manifest with each file's checksum. A backup without one is incomplete.
 //!
-//! The watermark is never copied, and a restore removes it, so a restored log is always `Lost`.
+//! The watermark is never copied, and a restore marks its log, so that log is always `Lost`.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -19,11 +19,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::archive::ArchiveNames;
 use crate::disk::{
-    SYNC_STEP_SIZE, discard_files, open_if_present, open_required, read_required, replace_file,
+    copy_prefix, discard_files, open_required, read_required, replace_file, visit_contents,
 };
 use crate::format::{Magic, compute_checksum, decode_envelope, encode_envelope};
 use crate::log::{
-    FILE_PREFIXES, FrameReader, HEADER_NAME, WATERMARK_NAME, get_segment_name, open_start,
+    FILE_PREFIXES, FrameReader, HEADER_NAME, RESTORED_MARKER_NAME, get_segment_name, open_start,
 };
 use crate::{CommitPosition, Disk, File, LogDisks, OpenMode, Result, SnapshotReader, StorageError};
 
@@ -95,7 +95,7 @@ pub fn create_backup(
     Ok(manifest.get_summary())
 }
 
-/// Verifies `backup`, removes the watermark, renames the existing log, snapshot and `archives` to
+/// Verifies `backup`, renames the existing log, snapshot and `archives` to
 /// `discarded.N.*`, and copies the backup into their directories. A damaged or incomplete backup
 /// changes nothing. The caller holds the locks on `disks`.
 pub fn restore_backup(
@@ -104,10 +104,6 @@ pub fn restore_backup(
     archives: &[(&dyn Disk, &str)],
 ) -> Result<BackupSummary> {
     let manifest = verify_backup(backup)?;
-    if open_if_present(&*disks.watermark, WATERMARK_NAME, OpenMode::Read)?.is_some() {
-        disks.watermark.remove_file(WATERMARK_NAME)?;
-    }
-    disks.watermark.sync_directory()?;
     let restore_files = |disk: &dyn Disk, prefixes: &[&str]| -> Result<()> {
         for FileDigest { name, .. } in &manifest.files {
             if name != HEADER_NAME && prefixes.iter().any(|prefix| name.starts_with(prefix)) {
@@ -124,6 +120,7 @@ pub fn restore_backup(
         restore_files(disk, &[&prefix])?;
     }
     restore_files(&*disks.data, &FILE_PREFIXES)?;
+    replace_file(&*disks.data, RESTORED_MARKER_NAME, &[])?;
     replace_file(&*disks.data, HEADER_NAME, &read_required(backup, HEADER_NAME)?)?;
     Ok(manifest.get_summary())
 }
@@ -190,29 +187,14 @@ fn copy_frames(
     Ok(end)
 }
 
-/// Passes the contents that `file` has now to `visit`, in steps, each with its offset.
-fn visit_contents(file: &dyn File, mut visit: impl FnMut(&[u8], u64) -> Result<()>) -> Result<()> {
-    let length = file.get_length()?;
-    let mut buffer = Vec::new();
-    for offset in (0..length).step_by(SYNC_STEP_SIZE) {
-        buffer.resize((length - offset).min(SYNC_STEP_SIZE as u64) as usize, 0);
-        file.read_exact_at(&mut buffer, offset)?;
-        visit(&buffer, offset)?;
-    }
-    Ok(())
-}
-
 fn copy_file(source: &dyn File, destination: &dyn Disk, name: &str) -> Result<()> {
-    let copy = destination.open_file(name, OpenMode::Create)?;
-    visit_contents(source, |bytes, offset| {
-        copy.write_all_at(bytes, offset)?;
-        Ok(copy.sync()?)
-    })
+    Ok(copy_prefix(source, source.get_length()?, destination, name)?)
 }
 
 fn compute_digest(disk: &dyn Disk, name: &str) -> Result<FileDigest> {
     let mut digest = FileDigest { name: name.to_owned(), length: 0, checksum: 0 };
-    visit_contents(&*open_required(disk, name, OpenMode::Read)?, |bytes, _| {
+    let file = open_required(disk, name, OpenMode::Read)?;
+    visit_contents(&*file, file.get_length()?, |bytes, _| {
         digest.length += bytes.len() as u64;
         digest.checksum = compute_checksum(digest.checksum, bytes);
         Ok(())

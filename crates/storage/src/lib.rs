@@ -36,17 +36,21 @@ mod format;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
 mod log;
+mod retained;
 mod snapshot;
 
 pub use archive::{Archive, ArchiveEntry, ArchiveReader};
 pub use backup::{BackupSummary, create_backup, restore_backup};
-pub use disk::{BLOCK_SIZE, Disk, File, FileLock, OpenMode, OsDisk, read_file, replace_file};
+pub use disk::{
+    BLOCK_SIZE, Disk, File, FileLock, OpenMode, OsDisk, read_file, remove_if_present, replace_file,
+};
 #[cfg(feature = "testing")]
 pub use disk::{DiskImage, MemoryDisk, MemoryMachine};
 pub use error::{Result, StorageError};
 pub use format::{MAX_PAYLOAD_SIZE, Magic, decode_envelope, encode_envelope};
 pub use log::{
-    CommitPosition, Durable, Integrity, Log, LogConfig, LogDisks, LossReason, Replay,
-    SegmentAllocator, Uncommitted, WATERMARK_NAME,
+    CommitPosition, Durable, Inspection, Integrity, Log, LogConfig, LogDisks, LossReason,
+    RESTORED_MARKER_NAME, Replay, SegmentAllocator, Uncommitted, WATERMARK_NAME,
 };
+pub use retained::RetainedFiles;
 pub use snapshot::{SnapshotReader, SnapshotWriter};

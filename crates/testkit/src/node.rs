@@ -11,7 +11,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{MemoryDisk, MemoryMachine};
 use quorumpay_validator::{
-    Disks, Event, IncomingRequest, LedgerStore, MissingFiles, RequestSource, Role, RoutedResponse,
+    Disks, Event, IncomingRequest, LedgerStore, LossPolicy, RequestSource, Role, RoutedResponse,
     Settings, ValidatorComponents,
 };
 use rand::{Rng, SeedableRng};
@@ -29,6 +29,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Node {
     pub index: ValidatorIndex,
+    pub machine: MemoryMachine,
     pub data: MemoryDisk,
     pub archive: MemoryDisk,
     pub watermark: MemoryDisk,
@@ -43,7 +44,6 @@ pub struct Node {
     now: Duration,
     network: Arc<Network>,
     genesis: Vec<u8>,
-    machine: MemoryMachine,
     /// Draws a new seed for each start.
     random: ChaCha8Rng,
     /// `None` while the node is stopped.
@@ -98,7 +98,7 @@ impl Node {
             || Ok(&self.genesis[..]),
             &self.get_disks(),
             settings,
-            MissingFiles::Replace,
+            LossPolicy::Recover,
             seed,
         );
         self.components = Some(opened.expect("a validator opens its own disks"));

@@ -17,8 +17,8 @@ pub enum StoredState {
     Present,
 }
 
-/// Checks that the log, the archives and the watermark are where `config` says. It changes nothing, so
-/// the validator may be running.
+/// Checks that the log, the archives and the watermark are where `config` says, and belong together.
+/// It changes nothing, so the validator may be running.
 pub fn check_directories(config: &Config) -> Result<StoredState> {
     let directories = Directories::new(config)?;
     directories.list_existing()?;
@@ -28,10 +28,10 @@ pub fn check_directories(config: &Config) -> Result<StoredState> {
     {
         return Ok(StoredState::Absent);
     }
-    match disks.check_files() {
-        Ok(()) => Ok(StoredState::Present),
+    match disks.find_intact_files() {
+        Ok(_) => Ok(StoredState::Present),
         Err(OpenError::Incomplete { directory, reason }) => bail!(
-            "{}: {reason}; correct the path or mount the volume, or else `validator run` starts a recovery",
+            "{}: {reason}; correct the path or mount the volume, or else the validator needs a recovery",
             directories.describe_directory(directory)
         ),
         Err(error) => Err(error.into()),

@@ -7,6 +7,7 @@
 mod admin;
 mod config;
 mod directories;
+mod disks;
 mod machine;
 mod maintenance;
 mod server;
@@ -17,6 +18,7 @@ pub use admin::{
     StoredState, check_config, check_directories, create_backup, initialize, restore_backup,
 };
 pub use config::{Config, PublicKey, choose_worker_count};
+pub use disks::{Directory, Disks, OpenError};
 pub use machine::{
     Action, ClientId, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job,
     RequestSource, Role, RoutedResponse, Settings, TrafficClass, Validator,
@@ -24,6 +26,4 @@ pub use machine::{
 pub use maintenance::{Maintenance, SnapshotRequest};
 pub use server::{DuplicateInstanceError, run};
 pub use standby::Standby;
-pub use store::{
-    Committed, Directory, Disks, LedgerStore, MissingFiles, OpenError, ValidatorComponents,
-};
+pub use store::{Committed, LedgerStore, LossPolicy, ValidatorComponents};

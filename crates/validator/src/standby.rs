@@ -1,27 +1,32 @@
-//! What a validator does instead of starting when a file is missing or unusable.
+//! What a validator does instead of starting when a file is missing, outdated or unusable.
 //!
-//! A recovery is irreversible, and ends only if q other validators are active. If f + 1 operators made
-//! the same mistake with a path, starting one would halt the network for ever. So the validator writes
-//! and announces nothing until q others have attested that they are active.
+//! A recovery ends only if q other validators are active, and the cause may be a wrong path. So the
+//! validator writes and announces nothing until q others attest to one recent challenge that they are
+//! active.
 //!
 //! This only delays a recovery, which afterwards collects attestations of its own. No safety rule
 //! depends on it.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Incarnation, Network, Signed, SigningKey, ValidatorIndex,
+    Incarnation, Network, SigningKey, ValidatorIndex,
     message::{Envelope, Rejection, Request, Response, Status},
-    recovery::{Attestation, Challenge, Phase, RecoveryInput, RecoveryTask},
+    recovery::{Phase, RecoveryInput},
 };
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 
-use crate::{IncomingRequest, Role, RoutedResponse, machine::Signer};
+use crate::{
+    IncomingRequest, Role, RoutedResponse,
+    machine::{AttestationRound, Signer},
+};
 
 /// A validator without a state, as a state machine without I/O.
 pub struct Standby {
     signer: Signer,
-    challenge: Challenge,
-    active: BTreeSet<ValidatorIndex>,
+    round: AttestationRound,
+    rng: ChaCha20Rng,
 }
 
 impl Standby {
@@ -39,23 +44,26 @@ impl Standby {
         proof_count: 0,
     };
 
-    /// `challenge` names this validator, and has a random nonce that is new for each call.
-    pub fn new(network: Arc<Network>, key: SigningKey, challenge: Challenge) -> Self {
-        Self {
-            signer: Signer { network, index: challenge.subject, key },
-            challenge,
-            active: BTreeSet::new(),
-        }
+    /// `key` is that of validator `index`. `seed` is random, and new for each call.
+    pub fn new(
+        network: Arc<Network>,
+        index: ValidatorIndex,
+        key: SigningKey,
+        seed: [u8; 32],
+    ) -> Self {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let round = AttestationRound::start(Duration::ZERO, index, &mut rng);
+        Self { signer: Signer { network, index, key }, round, rng }
     }
 
-    /// Returns the number of others that have attested that they are active.
+    /// Returns the number of others that have recently attested that they are active.
     pub fn get_active_count(&self) -> usize {
-        self.active.len()
+        self.round.get_attester_count()
     }
 
-    /// Returns whether the host may open the store with [`crate::MissingFiles::Replace`].
+    /// Returns whether the host may open the store with [`crate::LossPolicy::Recover`].
     pub fn has_quorum(&self) -> bool {
-        self.active.len() >= self.signer.network.get_committee().get_quorum()
+        self.get_active_count() >= self.signer.network.get_committee().get_quorum()
     }
 
     pub fn handle_request(&mut self, now: Duration, request: IncomingRequest) -> RoutedResponse {
@@ -77,29 +85,17 @@ impl Standby {
                 Response::Delegation(self.signer.sign_relay_delegation(now, public_key))
             }
             Request::Recover(input) => {
-                if let RecoveryInput::Attestation(attestation) = input {
-                    self.count_attestation(&attestation);
+                let committee = self.signer.network.get_committee();
+                self.round.restart_if_expired(now, &mut self.rng);
+                if let RecoveryInput::Attestation(attestation) = input
+                    && attestation.body.phase == Phase::Active
+                    && self.round.verify_attestation(committee, &attestation)
+                {
+                    self.round.add_attester(attestation.signer);
                 }
-                Response::Task(self.build_task())
+                Response::Task(self.round.build_task(committee))
             }
             _ => Response::Rejected(Rejection::NotActive),
         }
-    }
-
-    fn count_attestation(&mut self, attestation: &Signed<Attestation>) {
-        if attestation.body.phase == Phase::Active
-            && attestation.signer != self.challenge.subject
-            && attestation.verify(self.signer.network.get_committee(), &self.challenge)
-        {
-            self.active.insert(attestation.signer);
-        }
-    }
-
-    fn build_task(&self) -> RecoveryTask {
-        let is_missing =
-            |index: &_| *index != self.challenge.subject && !self.active.contains(index);
-        let missing =
-            self.signer.network.get_committee().iter_indexes().filter(is_missing).collect();
-        RecoveryTask::Attest { challenge: self.challenge, missing }
     }
 }

@@ -116,6 +116,10 @@ impl Disk for FlagDisk {
         self.inner.rename_file(old_name, new_name)
     }
 
+    fn link_file(&self, name: &str, link_name: &str) -> io::Result<()> {
+        self.inner.link_file(name, link_name)
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.inner.remove_file(name)
     }

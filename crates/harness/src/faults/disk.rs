@@ -1,9 +1,9 @@
 //! Faults of a validator's data directory. Its key and its watermark are elsewhere, and stay.
 
-use std::{fs, path::PathBuf};
+use std::fs;
 
 use anyhow::Result;
-use quorumpay_storage::WATERMARK_NAME;
+use quorumpay_storage::RESTORED_MARKER_NAME;
 use quorumpay_validator::{Config, create_backup, restore_backup};
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
@@ -20,7 +20,6 @@ pub async fn wipe_data(setup: &ProcessSetup) -> Result<()> {
 /// A consistent copy of a validator's data directory.
 pub struct DataCopy {
     config: Config,
-    watermark_path: PathBuf,
     directory: TempDir,
 }
 
@@ -29,19 +28,17 @@ impl DataCopy {
     pub async fn create(setup: &ProcessSetup) -> Result<Self> {
         let copy = Self {
             config: Config::load(&setup.get_config_path())?,
-            watermark_path: setup.key_directory.join(WATERMARK_NAME),
             directory: TempDir::with_prefix_in("copy-", &setup.directory)?,
         };
         spawn_blocking(|| create_backup(&copy.config, copy.directory.path()).map(|_| copy)).await?
     }
 
     /// Puts the copy in the place of the data of a validator that is down. Unlike `validator
-    /// restore`, it leaves the watermark, so the validator has to detect the rollback itself.
+    /// restore`, it leaves no marker, so the validator has to detect the rollback itself.
     pub async fn restore(self) -> Result<()> {
         let restore = move || {
-            let watermark = fs::read(&self.watermark_path)?;
             restore_backup(&self.config, self.directory.path())?;
-            Ok(fs::write(&self.watermark_path, watermark)?)
+            Ok(fs::remove_file(self.config.data_directory.join(RESTORED_MARKER_NAME))?)
         };
         spawn_blocking(restore).await?
     }

@@ -68,9 +68,11 @@ impl History {
                 recipient.credit_count += 1;
             }
         }
-        self.states.push(State { parent: Some(self.current), accounts });
-        self.current = StateId(self.states.len() - 1);
-        self.states_by_chain.insert(chain, self.current);
+        // A recovery may repeat the records of a log that later returns.
+        self.current = *self.states_by_chain.entry(chain).or_insert_with(|| {
+            self.states.push(State { parent: Some(self.current), accounts });
+            StateId(self.states.len() - 1)
+        });
         Ok(())
     }
 
@@ -105,8 +107,8 @@ impl History {
         self.durable = state;
     }
 
-    pub fn forget_durable_state(&mut self) {
-        self.durable = GENESIS;
+    pub fn forget_durable_state(&mut self) -> StateId {
+        std::mem::replace(&mut self.durable, GENESIS)
     }
 
     /// Continues from the state that `ledger` was rebuilt to, which must include the durable one.

@@ -5,7 +5,7 @@ mod history;
 mod reads;
 mod votes;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use foldhash::HashMap;
 use quorumpay_ledger::{AccountIndex, Ledger, RecordConverter, SlotLocation};
@@ -100,6 +100,15 @@ pub struct CommitPoint {
     stored_count: u64,
 }
 
+/// The fields of [`ValidatorState`] that a disk loss resets.
+pub struct DiskState {
+    loss_count: u32,
+    accepted: Vec<(Transfer, IncarnationVector)>,
+    reported_view: IncarnationVector,
+    reported_sequences: HashMap<Address, Sequence>,
+    commit: CommitPoint,
+}
+
 pub struct Checker {
     network: Arc<Network>,
     is_compromised: Vec<bool>,
@@ -143,14 +152,32 @@ impl Checker {
         state.signed.len()
     }
 
-    /// Releases `validator` from what it has stored.
-    pub fn record_disk_loss(&mut self, validator: usize) {
+    /// Releases `validator` from what it has stored, and returns that.
+    pub fn record_disk_loss(&mut self, validator: usize) -> DiskState {
         let state = &mut self.validators[validator];
+        let loss_count = state.loss_count;
         state.loss_count += 1;
-        state.accepted.clear();
-        (state.reported_view, state.stored_count) = Default::default();
-        state.reported_sequences.clear();
-        state.history.forget_durable_state();
+        DiskState {
+            loss_count,
+            accepted: mem::take(&mut state.accepted),
+            reported_view: mem::take(&mut state.reported_view),
+            reported_sequences: mem::take(&mut state.reported_sequences),
+            commit: CommitPoint {
+                state: state.history.forget_durable_state(),
+                stored_count: mem::take(&mut state.stored_count),
+            },
+        }
+    }
+
+    /// Holds `validator` again to what it had stored, because its disks have returned.
+    pub fn cancel_disk_loss(&mut self, validator: usize, returned: DiskState) {
+        let state = &mut self.validators[validator];
+        state.loss_count = returned.loss_count;
+        // A vote in the meantime would also have to be on the returned disks.
+        state.accepted.extend(returned.accepted);
+        state.reported_view = returned.reported_view;
+        state.reported_sequences = returned.reported_sequences;
+        self.finish_commit(validator, returned.commit);
     }
 
     /// Checks a vote as it leaves an honest validator, whether or not it ever arrives.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorumpay_storage::{Disk, DiskImage, Log, MemoryDisk, MemoryMachine};
+use quorumpay_storage::{CommitPosition, Disk, DiskImage, Log, MemoryDisk, MemoryMachine};
 use quorumpay_validator::{Disks, LedgerStore};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -39,6 +39,13 @@ pub enum Damage {
     /// includes the watermark is one of the f faults, so none does.
     RollBack,
     CorruptByte,
+}
+
+/// The disks that a wrong path hides, and the watermark at that time.
+pub struct MisplacedDisks {
+    data: MemoryDisk,
+    archive: MemoryDisk,
+    watermark: CommitPosition,
 }
 
 pub struct SimulatedDisks {
@@ -80,6 +87,33 @@ impl SimulatedDisks {
         self.unmounted.iter().for_each(|index| disks[*index] = self.empty.clone());
         let [data, archive, watermark] = disks.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
         Disks { data, archive, watermark }
+    }
+
+    /// Substitutes empty disks or old copies for the data disk, the archive disk or both.
+    pub fn substitute_disks(&mut self, random: &mut Random) -> MisplacedDisks {
+        let (data, archive) = (self.data.clone(), self.archive.clone());
+        let images = self.images.choose(random).filter(|_| random.random());
+        for index in random.draw_subset(&[0, 1]) {
+            let substitute = self.machine.create_disk();
+            images.inspect(|images| substitute.load_image(&images[index]));
+            let hidden = std::mem::replace([&mut self.data, &mut self.archive][index], substitute);
+            // `DiskFault::FreeSpace` does not reach a hidden disk.
+            hidden.set_capacity(None);
+        }
+        MisplacedDisks { data, archive, watermark: self.read_watermark() }
+    }
+
+    /// Undoes [`Self::substitute_disks`] and returns true, unless the watermark has moved.
+    pub fn return_disks(&mut self, misplaced: MisplacedDisks) -> bool {
+        let is_current = self.read_watermark() == misplaced.watermark;
+        if is_current {
+            (self.data, self.archive) = (misplaced.data, misplaced.archive);
+        }
+        is_current
+    }
+
+    fn read_watermark(&self) -> CommitPosition {
+        Log::read_watermark(&self.watermark).expect("the disk is powered and undamaged")
     }
 
     pub fn is_mounted(&self) -> bool {

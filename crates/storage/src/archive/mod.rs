@@ -18,12 +18,14 @@ use index::{DataLocation, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
 use reader::ArchiveState;
 pub use reader::{ArchiveEntry, ArchiveReader};
 
-use crate::disk::{discard_files, list_numbered_files, open_required};
+use crate::disk::{copy_prefix, discard_files, list_numbered_files, open_required};
 use crate::format::{check_payload_size, compute_checksum, decode_envelope, encode_envelope};
 use crate::{Disk, File, OpenMode, Result, StorageError};
 
 /// A year at 10 MB/s is 73,000 files, and a file is far below any file system's size limit.
 const DEFAULT_DATA_FILE_SIZE: u64 = 4 << 30;
+/// The file that [`Archive::detach`] is writing.
+const COPY_NAME: &str = "archive-copy.tmp";
 
 /// The writer of an archive.
 pub struct Archive {
@@ -77,6 +79,28 @@ impl Archive {
         let index = open_index(&*disk, &names, name, durable_count, OpenMode::Read)?;
         let last = verify_last_entry(&create_reader(disk, names, index, durable_count))?;
         Ok(last.map(|record| record.chain))
+    }
+
+    /// Replaces the two files that [`Self::open`] would modify by copies of their first
+    /// `durable_count` entries, so that [`RetainedFiles`](crate::RetainedFiles) keeps the later ones.
+    pub fn detach(disk: Arc<dyn Disk>, name: &str, durable_count: u64) -> Result<()> {
+        let names = ArchiveNames::new(name);
+        if durable_count == 0 {
+            return Ok(crate::remove_if_present(&*disk, &names.index)?);
+        }
+        let index = open_index(&*disk, &names, name, durable_count, OpenMode::Read)?;
+        let reader = create_reader(disk, names, index, durable_count);
+        let end = verify_last_entry(&reader)?.expect("`durable_count` is positive").get_end();
+        let ArchiveState { disk, names, .. } = &*reader.0;
+        for (name, length) in [
+            (&names.index, get_record_offset(durable_count)),
+            (&names.get_data_name(end.file_number), end.offset),
+        ] {
+            copy_prefix(&*disk.open_file(name, OpenMode::Read)?, length, &**disk, COPY_NAME)?;
+            disk.rename_file(COPY_NAME, name)?;
+            disk.sync_directory()?;
+        }
+        Ok(())
     }
 
     /// Renames the files of the archive `name` to `discarded.N.*`, and starts an empty one.

@@ -19,7 +19,7 @@ pub type DiskImage = BTreeMap<String, Vec<u8>>;
 type SharedInode = Arc<Mutex<Inode>>;
 type Entries = BTreeMap<String, SharedInode>;
 
-/// A creation (no old name), a removal (no new name) or a rename.
+/// A creation or a link (no old name), a removal (no new name) or a rename.
 #[derive(Debug)]
 struct EntryChange {
     inode: SharedInode,
@@ -249,6 +249,19 @@ impl Disk for MemoryDisk {
         let mut directory = self.start_operation(Access::Modify)?;
         let inode = directory.find_inode(old_name)?;
         directory.change_entry(inode, Some(old_name), Some(new_name));
+        Ok(())
+    }
+
+    fn link_file(&self, name: &str, link_name: &str) -> io::Result<()> {
+        let mut directory = self.start_operation(Access::Modify)?;
+        let inode = directory.find_inode(name)?;
+        if directory.cached.contains_key(link_name) {
+            return Err(io::Error::new(
+                ErrorKind::AlreadyExists,
+                format!("file {link_name} exists"),
+            ));
+        }
+        directory.change_entry(inode, None, Some(link_name));
         Ok(())
     }
 

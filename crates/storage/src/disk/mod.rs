@@ -1,7 +1,7 @@
 //! The boundary between storage logic and the operating system.
 //!
-//! The crash model: a write is durable after [`File::sync`], and a creation, rename or removal
-//! after [`Disk::sync_directory`]. Before that, a power loss may drop any of them independently,
+//! The crash model: a write is durable after [`File::sync`], and a creation, link, rename or
+//! removal after [`Disk::sync_directory`]. Before that, a power loss may drop any of them independently,
 //! and may keep any subset of a write's 512-byte sectors. A rename is atomic.
 
 #[cfg(feature = "testing")]
@@ -49,11 +49,13 @@ pub trait Disk: Debug + Send + Sync {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>>;
     /// Renames a file atomically, replacing any file named `new_name`.
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+    /// Gives the file `name` the second name `link_name`, which must be unused.
+    fn link_file(&self, name: &str, link_name: &str) -> io::Result<()>;
     /// Removes the file `name`.
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Returns the names in the directory, sorted.
     fn list_files(&self) -> io::Result<Vec<String>>;
-    /// Makes all earlier creations, renames and removals durable.
+    /// Makes all earlier creations, links, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the number of bytes that the file system can still allocate.
     fn get_free_bytes(&self) -> io::Result<u64>;
@@ -90,6 +92,44 @@ pub fn replace_file(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<
     file.sync()?;
     disk.rename_file(&temporary_name, name)?;
     disk.sync_directory()
+}
+
+/// Durably removes the file `name`, if it exists.
+pub fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    if open_if_present(disk, name, OpenMode::Read)?.is_some() {
+        disk.remove_file(name)?;
+        disk.sync_directory()?;
+    }
+    Ok(())
+}
+
+/// Passes the first `length` bytes of `file` to `visit`, in steps, each with its offset.
+pub(crate) fn visit_contents(
+    file: &dyn File,
+    length: u64,
+    mut visit: impl FnMut(&[u8], u64) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut buffer = Vec::new();
+    for offset in (0..length).step_by(SYNC_STEP_SIZE) {
+        buffer.resize((length - offset).min(SYNC_STEP_SIZE as u64) as usize, 0);
+        file.read_exact_at(&mut buffer, offset)?;
+        visit(&buffer, offset)?;
+    }
+    Ok(())
+}
+
+/// Creates the file `name` on `destination` with the first `length` bytes of `source`, and syncs it.
+pub(crate) fn copy_prefix(
+    source: &dyn File,
+    length: u64,
+    destination: &dyn Disk,
+    name: &str,
+) -> io::Result<()> {
+    let copy = destination.open_file(name, OpenMode::Create)?;
+    visit_contents(source, length, |bytes, offset| {
+        copy.write_all_at(bytes, offset)?;
+        copy.sync()
+    })
 }
 
 pub(crate) fn open_if_present(

@@ -61,6 +61,11 @@ impl Disk for OsDisk {
         fs::rename(&old_path, self.directory.join(new_name)).add_context("rename", &old_path)
     }
 
+    fn link_file(&self, name: &str, link_name: &str) -> io::Result<()> {
+        let path = self.directory.join(name);
+        fs::hard_link(&path, self.directory.join(link_name)).add_context("hard-link", &path)
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let path = self.directory.join(name);
         fs::remove_file(&path).add_context("remove", &path)

@@ -1,7 +1,8 @@
 //! The write-ahead log: one checksummed frame per group commit, then the watermark.
 //!
 //! Invariant: an output leaves only after its frame and then the watermark are durable. So a log
-//! that contains the watermark's position contains everything that any output depended on.
+//! that contains the watermark's position contains everything that any output depended on. The
+//! exception is a recovery from a loss, during which the watermark keeps its old position.
 
 mod config;
 mod durable;
@@ -11,22 +12,19 @@ mod replay;
 mod segments;
 mod watermark;
 
-use std::sync::Arc;
-
 pub use config::{LogConfig, LogDisks};
 pub use durable::{Durable, Uncommitted};
 pub(crate) use frame::FrameReader;
 pub use position::CommitPosition;
-pub use replay::{Integrity, LossReason, Replay};
-use segments::SEGMENT_PREFIX;
+pub use replay::{Inspection, Integrity, LossReason, Replay};
 pub use segments::SegmentAllocator;
 pub(crate) use segments::get_segment_name;
 pub use watermark::WATERMARK_NAME;
-use watermark::{StoredWatermark, WatermarkWriter, read_watermark};
+use watermark::{StoredWatermark, Watermark, WatermarkWriter, read_watermark};
 
 use crate::disk::{
-    AlignedBuffer, discard_files, list_numbered_files, open_if_present, open_required, read_file,
-    read_required, replace_file,
+    AlignedBuffer, discard_files, open_if_present, open_required, read_required, remove_if_present,
+    replace_file,
 };
 use crate::format::{Magic, decode_envelope, encode_envelope};
 use crate::snapshot::SNAPSHOT_PREFIX;
@@ -35,8 +33,8 @@ use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, SnapshotReader, StorageErr
 /// The file that holds the log id. The other files of a log count only while it exists.
 pub(crate) const HEADER_NAME: &str = "log.header";
 const HEADER_MAGIC: Magic = *b"QPLH";
-/// A copy of the header, beside the watermark. It is optional.
-const RECORDED_ID_NAME: &str = "log-id";
+/// An empty file that marks a log as restored from a backup, until [`Log::mark_complete`].
+pub const RESTORED_MARKER_NAME: &str = "log.restored";
 /// The prefixes of all files of a log and its snapshots.
 pub(crate) const FILE_PREFIXES: [&str; 2] = ["log.", SNAPSHOT_PREFIX];
 
@@ -53,6 +51,8 @@ pub struct Log {
     position: CommitPosition,
     nonce: u64,
     buffer: AlignedBuffer,
+    incarnation: Option<u32>,
+    is_complete: bool,
     is_poisoned: bool,
 }
 
@@ -69,7 +69,8 @@ impl Log {
             return Err(StorageError::AlreadyExists(name));
         }
         let mut log = Self::reset(disks, config, nonce)?;
-        log.watermark.write_position(log.position)?;
+        (log.is_complete, log.incarnation) = (true, Some(0));
+        log.commit(&[], Uncommitted::new(()))?;
         Ok(log)
     }
 
@@ -81,58 +82,17 @@ impl Log {
     /// Returns the position in the watermark on `disk`. It modifies nothing.
     pub fn read_watermark(disk: &dyn Disk) -> Result<CommitPosition> {
         open_required(disk, WATERMARK_NAME, OpenMode::Read)?;
-        let position = read_watermark(disk)?.map(|stored| stored.position);
+        let position = read_watermark(disk)?.map(|stored| stored.value.position);
         position.ok_or_else(|| StorageError::new_corrupt(WATERMARK_NAME, 0))
     }
 
-    /// Checks that every segment from the newest snapshot to `watermark` exists. It modifies nothing.
-    pub fn check_segments(disk: &dyn Disk, watermark: CommitPosition) -> Result<()> {
-        // Listed first, because a running validator recycles segments after each snapshot.
-        let numbers = list_numbered_files(disk, SEGMENT_PREFIX)?;
-        let start = open_start(disk)?.1;
-        match (start.segment.max(1)..=watermark.segment).find(|number| !numbers.contains(number)) {
-            Some(gap) if start.commit_count < watermark.commit_count => {
-                Err(StorageError::Missing(get_segment_name(gap)))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Returns whether [`Self::record_id`] has recorded the id of another log. It modifies nothing.
-    pub fn is_foreign(disks: &LogDisks) -> Result<bool> {
-        let id = read_log_id(&*disks.data)?;
-        Ok(read_recorded_id(&*disks.watermark)?.is_some_and(|recorded| recorded != id))
-    }
-
-    /// Stores the log's id beside the watermark, which alone cannot tell another log from an old one.
-    pub fn record_id(disks: &LogDisks) -> Result<()> {
-        let id = read_log_id(&*disks.data)?;
-        if read_recorded_id(&*disks.watermark)? != Some(id) {
-            replace_file(&*disks.watermark, RECORDED_ID_NAME, &encode_envelope(HEADER_MAGIC, &id))?;
-        }
-        Ok(())
-    }
-
-    /// Reads what [`Self::open`] would return, so that the page cache holds it. It modifies nothing,
-    /// and may run on another thread beside the real read.
-    pub fn prefetch(disk: Arc<dyn Disk>) -> Result<()> {
-        let (snapshot, start) = open_start(&*disk)?;
-        if let Some(mut snapshot) = snapshot {
-            while snapshot.read_chunk()?.is_some() {}
-        }
-        let mut frames = FrameReader::open(disk, start)?;
-        while frames.read_frame()?.is_some() {}
-        Ok(())
-    }
-
     /// Renames the files of the log and its snapshots to `discarded.N.*`, and starts an empty log
-    /// with the log id `nonce`. The caller must treat this like [`Integrity::Lost`]. The watermark
-    /// is untouched until the first commit, so a crash before then is detected again.
+    /// with the log id `nonce`. The caller must treat this like [`Integrity::Lost`].
     pub fn reset(disks: &LogDisks, config: LogConfig, nonce: u64) -> Result<Self> {
         let watermark = read_watermark(&*disks.watermark)?;
         discard_files(&*disks.data, &FILE_PREFIXES)?;
         replace_file(&*disks.data, HEADER_NAME, &encode_envelope(HEADER_MAGIC, &nonce))?;
-        Self::resume(disks, config, nonce, watermark, 0, CommitPosition::new_initial(nonce))
+        Self::resume(disks, config, nonce, watermark, 0, CommitPosition::new_initial(nonce), false)
     }
 
     fn resume(
@@ -142,7 +102,10 @@ impl Log {
         watermark: Option<StoredWatermark>,
         first_required_segment: u64,
         position: CommitPosition,
+        is_complete: bool,
     ) -> Result<Self> {
+        // A damaged copy may have been the newer one, which a rewrite of the other would conceal.
+        let watermark = watermark.filter(|stored| is_complete || !stored.is_other_copy_damaged);
         let segment_size = config.segment_size.max(1).next_multiple_of(BLOCK_SIZE as u64);
         let config = LogConfig { segment_size, ..config };
         let (disk, active) = (disks.data.clone(), position.segment);
@@ -154,26 +117,54 @@ impl Log {
             position,
             nonce,
             buffer: AlignedBuffer::default(),
+            incarnation: watermark.and_then(|stored| stored.value.incarnation),
+            is_complete,
             is_poisoned: false,
         })
     }
 
-    /// Makes `payload` durable, advances the watermark, and then releases `outputs`. An empty
-    /// `payload` causes no I/O: the outputs depend only on earlier commits.
+    /// Returns whether the log holds everything that an output has depended on. Until it does, the
+    /// watermark keeps the position of the log that did, which can therefore return.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// Declares that the next commit ends the recovery from a loss, and replaces the watermark.
+    pub fn mark_complete(&mut self) -> Result<()> {
+        self.is_complete = true;
+        self.watermark.close_file();
+        Ok(remove_if_present(self.allocator.get_disk(), RESTORED_MARKER_NAME)?)
+    }
+
+    /// Returns the last value of [`Self::set_incarnation`]. It is 0 for a created log, and `None` if the
+    /// watermark is lost.
+    pub fn get_incarnation(&self) -> Option<u32> {
+        self.incarnation
+    }
+
+    /// Sets a number that the next commit stores in the watermark, where it survives a loss of the log.
+    pub fn set_incarnation(&mut self, incarnation: Option<u32>) {
+        self.incarnation = incarnation;
+    }
+
+    /// Makes `payload` durable, updates the watermark, and then releases `outputs`. An empty
+    /// `payload` writes no frame: the outputs depend only on earlier commits.
     ///
     /// An error is fatal. The outputs are dropped, and all later commits fail.
     pub fn commit<T>(&mut self, payload: &[u8], outputs: Uncommitted<T>) -> Result<Durable<T>> {
-        if self.is_poisoned {
+        if std::mem::replace(&mut self.is_poisoned, true) {
             return Err(StorageError::Poisoned("log"));
         }
-        if !payload.is_empty() {
-            self.is_poisoned = true;
-            let end = self.write_frame(payload)?;
-            self.watermark.write_position(end)?;
-            self.position = end;
-            self.is_poisoned = false;
+        let end = if payload.is_empty() { self.position } else { self.write_frame(payload)? };
+        let stored = self.watermark.get_value();
+        let position = if self.is_complete { Some(end) } else { stored.map(|old| old.position) };
+        let updated =
+            position.map(|position| Watermark { position, incarnation: self.incarnation });
+        if let Some(value) = updated.filter(|_| updated != stored) {
+            self.watermark.write_value(value)?;
         }
-        Ok(outputs.mark_durable(self.position))
+        (self.position, self.is_poisoned) = (end, false);
+        Ok(outputs.mark_durable(end))
     }
 
     /// Writes and syncs the next frame, and returns the position after it.
@@ -213,11 +204,6 @@ pub(crate) fn open_start(disk: &dyn Disk) -> Result<(Option<SnapshotReader>, Com
     let snapshot = SnapshotReader::open_newest(disk)?;
     let start = snapshot.as_ref().map_or(initial, SnapshotReader::get_position);
     Ok((snapshot, start))
-}
-
-fn read_recorded_id(disk: &dyn Disk) -> Result<Option<u64>> {
-    let bytes = read_file(disk, RECORDED_ID_NAME)?;
-    Ok(bytes.and_then(|bytes| decode_envelope(HEADER_MAGIC, RECORDED_ID_NAME, &bytes).ok()))
 }
 
 fn read_log_id(disk: &dyn Disk) -> Result<u64> {

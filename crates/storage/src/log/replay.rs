@@ -1,9 +1,12 @@
 //! Replay of the log, and the verdict on whether it holds every commit that released an output.
 
-use super::watermark::{StoredWatermark, read_watermark};
-use super::{CommitPosition, FrameReader, Log, LogConfig, LogDisks, get_segment_name, open_start};
+use super::watermark::{StoredWatermark, Watermark, read_watermark};
+use super::{
+    CommitPosition, FrameReader, Log, LogConfig, LogDisks, RESTORED_MARKER_NAME, get_segment_name,
+    open_start,
+};
 use crate::snapshot::remove_obsolete_snapshots;
-use crate::{OpenMode, Result, SnapshotReader};
+use crate::{OpenMode, Result, SnapshotReader, read_file};
 
 /// Whether a log holds every commit that released an output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,8 +14,8 @@ use crate::{OpenMode, Result, SnapshotReader};
 pub enum Integrity {
     /// It does.
     Intact,
-    /// It may not. The caller's first commit must record that recovery has started, because that
-    /// commit overwrites the evidence in the watermark.
+    /// It may not. The caller's first commit must record that recovery has started, and the caller
+    /// ends that with [`Log::mark_complete`].
     Lost(LossReason),
 }
 
@@ -22,6 +25,9 @@ pub enum LossReason {
     /// The watermark file is absent, or both of its copies are damaged.
     #[error("the watermark is missing or has no intact copy")]
     MissingWatermark,
+    /// The watermark may have been rolled back together with the data that the backup replaced.
+    #[error("the log was restored from a backup")]
+    Restored,
     /// The damaged copy may have recorded a commit that the log lacks.
     #[error("one watermark copy is damaged, and the log ends at the other (commit {watermark})")]
     DamagedWatermark { watermark: u64 },
@@ -49,6 +55,7 @@ pub enum LossReason {
 /// | one damaged watermark copy, log beyond the other | `Intact`: a torn watermark write |
 /// | one damaged watermark copy, log not beyond the other | `Lost(DamagedWatermark)` |
 /// | no watermark, or two damaged copies | `Lost(MissingWatermark)` |
+/// | a log from [`restore_backup`](crate::restore_backup) | `Lost(Restored)` |
 /// | a damaged frame at or before the watermark | `Lost(CorruptFrame)` |
 /// | the log ends before the watermark | `Lost(BehindWatermark)` |
 /// | another checksum at the watermark's commit | `Lost(Forked)` |
@@ -59,7 +66,7 @@ pub enum LossReason {
 /// | an I/O error | error `Io`; no verdict |
 ///
 /// With `Lost`, the replayed payloads are a valid prefix of some log, the [`Log`] continues from
-/// that prefix, and the watermark is untouched until the first commit.
+/// that prefix, and the watermark keeps its position until [`Log::mark_complete`].
 pub struct Replay {
     disks: LogDisks,
     config: LogConfig,
@@ -67,13 +74,44 @@ pub struct Replay {
     start: CommitPosition,
     frames: FrameReader,
     watermark: Option<StoredWatermark>,
+    is_restored: bool,
     /// Whether the log has passed through the watermark's position.
     contains_watermark: bool,
     /// The offset of the last frame in its segment.
     last_frame_offset: Option<u64>,
 }
 
+/// The result of [`Log::inspect`].
+pub struct Inspection {
+    pub integrity: Integrity,
+    /// The first chunk of the snapshot, if there is one.
+    pub first_chunk: Option<Vec<u8>>,
+}
+
 impl Log {
+    /// Reads the snapshot and the log, and returns the error or the verdict that [`Self::open`] would
+    /// lead to. It modifies nothing, and the log's writer may be running.
+    pub fn inspect(disks: &LogDisks) -> Result<Inspection> {
+        loop {
+            let (snapshot, start) = open_start(&*disks.data)?;
+            // The frames come first, because the snapshot's handle survives a newer snapshot.
+            let mut replay = Replay::start(disks, LogConfig::default(), 0, start)?;
+            while replay.read_payload()?.is_some() {}
+            let loss = replay.find_loss(replay.frames.get_position());
+            if loss.is_some() && open_start(&*disks.data)?.1 != start {
+                continue;
+            }
+            let mut first_chunk = None;
+            if let Some(mut snapshot) = snapshot {
+                while let Some(chunk) = snapshot.read_chunk()? {
+                    first_chunk.get_or_insert_with(|| chunk.to_vec());
+                }
+            }
+            let integrity = loss.map_or(Integrity::Intact, Integrity::Lost);
+            return Ok(Inspection { integrity, first_chunk });
+        }
+    }
+
     /// Returns the newest snapshot, if there is one, and the replay of the commits after it. No file
     /// is modified before [`Replay::finish`].
     ///
@@ -108,7 +146,8 @@ impl Replay {
             start,
             frames: FrameReader::open(disks.data.clone(), start)?,
             watermark,
-            contains_watermark: watermark.is_some_and(|stored| stored.position == start),
+            is_restored: read_file(&*disks.data, RESTORED_MARKER_NAME)?.is_some(),
+            contains_watermark: watermark.is_some_and(|stored| stored.value.position == start),
             last_frame_offset: None,
         })
     }
@@ -117,7 +156,7 @@ impl Replay {
     pub fn read_payload(&mut self) -> Result<Option<&[u8]>> {
         let Some(frame) = self.frames.read_frame()? else { return Ok(None) };
         self.contains_watermark |=
-            self.watermark.is_some_and(|stored| stored.position == frame.end);
+            self.watermark.is_some_and(|stored| stored.value.position == frame.end);
         self.last_frame_offset = Some(frame.offset);
         Ok(Some(frame.get_payload()))
     }
@@ -127,16 +166,18 @@ impl Replay {
         while self.read_payload()?.is_some() {}
         remove_obsolete_snapshots(&*self.disks.data, self.start)?;
         let end = self.frames.get_position();
-        if self.watermark.is_none_or(|stored| stored.position != end) {
+        if self.watermark.is_none_or(|stored| stored.value.position != end) {
             self.rewrite_last_frame(end)?;
         }
         let Self { disks, config, nonce, watermark, start, .. } = &self;
-        let mut log = Log::resume(disks, *config, *nonce, *watermark, start.segment, end)?;
-        if let Some(reason) = self.find_loss(end) {
+        let loss = self.find_loss(end);
+        let mut log =
+            Log::resume(disks, *config, *nonce, *watermark, start.segment, end, loss.is_none())?;
+        if let Some(reason) = loss {
             return Ok((log, Integrity::Lost(reason)));
         }
         // Written even if equal, because the copy that was read may exist only in the page cache.
-        log.watermark.write_position(end)?;
+        log.watermark.write_value(Watermark { position: end, incarnation: log.incarnation })?;
         Ok((log, Integrity::Intact))
     }
 
@@ -155,8 +196,10 @@ impl Replay {
     fn find_loss(&self, end: CommitPosition) -> Option<LossReason> {
         let Some(stored) = self.watermark else { return Some(LossReason::MissingWatermark) };
         let (snapshot, log) = (self.start.commit_count, end.commit_count);
-        let watermark = stored.position.commit_count;
-        if snapshot > watermark {
+        let watermark = stored.value.position.commit_count;
+        if self.is_restored {
+            Some(LossReason::Restored)
+        } else if snapshot > watermark {
             Some(LossReason::SnapshotBeyondWatermark { snapshot, watermark })
         } else if log < watermark {
             Some(match self.frames.get_damaged_frame() {

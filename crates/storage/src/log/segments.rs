@@ -16,7 +16,7 @@ use crate::disk::{AlignedBuffer, SYNC_STEP_SIZE, list_numbered_files, open_if_pr
 use crate::format::format_numbered_name;
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result};
 
-pub(super) const SEGMENT_PREFIX: &str = "log.segment.";
+const SEGMENT_PREFIX: &str = "log.segment.";
 /// The segment under preparation.
 const SPARE_NAME: &str = "log.spare";
 

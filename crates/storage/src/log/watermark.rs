@@ -1,10 +1,12 @@
 //! The watermark: the durable log position, stored outside the data directory.
 //!
 //! The file has two blocks. Generation N overwrites block N mod 2, so a torn write leaves the
-//! previous generation intact. Generations order the copies, because a position decreases after a
-//! loss of data.
+//! previous generation intact. Only an advance along one log is written that way. Any other change
+//! replaces the whole file, so a damaged copy never brings back another log or incarnation.
 
 use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::CommitPosition;
 use crate::disk::{AlignedBuffer, read_file, replace_file};
@@ -16,38 +18,55 @@ pub const WATERMARK_NAME: &str = "watermark";
 const MAGIC: Magic = *b"QPWM";
 const COPY_COUNT: usize = 2;
 
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Watermark {
+    pub(super) position: CommitPosition,
+    /// See [`Log::set_incarnation`](super::Log::set_incarnation).
+    pub(super) incarnation: Option<u32>,
+}
+
 /// The newest intact copy in the file.
 #[derive(Clone, Copy)]
 pub(super) struct StoredWatermark {
     generation: u64,
-    pub(super) position: CommitPosition,
+    pub(super) value: Watermark,
     pub(super) is_other_copy_damaged: bool,
 }
 
 /// Returns `None` if the file is missing or has no intact copy.
 pub(super) fn read_watermark(disk: &dyn Disk) -> Result<Option<StoredWatermark>> {
     let contents = read_file(disk, WATERMARK_NAME)?.unwrap_or_default();
-    let mut copies: Vec<(u64, CommitPosition)> = Vec::new();
+    let mut copies: Vec<(u64, Watermark)> = Vec::new();
     for block in contents.chunks(BLOCK_SIZE).take(COPY_COUNT) {
-        match decode_envelope(MAGIC, WATERMARK_NAME, block) {
+        match decode_copy(block) {
             Err(error) if error.is_data_loss() => {}
             result => copies.push(result?),
         }
     }
     let is_other_copy_damaged = copies.len() < COPY_COUNT;
     let newest = copies.into_iter().max_by_key(|(generation, _)| *generation);
-    Ok(newest.map(|(generation, position)| StoredWatermark {
+    Ok(newest.map(|(generation, value)| StoredWatermark {
         generation,
-        position,
+        value,
         is_other_copy_damaged,
     }))
 }
 
+/// Releases before 0.3.0 wrote no incarnation. If 0 is too low, the owner's next recovery sees a
+/// higher announcement of its own, and proceeds as it does without a watermark.
+fn decode_copy(block: &[u8]) -> Result<(u64, Watermark)> {
+    decode_envelope(MAGIC, WATERMARK_NAME, block).or_else(|_| {
+        let (generation, position) = decode_envelope(MAGIC, WATERMARK_NAME, block)?;
+        Ok((generation, Watermark { position, incarnation: Some(0) }))
+    })
+}
+
 pub(super) struct WatermarkWriter {
     disk: Arc<dyn Disk>,
-    /// `None` until the file has an intact copy.
+    /// `None` if the next write must replace the file.
     file: Option<Box<dyn File>>,
     generation: u64,
+    value: Option<Watermark>,
     buffer: AlignedBuffer,
 }
 
@@ -55,24 +74,38 @@ impl WatermarkWriter {
     /// Continues after `stored`, without modifying the file.
     pub(super) fn open(disk: Arc<dyn Disk>, stored: Option<StoredWatermark>) -> Result<Self> {
         let file = stored.map(|_| disk.open_file(WATERMARK_NAME, OpenMode::Direct)).transpose()?;
-        let generation = stored.map_or(COPY_COUNT as u64 - 1, |stored| stored.generation);
-        Ok(Self { disk, file, generation, buffer: AlignedBuffer::default() })
+        let generation = stored.map_or(0, |stored| stored.generation);
+        let value = stored.map(|stored| stored.value);
+        Ok(Self { disk, file, generation, value, buffer: AlignedBuffer::default() })
     }
 
-    /// Makes `position` the durable watermark.
-    pub(super) fn write_position(&mut self, position: CommitPosition) -> Result<()> {
-        let Some(file) = &self.file else { return self.create_file(position) };
+    pub(super) fn get_value(&self) -> Option<Watermark> {
+        self.value
+    }
+
+    /// Makes the next write replace both copies.
+    pub(super) fn close_file(&mut self) {
+        self.file = None;
+    }
+
+    /// Makes `value` the durable watermark.
+    pub(super) fn write_value(&mut self, value: Watermark) -> Result<()> {
+        if self.value.replace(value).is_some_and(|old| old.incarnation != value.incarnation) {
+            self.close_file();
+        }
+        let Some(file) = &self.file else { return self.create_file(value) };
         self.generation = self.generation.wrapping_add(1);
         let block = self.buffer.get_slice(BLOCK_SIZE);
-        encode_copy(block, self.generation, position);
+        encode_copy(block, self.generation, value);
         file.write_all_at(block, self.generation % COPY_COUNT as u64 * BLOCK_SIZE as u64)?;
         Ok(file.sync()?)
     }
 
-    fn create_file(&mut self, position: CommitPosition) -> Result<()> {
+    fn create_file(&mut self, value: Watermark) -> Result<()> {
         let mut contents = [0; COPY_COUNT * BLOCK_SIZE];
         for (generation, block) in (0..).zip(contents.chunks_mut(BLOCK_SIZE)) {
-            encode_copy(block, generation, position);
+            encode_copy(block, generation, value);
+            self.generation = generation;
         }
         replace_file(&*self.disk, WATERMARK_NAME, &contents)?;
         self.file = Some(self.disk.open_file(WATERMARK_NAME, OpenMode::Direct)?);
@@ -80,7 +113,7 @@ impl WatermarkWriter {
     }
 }
 
-fn encode_copy(block: &mut [u8], generation: u64, position: CommitPosition) {
-    let envelope = encode_envelope(MAGIC, &(generation, position));
+fn encode_copy(block: &mut [u8], generation: u64, value: Watermark) {
+    let envelope = encode_envelope(MAGIC, &(generation, value));
     block[..envelope.len()].copy_from_slice(&envelope);
 }

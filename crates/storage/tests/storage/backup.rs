@@ -56,6 +56,9 @@ impl<F: Fn() + Send + Sync> Disk for HookDisk<F> {
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         self.0.rename_file(old_name, new_name)
     }
+    fn link_file(&self, name: &str, link_name: &str) -> io::Result<()> {
+        self.0.link_file(name, link_name)
+    }
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.0.remove_file(name)
     }
@@ -78,14 +81,16 @@ fn check_restore(backup: &dyn Disk, commit_count: u64) {
     let summary = restore_backup(backup, &target.disks, &[(&archive_disk, "a")]).unwrap();
     assert_eq!(summary.commit_count, commit_count);
     let expected = make_payloads(0..commit_count as u8);
-    assert!(target.restart() == (expected.clone(), Integrity::Lost(LossReason::MissingWatermark)));
+    assert!(target.restart() == (expected.clone(), Integrity::Lost(LossReason::Restored)));
 
     let (snapshot, _) = Log::open(&target.disks, CONFIG, 0).unwrap();
     let durable_count = snapshot.map_or(0, |reader| reader.get_position().get_commit_count());
     let archive = Archive::open(Arc::new(archive_disk), "a", durable_count).unwrap();
     assert!(read_archive(&archive.get_reader()).unwrap() == expected[..durable_count as usize]);
 
-    commit_payload(&mut target.open_log().unwrap().0, b"marker").unwrap();
+    let mut log = target.open_log().unwrap().0;
+    log.mark_complete().unwrap();
+    commit_payload(&mut log, b"marker").unwrap();
     assert!(target.restart() == ([expected, vec![b"marker".to_vec()]].concat(), Integrity::Intact));
 }
 

@@ -147,7 +147,10 @@ fn loss_stays_visible_until_the_recovery_marker_is_durable() {
             }
         };
         fixture.machine.lose_power_after(operation_count);
-        let result = open_or_reset().and_then(|(mut log, ..)| commit_payload(&mut log, &marker));
+        let result = open_or_reset().and_then(|(mut log, ..)| {
+            log.mark_complete()?;
+            commit_payload(&mut log, &marker)
+        });
         fixture.machine.power_cycle();
 
         let (_, is_lost, payloads) = open_or_reset().unwrap();

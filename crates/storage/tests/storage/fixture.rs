@@ -45,7 +45,9 @@ impl Fixture {
     /// Reopens the log after a power loss.
     pub fn restart(&self) -> (Payloads, Integrity) {
         self.machine.power_cycle();
+        let inspection = Log::inspect(&self.disks).unwrap();
         let (_, payloads, integrity) = self.open_log().unwrap();
+        assert_eq!(inspection.integrity, integrity);
         (payloads, integrity)
     }
 }
@@ -77,6 +79,12 @@ pub fn commit_payload(log: &mut Log, payload: &[u8]) -> Result<()> {
 
 pub fn commit_payloads(log: &mut Log, values: std::ops::Range<u8>) {
     make_payloads(values).iter().for_each(|payload| commit_payload(log, payload).unwrap());
+}
+
+/// Commits `make_payloads(values)` as the end of a recovery.
+pub fn complete_recovery(log: &mut Log, values: std::ops::Range<u8>) {
+    log.mark_complete().unwrap();
+    commit_payloads(log, values);
 }
 
 pub fn write_snapshot(log: &Log, payloads: &[Vec<u8>]) -> Result<()> {

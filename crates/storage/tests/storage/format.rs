@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::fixture::*;
 
-/// A change to `formats.txt` requires a new format version.
+/// A change to `formats.txt` requires a test that the earlier files still open.
 #[test]
 fn files_match_the_test_vectors() {
     let fixture = Fixture::new(0);
@@ -31,6 +31,29 @@ fn files_match_the_test_vectors() {
         }
     }
     assert!(actual == include_str!("formats.txt"), "the files are now:\n{actual}");
+}
+
+/// Releases 0.1.0 and 0.2.0 wrote these rows in the test above.
+#[test]
+fn watermark_without_an_incarnation_opens() {
+    let fixture = Fixture::new(0);
+    commit_payload(&mut fixture.create_log(0), b"payload").unwrap();
+    let mut contents = [0; 2 * BLOCK_SIZE];
+    for (offset, row) in [
+        (0x0000, "5150574d010000002800000002000000000000000100000000000000bf4c2c25"),
+        (0x0020, "12675ec901000000000000000010000000000000de2e49913a45204d00000000"),
+        (0x1000, "5150574d01000000280000000100000000000000000000000000000001000000"),
+        (0x1020, "0000000000000000000000000000000000000000e9e52408d29d5a5400000000"),
+    ] {
+        hex::decode_to_slice(row, &mut contents[offset..][..32]).unwrap();
+    }
+    replace_file(&fixture.key, WATERMARK_NAME, &contents).unwrap();
+    // The second start reads one copy in each format.
+    for _ in 0..2 {
+        let (log, payloads, integrity) = fixture.open_log().unwrap();
+        assert_eq!((payloads, integrity), (vec![b"payload".to_vec()], Integrity::Intact));
+        assert_eq!(log.get_incarnation(), Some(0));
+    }
 }
 
 #[test]

@@ -66,7 +66,7 @@ fn damaged_watermark_copy_cannot_hide_a_lost_commit() {
 }
 
 #[test]
-fn missing_or_unreadable_watermark_is_lost_until_the_first_commit() {
+fn missing_or_unreadable_watermark_is_lost_until_the_recovery_completes() {
     let corrupt_copies = |key: &MemoryDisk| {
         key.corrupt_byte("watermark", NEWEST_COPY);
         key.corrupt_byte("watermark", OLDER_COPY);
@@ -78,7 +78,7 @@ fn missing_or_unreadable_watermark_is_lost_until_the_first_commit() {
         assert_eq!(fixture.restart(), (make_payloads(0..3), Lost(MissingWatermark)));
         let (mut log, _, integrity) = fixture.open_log().unwrap();
         assert_eq!(integrity, Lost(MissingWatermark));
-        commit_payloads(&mut log, 3..4);
+        complete_recovery(&mut log, 3..4);
         assert_eq!(fixture.restart(), (make_payloads(0..4), Intact));
     }
 }
@@ -91,7 +91,7 @@ fn frames_behind_a_corrupt_frame_never_replay() {
     let reason = CorruptFrame { file: FIRST_SEGMENT.into(), offset: 4096, watermark: 9 };
     assert_eq!(fixture.restart(), (make_payloads(0..1), Lost(reason)));
     // The payload equals that of the corrupt frame, so only the nonce cuts off its successors.
-    commit_payloads(&mut fixture.open_log().unwrap().0, 1..2);
+    complete_recovery(&mut fixture.open_log().unwrap().0, 1..2);
     assert_eq!(fixture.restart(), (make_payloads(0..2), Intact));
 }
 
@@ -105,6 +105,33 @@ fn old_data_directory_is_behind_the_watermark() {
     let expected = (make_payloads(0..2), Lost(BehindWatermark { log: 2, watermark: 3 }));
     assert_eq!(fixture.restart(), expected);
     assert_eq!(fixture.restart(), expected);
+}
+
+#[test]
+fn watermark_names_the_lost_log_and_records_the_incarnation_during_a_recovery() {
+    let fixture = Fixture::new(1);
+    fixture.create_log(3);
+    let original = fixture.data.save_image();
+    let mut log = Log::reset(&fixture.disks, CONFIG, fixture.draw_nonce()).unwrap();
+    log.set_incarnation(Some(7));
+    commit_payloads(&mut log, 5..6);
+    fixture.data.load_image(&original);
+    assert_eq!(fixture.restart(), (make_payloads(0..3), Intact));
+    assert_eq!(fixture.open_log().unwrap().0.get_incarnation(), Some(7));
+}
+
+#[test]
+fn recovery_does_not_repair_a_damaged_watermark_copy_that_hides_a_commit() {
+    let fixture = Fixture::new(1);
+    let mut log = fixture.create_log(2);
+    let old_data = fixture.data.save_image();
+    commit_payloads(&mut log, 2..3);
+    fixture.key.corrupt_byte("watermark", NEWEST_COPY + 20);
+    let mut log = Log::reset(&fixture.disks, CONFIG, fixture.draw_nonce()).unwrap();
+    log.set_incarnation(Some(1));
+    commit_payloads(&mut log, 5..6);
+    fixture.data.load_image(&old_data);
+    assert_eq!(fixture.restart().1, Lost(DamagedWatermark { watermark: 2 }));
 }
 
 #[test]
@@ -144,14 +171,14 @@ fn snapshot_beyond_the_watermark_is_lost() {
 }
 
 #[test]
-fn missing_log_is_lost_after_a_reset_until_the_first_commit() {
+fn missing_log_is_lost_after_a_reset_until_the_recovery_completes() {
     let fixture = Fixture::new(1);
     fixture.create_log(3);
     fixture.data.wipe();
     assert!(matches!(expect_error(fixture.open_log()), StorageError::Missing(_)));
     Log::reset(&fixture.disks, CONFIG, fixture.draw_nonce()).unwrap();
     assert_eq!(fixture.restart(), (vec![], Lost(BehindWatermark { log: 0, watermark: 3 })));
-    commit_payloads(&mut fixture.open_log().unwrap().0, 0..1);
+    complete_recovery(&mut fixture.open_log().unwrap().0, 0..1);
     assert_eq!(fixture.restart(), (make_payloads(0..1), Intact));
 }
 

@@ -1,7 +1,10 @@
 //! The inputs and outputs of the state machine.
 
 use quorumpay_ledger::Changes;
-use quorumpay_protocol::message::{Envelope, Response};
+use quorumpay_protocol::{
+    Incarnation,
+    message::{Envelope, Response},
+};
 use quorumpay_storage::Uncommitted;
 
 use super::{
@@ -44,6 +47,15 @@ pub struct Commit {
     pub(crate) changes: Changes,
     pub(crate) actions: Uncommitted<Vec<Action>>,
     pub(crate) starts_snapshot: bool,
+    pub(crate) watermark: WatermarkUpdate,
+}
+
+/// What the watermark must reflect before the actions of a commit leave.
+#[derive(Clone, Copy)]
+pub(crate) struct WatermarkUpdate {
+    pub recorded_incarnation: Option<Incarnation>,
+    /// Whether this process may have voted, after which no earlier log may return.
+    pub has_been_active: bool,
 }
 
 impl Commit {

@@ -13,7 +13,7 @@ use rand::Rng;
 
 use super::{
     durable::{CommitBarrier, CommitCounter, CommitToken},
-    effect::{Action, Commit},
+    effect::{Action, Commit, WatermarkUpdate},
 };
 
 /// The longest time from one sync to the next while anything waits.
@@ -101,6 +101,7 @@ impl GroupCommit {
         now: Duration,
         ledger: &mut Ledger,
         is_disk_full: bool,
+        watermark: WatermarkUpdate,
         rng: &mut impl Rng,
     ) -> Commit {
         self.commits.start_commit();
@@ -121,7 +122,7 @@ impl GroupCommit {
             self.is_snapshot_running = true;
             self.log_bytes = sample_snapshot_jitter(self.snapshot_interval_bytes, rng);
         }
-        Commit { changes, actions: mem::take(&mut self.withheld), starts_snapshot }
+        Commit { changes, actions: mem::take(&mut self.withheld), starts_snapshot, watermark }
     }
 
     pub fn finish_commit(&mut self) {

@@ -43,5 +43,9 @@ pub use self::{
     validator::Validator,
 };
 pub(crate) use self::{
-    components::double_signing::EvidenceStore, signer::Signer, work::archives::Archives,
+    components::{attestations::AttestationRound, double_signing::EvidenceStore},
+    effect::WatermarkUpdate,
+    signer::Signer,
+    validator::StoredComponents,
+    work::archives::Archives,
 };

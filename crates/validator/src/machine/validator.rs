@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
-    HintedBatch, ValidatorIndex,
+    HintedBatch, Incarnation, ValidatorIndex,
     message::{ReadReply, Rejection, Request, Response, Status},
     recovery::Phase,
 };
@@ -44,6 +44,15 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval while old locks remain, which leaves time for requests between two slices of them.
 const BACKLOG_HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(10);
 
+/// What a validator takes from its disks, besides the ledger.
+pub(crate) struct StoredComponents {
+    pub archives: Archives,
+    pub evidence: EvidenceStore,
+    /// The size of the log after the snapshot.
+    pub log_bytes: u64,
+    pub recorded_incarnation: Option<Incarnation>,
+}
+
 pub struct Validator {
     context: Context,
     scheduler: Scheduler,
@@ -61,12 +70,11 @@ impl Validator {
     pub(crate) fn new(
         ledger: Ledger,
         index: ValidatorIndex,
-        archives: Archives,
         settings: Settings,
-        evidence: EvidenceStore,
-        log_bytes: u64,
+        stored: StoredComponents,
         mut rng: ChaCha20Rng,
     ) -> Self {
+        let StoredComponents { archives, evidence, log_bytes, recorded_incarnation } = stored;
         let network = ledger.get_network().clone();
         let signer = Arc::new(Signer { network, index, key: settings.key.clone() });
         let double_signing = DoubleSigningDetector::new(signer.clone(), evidence, rng.random());
@@ -74,7 +82,7 @@ impl Validator {
             Outbox::new(GroupCommit::new(log_bytes, settings.snapshot_interval_bytes, &mut rng));
         let mut context = Context { now: Duration::ZERO, ledger, signer, rng, outbox };
         Self {
-            recovery: Recovery::start(&mut context, archives.records.clone()),
+            recovery: Recovery::start(&mut context, archives.records.clone(), recorded_incarnation),
             context,
             scheduler: Scheduler::default(),
             vote_pipelines: TrafficClass::ALL
@@ -134,7 +142,10 @@ impl Validator {
         }
         self.get_commit_time().filter(|time| *time <= now)?;
         let Context { ledger, rng, outbox, .. } = &mut self.context;
-        Some(Effect::Commit(outbox.group_commit.start_commit(now, ledger, self.is_disk_full, rng)))
+        let watermark = self.recovery.get_watermark_update();
+        let commit =
+            outbox.group_commit.start_commit(now, ledger, self.is_disk_full, watermark, rng);
+        Some(Effect::Commit(commit))
     }
 
     /// Returns when [`Self::run_step`] or [`Self::poll_effect`] has work without a further event.

@@ -85,7 +85,7 @@ pub fn record_status(status: &Status, readiness: &Readiness) {
         }
         Phase::Checking => readiness.set_not_ready("waiting for its relay to fetch attestations"),
         Phase::Recovering => readiness.set_not_ready("recovering from an old or empty disk"),
-        Phase::Standby => readiness.set_not_ready("files are missing or unusable"),
+        Phase::Standby => readiness.set_not_ready("files are missing, outdated or unusable"),
         Phase::Active if status.is_catching_up => {
             readiness.set_not_ready("catching up with the other validators")
         }

@@ -1,9 +1,9 @@
-//! Loads the validator's state, after a standby if files are missing.
+//! Loads the validator's state, after a standby if files are missing, outdated or unusable.
 
 use std::{fs::File, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
-use quorumpay_protocol::{Network, recovery::Challenge};
+use quorumpay_protocol::Network;
 use quorumpay_service::{Clock, Readiness, lower_thread_priority, start_runtime};
 use quorumpay_storage::FileLock;
 use tokio::{
@@ -13,7 +13,7 @@ use tokio::{
 
 use super::{connections::Connections, input::Input, monitoring, threads::BACKGROUND_NICENESS};
 use crate::{
-    Config, Disks, Event, LedgerStore, MissingFiles, OpenError, Settings, Standby,
+    Config, Directory, Disks, Event, LedgerStore, LossPolicy, OpenError, Settings, Standby,
     ValidatorComponents, check_config, directories::Directories,
 };
 
@@ -33,19 +33,21 @@ impl StartUp {
     ) -> Result<Option<(ValidatorComponents, Vec<FileLock>)>> {
         let directories = Directories::new(&self.config)?;
         // The runtime answers health checks meanwhile.
-        let open_store = |missing_files| {
+        let open_store = |loss_policy| {
             let (start_up, disks) = (self.clone(), directories.get_disks());
-            runtime.block_on(
-                runtime.spawn_blocking(move || start_up.open_store(&disks, missing_files)),
-            )
+            runtime
+                .block_on(runtime.spawn_blocking(move || start_up.open_store(&disks, loss_policy)))
         };
         let mut locks = directories.lock_existing()?;
-        let mut result = open_store(MissingFiles::Refuse)?;
+        let mut result = open_store(LossPolicy::Refuse)?;
         if let Err(OpenError::Incomplete { directory, reason }) = &result {
             check_config(&self.config)?;
             let cause = format!("{}: {reason}", directories.describe_directory(*directory));
+            // A recovery from genesis would set an intact log aside, for a probable misspelling.
+            let needs_operator =
+                *directory == Directory::Archive && !self.config.get_archive_directory().exists();
             let standby_runtime = start_runtime("standby", 1)?;
-            let standby = standby_runtime.spawn(self.clone().run_standby(cause));
+            let standby = standby_runtime.spawn(self.clone().run_standby(cause, needs_operator));
             let wait_for_quorum = async {
                 tokio::select! { result = standby => Some(result), () = shutdown => None }
             };
@@ -55,7 +57,7 @@ impl StartUp {
             drop((standby_runtime, locks));
             directories.create_missing()?;
             locks = directories.lock_existing()?;
-            result = open_store(MissingFiles::Replace)?;
+            result = open_store(LossPolicy::Recover)?;
         }
         let components = result.with_context(|| {
             let (data, genesis) =
@@ -68,7 +70,7 @@ impl StartUp {
     fn open_store(
         &self,
         disks: &Disks,
-        missing_files: MissingFiles,
+        loss_policy: LossPolicy,
     ) -> Result<ValidatorComponents, OpenError> {
         lower_thread_priority(BACKGROUND_NICENESS);
         let started_at = Instant::now();
@@ -77,7 +79,7 @@ impl StartUp {
             || File::open(&self.config.genesis),
             disks,
             self.settings.clone(),
-            missing_files,
+            loss_policy,
             rand::random(),
         )?;
         components.maintenance.prepare_next_segment()?;
@@ -86,34 +88,35 @@ impl StartUp {
         Ok(components)
     }
 
-    /// Serves a [`Standby`] until it has a quorum.
-    async fn run_standby(self: Arc<Self>, cause: String) -> Result<()> {
+    /// Serves a [`Standby`] until it has a quorum, or for ever if `needs_operator`.
+    async fn run_standby(self: Arc<Self>, cause: String, needs_operator: bool) -> Result<()> {
         let (committee, key) = (self.network.get_committee(), &self.settings.key);
         let subject = committee.find_index(&key.get_public_key()).ok_or(OpenError::UnknownKey)?;
         let quorum = committee.get_quorum();
+        let alternative = match needs_operator {
+            true => "If the archives are lost, create the directory and restart".into(),
+            false => format!(
+                "The validator writes nothing until {quorum} others attest that they are active, and \
+                 then starts recovering"
+            ),
+        };
+        let advice = format!(
+            "{cause}. If the path is wrong or a volume is not mounted, correct that and restart. \
+             {alternative}"
+        );
+        tracing::error!("{advice}");
         let report_progress = |active_count| {
-            let reason = format!(
-                "{cause}. If the path is wrong or a volume is not mounted, correct that and restart. \
-                 The validator writes nothing until {quorum} others attest that they are active \
-                 ({active_count} of {quorum} have), and then starts recovering"
-            );
-            if self.readiness.get_not_ready_reason().as_ref() != Some(&reason) {
-                tracing::error!("{reason}");
-                self.readiness.set_not_ready(reason);
-            }
+            let reason = format!("{advice} ({active_count} of {quorum} have attested)");
+            self.readiness.set_not_ready(reason);
         };
         monitoring::record_status(&Standby::STATUS, &self.readiness);
         report_progress(0);
 
-        let mut standby = Standby::new(
-            self.network.clone(),
-            key.clone(),
-            Challenge { subject, nonce: rand::random() },
-        );
+        let mut standby = Standby::new(self.network.clone(), subject, key.clone(), rand::random());
         let connections = Arc::new(Connections::new(self.network.clone()));
         let (inbox, mut inputs) = mpsc::channel(1);
         let answer_requests = async {
-            while !standby.has_quorum() {
+            while needs_operator || !standby.has_quorum() {
                 // `inbox` outlives this loop, so the channel stays open.
                 let Some(Input::Event(Event::Request(request))) = inputs.recv().await else {
                     continue;
@@ -121,7 +124,7 @@ impl StartUp {
                 connections.send_reply(&standby.handle_request(Clock::new().now(), request));
                 report_progress(standby.get_active_count());
             }
-            tracing::warn!("a quorum of others is active; replacing the missing files");
+            tracing::warn!("a quorum of others is active; starting a recovery");
         };
         let runtime = Handle::current();
         tokio::select! {

@@ -154,14 +154,17 @@ fn superseded_report_is_requested_again() {
 #[test]
 fn attestation_of_a_recovering_validator_does_not_count() {
     let mut cluster = Cluster::start(4, 1);
-    cluster.wipe_and_recover(0, &[1, 2]);
+    cluster.replace_host(0);
+    cluster.recover_node(0, &[1, 2]);
     cluster.wipe_and_announce(1, &[2]);
-    cluster.wipe_node(0);
+    cluster.replace_host(0);
     cluster.deliver_attestations(0, &[1]);
     assert!(matches!(cluster.get_task(0), RecoveryTask::Attest { .. }));
 
+    let attestation = cluster.fetch_attestation(0, 2);
+    cluster.submit_input(0, attestation);
     cluster.deliver_attestations(0, &[2]);
-    assert_eq!(cluster.get_status(0).incarnation, Incarnation(2));
+    assert_eq!(cluster.get_status(0).incarnation, Incarnation(2000));
 }
 
 #[test]
@@ -241,17 +244,18 @@ fn pages_of_one_report_have_one_incarnation() {
     assert_eq!(cluster.find_step(0, 1), Some(ReportStep::Page { start: 0 }));
 }
 
-/// Leaves validator 0 in incarnation 1 of a new attempt, after an abandoned announcement of
-/// incarnation 2. Returns the request that shows the abandoned one.
+/// Leaves validator 0 in incarnation 1000 of a new attempt, after an abandoned announcement of
+/// incarnation 2000. Returns the request that shows the abandoned one.
 fn abandon_higher_announcement(cluster: &mut Cluster) -> Request {
+    cluster.replace_host(0);
     let first = cluster.wipe_and_announce(0, &[2]);
     cluster.wipe_node(0);
     let attestation = cluster.forge_attestation(0, 3, Some(first));
     cluster.submit_input(0, attestation);
     cluster.deliver_attestations(0, &[2]);
     let (_, abandoned) = cluster.get_challenge(0);
-    assert_eq!(abandoned[0].body, Incarnation(2));
-    assert_eq!(cluster.wipe_and_announce(0, &[2]).body, Incarnation(1));
+    assert_eq!(abandoned[0].body, Incarnation(2000));
+    assert_eq!(cluster.wipe_and_announce(0, &[2]).body, Incarnation(1000));
     Request::Announce(abandoned)
 }
 
@@ -263,18 +267,18 @@ fn higher_own_incarnation_in_a_report_starts_a_new_attempt() {
     cluster.deliver_reports(0, &[1, 2, 3]);
 
     assert!(matches!(cluster.get_task(0), RecoveryTask::Attest { .. }));
-    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(3));
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(3000));
 }
 
 #[test]
 fn higher_own_announcement_stops_an_active_validator() {
     let mut cluster = Cluster::start(4, 1);
     let announce = abandon_higher_announcement(&mut cluster);
-    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(1));
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(1000));
     cluster.send_request(0, announce);
 
     assert_eq!(cluster.request_vote(0, &cluster.sign_transfer(0, 1)), None);
-    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(3));
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(3000));
 }
 
 #[test]
@@ -297,7 +301,6 @@ fn restart_does_not_end_a_recovery() {
     cluster.collect_votes(&[0], &cluster.sign_transfer(0, 1));
     cluster.nodes[0].data.load_image(&image);
     cluster.restart_node(0);
-    // The announcement's commit moves the watermark back to the old log.
     cluster.deliver_attestations(0, &[1]);
     cluster.restart_node(0);
 

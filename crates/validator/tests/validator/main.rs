@@ -10,6 +10,7 @@ mod partial_votes;
 mod proofs;
 mod queries;
 mod restart;
+mod returning_log;
 mod standby;
 mod support;
 mod workers;

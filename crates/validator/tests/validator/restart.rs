@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     recovery::Phase,
     testing::TestNetwork,
 };
-use quorumpay_validator::{LedgerStore, MissingFiles, OpenError};
+use quorumpay_validator::{LedgerStore, LossPolicy, OpenError};
 
 use crate::support::{BALANCE, Cluster, build_vote_request};
 
@@ -49,7 +49,7 @@ fn log_and_snapshot_of_another_network_are_refused() {
             || Ok(&other.genesis[..]),
             &node.get_disks(),
             settings,
-            MissingFiles::Refuse,
+            LossPolicy::Refuse,
             [0; 32],
         );
         assert!(matches!(result, Err(OpenError::Ledger(LoadError::WrongNetwork { .. }))));
@@ -70,11 +70,9 @@ fn validator_signs_no_vote_or_read_before_its_start_up_check() {
 
 /// Runs `actions`, and then restores all three disks of validator 0 and restarts it.
 fn roll_back_machine(cluster: &mut Cluster, actions: impl FnOnce(&mut Cluster)) {
-    let node = &cluster.nodes[0];
-    let disks =
-        [&node.data, &node.archive, &node.watermark].map(|disk| (disk.clone(), disk.save_image()));
+    let images = cluster.save_images(0);
     actions(cluster);
-    disks.iter().for_each(|(disk, image)| disk.load_image(image));
+    cluster.load_images(0, &images);
     cluster.restart_node(0);
     assert_eq!(cluster.get_phase(0), Phase::Checking);
 }
@@ -102,7 +100,7 @@ fn attested_announcement_reveals_a_rollback_of_the_whole_machine() {
     });
     cluster.deliver_attestations(0, &[1]);
 
-    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(2));
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(1000));
 }
 
 #[test]

@@ -13,6 +13,7 @@ use quorumpay_protocol::{
     testing::TestNetwork,
     verify_votes,
 };
+use quorumpay_storage::{DiskImage, MemoryDisk};
 pub use quorumpay_testkit::build_vote_request;
 use quorumpay_testkit::{self as testkit, RequestSource, Role, byzantine::ResponseMutator};
 
@@ -65,6 +66,25 @@ impl Cluster {
 
     pub fn wipe_node(&mut self, index: usize) {
         self.nodes[index].wipe_disks();
+    }
+
+    /// Restarts the validator with nothing but its key.
+    pub fn replace_host(&mut self, index: usize) {
+        self.nodes[index].watermark.wipe();
+        self.wipe_node(index);
+    }
+
+    /// Returns the contents of the validator's data, archive and watermark disks.
+    pub fn save_images(&self, index: usize) -> [DiskImage; 3] {
+        let node = &self.nodes[index];
+        [&node.data, &node.archive, &node.watermark].map(MemoryDisk::save_image)
+    }
+
+    /// Loads a prefix of the result of [`Self::save_images`].
+    pub fn load_images(&self, index: usize, images: &[DiskImage]) {
+        let node = &self.nodes[index];
+        let disks = [&node.data, &node.archive, &node.watermark];
+        disks.iter().zip(images).for_each(|(disk, image)| disk.load_image(image));
     }
 
     pub fn get_phase(&self, index: usize) -> Phase {
@@ -210,14 +230,26 @@ impl Cluster {
     }
 
     /// Hands over the attestations of the Byzantine validators and then of `attesters`, for as long
-    /// as `subject` asks for any.
+    /// as `subject` asks for any, within the lifetime of one challenge.
+    ///
+    /// A recovery waits for q attestations, and must be safe with q - 1. So it also gets a forged one
+    /// without evidence, from an honest validator that is not among `attesters`.
     pub fn deliver_attestations(&mut self, subject: usize, attesters: &[usize]) {
+        let interval = std::mem::take(&mut self.request_interval);
+        if self.get_phase(subject) == Phase::Recovering {
+            let is_spare = |index: &usize| *index != subject && !attesters.contains(index);
+            if let Some(spare) = (0..self.nodes.len()).find(is_spare) {
+                let input = self.forge_attestation(subject, spare, None);
+                self.submit_input(subject, input);
+            }
+        }
         for attester in [&self.list_byzantine(), attesters].concat() {
             if matches!(self.get_task(subject), RecoveryTask::Attest { .. }) {
                 let input = self.fetch_attestation(subject, attester);
                 self.submit_input(subject, input);
             }
         }
+        self.request_interval = interval;
     }
 
     pub fn pass_start_up_check(&mut self, subject: usize) {

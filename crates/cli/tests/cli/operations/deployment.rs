@@ -198,6 +198,10 @@ impl Deployment {
         assert!(status.success(), "{status}: {}", self.read_log(host, role));
     }
 
+    pub fn send_signal(&self, host: usize, role: &'static str, signal: Signal) {
+        kill_process(Pid::from_child(&self.processes[&(host, role)].0), signal).unwrap();
+    }
+
     /// Waits until the process exits by itself, and returns its exit code.
     pub async fn wait_for_exit(&mut self, host: usize, role: &'static str) -> i32 {
         let mut process = self.processes.remove(&(host, role)).unwrap();

@@ -1,14 +1,16 @@
-//! A wrong path or an unmounted volume at f + 1 validators, which must not halt the network for ever.
+//! A wrong path, an old copy or an unmounted volume, which must not halt the network for ever.
 
 use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
+use rustix::process::Signal;
+
 use super::{
-    deployment::{Deployment, format_validator_command},
+    deployment::{Deployment, NETWORK, PAYERS, format_validator_command},
     payments::Payments,
 };
 
@@ -94,6 +96,130 @@ async fn validators_with_missing_files_write_nothing_and_return_once_the_path_is
     }
     deployment.run_script("", "rm -r payee");
     Payments::start(&deployment).wait_for_progress().await;
+}
+
+/// Starts a network whose validators write a snapshot after each commit, and pays once.
+async fn start_with_snapshots() -> Deployment {
+    let deployment = Deployment::install();
+    for host in HOSTS {
+        deployment.set_config_value(host, "validator", "snapshot_interval_bytes", 1);
+    }
+    let deployment = deployment.start().await;
+    pay_new_wallet(&deployment, "first");
+    for host in HOSTS {
+        deployment.wait_for_metric(host, "validator", "records_total", |count| count > 0.0).await;
+        deployment.wait_for_metric(host, "validator", "snapshots_total", |count| count > 0.0).await;
+    }
+    deployment
+}
+
+fn pay_new_wallet(deployment: &Deployment, name: &str) {
+    let payee =
+        deployment.shell.run_command(&format!("wallet new --wallet {name} --address-prefix qp"));
+    let (payer, address) = (PAYERS[0], payee["address"].as_str().unwrap());
+    deployment
+        .shell
+        .run_command(&format!("wallet pay --wallet {payer} {NETWORK} --to {address} --amount 1"));
+}
+
+/// Sets the configuration key `key` to the directory `name` in the host's state directory.
+fn set_directory(deployment: &Deployment, host: usize, key: &str, name: &str) {
+    let path = deployment.shell.get_path(get_state_directory(host)).join(name);
+    deployment.set_config_value(host, "validator", key, path.to_str().unwrap());
+}
+
+fn restart_on_directory(deployment: &mut Deployment, key: &str, name: &str) {
+    deployment.stop_process(0, "validator");
+    set_directory(deployment, 0, key, name);
+    deployment.start_process(0, "validator");
+}
+
+async fn wipe_host_1(deployment: &mut Deployment) {
+    deployment.stop_process(1, "validator");
+    deployment.run_script(&get_state_directory(1), "rm -r data archive");
+    deployment.start_process(1, "validator");
+    deployment.wait_for_reason(1, "validator", "of 3 have").await;
+}
+
+#[tokio::test]
+async fn old_copies_at_f_plus_1_hosts_fail_the_check_and_wait_for_the_originals() {
+    let mut deployment = start_with_snapshots().await;
+    for host in HOSTS {
+        deployment.stop_process(host, "validator");
+        deployment.run_script(&get_state_directory(host), "cp -a --sparse=always data migrated");
+        set_directory(&deployment, host, "data_directory", "migrated");
+        deployment.start_process(host, "validator");
+        assert_eq!(deployment.fetch_incarnation(host).await, 0);
+    }
+    pay_new_wallet(&deployment, "second");
+    for host in HOSTS {
+        deployment.wait_for_metric(host, "validator", "records_total", |count| count > 1.0).await;
+        deployment.stop_process(host, "validator");
+        set_directory(&deployment, host, "data_directory", "data");
+    }
+    assert_standby(&mut deployment, "data: the log ends at commit").await;
+
+    for host in HOSTS {
+        set_directory(&deployment, host, "data_directory", "migrated");
+        deployment.run_validator_command(host, "check");
+        deployment.start_process(host, "validator");
+    }
+    assert_eq!(deployment.fetch_incarnation(0).await, 0);
+    pay_new_wallet(&deployment, "third");
+}
+
+#[tokio::test]
+async fn attestations_from_before_and_after_a_disk_loss_announce_no_recovery() {
+    let mut deployment = start_with_snapshots().await;
+    deployment.send_signal(3, "validator", Signal::STOP);
+    restart_on_directory(&mut deployment, "data_directory", "misspelled");
+    deployment.wait_for_reason(0, "validator", "2 of 3 have").await;
+    wipe_host_1(&mut deployment).await;
+    deployment.send_signal(3, "validator", Signal::CONT);
+    deployment.wait_for_reason(1, "validator", "2 of 3 have").await;
+    // Twice the backoff after which the relay of host 0 also has the attestation of host 3.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    restart_on_directory(&mut deployment, "data_directory", "data");
+    assert_eq!(deployment.fetch_incarnation(0).await, 0);
+    pay_new_wallet(&deployment, "second");
+}
+
+#[tokio::test]
+async fn log_returns_after_a_disk_loss_has_stalled_its_announced_recovery() {
+    let mut deployment = start_with_snapshots().await;
+    // With a full disk, host 3 attests that it is active, and signs no report.
+    let restart_host_3 = |deployment: &mut Deployment, min_free_bytes: i64| {
+        deployment.stop_process(3, "validator");
+        deployment.set_config_value(3, "validator", "min_free_bytes", min_free_bytes);
+        deployment.start_process(3, "validator");
+    };
+    restart_host_3(&mut deployment, i64::MAX);
+    deployment.wait_for_reason(3, "validator", "min_free_bytes").await;
+    restart_on_directory(&mut deployment, "data_directory", "misspelled");
+    deployment.wait_for_metric(0, "validator", "incarnation", |value| value == 1.0).await;
+    deployment.wait_for_metric(0, "validator", "records_total", |count| count > 0.0).await;
+    wipe_host_1(&mut deployment).await;
+
+    restart_on_directory(&mut deployment, "data_directory", "data");
+    restart_host_3(&mut deployment, 1 << 20);
+    assert_eq!(deployment.fetch_incarnation(0).await, 1);
+    deployment.kill_host(3);
+    pay_new_wallet(&deployment, "second");
+}
+
+#[tokio::test]
+async fn misspelled_archive_directory_waits_for_the_operator_on_a_healthy_network() {
+    let mut deployment = start_with_snapshots().await;
+    restart_on_directory(&mut deployment, "archive_directory", "misspelled");
+    deployment
+        .wait_for_reason(0, "validator", "create the directory and restart (3 of 3 have")
+        .await;
+
+    restart_on_directory(&mut deployment, "archive_directory", "archive");
+    assert_eq!(deployment.fetch_incarnation(0).await, 0);
+    deployment
+        .run_script(&get_state_directory(0), "test ! -e misspelled && ! ls data | grep discarded");
 }
 
 #[test]

@@ -87,9 +87,12 @@ async fn online_backup_is_restored_and_the_discarded_files_are_deleted() {
 #[tokio::test]
 async fn each_lost_disk_is_recovered_from_the_other_validators() {
     let (mut deployment, payments) = start_with_snapshot(Deployment::install()).await;
-    for (incarnation, lost) in
-        (1..).zip(["archive", "data", "keys/watermark", "data archive keys/watermark"])
-    {
+    for (lost, incarnation) in [
+        ("archive/*", 1),
+        ("data", 2),
+        ("keys/watermark", 1000),
+        ("data archive keys/watermark", 2000),
+    ] {
         deployment.kill_host(0);
         deployment.run_script(STATE_DIRECTORY, &format!("rm -r {lost}"));
         payments.wait_for_progress().await;
@@ -194,7 +197,7 @@ async fn validator_moves_to_another_host_and_the_network_id_stays() {
     assert_eq!(updated["network_id"], deployment.network_id);
     deployment.join_network(NEW_HOST);
     deployment.start_host(NEW_HOST);
-    assert_eq!(deployment.fetch_incarnation(NEW_HOST).await, 1);
+    assert_eq!(deployment.fetch_incarnation(NEW_HOST).await, 1000);
 
     for host in 1..HOST_COUNT {
         deployment.shell.run_command(&format!(

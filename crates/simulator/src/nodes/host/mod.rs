@@ -3,6 +3,7 @@
 
 mod replies;
 mod standby;
+mod wrong_path;
 
 use std::time::Duration;
 
@@ -15,16 +16,19 @@ use quorumpay_protocol::{
 use quorumpay_storage::{BLOCK_SIZE, LogConfig, StorageError};
 use quorumpay_validator::{
     self as validator, Action, Commit, Completion, ConnectionId, Effect, Job, LedgerStore,
-    MissingFiles, OpenError, RequestSource, Settings, SnapshotRequest, Standby, Validator,
+    LossPolicy, OpenError, RequestSource, Settings, SnapshotRequest, Standby, Validator,
     ValidatorComponents,
 };
 use rand::Rng;
 
-use super::{Damage, DiskFault, disks::SimulatedDisks};
+use super::{
+    Damage, DiskFault,
+    disks::{MisplacedDisks, SimulatedDisks},
+};
 use crate::{
     Counter,
     adversary::tamper_with_response,
-    checker::{Checked, CommitPoint, require},
+    checker::{Checked, CommitPoint, DiskState, require},
     environment::{Clock, Draw, Environment, Event, Timer, trace},
     scenario::to_validator_index,
 };
@@ -74,6 +78,10 @@ pub struct Host {
     is_recovery_due: bool,
 
     highest_announced: Incarnation,
+    /// The incarnation in which the validator was last active.
+    active_incarnation: Incarnation,
+    /// What a wrong path hides, until that is corrected or the validator is active without it.
+    misplaced: Option<(MisplacedDisks, DiskState)>,
 }
 
 impl Host {
@@ -90,6 +98,8 @@ impl Host {
             is_recovery_due: false,
 
             highest_announced: Incarnation(0),
+            active_incarnation: Incarnation(0),
+            misplaced: None,
         };
         host.schedule_event(environment, Duration::ZERO, HostEvent::Start);
         host
@@ -174,14 +184,11 @@ impl Host {
         self.crash_process(environment, Crash::PowerLoss, downtime);
         self.disks.inject_disk_fault(&mut environment.scheduler, damage);
         self.is_recovery_due = true;
+        self.misplaced = None;
         environment.checker.record_disk_loss(self.index);
     }
 
-    fn start_process(
-        &mut self,
-        environment: &mut Environment,
-        missing_files: MissingFiles,
-    ) -> Checked {
+    fn start_process(&mut self, environment: &mut Environment, loss_policy: LossPolicy) -> Checked {
         let Environment { scheduler, scenario, .. } = environment;
         let random = &mut scheduler.random;
         let settings = Settings {
@@ -196,14 +203,15 @@ impl Host {
             ..Settings::new(&scenario.network, scenario.validator_keys[self.index].clone())
         };
         let (network, genesis) = (scenario.network.clone(), &scenario.genesis[..]);
-        let contents =
-            (!self.disks.is_mounted() || self.is_impaired()).then(|| self.disks.read_contents());
+        let may_lack_files =
+            !self.disks.is_mounted() || self.is_impaired() || self.misplaced.is_some();
+        let contents = may_lack_files.then(|| self.disks.read_contents());
         let parts = match LedgerStore::open(
             network,
             || Ok(genesis),
             &self.disks.get_disks(),
             settings,
-            missing_files,
+            loss_policy,
             random.random(),
         ) {
             Ok(parts) => parts,
@@ -216,6 +224,10 @@ impl Host {
         };
         trace!(scheduler, "validator {} starts: {:?}", self.index, parts.validator.get_status());
         scheduler.coverage.add(Counter::SnapshotsLoaded, self.disks.has_snapshot().into());
+        if parts.validator.get_status().phase == Phase::Checking {
+            // The wrong directory is a complete copy.
+            self.misplaced = None;
+        }
         if scenario.is_honest(self.index) {
             environment.checker.check_restart(self.index, parts.validator.get_ledger())?;
         }
@@ -266,7 +278,7 @@ impl Host {
     ) -> Checked {
         match event {
             _ if start_count != self.start_count => Ok(()),
-            HostEvent::Start => self.start_process(environment, MissingFiles::Refuse),
+            HostEvent::Start => self.start_process(environment, LossPolicy::Refuse),
             HostEvent::RunJob(job) => {
                 self.schedule_event(environment, self.job_delay, HostEvent::CompleteJob(job.run()));
                 Ok(())
@@ -314,7 +326,7 @@ impl Host {
                     .check_recovery(to_validator_index(index), validator.get_ledger())?;
             }
             require!(
-                !(is_honest && is_recovering) || self.is_recovery_due,
+                !(is_honest && is_recovering) || self.is_recovery_due || self.misplaced.is_some(),
                 Durability,
                 "validator {index} started a recovery without a disk loss"
             );

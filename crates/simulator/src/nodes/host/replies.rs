@@ -46,6 +46,9 @@ impl Host {
             }
             (_, Response::Task(RecoveryTask::Idle)) => {
                 let status = process.parts.validator.get_status();
+                if status.phase == Phase::Active {
+                    (self.active_incarnation, self.misplaced) = (status.incarnation, None);
+                }
                 // Being shown an abandoned, higher announcement would start another recovery.
                 self.is_recovery_due &=
                     status.phase != Phase::Active || status.incarnation < self.highest_announced;

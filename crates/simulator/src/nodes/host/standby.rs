@@ -1,12 +1,11 @@
-//! A validator that has started with missing or unusable files.
+//! A validator that has started with missing, outdated or unusable files.
 
 use quorumpay_protocol::{
     codec,
     message::{Envelope, Request},
-    recovery::Challenge,
 };
 use quorumpay_storage::DiskImage;
-use quorumpay_validator::{IncomingRequest, MissingFiles, RequestSource, Standby};
+use quorumpay_validator::{IncomingRequest, LossPolicy, RequestSource, Standby};
 use rand::Rng;
 
 use super::Host;
@@ -31,10 +30,10 @@ impl Host {
             Durability,
             "validator {index} modified a file before its standby"
         );
-        let nonce = environment.scheduler.random.random();
-        let challenge = Challenge { subject: to_validator_index(index), nonce };
-        let key = environment.scenario.validator_keys[index].clone();
-        self.standby = Some(Standby::new(environment.scenario.network.clone(), key, challenge));
+        let Environment { scenario, scheduler, .. } = environment;
+        let (network, key) = (scenario.network.clone(), scenario.validator_keys[index].clone());
+        let seed = scheduler.random.random();
+        self.standby = Some(Standby::new(network, to_validator_index(index), key, seed));
         environment.links.start_listening(index);
         Ok(())
     }
@@ -60,6 +59,6 @@ impl Host {
         scheduler.coverage.increment(Counter::ConfirmedStandbys);
         links.stop_listening(scheduler, self.index, 10);
         self.standby = None;
-        self.start_process(environment, MissingFiles::Replace)
+        self.start_process(environment, LossPolicy::Recover)
     }
 }

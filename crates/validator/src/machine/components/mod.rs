@@ -1,9 +1,11 @@
 //! The parts of the validator. Each owns its state, and borrows the `Context` for a call.
 
 pub(super) mod archive_server;
+pub(super) mod attestations;
 mod batch_cache;
 pub(super) mod certificate_pipeline;
 pub(super) mod double_signing;
+mod incarnation_range;
 mod lag;
 pub(super) mod lock_queries;
 mod query_queue;

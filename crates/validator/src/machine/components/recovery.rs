@@ -8,13 +8,13 @@
 //! ```text
 //! start, disk intact --> Checking --- q - 1 attestations, none with a later own signature --> Active
 //!                           | a later own signature, here or in any other phase                ^
-//! start, disk lost ----> Attesting -- q - 1 active validators --> Reporting -- q reports ------'
+//! start, disk lost ----> Attesting ---- q active validators ----> Reporting -- q reports ------'
 //! ```
+//!
+//! The watermark names the lost log until the recovery completes. If that log returns before then, it
+//! takes the first path, on which the announcements of the abandoned recovery are expected.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_ledger::Ledger;
@@ -24,13 +24,13 @@ use quorumpay_protocol::{
     recovery::{Attestation, Challenge, Phase, RecoveryInput, RecoveryTask},
 };
 use quorumpay_storage::ArchiveReader;
-use rand::Rng;
 
-use super::report::Report;
+use super::{attestations::AttestationRound, incarnation_range::IncarnationRange, report::Report};
 use crate::machine::{
     admission::AdmissionPermit,
     client::TrafficClass,
     context::Context,
+    effect::WatermarkUpdate,
     job::{Job, JobResult},
     scheduler::Task,
     work::pages::{VerifiedPage, verify_page},
@@ -42,10 +42,7 @@ const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 enum Stage {
     Active,
     /// The start-up check, or the first step of a recovery if the incarnation table says so.
-    Attesting {
-        challenge: Challenge,
-        attesters: BTreeSet<ValidatorIndex>,
-    },
+    Attesting(AttestationRound),
     Reporting {
         challenge: Challenge,
         reports: BTreeMap<ValidatorIndex, Report>,
@@ -62,6 +59,8 @@ struct AppliedRecordIds {
 
 pub(crate) struct Recovery {
     stage: Stage,
+    range: IncarnationRange,
+    has_been_active: bool,
     /// Exists only during a recovery.
     applied: Option<AppliedRecordIds>,
     announcement_times: BTreeMap<ValidatorIndex, Duration>,
@@ -70,9 +69,15 @@ pub(crate) struct Recovery {
 
 impl Recovery {
     /// Starts the start-up check, or continues the recovery that the ledger has recorded.
-    pub fn start(context: &mut Context, record_archive: ArchiveReader) -> Self {
+    pub fn start(
+        context: &mut Context,
+        record_archive: ArchiveReader,
+        recorded_incarnation: Option<Incarnation>,
+    ) -> Self {
         let mut recovery = Self {
             stage: Stage::Active,
+            range: IncarnationRange { recorded: recorded_incarnation },
+            has_been_active: false,
             applied: None,
             announcement_times: BTreeMap::new(),
             record_archive,
@@ -86,6 +91,13 @@ impl Recovery {
             Stage::Active => Phase::Active,
             _ if ledger.get_incarnations().is_recovering() => Phase::Recovering,
             _ => Phase::Checking,
+        }
+    }
+
+    pub fn get_watermark_update(&self) -> WatermarkUpdate {
+        WatermarkUpdate {
+            recorded_incarnation: self.range.recorded,
+            has_been_active: self.has_been_active,
         }
     }
 
@@ -154,6 +166,11 @@ impl Recovery {
         permit: AdmissionPermit,
         input: RecoveryInput,
     ) {
+        if let Stage::Attesting(round) = &mut self.stage
+            && context.ledger.get_incarnations().is_recovering()
+        {
+            round.restart_if_expired(context.now, &mut context.rng);
+        }
         match input {
             RecoveryInput::Poll => {}
             RecoveryInput::Attestation(attestation) => {
@@ -210,8 +227,8 @@ impl Recovery {
 
     /// Starts the start-up check, or a new attempt to recover if the incarnation table says so.
     fn start_attempt(&mut self, context: &mut Context) {
-        let challenge = Challenge { subject: context.signer.index, nonce: context.rng.random() };
-        self.stage = Stage::Attesting { challenge, attesters: BTreeSet::new() };
+        let round = AttestationRound::start(context.now, context.signer.index, &mut context.rng);
+        self.stage = Stage::Attesting(round);
         if context.ledger.get_incarnations().is_recovering() && self.applied.is_none() {
             self.applied = Some(AppliedRecordIds::default());
             let archive = self.record_archive.clone();
@@ -226,9 +243,13 @@ impl Recovery {
 
     /// Reacts to a signature of its own that the validator does not remember.
     fn start_recovery(&mut self, context: &mut Context) {
+        let is_recovering = context.ledger.get_incarnations().is_recovering();
+        if !is_recovering {
+            // The watermark has missed the signature too, so its range has another owner.
+            self.range.recorded = None;
+        }
         // An attempt that has yet to choose its incarnation will choose a higher one.
-        let is_attesting = matches!(self.stage, Stage::Attesting { .. });
-        if !(is_attesting && self.get_phase(&context.ledger) == Phase::Recovering) {
+        if !(is_recovering && matches!(self.stage, Stage::Attesting(_))) {
             tracing::warn!(
                 "found a later signature of this validator than its log has; recovering"
             );
@@ -243,6 +264,10 @@ impl Recovery {
         if announcement.signer == context.signer.index
             && context.ledger.get_incarnations().is_new(&announcement)
         {
+            // Raising the incarnation now would hide later votes from the start-up check.
+            if Some(announcement.body) <= self.range.recorded {
+                return;
+            }
             self.start_recovery(context);
         }
         context.ledger.record_announcement(announcement);
@@ -251,8 +276,8 @@ impl Recovery {
     fn handle_attestation(&mut self, context: &mut Context, signed: Signed<Attestation>) {
         let (network, own_index) = (context.signer.network.clone(), context.signer.index);
         let committee = network.get_committee();
-        let Stage::Attesting { challenge, .. } = self.stage else { return };
-        if signed.signer == own_index || !signed.verify(committee, &challenge) {
+        let Stage::Attesting(round) = &self.stage else { return };
+        if !round.verify_attestation(committee, &signed) {
             return;
         }
         // Only the validator's own signatures count as evidence, so an attester can only withhold it.
@@ -272,25 +297,28 @@ impl Recovery {
         let is_counted = self.get_phase(&context.ledger) == phase
             && (attester_phase == Phase::Active
                 || (attester_phase, phase) == (Phase::Checking, Phase::Checking));
-        let Stage::Attesting { attesters, .. } = &mut self.stage else { return };
-        if is_counted
-            && attesters.insert(signed.signer)
-            && attesters.len() == committee.get_quorum() - 1
-        {
-            match phase {
-                Phase::Recovering => self.announce_incarnation(context, challenge),
-                _ => self.become_active(context),
+        let Stage::Attesting(round) = &mut self.stage else { return };
+        if is_counted {
+            round.add_attester(signed.signer);
+        }
+        let (challenge, count) = (round.challenge, round.get_attester_count());
+        match phase {
+            Phase::Checking if count == committee.get_quorum() - 1 => self.become_active(context),
+            // q - 1 would be safe. But the announcement forces this key's other hosts into a recovery
+            // too, so it waits until a recovery can complete.
+            Phase::Recovering if count == committee.get_quorum() => {
+                self.announce_incarnation(context, challenge)
             }
+            _ => {}
         }
     }
 
     fn announce_incarnation(&mut self, context: &mut Context, challenge: Challenge) {
-        let Incarnation(previous) =
-            context.ledger.get_incarnations().get_incarnation(context.signer.index);
-        let Some(incarnation) = previous.checked_add(1).map(Incarnation) else {
+        let previous = context.ledger.get_incarnations().get_incarnation(context.signer.index);
+        let Some(incarnation) = self.range.choose_incarnation(previous) else {
             // A reused incarnation would not fence the forgotten votes, so the recovery never ends.
             return tracing::error!(
-                incarnation = previous,
+                incarnation = previous.0,
                 "the validator's key has signed the highest incarnation; it is compromised"
             );
         };
@@ -318,12 +346,19 @@ impl Recovery {
         if ledger.get_incarnations().is_recovering() {
             ledger.set_recovering(false);
         }
+        // Others may have recorded the announcements of a recovery that this log's return has ended.
+        let logged = ledger.get_incarnations().get_incarnation(signer.index);
+        match self.range.recorded.filter(|recorded| *recorded > logged) {
+            Some(recorded) => ledger.record_announcement(signer.sign_statement(&(), recorded)),
+            None => self.range.recorded = Some(logged),
+        }
         // This is repeated at each start, because a restart may follow a recovery at once.
         if ledger.get_incarnations().get_incarnation(signer.index) > Incarnation(0) {
             ledger.withhold_locked_accounts();
         }
         self.stage = Stage::Active;
         self.applied = None;
+        self.has_been_active = true;
         tracing::info!("the validator is active");
     }
 
@@ -332,10 +367,7 @@ impl Recovery {
         let is_loaded = self.applied.as_ref().is_some_and(|applied| applied.is_loaded);
         let task = match &self.stage {
             Stage::Active => RecoveryTask::Idle,
-            Stage::Attesting { challenge, attesters } => RecoveryTask::Attest {
-                challenge: *challenge,
-                missing: iter_others(context).filter(|index| !attesters.contains(index)).collect(),
-            },
+            Stage::Attesting(round) => round.build_task(context.signer.network.get_committee()),
             Stage::Reporting { challenge, reports } => RecoveryTask::Report {
                 challenge: *challenge,
                 announcements: context.ledger.get_incarnations().get_announcements(),

@@ -1,0 +1,180 @@
+//! A validator's directories, and the read-only search for the files that its watermark names.
+
+use std::{io, sync::Arc};
+
+use quorumpay_ledger::{ChangeLog, LedgerLoader, LoadError};
+use quorumpay_storage::{
+    Archive, CommitPosition, Disk, Inspection, Integrity, Log, LogDisks, RetainedFiles,
+    StorageError,
+};
+
+pub(crate) const RECORD_ARCHIVE: &str = "records";
+pub(crate) const LOCK_ARCHIVE: &str = "locks";
+
+/// One of the [`Disks`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Directory {
+    Data,
+    Archive,
+    Watermark,
+}
+
+/// The directories of one validator. `archive` may be the same as `data`.
+#[derive(Clone, Debug)]
+pub struct Disks {
+    pub data: Arc<dyn Disk>,
+    pub archive: Arc<dyn Disk>,
+    pub watermark: Arc<dyn Disk>,
+}
+
+impl Disks {
+    pub(crate) fn get_log_disks(&self) -> LogDisks {
+        LogDisks { data: self.data.clone(), watermark: self.watermark.clone() }
+    }
+
+    pub(crate) fn get_archives(&self) -> [(&dyn Disk, &'static str); 2] {
+        [(&*self.archive, RECORD_ARCHIVE), (&*self.archive, LOCK_ARCHIVE)]
+    }
+
+    /// Succeeds if the directories hold the watermark's log and its archives, and returns the retained
+    /// files that are part of them. It modifies nothing, and the validator may be running.
+    pub(crate) fn find_intact_files(&self) -> Result<Vec<RetainedFiles>, OpenError> {
+        let Some(watermark) = self.read_watermark()? else {
+            return self.check_files().map(|()| Vec::new());
+        };
+        let [log, archives] = self.get_retained_files();
+        let (data, archive) = (log.open_view(watermark)?, archives.open_view(watermark)?);
+        let mut candidates = Vec::new();
+        if let Some((data, archive)) = data.clone().zip(archive.clone()) {
+            let files = vec![log.clone(), archives.clone()];
+            candidates.push((Self { data, archive, ..self.clone() }, files));
+        }
+        candidates.extend(data.map(|data| (Self { data, ..self.clone() }, vec![log])));
+        candidates
+            .extend(archive.map(|archive| (Self { archive, ..self.clone() }, vec![archives])));
+        // Retained archives come first: equal entries that a recovery has appended may be unsynced.
+        for (disks, files) in candidates {
+            match disks.check_files() {
+                Err(OpenError::Incomplete { .. }) => {}
+                result => return result.map(|()| files),
+            }
+        }
+        self.check_files().map(|()| Vec::new())
+    }
+
+    /// Keeps what the watermark's log needs if the loss in `directory` proves to be a wrong path.
+    /// Returns false if there is no watermark, without which no log can return.
+    pub(crate) fn retain_files(&self, directory: Directory) -> Result<bool, StorageError> {
+        let Some(watermark) = self.read_watermark()? else { return Ok(false) };
+        let [log, archives] = self.get_retained_files();
+        if directory == Directory::Archive {
+            log.link_files(watermark)?;
+        }
+        // After an earlier attempt, the present archives are that attempt's.
+        if archives.open_view(watermark)?.is_none() {
+            archives.link_files(watermark)?;
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn remove_retained_files(&self) -> io::Result<()> {
+        self.get_retained_files().iter().try_for_each(RetainedFiles::remove_links)
+    }
+
+    fn get_retained_files(&self) -> [RetainedFiles; 2] {
+        [
+            RetainedFiles::for_log(self.data.clone()),
+            RetainedFiles::for_archives(self.archive.clone()),
+        ]
+    }
+
+    fn read_watermark(&self) -> Result<Option<CommitPosition>, StorageError> {
+        match Log::read_watermark(&*self.watermark) {
+            Err(error) if error.is_data_loss() => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// An error names [`Directory::Archive`] only if the log is intact.
+    fn check_files(&self) -> Result<(), OpenError> {
+        let Inspection { integrity, first_chunk } = Log::inspect(&self.get_log_disks())?;
+        let watermark = Log::read_watermark(&*self.watermark)
+            .map_err(|error| OpenError::from_storage(Directory::Watermark, error))?;
+        if let Integrity::Lost(reason) = integrity {
+            let reason = reason.to_string();
+            return Err(OpenError::Incomplete { directory: Directory::Data, reason });
+        }
+        // The first start creates the archives, before its first commit.
+        if watermark.get_commit_count() > 0 {
+            for (_, name) in self.get_archives() {
+                self.read_archive_chain(name, 0)?;
+            }
+        }
+        let snapshot_log =
+            first_chunk.as_deref().map(LedgerLoader::read_snapshot_log).transpose()?;
+        self.check_archives(&snapshot_log.unwrap_or_default()).map(drop)
+    }
+
+    /// Checks that the archives have the entries that a snapshot has recorded in `snapshot_log`, and
+    /// returns the name of each with that count.
+    pub(crate) fn check_archives(
+        &self,
+        snapshot_log: &ChangeLog,
+    ) -> Result<[(&'static str, u64); 2], OpenError> {
+        let records = snapshot_log.get_archive_cursor();
+        let locks = snapshot_log.get_lock_archive_cursor();
+        let ends = [
+            (RECORD_ARCHIVE, records.position.0, records.chain),
+            (LOCK_ARCHIVE, locks.position.0, locks.chain),
+        ];
+        for (name, length, expected) in ends.into_iter().filter(|(_, length, _)| *length > 0) {
+            if self.read_archive_chain(name, length)? != Some(expected.0) {
+                let reason = format!("archive {name} does not belong to the snapshot");
+                return Err(OpenError::Incomplete { directory: Directory::Archive, reason });
+            }
+        }
+        Ok(ends.map(|(name, length, _)| (name, length)))
+    }
+
+    fn read_archive_chain(&self, name: &str, length: u64) -> Result<Option<[u8; 32]>, OpenError> {
+        Archive::check_files(self.archive.clone(), name, length)
+            .map_err(|error| OpenError::from_storage(Directory::Archive, error))
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the key is not in the committee of the network file")]
+    UnknownKey,
+    #[error("cannot open the genesis file: {0}")]
+    Genesis(io::Error),
+    #[error(transparent)]
+    Storage(StorageError),
+    #[error(transparent)]
+    Ledger(#[from] LoadError),
+    /// A file is missing, outdated or unusable, which a wrong path or an unmounted volume also causes.
+    /// Nothing was modified. The host continues with a [`crate::Standby`].
+    #[error("{reason}")]
+    Incomplete { directory: Directory, reason: String },
+}
+
+impl OpenError {
+    fn from_storage(directory: Directory, error: StorageError) -> Self {
+        match error.is_data_loss() {
+            true => Self::Incomplete { directory, reason: error.to_string() },
+            false => Self::Storage(error),
+        }
+    }
+}
+
+impl From<StorageError> for OpenError {
+    fn from(error: StorageError) -> Self {
+        Self::from_storage(Directory::Data, error)
+    }
+}
+
+impl From<io::Error> for OpenError {
+    fn from(error: io::Error) -> Self {
+        Self::Storage(error.into())
+    }
+}
