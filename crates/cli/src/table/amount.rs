@@ -22,7 +22,7 @@ pub enum CellAmountError {
          with a decimal comma; pass --decimal-separator point or --decimal-separator comma"
     )]
     Ambiguous { text: String, with_point: Amount, with_comma: Amount },
-    #[error("amount {0:?} is not an unsigned number without a currency or a positive exponent")]
+    #[error("amount {0:?} is not an unsigned number with all of its digits and without a currency")]
     Malformed(String),
     #[error("amount {0:?} does not fit the given --decimal-separator")]
     WrongSeparator(String),
@@ -83,14 +83,21 @@ fn parse_with_separators(
     Some(format!("{}.{fraction:0<1}", groups.concat()).parse())
 }
 
-/// Rewrites `1.5e-05` as `0.000015`. A positive exponent stays an error, because a spreadsheet
-/// exports `123456789012` as `1.23457E+11`.
+/// Rewrites `1.5e-05` as `0.000015`. Digits that end before the units stay an error, because a
+/// spreadsheet exports `123456789012` as `1.23457E+11`.
 fn expand_exponent(text: &str, decimal_separator: char) -> Option<String> {
     let (mantissa, exponent) = text.split_once(['e', 'E'])?;
-    let zero_count = usize::try_from(-1 - exponent.parse::<i8>().ok()?).ok()?;
     let (integer, fraction) = mantissa.split_once(decimal_separator).unwrap_or((mantissa, ""));
-    let zeros = "0".repeat(zero_count);
-    (integer.len() == 1).then(|| format!("0{decimal_separator}{zeros}{integer}{fraction}"))
+    let exponent = exponent.parse::<i8>().ok()?;
+    if integer.len() != 1 || !fraction.bytes().all(|byte| byte.is_ascii_digit()) {
+        return None;
+    }
+    let shift = usize::from(exponent.unsigned_abs());
+    if exponent < 0 {
+        return Some(format!("0{decimal_separator}{integer:0>shift$}{fraction}"));
+    }
+    let (shifted, fraction) = fraction.split_at_checked(shift)?;
+    Some(format!("{integer}{shifted}{decimal_separator}{fraction}0"))
 }
 
 #[cfg(test)]
@@ -114,6 +121,7 @@ mod tests {
             ("1234,567", "1234.567"),
             ("12.500000000", "12.5"),
             ("0042", "42"),
+            ("1.25075E+03", "1250.75"),
             ("5e-05", "0.00005"),
             ("1,250E-03", "0.00125"),
         ];
@@ -136,8 +144,20 @@ mod tests {
 
     #[test]
     fn other_text_is_refused() {
-        for text in ["", "-5", "(5)", "$5", "1E+3", "1,2,3", "1.2.3", "1,23.4", "12 34", "5.", "５"]
-        {
+        for text in [
+            "",
+            "-5",
+            "(5)",
+            "$5",
+            "1E+3",
+            "1.23457E+11",
+            "1,2,3",
+            "1.2.3",
+            "1,23.4",
+            "12 34",
+            "5.",
+            "５",
+        ] {
             assert_eq!(parse_amount(text, None), Err(CellAmountError::Malformed(text.into())));
         }
         for text in ["0.1234567", "5e-07", "18446744073710"] {

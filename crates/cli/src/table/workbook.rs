@@ -1,6 +1,7 @@
 //! The rows of an `.xlsx` workbook. Formulas are never evaluated: a cell has its stored result.
 
 use std::{
+    collections::HashMap,
     io::{Cursor, Read},
     ops::RangeInclusive,
     rc::Rc,
@@ -132,7 +133,7 @@ fn parse_formats(
 ) -> Result<Vec<Option<Rc<CellFormat>>>, XlsxError> {
     let date_system =
         if workbook.has_1904_epoch() { DateSystem::Date1904 } else { DateSystem::Date1900 };
-    let mut formats = std::collections::HashMap::new();
+    let mut formats = HashMap::new();
     let parse_style = |style: &calamine::Style| {
         let format = style.number_format.as_ref()?;
         let parse_format = || CellFormat::parse(format, date_system).map(Rc::new);
