@@ -5,7 +5,7 @@
 //! | [`Client`] | one async call for each payment or read |
 //! | [`Pipeline`] | tagged [`Operation`]s in bulk, verified [`Completion`]s out |
 //! | [`stream`] | the binary protocol between a client and a gateway |
-//! | [`driver`], [`ConnectedDriver`] | the quorum logic, without and with connections |
+//! | [`driver`], [`ValidatorLinks`] | the quorum logic, and its connections |
 //! | [`ValidatorConnection`] | requests to one validator |
 //!
 //! Both [`Route`]s give the same results, and every certificate is verified before it is returned.
@@ -25,16 +25,15 @@
 
 mod client;
 mod config;
-mod connected_driver;
 mod credential;
 mod pipeline;
 mod route;
 pub mod stream;
 mod validator_connection;
+mod validator_links;
 
 pub use client::{Client, IntoSequence};
 pub use config::{ClientConfig, Route};
-pub use connected_driver::ConnectedDriver;
 pub use credential::{
     CredentialError, DelegateCredential, get_delegation_path, sign_delegation,
     write_delegation_file,
@@ -46,3 +45,4 @@ pub use quorumpay_driver::{
 };
 pub use route::GatewayRanking;
 pub use validator_connection::{ConnectionError, VALIDATOR_OPTIONS, ValidatorConnection};
+pub use validator_links::ValidatorLinks;

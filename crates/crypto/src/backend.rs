@@ -2,6 +2,7 @@
 
 use std::env;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 /// An implementation of verification and batch hashing. All backends return the same results.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +35,17 @@ impl Backend {
             *requested.or(supported.last()).unwrap_or(&Backend::Portable)
         });
         *SELECTED
+    }
+
+    /// The approximate CPU time of one signature in a large batch, for dividing work among threads.
+    pub fn estimate_signature_duration(self) -> Duration {
+        Duration::from_micros(match self {
+            Self::Portable => 20,
+            #[cfg(target_arch = "x86_64")]
+            Self::Simd(kernel) if kernel.uses_avx512() => 2,
+            #[cfg(target_arch = "x86_64")]
+            Self::Simd(_) => 10,
+        })
     }
 
     /// `portable`, `avx2` or `avx512-ifma`.

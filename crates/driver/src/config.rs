@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug)]
 pub struct DriverConfig {
     pub spare_votes: SpareVotes,
-    /// The batching delay under load. It doubles up to twice when validators queue requests.
+    /// The batching delay under load. Batches skip multiples of it while validators queue requests.
     pub batch_delay: Duration,
     /// The time after which an operation is answered with `pending` or a failure.
     pub timeout: Duration,
@@ -19,7 +19,8 @@ pub struct DriverConfig {
     /// cost less than CPU time (journal/signature-verification.md).
     pub coordinate_hints: bool,
     /// Whether the driver requests each validator's status periodically, for
-    /// [`Driver::get_active`](crate::Driver::get_active). Servers turn it on; a wallet has no use for it.
+    /// [`Driver::get_active_validators`](crate::Driver::get_active_validators) and the base latency.
+    /// Servers turn it on; a wallet has no use for it.
     pub monitors_activity: bool,
 }
 

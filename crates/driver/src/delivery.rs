@@ -1,42 +1,40 @@
 //! Delivers certificates to every validator, and counts their acknowledgments.
 //!
 //! A validator that holds the batch gets only the votes. The others get the record, which needs no
-//! sender signatures. Resending is bounded in time and memory; relays deliver whatever remains. A validator
-//! that keeps declining is catching up, and gets only an occasional record until it accepts one. So
-//! does a forger.
+//! sender signatures. Records wait for a validator's window, oldest first, for a bounded time and in
+//! bounded memory; relays deliver whatever remains.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    BatchCertificate, HashedRecord, Network, ValidatorIndex,
-    message::{ApplyResult, Rejection, Request, Response},
+    BatchCertificate, HashedRecord, ValidatorIndex,
+    cost::RequestClass,
+    message::{ApplyResult, Request, Response},
 };
-use quorumpay_sansio::Backoff;
+use quorumpay_sansio::Budget;
 
 use crate::{
     CertifiedTransfer, Failure, Reply, ValidatorSet,
     cache::get_record_weight,
-    outbox::{Component, EncodedRequest, Outbox},
-    rate_limit::RateLimit,
+    context::Context,
+    peers::CERTIFICATE_BACKOFF,
+    request::{Component, EncodedRequest},
 };
 
-/// One timer serves all deliveries.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
-const RESEND_BACKOFF: Backoff = Backoff::new(SWEEP_INTERVAL, Duration::from_millis(500));
-/// How long a record that a quorum has acknowledged is offered to the remaining validators.
+/// One timer serves all deliveries, at 2% of the shortest lifetime.
+const SCAN_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a record that a quorum has acknowledged is offered to the remaining validators: until their
+/// relays have found it.
 const ACKNOWLEDGED_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a record without a quorum of acknowledgments is offered: longer than a restart.
 const MAX_LIFETIME: Duration = Duration::from_secs(15);
-/// A validator that has declined this many records in a row gets one in each probe interval.
-const MAX_DECLINES: u8 = 8;
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a delivery relies on outstanding acknowledgments before it asks those that declined.
+/// How long a delivery relies on outstanding acknowledgments before it asks those that declined: a
+/// round trip between continents.
 const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Retained outputs: over two seconds at 200,000 transfers/s, and about 150 MB.
 const MAX_RETAINED_WEIGHT: usize = 1 << 19;
-/// A client's certificate costs each validator q signature checks: at this rate, 10% of a core.
-const CLIENT_CERTIFICATES_PER_S: u32 = 1000;
-const CLIENT_CERTIFICATE_BURST: u32 = 1024;
+/// The record of a single transfer costs each validator q signature checks: at this rate, 10% of a core.
+const SINGLE_RECORD_BUDGET: Budget = Budget::new(1000, 1024);
 
 /// The operations that wait for a delivery.
 pub struct DeliverySubscribers<T> {
@@ -55,9 +53,9 @@ impl<T> DeliverySubscribers<T> {
         self.spendable.is_empty() && self.acknowledged.is_none()
     }
 
-    fn send_failure(&mut self, failure: Failure, outbox: &mut Outbox<T>) {
+    fn send_failure(&mut self, context: &mut Context<T>, failure: Failure) {
         for tag in self.spendable.drain(..).chain(self.acknowledged.take()) {
-            outbox.send_reply(tag, Reply::Failed(failure));
+            context.send_reply(tag, Reply::Failed(failure));
         }
     }
 }
@@ -71,181 +69,155 @@ struct Delivery<T> {
     start_time: Duration,
     /// The validators that have not acknowledged the record.
     remaining: ValidatorSet,
+    /// Those that get it as soon as their window has room.
+    unsent: ValidatorSet,
     outstanding: ValidatorSet,
-    /// Outstanding validators that were sent only the votes.
+    /// Unsent validators that need only the votes.
     holders: ValidatorSet,
     deferred: ValidatorSet,
-    declined: ValidatorSet,
     resend_time: Duration,
     resend_count: u32,
 }
 
 impl<T> Delivery<T> {
-    fn send_record(&mut self, validators: ValidatorSet, outbox: &mut Outbox<T>) {
-        if validators.is_empty() {
-            return;
+    fn send_record(&mut self, context: &mut Context<T>) {
+        let validators = self.unsent & context.peers.get_available(RequestClass::Certificate);
+        let (holders, others) = (validators & self.holders, validators - self.holders);
+        if !holders.is_empty() {
+            let (batch_id, votes) =
+                (self.record.tree.get_batch_id(), self.record.record.votes.clone());
+            let certify = Request::Certify(BatchCertificate { batch_id, votes });
+            context.send_request(holders, &EncodedRequest::new(self.id, certify));
         }
-        let request = self.apply_request.get_or_insert_with(|| {
-            EncodedRequest::new(self.id, Request::Apply(vec![self.record.record.encode()]))
-        });
+        if !others.is_empty() {
+            let request = self.apply_request.get_or_insert_with(|| {
+                EncodedRequest::new(self.id, Request::Apply(vec![self.record.record.encode()]))
+            });
+            context.send_request(others, request);
+        }
+        (self.unsent, self.holders) = (self.unsent - validators, self.holders - validators);
         self.outstanding = self.outstanding | validators;
-        outbox.send_request(validators, request);
     }
 
-    fn resend_record(
-        &mut self,
-        now: Duration,
-        connected: ValidatorSet,
-        max_faulty: usize,
-        outbox: &mut Outbox<T>,
-    ) {
+    /// A validator that declines is far behind, so it is asked again only while a quorum needs it.
+    fn schedule_resend(&mut self, now: Duration, max_faulty: usize) {
         let missing = match self.subscribers.spendable.is_empty() {
             true => self.remaining,
             false => self.remaining | self.deferred,
         };
-        // A validator that declines is far behind. It is asked again only while a quorum needs it.
         let is_recent = now < self.start_time + ACKNOWLEDGMENT_TIMEOUT;
         let unexpected = if is_recent { missing - self.outstanding } else { missing };
-        let validators =
-            if unexpected.len() > max_faulty { missing } else { missing - self.declined };
-        let validators = (validators & connected) - self.outstanding;
-        if now >= self.resend_time && !validators.is_empty() {
+        let validators = missing - self.outstanding - self.unsent;
+        if unexpected.len() > max_faulty && now >= self.resend_time && !validators.is_empty() {
             self.resend_count += 1;
-            self.resend_time = now + RESEND_BACKOFF.get_delay(self.resend_count);
-            self.send_record(validators, outbox);
+            self.resend_time = now + CERTIFICATE_BACKOFF.get_delay(self.resend_count);
+            self.unsent = self.unsent | validators;
         }
     }
 }
 
 pub struct Deliveries<T> {
-    network: Arc<Network>,
     /// How long subscribers wait.
     timeout: Duration,
-    connected: ValidatorSet,
-    /// Known liars, whose records would take a fifth of the traffic if there are f of them.
-    pub quarantined: ValidatorSet,
-    /// For each validator, the records that it has declined since it last accepted one.
-    decline_counts: Vec<u8>,
-    probe_time: Duration,
-    deliveries: BTreeMap<u64, Delivery<T>>,
+    /// By request id, and so oldest first.
+    deliveries: BTreeMap<u64, Box<Delivery<T>>>,
+    /// Includes the `unsent` validators of every delivery.
+    unsent: ValidatorSet,
     retained_weight: usize,
-    sweep_time: Duration,
-    client_certificates: RateLimit,
+    scan_time: Duration,
+    client_certificate_budget: Budget,
+    forwarding_budget: Budget,
 }
 
 impl<T> Deliveries<T> {
-    pub fn new(network: Arc<Network>, timeout: Duration) -> Self {
+    pub fn new(timeout: Duration) -> Self {
         Self {
-            decline_counts: vec![0; network.get_committee().get_size()],
-            probe_time: Duration::ZERO,
-            network,
             timeout,
-            connected: ValidatorSet::default(),
-            quarantined: ValidatorSet::default(),
             deliveries: BTreeMap::new(),
+            unsent: ValidatorSet::default(),
             retained_weight: 0,
-            sweep_time: Duration::ZERO,
-            client_certificates: RateLimit::new(
-                CLIENT_CERTIFICATES_PER_S,
-                CLIENT_CERTIFICATE_BURST,
-            ),
+            scan_time: Duration::ZERO,
+            client_certificate_budget: SINGLE_RECORD_BUDGET,
+            forwarding_budget: SINGLE_RECORD_BUDGET,
         }
     }
 
     /// Delivers a new record to all validators, of which `holders` have its batch.
     pub fn deliver_record(
         &mut self,
-        now: Duration,
+        context: &mut Context<T>,
         record: Arc<HashedRecord>,
         holders: ValidatorSet,
         subscribers: DeliverySubscribers<T>,
-        outbox: &mut Outbox<T>,
     ) {
-        let everyone = self.network.get_committee().iter_indexes().collect();
-        self.start_delivery(now, record, everyone, holders, subscribers, outbox);
+        let everyone = context.network.get_committee().iter_indexes().collect();
+        self.start_delivery(context, record, everyone, holders, subscribers);
     }
 
     /// Delivers a record that was fetched from a validator to those that are known to lack it.
     pub fn forward_record(
         &mut self,
-        now: Duration,
-        record: Arc<HashedRecord>,
+        context: &mut Context<T>,
+        record: &Arc<HashedRecord>,
         recipients: ValidatorSet,
-        outbox: &mut Outbox<T>,
     ) {
-        if !recipients.is_empty() {
-            let subscribers = DeliverySubscribers::new(Vec::new());
-            self.start_delivery(
-                now,
-                record,
-                recipients,
-                ValidatorSet::default(),
-                subscribers,
-                outbox,
-            );
+        if !recipients.is_empty() && self.forwarding_budget.try_withdraw_cost(context.get_time(), 1)
+        {
+            let (holders, subscribers) =
+                (ValidatorSet::default(), DeliverySubscribers::new(Vec::new()));
+            self.start_delivery(context, record.clone(), recipients, holders, subscribers);
         }
     }
 
-    /// Delivers one certificate at a client's request, within a rate limit.
+    /// Delivers one certificate at a client's request, within a budget.
     pub fn deliver_certificate(
         &mut self,
-        now: Duration,
+        context: &mut Context<T>,
         certified: &CertifiedTransfer,
         mut subscribers: DeliverySubscribers<T>,
-        outbox: &mut Outbox<T>,
     ) {
-        if !self.client_certificates.try_acquire(now) {
-            return subscribers.send_failure(Failure::Overloaded, outbox);
+        if !self.client_certificate_budget.try_withdraw_cost(context.get_time(), 1) {
+            return subscribers.send_failure(context, Failure::Overloaded);
         }
         let record = (certified.to_certificate().to_record())
-            .and_then(|record| record.compute_hashes(self.network.get_id()))
+            .and_then(|record| record.compute_hashes(context.network.get_id()))
             .expect("a certificate from a verified record is well formed");
-        self.deliver_record(now, Arc::new(record), ValidatorSet::default(), subscribers, outbox);
+        self.deliver_record(context, Arc::new(record), ValidatorSet::default(), subscribers);
     }
 
     pub fn handle_response(
         &mut self,
+        context: &mut Context<T>,
         validator: ValidatorIndex,
         request_id: u64,
         response: Response,
-        outbox: &mut Outbox<T>,
     ) {
-        if let Response::Applied(results) = &response {
-            let count = &mut self.decline_counts[usize::from(validator)];
-            *count = if *results == [ApplyResult::Declined] { count.saturating_add(1) } else { 0 };
-        }
         let Some(delivery) = self.deliveries.get_mut(&request_id) else { return };
         if !delivery.outstanding.remove(validator) {
             return;
         }
-        let is_holder = delivery.holders.remove(validator);
-        match response {
-            Response::Rejected(Rejection::UnknownBatch) if is_holder => {
-                delivery.send_record(ValidatorSet::from_iter([validator]), outbox);
+        let Response::Applied(results) = response else {
+            delivery.unsent.insert(validator);
+            return self.unsent.insert(validator);
+        };
+        match results[..] {
+            [ApplyResult::Applied(_) | ApplyResult::Duplicate(_)] => {
+                delivery.deferred.remove(validator);
             }
-            Response::Applied(results) => match results[..] {
-                [ApplyResult::Applied(_) | ApplyResult::Duplicate(_)] => {
-                    delivery.remaining.remove(validator);
-                    delivery.deferred.remove(validator);
-                }
-                [ApplyResult::Deferred(_)] => {
-                    delivery.remaining.remove(validator);
-                    delivery.deferred.insert(validator);
-                }
-                _ => delivery.declined.insert(validator),
-            },
-            _ => {}
+            [ApplyResult::Deferred(_)] => delivery.deferred.insert(validator),
+            _ => return,
         }
-
-        let max_faulty = self.network.get_committee().get_max_faulty();
-        if delivery.remaining.len() <= max_faulty
-            && let Some(tag) = delivery.subscribers.acknowledged.take()
-        {
-            outbox.send_reply(tag, Reply::Acknowledged);
+        let max_faulty = context.get_max_faulty();
+        if delivery.remaining.remove(validator) && delivery.remaining.len() == max_faulty {
+            let latency = context.get_time().saturating_sub(delivery.start_time);
+            context.output.delivery_latencies.push(latency);
+            if let Some(tag) = delivery.subscribers.acknowledged.take() {
+                context.send_reply(tag, Reply::Acknowledged);
+            }
         }
         if (delivery.remaining | delivery.deferred).len() <= max_faulty {
             let tags = delivery.subscribers.spendable.drain(..);
-            tags.for_each(|tag| outbox.send_reply(tag, Reply::Spendable));
+            tags.for_each(|tag| context.send_reply(tag, Reply::Spendable));
         }
         if delivery.remaining.is_empty() && delivery.subscribers.is_empty() {
             self.retained_weight -= delivery.weight;
@@ -253,30 +225,30 @@ impl<T> Deliveries<T> {
         }
     }
 
-    pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
-        self.connected.insert(validator);
-        // The next poll sends the missed records before any new batch.
-        self.sweep_time = now;
-    }
-
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
-        self.connected.remove(validator);
+        self.unsent.insert(validator);
         for delivery in self.deliveries.values_mut() {
-            delivery.outstanding.remove(validator);
-            delivery.holders.remove(validator);
+            if delivery.outstanding.remove(validator) {
+                delivery.unsent.insert(validator);
+            }
         }
     }
 
-    pub fn poll(&mut self, now: Duration, outbox: &mut Outbox<T>) {
-        if now < self.sweep_time {
-            return;
+    pub fn poll(&mut self, context: &mut Context<T>) {
+        if !self.deliveries.is_empty() && context.timer.poll_deadline(self.scan_time) {
+            self.scan_time = context.get_time() + SCAN_INTERVAL;
+            context.timer.arm_timeout(self.scan_time);
+            self.scan_deliveries(context);
         }
-        self.sweep_time = now + SWEEP_INTERVAL;
-        let max_faulty = self.network.get_committee().get_max_faulty();
+        self.send_waiting_records(context);
+    }
+
+    fn scan_deliveries(&mut self, context: &mut Context<T>) {
+        let (now, max_faulty) = (context.get_time(), context.get_max_faulty());
         self.deliveries.retain(|_, delivery| {
             let age = now.saturating_sub(delivery.start_time);
             if age >= self.timeout {
-                delivery.subscribers.send_failure(Failure::NoQuorum, outbox);
+                delivery.subscribers.send_failure(context, Failure::NoQuorum);
             }
             let is_acknowledged = delivery.remaining.len() <= max_faulty;
             let lifetime = if is_acknowledged { ACKNOWLEDGED_LIFETIME } else { MAX_LIFETIME };
@@ -284,62 +256,58 @@ impl<T> Deliveries<T> {
                 self.retained_weight -= delivery.weight;
                 return false;
             }
-            delivery.resend_record(now, self.connected, max_faulty, outbox);
+            delivery.schedule_resend(now, max_faulty);
+            self.unsent = self.unsent | delivery.unsent;
             true
         });
     }
 
-    pub fn get_next_timeout(&self) -> Option<Duration> {
-        (!self.deliveries.is_empty()).then_some(self.sweep_time)
-    }
-
-    /// Returns the validators that get a new record only if a quorum needs them, or none if a probe is due.
-    fn select_skipped(&mut self, now: Duration) -> ValidatorSet {
-        if now >= self.probe_time {
-            self.probe_time = now + PROBE_INTERVAL;
-            return ValidatorSet::default();
+    fn send_waiting_records(&mut self, context: &mut Context<T>) {
+        if (self.unsent & context.peers.get_available(RequestClass::Certificate)).is_empty() {
+            return;
         }
-        let is_lagging =
-            |index: &ValidatorIndex| self.decline_counts[usize::from(*index)] >= MAX_DECLINES;
-        self.quarantined | self.connected.iter().filter(is_lagging).collect()
+        self.unsent = ValidatorSet::default();
+        for delivery in self.deliveries.values_mut() {
+            delivery.send_record(context);
+            self.unsent = self.unsent | delivery.unsent;
+        }
     }
 
     fn start_delivery(
         &mut self,
-        now: Duration,
+        context: &mut Context<T>,
         record: Arc<HashedRecord>,
         recipients: ValidatorSet,
         holders: ValidatorSet,
         subscribers: DeliverySubscribers<T>,
-        outbox: &mut Outbox<T>,
     ) {
-        let (id, holders) = (outbox.allocate_id(Component::Delivery), holders & self.connected);
-        let (batch_id, votes) = (record.tree.get_batch_id(), record.record.votes.clone());
-        let certify = Request::Certify(BatchCertificate { batch_id, votes });
-        outbox.send_request(holders, &EncodedRequest::new(id, certify));
-        let mut delivery = Delivery {
-            id,
+        self.send_waiting_records(context);
+        let now = context.get_time();
+        let mut delivery = Box::new(Delivery {
+            id: context.allocate_id(Component::Delivery),
             weight: get_record_weight(&record),
             record,
             apply_request: None,
             subscribers,
             start_time: now,
             remaining: recipients,
-            outstanding: holders,
+            unsent: recipients,
+            outstanding: ValidatorSet::default(),
             holders,
             deferred: ValidatorSet::default(),
-            declined: self.select_skipped(now) - holders,
             resend_time: now,
             resend_count: 0,
-        };
-        delivery.send_record((recipients & self.connected) - holders - delivery.declined, outbox);
+        });
+        delivery.send_record(context);
+        context.timer.arm_timeout(now + SCAN_INTERVAL);
+        self.unsent = self.unsent | delivery.unsent;
         self.retained_weight += delivery.weight;
-        self.deliveries.insert(id, delivery);
+        self.deliveries.insert(delivery.id, delivery);
         while self.retained_weight > MAX_RETAINED_WEIGHT
             && let Some((_, mut oldest)) = self.deliveries.pop_first()
         {
             self.retained_weight -= oldest.weight;
-            oldest.subscribers.send_failure(Failure::Overloaded, outbox);
+            oldest.subscribers.send_failure(context, Failure::Overloaded);
         }
     }
 }

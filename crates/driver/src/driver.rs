@@ -3,72 +3,95 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, ValidatorIndex,
-    message::{ApplyResult, Envelope, Response},
+    Network, ValidatorIndex, codec,
+    message::{Envelope, Request, Response},
 };
+use quorumpay_sansio::Timer;
 
 use crate::{
-    DriverConfig, DriverOutput, ValidatorSet, VerifiedOperation,
-    activity::Activity,
+    DriverConfig, DriverOutput, TransferClass, ValidatorSet, VerifiedOperation,
+    answers::Answers,
+    attempts::Submitter,
+    candidate::{Candidate, Charge},
+    context::Context,
     delivery::DeliverySubscribers,
-    health::{Health, REJECTION_PENALTY},
     operation::Verified,
-    outbox::{Component, Outbox},
+    peers::Peers,
     queries::Queries,
     reads::Reads,
-    transfers::{Submitter, Transfers},
+    request::Component,
+    transfers::Transfers,
 };
 
 /// `T` is the caller's tag for an operation. Methods panic if a validator index is outside the
 /// committee. Request ids stay below 2^63, so a caller can use the others on the same connections.
 pub struct Driver<T> {
-    outbox: Outbox<T>,
+    timeout: Duration,
+    monitors_activity: bool,
+    context: Context<T>,
     transfers: Transfers<T>,
     reads: Reads<T>,
     queries: Queries<T>,
-    activity: Activity,
 }
 
+/// Inputs and outputs.
 impl<T: Clone> Driver<T> {
     /// Starts with no validator connected. `seed` staggers the rotations of different drivers.
     pub fn new(network: Arc<Network>, config: DriverConfig, seed: u64) -> Self {
-        let create_health = || Health::new(network.get_committee(), config.spare_votes, seed);
+        let peers = Peers::new(network.get_committee(), config.spare_votes, seed);
         Self {
-            outbox: Outbox::new(),
-            activity: Activity::new(network.get_committee(), config.monitors_activity),
-            transfers: Transfers::new(network.clone(), &config, create_health()),
-            reads: Reads::new(&config, create_health()),
-            queries: Queries::new(network.clone(), config.timeout, create_health()),
+            timeout: config.timeout,
+            monitors_activity: config.monitors_activity,
+            transfers: Transfers::new(&network, &config),
+            reads: Reads::new(&config),
+            queries: Queries::new(config.timeout),
+            context: Context::new(network, peers),
         }
     }
 
-    pub fn submit(&mut self, now: Duration, tag: T, operation: VerifiedOperation) {
-        let outbox = &mut self.outbox;
+    /// Submits an operation of a client that is not restricted.
+    pub fn submit_operation(&mut self, now: Duration, tag: T, operation: VerifiedOperation) {
+        self.submit_in_class(now, tag, operation, TransferClass::Regular);
+    }
+
+    /// `class` applies if the operation is a transfer.
+    pub fn submit_in_class(
+        &mut self,
+        now: Duration,
+        tag: T,
+        operation: VerifiedOperation,
+        class: TransferClass,
+    ) {
+        let context = &mut self.context;
+        context.timer.now = now;
         match operation.0 {
             Verified::Submit { id, transfer, coordinate_hint, notify_spendable } => {
-                let submitter = Submitter { tag, notify_spendable };
-                self.transfers.submit_transfer(
-                    now,
-                    submitter,
-                    id,
-                    transfer,
-                    coordinate_hint,
-                    outbox,
-                );
+                let submitter = Submitter { tag, notify_spendable, deadline: now + self.timeout };
+                let charge =
+                    Charge { class, byte_count: codec::get_encoded_length(&transfer) as u32 };
+                let candidate = Candidate { id, transfer, coordinate_hint, charge };
+                self.transfers.submit_transfer(context, submitter, candidate);
             }
             Verified::Read { address, min_sequence } => {
                 self.reads.submit_read(now, tag, address, min_sequence);
             }
             Verified::ReadSigned { request, sequence } => {
-                self.queries.submit_signed_read(now, tag, request, sequence, outbox);
+                let answers = Answers::for_read(&request, sequence);
+                self.queries.start_query(context, tag, Request::Read(request), answers);
             }
             Verified::QuerySlot { query, nonce } => {
-                self.queries.submit_slot_query(now, tag, query, nonce, outbox)
+                let answers = Answers::for_slot(query.slot, nonce);
+                self.queries.start_query(
+                    context,
+                    tag,
+                    Request::QuerySignedSlot { query, nonce },
+                    answers,
+                );
             }
             Verified::SubmitCertificate(certified) => {
                 let subscribers =
                     DeliverySubscribers { spendable: Vec::new(), acknowledged: Some(tag) };
-                self.transfers.deliveries.deliver_certificate(now, &certified, subscribers, outbox);
+                self.transfers.deliveries.deliver_certificate(context, &certified, subscribers);
             }
         }
     }
@@ -80,78 +103,80 @@ impl<T: Clone> Driver<T> {
         validator: ValidatorIndex,
         Envelope { id, body }: Envelope<Response>,
     ) {
+        let Self { context, transfers, .. } = self;
+        context.timer.now = now;
+        context.peers.record_response(now, validator, id, &body);
         match Component::from_request_id(id) {
-            Component::Voting => self.transfers.voting.handle_response(now, validator, id, body),
+            Component::Voting => transfers.voting.handle_response(context, validator, id, body),
             Component::Delivery => {
-                if matches!(&body, Response::Applied(results) if *results == [ApplyResult::Declined])
-                {
-                    // The validator is far behind, so it would refuse many transfers.
-                    self.transfers.voting.health.add_penalty(now, validator, REJECTION_PENALTY);
-                }
-                self.transfers.deliveries.handle_response(validator, id, body, &mut self.outbox);
+                transfers.deliveries.handle_response(context, validator, id, body)
             }
-            Component::Lookups => self.transfers.handle_lookup_response(validator, id, body),
-            Component::Reads => self.reads.handle_response(now, validator, id, body),
-            Component::Activity => self.activity.handle_response(now, validator, &body),
-            Component::DoubleVotes => {}
-            Component::Queries => self.queries.handle_response(now, validator, id, body),
+            Component::Lookups => transfers.handle_lookup_response(context, validator, id, body),
+            Component::Reads => self.reads.handle_response(context, validator, id, body),
+            Component::Queries => self.queries.handle_response(context, validator, id, body),
+            Component::Status => context.peers.handle_status(now, validator, &body),
+            Component::Notifications => {}
         }
     }
 
     pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
-        self.transfers.voting.health.handle_connected(validator);
-        self.transfers.deliveries.handle_connected(now, validator);
-        self.reads.health.handle_connected(validator);
-        self.queries.health.handle_connected(validator);
-        self.activity.handle_connected(validator);
+        self.context.peers.handle_connected(now, validator);
     }
 
     /// Requests that `validator` has not answered count as lost.
     pub fn handle_disconnected(&mut self, now: Duration, validator: ValidatorIndex) {
-        self.transfers.voting.handle_disconnected(now, validator);
+        self.context.peers.handle_disconnected(now, validator);
+        self.transfers.voting.handle_disconnected(&mut self.context, validator);
         self.transfers.deliveries.handle_disconnected(validator);
         self.transfers.lookups.handle_disconnected(validator);
-        self.reads.handle_disconnected(now, validator);
-        self.queries.handle_disconnected(now, validator);
-        self.activity.handle_disconnected(validator);
+        self.reads.handle_disconnected(validator);
+        self.queries.handle_disconnected(validator);
     }
 
     pub fn poll(&mut self, now: Duration) -> DriverOutput<T> {
-        self.transfers.poll(now, &mut self.outbox);
-        self.reads.poll(now, &mut self.outbox);
-        self.queries.poll(now, &mut self.outbox);
-        self.activity.poll(now, self.get_connected(), &mut self.outbox);
-        std::mem::take(&mut self.outbox.output)
+        let context = &mut self.context;
+        context.timer = Timer::new(now);
+        context.peers.poll_windows(&mut context.timer);
+        if self.monitors_activity {
+            context.request_statuses();
+        }
+        self.transfers.poll(context);
+        self.reads.poll(context);
+        self.queries.poll(context);
+        std::mem::take(&mut context.output)
     }
 
-    /// Returns when to poll next if no input arrives. `None` means that the driver is idle.
+    /// Returns when to poll next if no input follows the last poll. `None` means that the driver is idle.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        let timeouts = [
-            self.transfers.get_next_timeout(),
-            self.reads.get_next_timeout(),
-            self.queries.get_next_timeout(),
-            self.activity.get_next_timeout(),
-        ];
-        timeouts.into_iter().flatten().min()
+        self.context.timer.get_next_timeout()
+    }
+}
+
+/// What admission control and monitoring need to know.
+impl<T: Clone> Driver<T> {
+    /// Returns the encoded size of the transfers that wait for votes, whether or not anyone still waits
+    /// for them. It excludes those that more than f validators have refused.
+    pub fn get_open_bytes(&self, class: TransferClass) -> usize {
+        self.transfers.voting.get_open_bytes(class)
     }
 
-    /// Returns the median time that a batch waits at a validator, excluding the round trip.
-    pub fn estimate_queueing_delay(&self, now: Duration) -> Duration {
-        self.transfers.voting.health.estimate_queueing_delay(now)
+    /// Returns the time from which a poll sends the submitted transfers.
+    pub fn get_next_batch_time(&self) -> Duration {
+        self.transfers.voting.get_next_batch_time()
     }
 
-    pub fn get_connected(&self) -> ValidatorSet {
-        self.transfers.voting.health.get_connected()
+    pub fn get_connected_validators(&self) -> ValidatorSet {
+        self.context.peers.get_connected()
     }
 
     /// Returns the validators whose recent status says that they vote. It is empty without
     /// [`DriverConfig::monitors_activity`].
-    pub fn get_active(&self, now: Duration) -> ValidatorSet {
-        self.get_connected().iter().filter(|index| self.activity.is_active(now, *index)).collect()
+    pub fn get_active_validators(&self, now: Duration) -> ValidatorSet {
+        self.context.peers.get_active(now)
     }
 
-    /// Returns the connected validators that have recently been neither silent nor unhelpful.
-    pub fn get_healthy(&self, now: Duration) -> ValidatorSet {
-        self.transfers.voting.health.get_healthy(now)
+    /// Returns the connected validators whose votes have recently been prompt and useful.
+    pub fn get_healthy_validators(&self, now: Duration) -> ValidatorSet {
+        self.context.peers.get_healthy(now)
     }
 }

@@ -9,39 +9,41 @@
 //! A transfer moves through these modules:
 //!
 //! ```text
-//! transfers -> batcher -> voting (round, tally, views) -> delivery, cache
-//!     ^                      |
-//!     +---- retry, lookups <-+  uncertified, with hints
+//! transfers, attempts -> batcher -> voting --certified--> delivery, cache
+//!     ^                               |
+//!     +------- retry, lookups <-------+  refused by more than f
 //! ```
+//!
+//! Delay never creates work. `peers` holds each validator's windows, and `round` chooses whom to ask.
 
-mod activity;
 mod answers;
+mod attempts;
 mod batcher;
 mod cache;
+mod candidate;
 mod config;
+mod context;
 mod delivery;
-mod double_votes;
 mod driver;
-mod health;
 mod lookups;
 mod operation;
-mod outbox;
+mod output;
+mod peers;
 mod queries;
-mod rate_limit;
 mod reads;
 mod reply;
+mod request;
 mod round;
-mod tally;
 mod transfers;
 mod validator_set;
 mod verifier;
-mod views;
 mod voting;
 
+pub use candidate::TransferClass;
 pub use config::{DriverConfig, SpareVotes};
 pub use driver::Driver;
 pub use operation::{Operation, VerifiedOperation, build_read_request, verify_operations};
-pub use outbox::{BatchStatistics, DriverOutput, RequestFrame};
+pub use output::{BatchStatistics, DriverOutput, RecordStatistics, RequestFrame};
 pub use reply::{
     CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
 };

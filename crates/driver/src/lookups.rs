@@ -13,33 +13,30 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use quorumpay_protocol::{
     Network, SignedTransfer, Slot, SlotEvidence, ValidatorIndex,
     access::SlotQuery,
+    cost::RequestClass,
     message::{Request, Response, SlotStatus},
 };
-use quorumpay_sansio::{PendingRequest, RequestTable};
+use quorumpay_sansio::{Budget, PendingRequest, RequestTable};
 
 use crate::{
-    CertifiedTransfer, ValidatorSet, Verifier,
-    health::Health,
-    outbox::{Component, Outbox},
-    rate_limit::RateLimit,
-    voting::Candidate,
+    CertifiedTransfer, TransferClass, ValidatorSet, Verifier, candidate::Candidate,
+    context::Context, peers::REQUEST_LIFETIME, request::Component,
 };
 
-/// The first certificate of a batch costs q signature checks, so this rate takes at most about a
-/// third of the thread. A response that needs no signature check returns its token.
-const REQUESTS_PER_S: u32 = 4000;
-/// The lookups of one batch at that rate and a long batching delay, so that they leave together.
-const REQUEST_BURST: u32 = 128;
-/// Waiting lookups of each kind. They stay admitted at a gateway, and must leave most of its
-/// smallest window, 4,096, to payments.
-const MAX_QUEUED_LOOKUPS: usize = 1024;
+/// The first certificate of a batch costs q signature checks, so this rate takes at most about a third
+/// of the thread. A response that needs no signature check is refunded. The capacity is the lookups of a
+/// few batches, so that those of one leave together.
+const CERTIFICATE_BUDGET: Budget = Budget::new(4000, 128);
+/// A conflict costs up to three signature checks, so this rate takes at most a tenth of the thread.
+const CONFLICT_BUDGET: Budget = Budget::new(10_000, 2 * MAX_SLOTS_PER_REQUEST);
+/// Waiting lookups of each kind: what a failed gateway had in flight, and a second of the budget.
+const MAX_QUEUED_LOOKUPS: usize = 4096;
+/// The part of that queue for restricted clients, and for hints that may be lies.
+const MAX_QUEUED_LOW_PRIORITY_LOOKUPS: usize = MAX_QUEUED_LOOKUPS / 8;
 /// Slots in one request, whose verification takes about a millisecond.
 const MAX_SLOTS_PER_REQUEST: usize = 256;
-/// A validator gets twice its vote latency plus this, because it may read its disk.
+/// A validator gets twice its latency plus this, because it may read its disk.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
-/// A response that is this much later than its timeout counts as lost. It exceeds the time after
-/// which a silent connection closes.
-const MAX_LATENESS: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LookupKind {
@@ -52,13 +49,14 @@ pub struct Lookup {
     pub candidate: Candidate,
     /// The hinting validators that have not been asked.
     pub sources: ValidatorSet,
-    /// The validators that voted without the hint.
-    pub other_voters: ValidatorSet,
-    /// Whether more than f validators gave the hint. Otherwise it may be a lie, and the transfer is
-    /// retried while the lookup runs.
+    /// The validators that lack the certificate, if there is one.
+    pub lagging: ValidatorSet,
+    /// Whether more than f validators gave the hint. Otherwise it may be a lie, and the transfer stays
+    /// in its batch while the lookup runs.
     pub is_confirmed: bool,
     /// The validators that answered without evidence.
-    pub miss_count: usize,
+    miss_count: usize,
+    deadline: Duration,
 }
 
 impl Lookup {
@@ -88,16 +86,16 @@ pub struct Lookups {
     /// The unanswered requests that have timed out.
     overdue: RequestTable<ValidatorIndex, ()>,
     results: Vec<(Lookup, LookupResult)>,
-    rate_limit: RateLimit,
+    timeout: Duration,
+    /// Indexed by [`LookupKind`].
+    budgets: [Budget; 2],
     verifier: Verifier,
-    /// The index of the queue that was served last.
-    turn: usize,
     /// Selects among the hinting validators, and advances with each poll that has lookups.
     rotation: usize,
 }
 
 impl Lookups {
-    pub fn new(network: Arc<Network>) -> Self {
+    pub fn new(network: Arc<Network>, timeout: Duration) -> Self {
         Self {
             verifier: Verifier::new(network.clone()),
             network,
@@ -105,16 +103,29 @@ impl Lookups {
             requests: RequestTable::default(),
             overdue: RequestTable::default(),
             results: Vec::new(),
-            rate_limit: RateLimit::new(REQUESTS_PER_S, REQUEST_BURST),
-            turn: 0,
+            timeout,
+            budgets: [CERTIFICATE_BUDGET, CONFLICT_BUDGET],
             rotation: 0,
         }
     }
 
-    pub fn start_lookup(&mut self, lookup: Lookup) {
-        // Hints that may be lies cannot displace confirmed ones.
-        let limit = if lookup.is_confirmed { MAX_QUEUED_LOOKUPS } else { MAX_QUEUED_LOOKUPS / 4 };
-        match &mut self.queues[lookup.kind as usize] {
+    pub fn start_lookup<T>(
+        &mut self,
+        context: &Context<T>,
+        kind: LookupKind,
+        candidate: Candidate,
+        sources: ValidatorSet,
+        lagging: ValidatorSet,
+    ) {
+        let is_confirmed = sources.len() > context.get_max_faulty();
+        let limit = match candidate.charge.class {
+            TransferClass::Regular if is_confirmed => MAX_QUEUED_LOOKUPS,
+            _ => MAX_QUEUED_LOW_PRIORITY_LOOKUPS,
+        };
+        let deadline = context.get_time() + self.timeout;
+        let lookup =
+            Lookup { kind, candidate, sources, lagging, is_confirmed, miss_count: 0, deadline };
+        match &mut self.queues[kind as usize] {
             queue if queue.len() < limit => queue.push_back(lookup),
             _ => self.results.push((lookup, LookupResult::Shed)),
         }
@@ -144,12 +155,12 @@ impl Lookups {
                 let memoized_count = self.verifier.get_memoized_count();
                 let certified = self.verifier.verify_certificate(&certificate);
                 if self.verifier.get_memoized_count() > memoized_count {
-                    self.rate_limit.release_token();
+                    self.budgets[LookupKind::Certificate as usize].deposit_cost(1);
                 }
                 vec![certified.map(LookupResult::Certificate)]
             }
             (LookupKind::Certificate, Response::Certificate(_)) => {
-                self.rate_limit.release_token();
+                self.budgets[LookupKind::Certificate as usize].deposit_cost(1);
                 vec![None]
             }
             (LookupKind::Conflict, Response::Slots(statuses)) => {
@@ -175,39 +186,25 @@ impl Lookups {
     }
 
     /// Sends the requests that are due, and returns the lookups that have ended.
-    pub fn poll<T>(
-        &mut self,
-        now: Duration,
-        health: &Health,
-        outbox: &mut Outbox<T>,
-    ) -> Vec<(Lookup, LookupResult)> {
+    pub fn poll<T>(&mut self, context: &mut Context<T>) -> Vec<(Lookup, LookupResult)> {
+        let now = context.get_time();
         self.overdue.take_expired(now);
         for PendingRequest { id, peer, deadline, state } in self.requests.take_expired(now) {
             // The request of a closed connection has the deadline 0.
             if !deadline.is_zero() {
-                self.overdue.insert_request(id, peer, deadline + MAX_LATENESS, ());
+                self.overdue.insert_request(id, peer, deadline + REQUEST_LIFETIME, ());
             }
             state.into_iter().for_each(|lookup| self.continue_lookup(lookup));
         }
-        let available = health.get_connected() - self.overdue.iter_peers().copied().collect();
-        self.rotation += usize::from(self.has_queued_lookups());
-        while self.has_queued_lookups() && self.rate_limit.try_acquire(now) {
-            // The kinds take turns while both have lookups.
-            if !self.queues[1 - self.turn].is_empty() {
-                self.turn = 1 - self.turn;
+        let mut has_sent = false;
+        for kind in [LookupKind::Certificate, LookupKind::Conflict] {
+            while self.send_request(context, kind) {
+                has_sent = true;
             }
-            self.send_request(now, self.turn, available, health, outbox);
         }
+        self.rotation += usize::from(has_sent);
+        self.requests.get_next_deadline().inspect(|time| context.timer.arm_timeout(*time));
         std::mem::take(&mut self.results)
-    }
-
-    pub fn get_next_timeout(&self) -> Option<Duration> {
-        let send_time = self.has_queued_lookups().then(|| self.rate_limit.get_available_time());
-        self.requests.get_next_deadline().into_iter().chain(send_time).min()
-    }
-
-    fn has_queued_lookups(&self) -> bool {
-        self.queues.iter().any(|queue| !queue.is_empty())
     }
 
     fn continue_lookup(&mut self, lookup: Lookup) {
@@ -218,33 +215,32 @@ impl Lookups {
         }
     }
 
-    /// Serves the first lookup of a queue.
-    fn send_request<T>(
-        &mut self,
-        now: Duration,
-        kind: usize,
-        available: ValidatorSet,
-        health: &Health,
-        outbox: &mut Outbox<T>,
-    ) {
-        let queue = &mut self.queues[kind];
-        while let Some(expired) = queue.pop_front_if(|lookup| lookup.candidate.deadline <= now) {
-            self.results.push((expired, LookupResult::Shed));
+    /// Serves the first lookup of `kind`, and returns false if there is none or it must wait.
+    fn send_request<T>(&mut self, context: &mut Context<T>, kind: LookupKind) -> bool {
+        let (queue, now) = (&mut self.queues[kind as usize], context.get_time());
+        let Some(first) = queue.front() else { return false };
+        let overdue = self.overdue.iter_peers().copied().collect();
+        let sources = (first.sources & context.peers.get_connected()) - overdue;
+        let available = sources & context.peers.get_available(RequestClass::Query);
+        // Only an honest source is worth waiting for.
+        let can_wait = sources.len() > context.get_max_faulty();
+        if (available.is_empty() && !can_wait) || context.timer.poll_deadline(first.deadline) {
+            self.results.extend(queue.pop_front().map(|lookup| (lookup, LookupResult::Shed)));
+            return true;
         }
-        let Some(first) = queue.pop_front() else { return };
-        let available = first.sources & available;
-        let healthy = available & health.get_healthy(now);
-        let sources = if healthy.is_empty() { available } else { healthy };
-        let Some(validator) = sources.iter().nth(self.rotation % sources.len().max(1)) else {
-            return self.results.push((first, LookupResult::Shed));
-        };
-        let timeout = now + 2 * health.estimate_latency(now, validator) + TIMEOUT_MARGIN;
-        let timeout = timeout.min(first.candidate.deadline);
-        let can_share = |lookup: &mut Lookup| {
-            lookup.sources.contains(validator) && lookup.candidate.deadline >= timeout
-        };
-        let mut lookups = vec![first];
-        let request = match lookups[0].kind {
+        let budget = &mut self.budgets[kind as usize];
+        if available.is_empty() || !context.timer.poll_deadline(budget.get_available_time()) {
+            return false;
+        }
+        let best = context.peers.find_best(now, RequestClass::Query, available);
+        let validator = best.iter().nth(self.rotation % best.len()).expect("the index is in range");
+        let estimate_latency = |class| context.peers.estimate_latency(now, class, validator);
+        let latency =
+            estimate_latency(RequestClass::Query).max(estimate_latency(RequestClass::Vote));
+        let timeout = now + 2 * latency + TIMEOUT_MARGIN;
+        let can_share = |lookup: &mut Lookup| lookup.sources.contains(validator);
+        let mut lookups = Vec::from_iter(queue.pop_front());
+        let request = match kind {
             LookupKind::Certificate => Request::GetCertificate(lookups[0].build_query()),
             LookupKind::Conflict => {
                 for _ in 0..queue.len().min(MAX_SLOTS_PER_REQUEST - 1) {
@@ -256,12 +252,14 @@ impl Lookups {
                 Request::QuerySlots(lookups.iter().map(Lookup::build_query).collect())
             }
         };
+        budget.withdraw_cost(now, lookups.len());
         for lookup in &mut lookups {
             lookup.sources.remove(validator);
         }
-        let request = outbox.encode_request(Component::Lookups, request);
-        outbox.send_request(ValidatorSet::from_iter([validator]), &request);
+        let request = context.encode_request(Component::Lookups, request);
+        context.send_request(ValidatorSet::from_iter([validator]), &request);
         self.requests.insert_request(request.id, validator, timeout, lookups);
+        true
     }
 
     /// Returns an answer for each status: another validly signed transfer for the slot, or `None`.

@@ -1,134 +1,115 @@
 //! A wallet's queries, which go to every validator unbatched: signed reads and slot queries.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_protocol::{
-    Network, Sequence, ValidatorIndex,
-    access::SlotQuery,
-    message::{ReadRequest, Request, Response},
+    Slot, ValidatorIndex,
+    message::{Request, Response},
 };
 
 use crate::{
-    Failure, Reply,
+    Failure, Reply, ValidatorSet,
     answers::Answers,
-    health::Health,
-    outbox::{Component, Outbox},
-    rate_limit::RateLimit,
-    round::{Round, Scope},
+    context::Context,
+    request::{Component, EncodedRequest},
+    round::Round,
 };
 
-/// A query costs each validator a signature and two messages: at this rate, 5% of a core.
-const QUERIES_PER_S: u32 = 2000;
-const QUERY_BURST: u32 = 512;
-/// A wallet may need the reply of every honest validator, so an incomplete query waits longer than
-/// any round trip.
-const QUERY_WAIT: Duration = Duration::from_secs(1);
+/// How long a query that has a quorum of replies waits for others that could change its result. A
+/// restored wallet needs all n, so this is longer than any round trip.
+const SLOW_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Each reply about a slot may hold three of the largest transfers, which the request does not show. A
+/// wallet has one query open, on each of a few devices.
+const MAX_QUERIES_PER_SLOT: usize = 4;
 
 struct Query<T> {
     tag: T,
+    request: EncodedRequest,
     round: Round,
     answers: Answers,
+    answered: ValidatorSet,
+    start_time: Duration,
+}
+
+impl<T> Query<T> {
+    /// Returns whether the query has ended.
+    fn poll(&mut self, context: &mut Context<T>, timeout: Duration) -> bool {
+        let has_ended = context.timer.poll_deadline(self.start_time + timeout)
+            || (self.answered.len() >= context.get_quorum()
+                && (self.answers.is_complete(&context.network)
+                    || (context.peers.get_connected() - self.answered).is_empty()
+                    || context.timer.poll_deadline(self.start_time + SLOW_REPLY_TIMEOUT)));
+        if !has_ended {
+            let missing_count = context.network.get_committee().get_size() - self.answered.len();
+            let recipients = self.round.poll_recipients(context, missing_count);
+            context.send_request(recipients, &self.request);
+        }
+        has_ended
+    }
 }
 
 pub struct Queries<T> {
-    network: Arc<Network>,
     timeout: Duration,
-    /// Separate from that of reads: a validator serves slot queries while it declines reads.
-    pub health: Health,
+    /// By request id.
     queries: BTreeMap<u64, Query<T>>,
-    rate_limit: RateLimit,
 }
 
-impl<T: Clone> Queries<T> {
-    pub fn new(network: Arc<Network>, timeout: Duration, health: Health) -> Self {
-        let rate_limit = RateLimit::new(QUERIES_PER_S, QUERY_BURST);
-        Self { network, timeout, health, queries: BTreeMap::new(), rate_limit }
+impl<T> Queries<T> {
+    pub fn new(timeout: Duration) -> Self {
+        Self { timeout, queries: BTreeMap::new() }
     }
 
-    pub fn submit_signed_read(
+    pub fn start_query(
         &mut self,
-        now: Duration,
+        context: &mut Context<T>,
         tag: T,
-        request: ReadRequest,
-        sequence: Sequence,
-        outbox: &mut Outbox<T>,
+        request: Request,
+        answers: Answers,
     ) {
-        let answers = Answers::for_read(&request, sequence);
-        self.start_query(now, tag, Request::Read(request), answers, outbox);
-    }
-
-    pub fn submit_slot_query(
-        &mut self,
-        now: Duration,
-        tag: T,
-        query: SlotQuery,
-        nonce: [u8; 16],
-        outbox: &mut Outbox<T>,
-    ) {
-        let answers = Answers::for_slot(query.slot, nonce);
-        self.start_query(now, tag, Request::QuerySignedSlot { query, nonce }, answers, outbox);
+        if let Answers::Slot { evidence, .. } = &answers
+            && self.count_slot_queries(&evidence.slot) == MAX_QUERIES_PER_SLOT
+        {
+            return context.send_reply(tag, Reply::Failed(Failure::Overloaded));
+        }
+        let request = context.encode_request(Component::Queries, request);
+        let (round, start_time) = (Round::new(request.class), context.get_time());
+        let query =
+            Query { tag, request, round, answers, answered: ValidatorSet::default(), start_time };
+        self.queries.insert(query.request.id, query);
     }
 
     pub fn handle_response(
         &mut self,
-        now: Duration,
+        context: &Context<T>,
         validator: ValidatorIndex,
         request_id: u64,
         response: Response,
     ) {
-        let is_served = !matches!(response, Response::Rejected(_));
-        self.health.record_response(now, validator, request_id, is_served);
         if let Some(query) = self.queries.get_mut(&request_id)
-            && query.round.record_response(now, validator, is_served)
-            && !query.answers.add_response(&self.network, validator, response)
+            && query.round.record_response(validator)
         {
-            query.round.discard_response(now, validator);
+            match query.answers.add_response(&context.network, validator, response) {
+                true => query.answered.insert(validator),
+                false => query.round.record_failure(validator),
+            }
         }
     }
 
-    pub fn handle_disconnected(&mut self, now: Duration, validator: ValidatorIndex) {
-        self.health.handle_disconnected(now, validator);
+    pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
         self.queries.values_mut().for_each(|query| query.round.handle_disconnected(validator));
     }
 
-    pub fn poll(&mut self, now: Duration, outbox: &mut Outbox<T>) {
-        let quorum = self.health.get_quorum();
-        let finished: Vec<_> = (self.queries)
-            .extract_if(.., |_, query| {
-                let reply_count = query.round.get_counted().len();
-                query.round.poll_timers(now, reply_count, &mut self.health, outbox);
-                query.round.is_expired(now)
-                    || (reply_count >= quorum
-                        && (query.round.is_exhausted() || query.answers.is_complete(&self.network)))
-            })
-            .collect();
-        for (_, query) in finished {
-            let reply = match query.round.get_counted().len() < quorum {
-                true => Reply::Failed(Failure::NoQuorum),
-                false => query.answers.into_reply(&self.network),
-            };
-            outbox.send_reply(query.tag, reply);
+    pub fn poll(&mut self, context: &mut Context<T>) {
+        let ended = self.queries.extract_if(.., |_, query| query.poll(context, self.timeout));
+        for (_, query) in ended.collect::<Vec<_>>() {
+            let reply = query.answers.into_reply(&context.network);
+            context.send_reply(query.tag, reply);
         }
     }
 
-    pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.queries.values().map(|query| query.round.get_next_timeout()).min()
-    }
-
-    fn start_query(
-        &mut self,
-        now: Duration,
-        tag: T,
-        request: Request,
-        answers: Answers,
-        outbox: &mut Outbox<T>,
-    ) {
-        if !self.rate_limit.try_acquire(now) {
-            return outbox.send_reply(tag, Reply::Failed(Failure::Overloaded));
-        }
-        let request = outbox.encode_request(Component::Queries, request);
-        let (scope, deadline) = (Scope::All { extra_wait: QUERY_WAIT }, now + self.timeout);
-        let round = Round::start(now, request, scope, deadline, &mut self.health, outbox);
-        self.queries.insert(round.get_id(), Query { tag, round, answers });
+    fn count_slot_queries(&self, slot: &Slot) -> usize {
+        let is_about_slot = |query: &&Query<T>| matches!(&query.answers, Answers::Slot { evidence, .. } if evidence.slot == *slot);
+        self.queries.values().filter(is_about_slot).count()
     }
 }

@@ -7,57 +7,161 @@ use std::time::Duration;
 
 use quorumpay_protocol::{
     AccountState, Address, Sequence, ValidatorIndex,
+    cost::RequestClass,
     message::{ReadRequest, Request, Response},
 };
+use quorumpay_sansio::{Backoff, Budget};
 
 use crate::{
     DriverConfig, Failure, Reply,
-    batcher::{Batcher, ClosedBatch},
-    health::Health,
-    outbox::{Component, Outbox},
+    batcher::Batcher,
+    context::Context,
+    peers::WORK_PER_RETRY,
+    request::{Component, EncodedRequest},
     round::Round,
 };
+
+/// How long a read that lacks a quorum at its `min_sequence` waits for further replies, before it enters
+/// another batch. The maximum exceeds any round trip, so that the slowest honest validator is heard.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(4), Duration::from_millis(512));
+/// Such retries, beyond their share of the new reads: ten each for a hundred readers per second.
+const RETRY_BUDGET: Budget = Budget::new(1000, 1000);
 
 struct Read<T> {
     tag: T,
     address: Address,
     min_sequence: Sequence,
     deadline: Duration,
-    retry_count: u8,
+    retry_count: u32,
 }
 
 struct OpenBatch<T> {
     round: Round,
+    request: EncodedRequest,
     address_count: usize,
     /// The unanswered reads, each with its index in the request.
     reads: Vec<(usize, Read<T>)>,
     replies: Vec<Vec<AccountState>>,
     /// The length of `replies` at the last evaluation.
     evaluated_count: usize,
-    /// The most replies that an unanswered read lacked at the last evaluation.
+    /// The most stale replies of a read that can still be answered, at the last evaluation.
     stale_count: usize,
+    /// When a quorum had replied and no further reply was expected.
+    wait_start: Option<Duration>,
+    /// The earliest deadline or retry of `reads`.
+    scan_time: Duration,
 }
 
 impl<T: Clone> OpenBatch<T> {
-    /// Answers each read for which a quorum of replies has reached its `min_sequence`.
-    fn answer_reads(&mut self, quorum: usize, outbox: &mut Outbox<T>) {
-        if self.replies.len() < quorum || self.replies.len() == self.evaluated_count {
-            return;
+    fn start(context: &mut Context<T>, reads: Vec<Read<T>>) -> Self {
+        let addresses = reads.iter().map(|read| read.address).collect();
+        // The nonce only protects signatures, which these reads do not use.
+        let request = Request::Read(ReadRequest { nonce: [0; 16], addresses });
+        Self {
+            round: Round::new(RequestClass::Read),
+            request: context.encode_request(Component::Reads, request),
+            address_count: reads.len(),
+            reads: reads.into_iter().enumerate().collect(),
+            replies: Vec::new(),
+            evaluated_count: 0,
+            stale_count: 0,
+            wait_start: None,
+            scan_time: Duration::ZERO,
         }
+    }
+
+    /// Returns the reads that enter another batch.
+    fn poll(&mut self, context: &mut Context<T>, retry_budget: &mut Budget) -> Vec<Read<T>> {
+        let has_quorum = self.replies.len() >= context.get_quorum();
+        if has_quorum && self.replies.len() > self.evaluated_count {
+            self.answer_reads(context);
+        }
+        if self.reads.is_empty() {
+            return Vec::new();
+        }
+        let missing_count =
+            (context.get_quorum() + self.stale_count).saturating_sub(self.replies.len());
+        let recipients = self.round.poll_recipients(context, missing_count);
+        context.send_request(recipients, &self.request);
+        if has_quorum && self.wait_start.is_none() && !self.round.poll_expected(&mut context.timer)
+        {
+            (self.wait_start, self.scan_time) = (Some(context.get_time()), Duration::ZERO);
+        }
+        match context.timer.poll_deadline(self.scan_time) {
+            true => self.take_due_reads(context, retry_budget),
+            false => Vec::new(),
+        }
+    }
+
+    /// Answers each read for which a quorum of replies has reached its `min_sequence`.
+    fn answer_reads(&mut self, context: &mut Context<T>) {
         (self.evaluated_count, self.stale_count) = (self.replies.len(), 0);
-        let mut states = Vec::with_capacity(self.replies.len());
+        let (quorum, mut states) = (context.get_quorum(), Vec::with_capacity(self.replies.len()));
         self.reads.retain(|(index, read)| {
             states.clear();
-            let replies = self.replies.iter().map(|reply| reply[*index]);
-            states.extend(replies.filter(|state| state.next_sequence >= read.min_sequence));
-            if states.len() < quorum {
-                self.stale_count = self.stale_count.max(self.replies.len() - states.len());
-                return true;
+            states.extend(iter_current_states(&self.replies, *index, read.min_sequence));
+            if states.len() >= quorum {
+                context.send_reply(read.tag.clone(), Reply::Account(compute_medians(&mut states)));
+                return false;
             }
-            outbox.send_reply(read.tag.clone(), Reply::Account(compute_medians(&mut states)));
-            false
+            // With more than f stale replies, asking the other validators cannot help.
+            let stale_count = self.replies.len() - states.len();
+            if stale_count <= context.get_max_faulty() {
+                self.stale_count = self.stale_count.max(stale_count);
+            }
+            true
         });
     }
+
+    /// Fails the reads whose deadline has passed or that have no budget, and returns those to retry.
+    fn take_due_reads(
+        &mut self,
+        context: &mut Context<T>,
+        retry_budget: &mut Budget,
+    ) -> Vec<Read<T>> {
+        let (now, mut retries) = (context.get_time(), Vec::new());
+        let failure = match self.replies.len() >= context.get_quorum() {
+            true => Failure::SequenceNotReached,
+            false => Failure::NoQuorum,
+        };
+        self.scan_time = Duration::MAX;
+        self.reads.retain(|(index, read)| {
+            let delay = RETRY_BACKOFF.get_delay(read.retry_count);
+            let mut due_time =
+                self.wait_start.map_or(read.deadline, |time| read.deadline.min(time + delay));
+            if (due_time..read.deadline).contains(&now) {
+                if retry_budget.try_withdraw_cost(now, 1) {
+                    let (tag, retry_count) = (read.tag.clone(), read.retry_count + 1);
+                    retries.push(Read { tag, retry_count, ..*read });
+                    return false;
+                }
+                // Liars alone must not make a read fail.
+                let current = iter_current_states(&self.replies, *index, read.min_sequence);
+                if self.replies.len() - current.count() <= context.get_max_faulty() {
+                    due_time = read.deadline;
+                }
+            }
+            if due_time <= now {
+                context.send_reply(read.tag.clone(), Reply::Failed(failure));
+                return false;
+            }
+            self.scan_time = self.scan_time.min(due_time);
+            true
+        });
+        if !self.reads.is_empty() {
+            context.timer.arm_timeout(self.scan_time);
+        }
+        retries
+    }
+}
+
+fn iter_current_states(
+    replies: &[Vec<AccountState>],
+    index: usize,
+    min_sequence: Sequence,
+) -> impl Iterator<Item = AccountState> {
+    let states = replies.iter().map(move |reply| reply[index]);
+    states.filter(move |state| state.next_sequence >= min_sequence)
 }
 
 fn compute_medians(states: &mut [AccountState]) -> AccountState {
@@ -76,104 +180,65 @@ fn compute_medians(states: &mut [AccountState]) -> AccountState {
 }
 
 pub struct Reads<T> {
-    /// Separate from that of votes: a read has a different latency, and different failures.
-    pub health: Health,
     timeout: Duration,
     batcher: Batcher<Read<T>>,
     /// Ascending by request id.
     batches: Vec<OpenBatch<T>>,
+    retry_budget: Budget,
 }
 
 impl<T: Clone> Reads<T> {
-    pub fn new(config: &DriverConfig, health: Health) -> Self {
-        let batcher = Batcher::new(config.batch_delay);
-        Self { health, timeout: config.timeout, batcher, batches: Vec::new() }
+    pub fn new(config: &DriverConfig) -> Self {
+        let batcher = Batcher::new(RequestClass::Read, config.batch_delay);
+        Self { timeout: config.timeout, batcher, batches: Vec::new(), retry_budget: RETRY_BUDGET }
     }
 
     pub fn submit_read(&mut self, now: Duration, tag: T, address: Address, min_sequence: Sequence) {
-        let read =
-            Read { tag, address, min_sequence, deadline: now + self.timeout, retry_count: 0 };
-        self.batcher.push_item(now, read, 1, 0);
+        let deadline = now + self.timeout;
+        self.batcher.push_item(Read { tag, address, min_sequence, deadline, retry_count: 0 }, 1);
     }
 
     pub fn handle_response(
         &mut self,
-        now: Duration,
+        context: &mut Context<T>,
         validator: ValidatorIndex,
         request_id: u64,
         response: Response,
     ) {
-        let is_served = matches!(response, Response::Read(_));
-        self.health.record_response(now, validator, request_id, is_served);
-        let position = self.batches.binary_search_by_key(&request_id, |b| b.round.get_id());
+        let position = self.batches.binary_search_by_key(&request_id, |batch| batch.request.id);
         let Ok(batch) = position.map(|position| &mut self.batches[position]) else { return };
-        if batch.round.record_response(now, validator, is_served)
-            && let Response::Read(reply) = response
-        {
-            match reply.body.accounts {
-                accounts if accounts.len() == batch.address_count => batch.replies.push(accounts),
-                _ => self.health.record_forgery(now, validator),
+        if !batch.round.record_response(validator) {
+            return;
+        }
+        match response {
+            Response::Read(reply) if reply.body.accounts.len() == batch.address_count => {
+                batch.replies.push(reply.body.accounts);
             }
+            Response::Rejected(_) => batch.round.record_failure(validator),
+            _ => context.peers.record_forgery(validator),
         }
     }
 
-    pub fn handle_disconnected(&mut self, now: Duration, validator: ValidatorIndex) {
-        self.health.handle_disconnected(now, validator);
+    pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
         self.batches.iter_mut().for_each(|batch| batch.round.handle_disconnected(validator));
     }
 
-    pub fn poll(&mut self, now: Duration, outbox: &mut Outbox<T>) {
-        let quorum = self.health.get_quorum();
-        self.batches.retain_mut(|batch| {
-            batch.answer_reads(quorum, outbox);
-            if batch.reads.is_empty() {
-                return false;
-            }
-            let usable_count = batch.replies.len() - batch.stale_count;
-            batch.round.poll_timers(now, usable_count, &mut self.health, outbox);
-            let has_quorum = batch.replies.len() >= quorum;
-            let is_finished =
-                batch.round.is_expired(now) || (has_quorum && batch.round.is_exhausted());
-            if !is_finished {
-                return true;
-            }
-            for (_, mut read) in batch.reads.drain(..) {
-                if now < read.deadline {
-                    let retry_count = read.retry_count.saturating_add(1);
-                    read.retry_count = retry_count;
-                    self.batcher.push_item(now, read, 1, retry_count);
-                } else if has_quorum {
-                    outbox.send_reply(read.tag, Reply::Failed(Failure::SequenceNotReached));
-                } else {
-                    outbox.send_reply(read.tag, Reply::Failed(Failure::NoQuorum));
+    pub fn poll(&mut self, context: &mut Context<T>) {
+        let mut polled_count = 0;
+        loop {
+            for batch in &mut self.batches[polled_count..] {
+                for read in batch.poll(context, &mut self.retry_budget) {
+                    self.batcher.push_item(read, 1);
                 }
             }
-            false
-        });
-        while let Some(batch) = self.batcher.close_batch(now, &self.health) {
-            self.start_batch(now, batch, outbox);
+            polled_count = self.batches.len();
+            for reads in self.batcher.poll_batches(context) {
+                self.retry_budget.deposit_cost(reads.len() / WORK_PER_RETRY);
+                self.batches.push(OpenBatch::start(context, reads));
+            }
+            if self.batches.len() == polled_count {
+                return self.batches.retain(|batch| !batch.reads.is_empty());
+            }
         }
-    }
-
-    pub fn get_next_timeout(&self) -> Option<Duration> {
-        let timeouts = self.batches.iter().map(|b| b.round.get_next_timeout());
-        timeouts.chain(self.batcher.get_next_timeout()).min()
-    }
-
-    fn start_batch(&mut self, now: Duration, batch: ClosedBatch<Read<T>>, outbox: &mut Outbox<T>) {
-        let ClosedBatch { items, scope } = batch;
-        let addresses = items.iter().map(|read| read.address).collect();
-        // The nonce only protects signatures, which these reads do not use.
-        let request = Request::Read(ReadRequest { nonce: [0; 16], addresses });
-        let request = outbox.encode_request(Component::Reads, request);
-        let deadline = items.iter().map(|read| read.deadline).fold(Duration::MAX, Duration::min);
-        self.batches.push(OpenBatch {
-            round: Round::start(now, request, scope, deadline, &mut self.health, outbox),
-            address_count: items.len(),
-            reads: items.into_iter().enumerate().collect(),
-            replies: Vec::new(),
-            evaluated_count: 0,
-            stale_count: 0,
-        });
     }
 }

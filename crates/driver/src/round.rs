@@ -1,201 +1,134 @@
-//! One request that needs replies from a quorum.
+//! Who has been asked for one batch or query, and who is asked next.
 //!
-//! A round starts with the selected validators, and **widens** to all connected ones as soon as a
-//! quorum is in doubt or the hedge delay passes. A widened round resends the same request after a
-//! rejection or a reconnection, because replies add up only within one request.
+//! The owner says how many more useful replies it needs. The round asks that many validators and a few
+//! spares, and **hedges** to others when those fail or are overdue. An overdue request stays open: it is
+//! never repeated on a live connection, and its reply counts whenever it comes.
 
 use std::time::Duration;
 
-use quorumpay_protocol::ValidatorIndex;
-use quorumpay_sansio::Backoff;
+use quorumpay_protocol::{ValidatorIndex, cost::RequestClass};
+use quorumpay_sansio::{Backoff, Timer};
 
-use crate::{
-    ValidatorSet,
-    health::Health,
-    outbox::{EncodedRequest, Outbox},
-};
+use crate::{ValidatorSet, context::Context};
 
-/// The delay before a rejected request is resent.
-const RESEND_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(200));
+/// The delay before a validator is asked again: from the time that a certificate in transit needs to
+/// arrive, to that which a relay needs to supply a missed one.
+pub const RETRY_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(4), Duration::from_millis(256));
 
-/// A round lasts at least this long, so that a retry near its deadline does not end the round for
-/// the other items of its batch.
-const MIN_DURATION: Duration = Duration::from_millis(500);
+/// A timer that starts when it is first polled, and doubles each time that it fires.
+#[derive(Default)]
+pub struct RetryTimer {
+    end_time: Option<Duration>,
+    retry_count: u32,
+}
 
-/// The validators that a round starts with.
-#[derive(Clone, Copy)]
-pub enum Scope {
-    Selected,
-    /// Everyone. Slow validators get `extra_wait` beyond the hedge delay.
-    All {
-        extra_wait: Duration,
-    },
+impl RetryTimer {
+    /// Returns whether a retry is due. The timer then runs again, until [`Self::stop`].
+    pub fn poll_retry(&mut self, timer: &mut Timer) -> bool {
+        let get_end_time = |retry_count| timer.now + RETRY_BACKOFF.get_delay(retry_count);
+        let end_time = self.end_time.get_or_insert_with(|| get_end_time(self.retry_count));
+        let is_due = *end_time <= timer.now;
+        if is_due {
+            self.retry_count += 1;
+            *end_time = get_end_time(self.retry_count);
+        }
+        timer.arm_timeout(*end_time);
+        is_due
+    }
+
+    pub fn stop(&mut self) {
+        self.end_time = None;
+    }
 }
 
 pub struct Round {
-    request: EncodedRequest,
-    selected: ValidatorSet,
+    class: RequestClass,
+    /// The validators that are not asked for the first time.
+    asked: ValidatorSet,
+    /// Those whose request was rejected or lost.
+    failed: ValidatorSet,
     outstanding: ValidatorSet,
-    answered: ValidatorSet,
-    /// Not asked again before `resend_time`.
-    rejected: ValidatorSet,
-    resend_time: Option<Duration>,
-    resend_count: u32,
-    is_broadcast: bool,
-    wait_duration: Duration,
-    /// The hedge time, then the end of the wait after widening, then `None`.
-    wait_end: Option<Duration>,
-    deadline: Duration,
+    /// The outstanding validators on which the round relies until `hedge_time`.
+    expected: ValidatorSet,
+    hedge_time: Duration,
+    resend_timer: RetryTimer,
 }
 
 impl Round {
-    pub fn start<T>(
-        now: Duration,
-        request: EncodedRequest,
-        scope: Scope,
-        deadline: Duration,
-        health: &mut Health,
-        outbox: &mut Outbox<T>,
-    ) -> Self {
-        let selection = health.select_validators(now);
-        let (is_broadcast, extra_wait) = match scope {
-            Scope::Selected => (selection.selected.len() < health.get_quorum(), Duration::ZERO),
-            Scope::All { extra_wait } => (true, extra_wait),
-        };
-        let wait_duration = selection.hedge_delay + extra_wait;
-        let mut round = Self {
-            request,
-            selected: selection.selected,
+    pub fn new(class: RequestClass) -> Self {
+        Self {
+            class,
+            asked: ValidatorSet::default(),
+            failed: ValidatorSet::default(),
             outstanding: ValidatorSet::default(),
-            answered: ValidatorSet::default(),
-            rejected: ValidatorSet::default(),
-            resend_time: None,
-            resend_count: 0,
-            is_broadcast,
-            wait_duration,
-            wait_end: Some(now + wait_duration),
-            deadline: deadline.max(now + MIN_DURATION),
-        };
-        let thrifty = selection.selected | selection.probed;
-        let validators = if is_broadcast { health.get_connected() } else { thrifty };
-        round.send_request(now, validators, health, outbox);
-        round
+            expected: ValidatorSet::default(),
+            hedge_time: Duration::ZERO,
+            resend_timer: RetryTimer::default(),
+        }
     }
 
-    pub fn get_id(&self) -> u64 {
-        self.request.id
+    pub fn get_outstanding(&self) -> ValidatorSet {
+        self.outstanding
     }
 
-    pub fn is_broadcast(&self) -> bool {
-        self.is_broadcast
+    /// Returns whether any reply is expected and not overdue.
+    pub fn poll_expected(&mut self, timer: &mut Timer) -> bool {
+        if !self.expected.is_empty() && timer.poll_deadline(self.hedge_time) {
+            self.expected = ValidatorSet::default();
+        }
+        !self.expected.is_empty()
     }
 
-    /// Returns the validators whose replies count. A probed validator's reply counts only after
-    /// widening, so that a known liar cannot split a batch into several certificates.
-    pub fn get_counted(&self) -> ValidatorSet {
-        if self.is_broadcast { self.answered } else { self.answered & self.selected }
-    }
-
-    /// Returns the validators that have received the request and not rejected it.
-    pub fn get_recipients(&self) -> ValidatorSet {
-        self.outstanding | self.answered
-    }
-
-    /// Returns how many selected validators have yet to reply.
-    pub fn get_expected_count(&self) -> usize {
-        (self.outstanding & self.selected).len()
-    }
-
-    pub fn is_expired(&self, now: Duration) -> bool {
-        now >= self.deadline
-    }
-
-    /// Returns whether the current wait, before or after widening, is over.
-    pub fn has_waited(&self, now: Duration) -> bool {
-        self.wait_end.is_none_or(|time| time <= now)
-    }
-
-    /// Returns whether the wait after widening is over.
-    pub fn is_overdue(&self) -> bool {
-        self.wait_end.is_none()
-    }
-
-    /// Returns whether everyone was asked and no further reply is worth waiting for.
-    pub fn is_exhausted(&self) -> bool {
-        self.is_overdue() || (self.is_broadcast && (self.outstanding | self.rejected).is_empty())
-    }
-
-    /// Records a response, and returns whether it is a solicited, served one.
-    pub fn record_response(
+    /// Returns the validators that the caller must now send its request to, if it needs `missing_count`
+    /// more useful replies.
+    pub fn poll_recipients<T>(
         &mut self,
-        now: Duration,
-        validator: ValidatorIndex,
-        is_served: bool,
-    ) -> bool {
-        if !self.outstanding.remove(validator) {
-            return false;
+        context: &mut Context<T>,
+        missing_count: usize,
+    ) -> ValidatorSet {
+        self.poll_expected(&mut context.timer);
+        let count = missing_count.saturating_sub(self.expected.len());
+        if count > 0 && !self.failed.is_empty() && self.resend_timer.poll_retry(&mut context.timer)
+        {
+            self.resend_timer.stop();
+            self.asked = self.asked - std::mem::take(&mut self.failed);
         }
-        self.answered.insert(validator);
-        if !is_served {
-            self.discard_response(now, validator);
+        let candidates = context.peers.get_available(self.class) - self.asked;
+        if count == 0 || candidates.is_empty() {
+            return ValidatorSet::default();
         }
-        is_served
+        let now = context.get_time();
+        let selection = context.peers.select_validators(now, self.class, candidates, count);
+        if !selection.expected.is_empty() {
+            self.expected = self.expected | selection.expected;
+            self.hedge_time = now + selection.hedge_delay;
+            context.timer.arm_timeout(self.hedge_time);
+        }
+        self.record_request(selection.recipients);
+        selection.recipients
     }
 
-    /// Forgets the reply of `validator`, so that it is asked again after a delay.
-    pub fn discard_response(&mut self, now: Duration, validator: ValidatorIndex) {
-        self.answered.remove(validator);
-        self.rejected.insert(validator);
-        self.resend_time.get_or_insert(now + RESEND_BACKOFF.get_delay(self.resend_count));
+    pub fn record_request(&mut self, validators: ValidatorSet) {
+        self.asked = self.asked | validators;
+        self.failed = self.failed - validators;
+        self.outstanding = self.outstanding | validators;
+    }
+
+    /// Returns whether `validator` had an unanswered request.
+    pub fn record_response(&mut self, validator: ValidatorIndex) -> bool {
+        self.expected.remove(validator);
+        self.outstanding.remove(validator)
+    }
+
+    /// Lets `validator`, which has no unanswered request, be asked again after a delay.
+    pub fn record_failure(&mut self, validator: ValidatorIndex) {
+        self.failed.insert(validator);
     }
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
-        self.outstanding.remove(validator);
-    }
-
-    /// Handles the timers and sends what is due. `usable_count` is the number of replies that
-    /// support the caller's worst unresolved item.
-    pub fn poll_timers<T>(
-        &mut self,
-        now: Duration,
-        usable_count: usize,
-        health: &mut Health,
-        outbox: &mut Outbox<T>,
-    ) {
-        let has_waited = self.wait_end.take_if(|time| *time <= now).is_some();
-        let is_quorum_unreachable = usable_count + self.get_expected_count() < health.get_quorum();
-        if !self.is_broadcast && (has_waited || is_quorum_unreachable) {
-            self.is_broadcast = true;
-            self.wait_end = Some(now + self.wait_duration);
+        if self.record_response(validator) {
+            self.record_failure(validator);
         }
-        if self.resend_time.take_if(|time| *time <= now).is_some() {
-            self.resend_count += 1;
-            if is_quorum_unreachable || self.is_overdue() {
-                self.rejected = ValidatorSet::default();
-            } else {
-                // The expected replies suffice, and a validator that is catching up rejects again.
-                self.resend_time = Some(now + RESEND_BACKOFF.get_delay(self.resend_count));
-            }
-        }
-        if self.is_broadcast {
-            let validators = health.get_connected() - self.get_recipients() - self.rejected;
-            self.send_request(now, validators, health, outbox);
-        }
-    }
-
-    pub fn get_next_timeout(&self) -> Duration {
-        self.wait_end.into_iter().chain(self.resend_time).fold(self.deadline, Duration::min)
-    }
-
-    fn send_request<T>(
-        &mut self,
-        now: Duration,
-        validators: ValidatorSet,
-        health: &mut Health,
-        outbox: &mut Outbox<T>,
-    ) {
-        self.outstanding = self.outstanding | validators;
-        health.record_request(now, validators, self.request.id);
-        outbox.send_request(validators, &self.request);
     }
 }

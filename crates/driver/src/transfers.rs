@@ -1,256 +1,253 @@
-//! The life of a submitted transfer: batches, retries and lookups, until it has an outcome.
+//! The life of a submitted transfer: votes, lookups and retries, until it has an outcome.
 
-use std::{collections::hash_map::Entry, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
 
-use foldhash::HashMap;
 use lru::LruCache;
 use quorumpay_protocol::{
-    CoordinateHint, HashedRecord, Network, SignedTransfer, TransferId, ValidatorIndex,
-    message::Response,
+    HashedRecord, Network, TransferId, ValidatorIndex,
+    message::{RefusalReason, Response},
 };
-use smallvec::SmallVec;
+use quorumpay_sansio::Budget;
 
 use crate::{
-    CertifiedTransfer, DriverConfig, Outcome, PendingReason, Refusal, Reply, ValidatorSet,
-    batcher::Batcher,
+    CertifiedTransfer, DriverConfig, Outcome, PendingReason, Refusal, Reply, TransferClass,
+    ValidatorSet,
+    attempts::{Attempts, Submitter},
     cache::FinalCache,
+    candidate::Candidate,
+    context::Context,
     delivery::{Deliveries, DeliverySubscribers},
-    health::Health,
     lookups::{Lookup, LookupKind, LookupResult, Lookups},
-    outbox::Outbox,
-    tally::Hints,
-    voting::{Candidate, Decision, Voting},
+    peers::WORK_PER_RETRY,
+    round::RETRY_BACKOFF,
+    voting::{Decision, Hints, Voting},
 };
 
 /// Remembered shed lookups: seconds of an overload, in 4 MB.
 const MAX_SHED_LOOKUPS: NonZeroUsize = NonZeroUsize::new(1 << 15).unwrap();
-
-/// One submission of a transfer.
-pub struct Submitter<T> {
-    pub tag: T,
-    pub notify_spendable: bool,
-}
-
-/// What all concurrent submissions of one transfer id share.
-struct Attempt<T> {
-    submitters: SmallVec<[Submitter<T>; 1]>,
-    retry_count: u8,
-    /// Whether a lookup of an unconfirmed hint is running.
-    has_lookup: bool,
-}
+/// Transfers that enter a second batch, beyond their share of the certified ones: ten retries each for a
+/// hundred senders per second.
+const RETRY_BUDGET: Budget = Budget::new(1000, 1000);
 
 pub struct Transfers<T> {
-    network: Arc<Network>,
-    timeout: Duration,
-    /// Never iterated, so its order cannot affect the output.
-    attempts: HashMap<TransferId, Attempt<T>>,
+    attempts: Attempts<T>,
     cache: FinalCache,
     /// Transfers whose slot is applied and whose lookup was shed, each with the validators left to ask.
     /// A resubmission skips the vote, so shedding it again costs no validator anything.
     shed_lookups: LruCache<TransferId, ValidatorSet>,
-    batcher: Batcher<Candidate>,
+    /// The attempts that enter another batch at each time.
+    retries: BTreeMap<Duration, Vec<TransferId>>,
+    retry_budget: Budget,
     pub voting: Voting,
     pub lookups: Lookups,
     pub deliveries: Deliveries<T>,
 }
 
 impl<T: Clone> Transfers<T> {
-    pub fn new(network: Arc<Network>, config: &DriverConfig, health: Health) -> Self {
+    pub fn new(network: &Arc<Network>, config: &DriverConfig) -> Self {
         Self {
-            timeout: config.timeout,
-            attempts: HashMap::default(),
+            attempts: Attempts::new(),
             cache: FinalCache::new(config.cached_outputs),
             shed_lookups: LruCache::sparse(MAX_SHED_LOOKUPS),
-            batcher: Batcher::new(config.batch_delay),
-            voting: Voting::new(network.clone(), health, config.coordinate_hints),
-            lookups: Lookups::new(network.clone()),
-            deliveries: Deliveries::new(network.clone(), config.timeout),
-            network,
+            retries: BTreeMap::new(),
+            retry_budget: RETRY_BUDGET,
+            voting: Voting::new(network.clone(), config),
+            lookups: Lookups::new(network.clone(), config.timeout),
+            deliveries: Deliveries::new(config.timeout),
         }
     }
 
     pub fn submit_transfer(
         &mut self,
-        now: Duration,
+        context: &mut Context<T>,
         submitter: Submitter<T>,
-        id: TransferId,
-        transfer: SignedTransfer,
-        coordinate_hint: CoordinateHint,
-        outbox: &mut Outbox<T>,
-    ) {
-        if let Some(certified) = self.cache.find_transfer(&id) {
-            return self.send_earlier_certificate(now, &[submitter], certified, outbox);
-        }
-        match self.attempts.entry(id) {
-            Entry::Occupied(attempt) => attempt.into_mut().submitters.push(submitter),
-            Entry::Vacant(entry) => {
-                let submitters = SmallVec::from_buf([submitter]);
-                entry.insert(Attempt { submitters, retry_count: 0, has_lookup: false });
-                let output_count = transfer.transfer.get_outputs().len();
-                let deadline = now + self.timeout;
-                let candidate = Candidate { id, transfer, coordinate_hint, deadline };
-                match self.shed_lookups.pop(&id) {
-                    None => self.batcher.push_item(now, candidate, output_count, 0),
-                    Some(sources) => self.lookups.start_lookup(Lookup {
-                        kind: LookupKind::Certificate,
-                        candidate,
-                        sources,
-                        other_voters: ValidatorSet::default(),
-                        is_confirmed: true,
-                        miss_count: 0,
-                    }),
-                }
-            }
-        }
-    }
-
-    /// Certificates leave before new batches, so that a sender's next transfer finds its
-    /// predecessor applied.
-    pub fn poll(&mut self, now: Duration, outbox: &mut Outbox<T>) {
-        self.deliveries.poll(now, outbox);
-        for decision in self.voting.poll(now, outbox) {
-            match decision {
-                Decision::Certified(record, holders) => {
-                    let subscribers =
-                        DeliverySubscribers::new(self.complete_record(&record, outbox));
-                    self.deliveries.quarantined =
-                        self.voting.health.get_quarantined_validators(now);
-                    self.deliveries.deliver_record(now, record, holders, subscribers, outbox);
-                }
-                Decision::Uncertified(uncertified) => {
-                    let (candidate, hints) = *uncertified;
-                    self.handle_uncertified(now, candidate, hints, outbox);
-                }
-            }
-        }
-        for (lookup, result) in self.lookups.poll(now, &self.voting.health, outbox) {
-            self.handle_lookup_result(now, lookup, result, outbox);
-        }
-        self.voting.double_votes.submit_evidence(self.voting.health.get_connected(), outbox);
-        while let Some(batch) = self.batcher.close_batch(now, &self.voting.health) {
-            self.voting.start_batch(now, batch, outbox);
-        }
-    }
-
-    pub fn get_next_timeout(&self) -> Option<Duration> {
-        let timeouts = [
-            self.batcher.get_next_timeout(),
-            self.voting.get_next_timeout(),
-            self.lookups.get_next_timeout(),
-            self.deliveries.get_next_timeout(),
-        ];
-        timeouts.into_iter().flatten().min()
-    }
-
-    /// Answers the submitters of a new record, and returns those that wait until it is spendable.
-    fn complete_record(&mut self, record: &Arc<HashedRecord>, outbox: &mut Outbox<T>) -> Vec<T> {
-        self.cache.insert_record(record);
-        outbox.output.completions.reserve(record.ids.len());
-        let mut spendable = Vec::new();
-        for ((position, index), id) in record.record.indexes.iter().enumerate().zip(&record.ids) {
-            let Some(attempt) = self.attempts.remove(id) else { continue };
-            for Submitter { tag, notify_spendable } in attempt.submitters {
-                spendable.extend(notify_spendable.then(|| tag.clone()));
-                let certified = CertifiedTransfer { record: record.clone(), position, index };
-                outbox.send_reply(tag, Reply::Outcome(Outcome::Final(certified)));
-            }
-        }
-        spendable
-    }
-
-    fn handle_uncertified(
-        &mut self,
-        now: Duration,
         candidate: Candidate,
-        hints: Hints,
-        outbox: &mut Outbox<T>,
     ) {
-        let committee = self.network.get_committee();
-        let max_faulty = committee.get_max_faulty();
-        let Some(attempt) = self.attempts.get_mut(&candidate.id) else { return };
-        if hints.insufficient_count >= committee.get_quorum() {
-            let outcome = Outcome::Refused(Refusal::InsufficientFunds);
-            return self.send_outcome(&candidate.id, outcome, outbox);
+        let id = candidate.id;
+        if let Some(certified) = self.cache.find_transfer(&id) {
+            context.output.unproductive.push(submitter.tag.clone());
+            self.send_earlier_certificate(context, &[submitter], &certified);
+        } else if self.attempts.add_submitter(context, id, submitter) {
+            let Some(sources) = self.shed_lookups.pop(&id) else {
+                return self.voting.push_transfer(candidate);
+            };
+            self.attempts.record_refusal(context, &id);
+            self.lookups.start_lookup(
+                context,
+                LookupKind::Certificate,
+                candidate,
+                sources,
+                ValidatorSet::default(),
+            );
         }
-        let applied_count = hints.applied.len();
-        if hints.applied_earlier_count > max_faulty && applied_count <= max_faulty {
-            let outcome = Outcome::Pending(PendingReason::OutcomeUnknown);
-            return self.send_outcome(&candidate.id, outcome, outbox);
-        }
-        // A confirmed `applied` hint comes first; otherwise the more frequent hint is the likelier.
-        let (kind, sources) = if applied_count > max_faulty || applied_count > hints.conflict.len()
-        {
-            (LookupKind::Certificate, hints.applied)
-        } else {
-            (LookupKind::Conflict, hints.conflict)
-        };
-        let (is_confirmed, other_voters) = (sources.len() > max_faulty, hints.voters - sources);
-        let create_lookup = |candidate| Lookup {
-            kind,
-            candidate,
-            sources,
-            other_voters,
-            is_confirmed,
-            miss_count: 0,
-        };
-        if is_confirmed {
-            return self.lookups.start_lookup(create_lookup(candidate));
-        }
-        if !sources.is_empty() && attempt.retry_count > 0 && !attempt.has_lookup {
-            attempt.has_lookup = true;
-            let transfer = candidate.transfer.clone();
-            self.lookups.start_lookup(create_lookup(Candidate { transfer, ..candidate }));
-        }
-        let has_gap = hints.gap_count > max_faulty;
-        let reason = if has_gap { PendingReason::SequenceGap } else { PendingReason::NoQuorum };
-        self.retry_transfer(now, candidate, reason, outbox);
     }
 
     pub fn handle_lookup_response(
         &mut self,
+        context: &mut Context<T>,
         validator: ValidatorIndex,
-        id: u64,
+        request_id: u64,
         response: Response,
     ) {
-        // Its lookup has moved on or ended, so a late certificate serves the resubmission.
-        if let Some(late) = self.lookups.handle_response(validator, id, response) {
+        if let Some(late) = self.lookups.handle_response(validator, request_id, response) {
             self.cache.insert_certificate(&late);
+            self.voting.remove_transfer(&late.get_id());
+            let submitters = self.attempts.take_submitters(&late.get_id());
+            self.send_earlier_certificate(context, &submitters, &late);
+        }
+    }
+
+    /// Certificates leave before vote requests, so that a sender's next transfer finds its predecessor
+    /// applied.
+    pub fn poll(&mut self, context: &mut Context<T>) {
+        self.attempts.poll_deadlines(context).iter().for_each(|id| self.voting.remove_transfer(id));
+        self.poll_lookups(context);
+        for decision in self.voting.poll_decisions(context) {
+            self.handle_decision(context, decision);
+        }
+        self.deliveries.poll(context);
+        self.queue_due_retries(context.get_time());
+        for (candidate, hints) in self.voting.request_votes(context) {
+            self.look_up_dispute(context, candidate, &hints);
+        }
+        self.poll_lookups(context);
+        self.retries.keys().next().inspect(|time| context.timer.arm_timeout(**time));
+    }
+
+    fn handle_decision(&mut self, context: &mut Context<T>, decision: Decision) {
+        match decision {
+            Decision::Certified(record, holders) => self.complete_record(context, record, holders),
+            Decision::Suspended(id) => self.attempts.record_refusal(context, &id),
+            Decision::Expired(id) => {
+                self.attempts.send_outcome(context, &id, Outcome::Pending(PendingReason::NoQuorum));
+            }
+            Decision::Refused(refused, reason) => {
+                let (candidate, hints) = *refused;
+                self.attempts.record_refusal(context, &candidate.id);
+                self.handle_refusal(context, candidate, &hints, reason);
+            }
+        }
+    }
+
+    /// Answers the submitters of a new record, and delivers it.
+    fn complete_record(
+        &mut self,
+        context: &mut Context<T>,
+        record: Arc<HashedRecord>,
+        holders: ValidatorSet,
+    ) {
+        self.cache.insert_record(&record);
+        self.retry_budget.deposit_cost(record.ids.len() / WORK_PER_RETRY);
+        context.output.completions.reserve(record.ids.len());
+        let mut spendable = Vec::new();
+        for ((position, index), id) in record.record.indexes.iter().enumerate().zip(&record.ids) {
+            for Submitter { tag, notify_spendable, .. } in self.attempts.take_submitters(id) {
+                spendable.extend(notify_spendable.then(|| tag.clone()));
+                let certified = CertifiedTransfer { record: record.clone(), position, index };
+                context.send_reply(tag, Reply::Outcome(Outcome::Final(certified)));
+            }
+        }
+        let subscribers = DeliverySubscribers::new(spendable);
+        self.deliveries.deliver_record(context, record, holders, subscribers);
+    }
+
+    fn handle_refusal(
+        &mut self,
+        context: &mut Context<T>,
+        candidate: Candidate,
+        hints: &Hints,
+        reason: RefusalReason,
+    ) {
+        let (kind, sources) = match reason {
+            RefusalReason::Applied => (LookupKind::Certificate, hints.applied),
+            RefusalReason::Conflict => (LookupKind::Conflict, hints.conflict),
+            RefusalReason::SequenceGap => {
+                return self.retry_transfer(context, candidate, PendingReason::SequenceGap);
+            }
+            RefusalReason::InsufficientFunds => {
+                let outcome = Outcome::Refused(Refusal::InsufficientFunds);
+                return self.attempts.send_outcome(context, &candidate.id, outcome);
+            }
+            RefusalReason::AppliedEarlier => {
+                let outcome = Outcome::Pending(PendingReason::OutcomeUnknown);
+                return self.attempts.send_outcome(context, &candidate.id, outcome);
+            }
+        };
+        self.lookups.start_lookup(
+            context,
+            kind,
+            candidate,
+            sources,
+            hints.find_lagging_validators(),
+        );
+    }
+
+    /// Looks up the more frequent hint, which is the likelier, while the transfer stays in its batch.
+    fn look_up_dispute(&mut self, context: &Context<T>, candidate: Candidate, hints: &Hints) {
+        let Some(attempt) = self.attempts.get_attempt_mut(&candidate.id) else { return };
+        if !std::mem::replace(&mut attempt.has_lookup, true) {
+            let (kind, sources) = match hints.applied.len() > hints.conflict.len() {
+                true => (LookupKind::Certificate, hints.applied),
+                false => (LookupKind::Conflict, hints.conflict),
+            };
+            self.lookups.start_lookup(
+                context,
+                kind,
+                candidate,
+                sources,
+                hints.find_lagging_validators(),
+            );
+        }
+    }
+
+    fn poll_lookups(&mut self, context: &mut Context<T>) {
+        for (lookup, result) in self.lookups.poll(context) {
+            self.handle_lookup_result(context, lookup, result);
         }
     }
 
     fn handle_lookup_result(
         &mut self,
-        now: Duration,
+        context: &mut Context<T>,
         lookup: Lookup,
         result: LookupResult,
-        outbox: &mut Outbox<T>,
     ) {
-        let id = lookup.candidate.id;
+        let (id, now) = (lookup.candidate.id, context.get_time());
+        if !lookup.is_confirmed {
+            if matches!(result, LookupResult::NoEvidence | LookupResult::Shed) {
+                if let Some(attempt) = self.attempts.get_attempt_mut(&id) {
+                    attempt.has_lookup = false;
+                }
+                return;
+            }
+            self.voting.remove_transfer(&id);
+        }
         let outcome = match result {
             LookupResult::Certificate(certified) => {
-                let record = certified.record.clone();
                 self.cache.insert_certificate(&certified);
-                self.deliveries.forward_record(now, record, lookup.other_voters, outbox);
+                self.deliveries.forward_record(context, &certified.record, lookup.lagging);
                 if certified.get_id() == id {
-                    let submitters = self.take_submitters(&id);
-                    return self.send_earlier_certificate(now, &submitters, certified, outbox);
+                    let submitters = self.attempts.take_submitters(&id);
+                    return self.send_earlier_certificate(context, &submitters, &certified);
                 }
                 self.voting.check_double_votes(now, &certified);
                 Outcome::Superseded(certified)
             }
             LookupResult::Conflict(other) => {
-                let other_id = other.transfer.compute_id(self.network.get_id());
+                let other_id = other.transfer.compute_id(context.network.get_id());
                 if let Some(certified) = self.cache.find_transfer(&other_id) {
                     self.voting.check_double_votes(now, &certified);
                 }
                 Outcome::Refused(Refusal::Equivocation(other))
             }
-            LookupResult::NoEvidence | LookupResult::Shed if !lookup.is_confirmed => {
-                self.attempts.entry(id).and_modify(|attempt| attempt.has_lookup = false);
-                return;
-            }
             LookupResult::Shed => {
-                self.remember_shed_lookup(&lookup);
+                // Without an honest, connected source, only a new vote finds one.
+                let sources = lookup.sources & context.peers.get_connected();
+                if lookup.kind == LookupKind::Certificate
+                    && sources.len() > context.get_max_faulty()
+                {
+                    self.shed_lookups.put(id, sources);
+                }
                 Outcome::Overloaded
             }
             LookupResult::NoEvidence if lookup.kind == LookupKind::Certificate => {
@@ -258,73 +255,58 @@ impl<T: Clone> Transfers<T> {
             }
             // The conflicting transfer may have been applied since the vote.
             LookupResult::NoEvidence => {
-                return self.retry_transfer(now, lookup.candidate, PendingReason::NoQuorum, outbox);
+                return self.retry_transfer(context, lookup.candidate, PendingReason::NoQuorum);
             }
         };
-        self.send_outcome(&id, outcome, outbox);
+        self.attempts.send_outcome(context, &id, outcome);
     }
 
-    fn remember_shed_lookup(&mut self, lookup: &Lookup) {
-        // Without an honest, connected source, only a new vote finds one.
-        let sources = lookup.sources & self.voting.health.get_connected();
-        let has_honest_source = sources.len() > self.network.get_committee().get_max_faulty();
-        if lookup.kind == LookupKind::Certificate && has_honest_source {
-            self.shed_lookups.put(lookup.candidate.id, sources);
-        }
-    }
-
-    /// Queues the transfer for a new batch, or answers `pending` if its deadline has passed.
+    /// Schedules a transfer that an honest validator has refused for another batch, which costs far less
+    /// than a record of its own. Without a budget it answers `pending`.
     fn retry_transfer(
         &mut self,
-        now: Duration,
+        context: &mut Context<T>,
         candidate: Candidate,
         reason: PendingReason,
-        outbox: &mut Outbox<T>,
     ) {
-        if now >= candidate.deadline {
-            self.send_outcome(&candidate.id, Outcome::Pending(reason), outbox);
-        } else if let Some(attempt) = self.attempts.get_mut(&candidate.id) {
-            attempt.retry_count = attempt.retry_count.saturating_add(1);
-            let output_count = candidate.transfer.transfer.get_outputs().len();
-            self.batcher.push_item(now, candidate, output_count, attempt.retry_count);
+        let (id, now) = (candidate.id, context.get_time());
+        let Some(attempt) = self.attempts.get_attempt_mut(&id) else { return };
+        if !attempt.has_submitters()
+            || candidate.charge.class == TransferClass::Restricted
+            || !self.retry_budget.try_withdraw_cost(now, 1)
+        {
+            return self.attempts.send_outcome(context, &id, Outcome::Pending(reason));
+        }
+        let time = now + RETRY_BACKOFF.get_delay(attempt.retry_count.into());
+        self.retries.entry(time).or_default().push(id);
+        attempt.retry_count = attempt.retry_count.saturating_add(1);
+        (attempt.pending_reason, attempt.waiting) = (reason, Some(candidate.into()));
+    }
+
+    fn queue_due_retries(&mut self, now: Duration) {
+        for id in self.retries.extract_if(..=now, |_, _| true).flat_map(|(_, ids)| ids) {
+            let waiting = self.attempts.get_attempt_mut(&id).and_then(|each| each.waiting.take());
+            if let Some(candidate) = waiting {
+                self.voting.push_transfer(*candidate);
+            }
         }
     }
 
     /// Answers with a certificate whose delivery this driver is not tracking.
     fn send_earlier_certificate(
         &mut self,
-        now: Duration,
+        context: &mut Context<T>,
         submitters: &[Submitter<T>],
-        certified: CertifiedTransfer,
-        outbox: &mut Outbox<T>,
+        certified: &CertifiedTransfer,
     ) {
         let mut spendable = Vec::new();
-        for Submitter { tag, notify_spendable } in submitters {
-            outbox.send_reply(tag.clone(), Reply::Outcome(Outcome::Final(certified.clone())));
+        for Submitter { tag, notify_spendable, .. } in submitters {
+            context.send_reply(tag.clone(), Reply::Outcome(Outcome::Final(certified.clone())));
             spendable.extend(notify_spendable.then(|| tag.clone()));
         }
         if !spendable.is_empty() {
-            self.deliveries.deliver_certificate(
-                now,
-                &certified,
-                DeliverySubscribers::new(spendable),
-                outbox,
-            );
+            let subscribers = DeliverySubscribers::new(spendable);
+            self.deliveries.deliver_certificate(context, certified, subscribers);
         }
-    }
-
-    fn send_outcome(
-        &mut self,
-        id: &TransferId,
-        outcome: Outcome<CertifiedTransfer>,
-        outbox: &mut Outbox<T>,
-    ) {
-        for submitter in self.take_submitters(id) {
-            outbox.send_reply(submitter.tag, Reply::Outcome(outcome.clone()));
-        }
-    }
-
-    fn take_submitters(&mut self, id: &TransferId) -> SmallVec<[Submitter<T>; 1]> {
-        self.attempts.remove(id).map(|attempt| attempt.submitters).unwrap_or_default()
     }
 }

@@ -46,6 +46,12 @@ impl ValidatorSet {
             Some(validator)
         })
     }
+
+    /// Iterates from the index `start`, and wraps around.
+    pub fn iter_from(&self, start: usize) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        let is_before = move |validator: &ValidatorIndex| usize::from(*validator) < start;
+        self.iter().skip_while(is_before).chain(self.iter().take_while(is_before))
+    }
 }
 
 impl FromIterator<ValidatorIndex> for ValidatorSet {

@@ -1,83 +1,99 @@
-//! The task that owns the quorum driver.
+//! The task that runs the gateway's state machine.
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_client::ConnectedDriver;
+use quorumpay_client::{ValidatorLinks, driver::TransferClass, stream::TaggedOperation};
+use quorumpay_protocol::Network;
 use quorumpay_service::Readiness;
-use tokio::sync::mpsc;
-use tokio_util::sync::CancellationToken;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    admission::ADJUSTMENT_INTERVAL,
-    session::{AdmissionPermit, GatewayState},
-    verifier::VerifiedJob,
+    machine::{GatewayMachine, PAYMENT_BYTES},
+    session::{ReplyAddress, Session, send_completions},
+    telemetry::Telemetry,
 };
 
-/// Jobs between two polls: up to two full batches.
-const MAX_JOBS_PER_POLL: usize = 16;
+/// Frames of clients between two polls, so that a flood cannot delay the votes: at most 4 MiB.
+const MAX_SUBMISSIONS_PER_POLL: usize = 64;
+/// How often the gauges and the readiness are updated.
+const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+
+pub enum Submission {
+    /// The operations of one frame or call.
+    Operations(Arc<Session>, Vec<TaggedOperation>),
+    /// Sheds all later operations. The engine drops the sender once it has answered the earlier ones.
+    Drain(oneshot::Sender<()>),
+}
 
 pub struct Engine {
-    pub driver: ConnectedDriver<AdmissionPermit>,
-    pub jobs: mpsc::UnboundedReceiver<VerifiedJob>,
-    pub state: Arc<GatewayState>,
-    pub quorum: usize,
-    pub max_faulty: usize,
+    pub network: Arc<Network>,
+    pub machine: GatewayMachine<ReplyAddress>,
+    pub links: ValidatorLinks,
+    pub submissions: mpsc::Receiver<Submission>,
+    pub telemetry: Telemetry,
     pub readiness: Readiness,
-    /// Cancelled when the gateway starts to shut down.
-    pub draining: CancellationToken,
 }
 
 impl Engine {
     pub async fn run(mut self) {
-        let mut adjustment = tokio::time::interval(ADJUSTMENT_INTERVAL);
-        adjustment.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut jobs = Vec::new();
-        // The latest time that an operation took from its arrival to the driver.
-        let mut local_delay = Duration::ZERO;
-        // A moving average of the time from the start of a batch to its end.
-        let mut batch_duration = Duration::ZERO;
+        let mut status_interval = tokio::time::interval(STATUS_INTERVAL);
+        status_interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let (mut submissions, mut drain_sender) = (Vec::new(), None);
         loop {
+            let timeout = self.machine.get_next_timeout();
             tokio::select! {
-                1.. = self.jobs.recv_many(&mut jobs, MAX_JOBS_PER_POLL) => {}
-                () = self.driver.wait_for_input() => {}
-                _ = adjustment.tick() => {
-                    self.update_status(std::mem::take(&mut local_delay), batch_duration);
-                    // Without finished batches, the average fades within a second.
-                    batch_duration = batch_duration * 7 / 8;
+                1.. = self.submissions.recv_many(&mut submissions, MAX_SUBMISSIONS_PER_POLL) => {}
+                () = self.links.wait_for_input(self.machine.get_driver_mut(), timeout) => {}
+                _ = status_interval.tick() => self.update_status(),
+            }
+            let now = self.links.handle_queued_events(self.machine.get_driver_mut());
+            for submission in submissions.drain(..) {
+                match submission {
+                    Submission::Operations(session, operations) => {
+                        let address = |(tag, operation)| {
+                            (ReplyAddress { session: session.clone(), tag }, operation)
+                        };
+                        self.machine.submit_operations(
+                            now,
+                            session.client,
+                            operations.into_iter().map(address),
+                        );
+                    }
+                    Submission::Drain(sender) => {
+                        self.machine.start_draining();
+                        drain_sender = Some(sender);
+                    }
                 }
             }
-            for job in jobs.drain(..) {
-                local_delay = job.first().map_or(local_delay, |(t, _)| t.arrival_time.elapsed());
-                self.driver.submit_operations(job);
-            }
-            let output = self.driver.poll();
-            if !output.completions.is_empty() {
-                self.state.send_completions(output.completions);
-            }
-            for batch in &output.batches {
-                self.state.telemetry.record_batch(batch);
-                batch_duration = (3 * batch_duration + batch.duration) / 4;
-            }
+            self.poll_machine(now);
+            drain_sender.take_if(|_| self.machine.get_open_count() == 0);
         }
     }
 
-    fn update_status(&self, local_delay: Duration, batch_duration: Duration) {
-        let (driver, now) = (self.driver.get_driver(), self.driver.get_time());
-        let GatewayState { admission, telemetry, .. } = &*self.state;
-        // Validators that reject requests answer fast, so only the batch duration shows that
-        // overload. Half of it stays below the target for any round trip on Earth.
-        let queueing_delay =
-            local_delay + driver.estimate_queueing_delay(now).max(batch_duration / 2);
-        let (active, quorum) = (driver.get_active(now), self.quorum);
-        telemetry.window.set(admission.adjust_window(queueing_delay) as f64);
-        telemetry.in_flight.set(admission.get_in_flight() as f64);
-        telemetry.queueing_delay.set(queueing_delay);
-        telemetry.connected_validators.set(driver.get_connected().len() as f64);
+    fn poll_machine(&mut self, now: Duration) {
+        let mut output = self.machine.poll(now);
+        self.links.send_frames(output.frames.drain(..));
+        if let Some(admission_delay) = self.machine.take_admission_delay() {
+            self.telemetry
+                .record_admission(admission_delay, self.links.get_time().saturating_sub(now));
+        }
+        self.telemetry.record_output(now, &output);
+        send_completions(output.completions, &self.telemetry);
+    }
+
+    fn update_status(&self) {
+        let Self { machine, telemetry, .. } = self;
+        let (driver, now) = (machine.get_driver(), self.links.get_time());
+        let (committee, active) = (self.network.get_committee(), driver.get_active_validators(now));
+        let (quorum, healthy) = (committee.get_quorum(), driver.get_healthy_validators(now));
+        telemetry.window.set((machine.get_window(now) / PAYMENT_BYTES) as f64);
         telemetry
-            .quorum_margin
-            .set((active & driver.get_healthy(now)).len() as f64 - quorum as f64);
-        telemetry.max_quorum_margin.set(self.max_faulty as f64);
-        if self.draining.is_cancelled() {
+            .in_flight
+            .set((driver.get_open_bytes(TransferClass::Regular) / PAYMENT_BYTES) as f64);
+        telemetry.connected_validators.set(driver.get_connected_validators().len() as f64);
+        telemetry.quorum_margin.set((active & healthy).len() as f64 - quorum as f64);
+        telemetry.max_quorum_margin.set(committee.get_max_faulty() as f64);
+        if machine.is_draining() {
             self.readiness.set_not_ready("shutting down");
         } else if active.len() < quorum {
             let reason = format!(

@@ -1,16 +1,19 @@
 //! The entry point that the gateway's interfaces share.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
-use flume::Sender;
 use parking_lot::Mutex;
 use quorumpay_client::{Failure, Operation, Reply, stream::TaggedOperation};
 use quorumpay_protocol::Network;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    admission::Usage,
-    session::{GatewayState, Session, Sink, VerificationJob},
+    engine::Submission,
+    machine::ClientId,
+    session::{Session, Sink},
 };
 
 /// Executes operations in the gateway's process, under the same admission control and in the same
@@ -18,51 +21,52 @@ use crate::{
 #[derive(Clone)]
 pub struct GatewayHandle {
     network: Arc<Network>,
-    pub(crate) state: Arc<GatewayState>,
-    jobs: Sender<VerificationJob>,
-    usage: Arc<Usage>,
+    submissions: mpsc::Sender<Submission>,
+    client: ClientId,
+    client_count: Arc<AtomicU64>,
 }
 
 impl GatewayHandle {
-    pub(crate) fn new(
-        network: Arc<Network>,
-        state: Arc<GatewayState>,
-        jobs: Sender<VerificationJob>,
-    ) -> Self {
-        Self { network, state, jobs, usage: Arc::default() }
+    pub(crate) fn new(network: Arc<Network>, submissions: mpsc::Sender<Submission>) -> Self {
+        Self { network, submissions, client: ClientId(0), client_count: Arc::new(1.into()) }
     }
 
     pub fn get_network(&self) -> &Arc<Network> {
         &self.network
     }
 
-    /// Returns a handle with its own fair share of the window. Clones of a handle have one share.
+    /// Returns a handle with its own fair share. Clones of a handle have one share.
     #[must_use]
     pub fn create_client(&self) -> Self {
-        Self { usage: Arc::default(), ..self.clone() }
+        Self { client: ClientId(self.client_count.fetch_add(1, Ordering::Relaxed)), ..self.clone() }
     }
 
     /// Returns the first reply to `operation`. Dropping the future does not cancel the operation.
     pub async fn execute(&self, operation: Operation) -> Reply {
         let (caller, reply) = oneshot::channel();
         let session = self.open_session(Sink::Call(Mutex::new(Some(caller))));
-        self.submit_operations(&session, vec![(0, operation)]);
-        drop(session);
+        self.submit_operations(session, vec![(0, operation)]).await;
         // The sender is dropped without a reply only when the gateway has stopped.
         reply.await.unwrap_or(Reply::Failed(Failure::Unreachable))
     }
 
     pub(crate) fn open_session(&self, sink: Sink) -> Arc<Session> {
-        Session::new(sink, self.usage.clone())
+        Arc::new(Session { sink, client: self.client })
     }
 
-    pub(crate) fn submit_operations(
+    /// Waits while the engine is behind, so that its clients are read more slowly.
+    pub(crate) async fn submit_operations(
         &self,
-        session: &Arc<Session>,
+        session: Arc<Session>,
         operations: Vec<TaggedOperation>,
     ) {
-        if let Some(job) = self.state.admit_operations(session, operations) {
-            self.jobs.send(job).expect("the verifier threads outlive every handle");
-        }
+        self.submissions.send(Submission::Operations(session, operations)).await.ok();
+    }
+
+    /// Sheds all later operations, and waits until the earlier ones are answered.
+    pub(crate) async fn drain_operations(&self) {
+        let (sender, drained) = oneshot::channel();
+        self.submissions.send(Submission::Drain(sender)).await.ok();
+        drained.await.ok();
     }
 }

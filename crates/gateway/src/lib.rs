@@ -2,24 +2,24 @@
 //! certificates. It stores nothing, knows no other gateway, and is trusted for availability only.
 //!
 //! ```text
-//! connection tasks --admission--> verifier threads --> engine task <--> validators
-//!        ^                              |                   |
-//!        +---------- invalid -----------+----- replies -----+
+//! connection tasks --operations--> engine task (machine) <--> validators
+//!        ^                              |
+//!        +---------- replies -----------+
 //! ```
 //!
-//! Each arrow carries many operations per message. Admission bounds every queue behind it.
+//! Each arrow carries many operations per message.
 
-mod admission;
 mod config;
 mod engine;
 mod handle;
 pub mod http;
+mod machine;
 mod server;
 mod session;
 mod telemetry;
-mod verifier;
 
 pub use config::Config;
 pub use handle::GatewayHandle;
+pub use machine::{ClientId, GatewayMachine, OpenOperation};
 pub use quorumpay_client::driver::SpareVotes;
 pub use server::{Gateway, run};

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use quorumpay_client::{
-    ConnectedDriver,
+    ValidatorLinks,
     stream::{GATEWAY_OPTIONS, decode_frame},
 };
 use quorumpay_http::HttpListener;
@@ -16,24 +16,30 @@ use quorumpay_service::{
 use quorumpay_transport::{AcceptedConnection, ConnectionPool, Listener, ListenerOptions};
 use tokio::{
     runtime::Handle,
+    sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Config, GatewayHandle,
-    admission::Admission,
     engine::Engine,
     http::{HttpConfig, build_router},
-    session::{GatewayState, Sink},
-    verifier::start_verifiers,
+    machine::GatewayMachine,
+    session::Sink,
+    telemetry::Telemetry,
 };
 
 /// Longer than the driver's deadline, so that every admitted operation is answered.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-/// The interval between checks while draining, and the time that the last frames get to leave.
+/// The time that the last frames get to leave.
 const FLUSH_DELAY: Duration = Duration::from_millis(50);
+/// Frames and calls that wait for the engine: those of a few polls.
+const MAX_QUEUED_SUBMISSIONS: usize = 256;
+/// A connection with more unread replies than this has its operations shed, so that 25,000 slow readers
+/// cannot each fill a whole send queue.
+const MAX_UNREAD_BYTES: usize = 512 << 10;
 
 /// Runs a gateway until SIGINT or SIGTERM. The paths in `config` must be resolved.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -85,24 +91,30 @@ impl Gateway {
         http_runtime: &Handle,
     ) -> anyhow::Result<Self> {
         let (listener, shared_pool) = bind_listener(config, key)?;
-        let admission = Admission::new(config.get_max_in_flight());
-        let state = Arc::new(GatewayState::new(admission));
-        let (job_sender, jobs) = start_verifiers(config.get_verifier_threads(), &network, &state)
+        let verifier_threads = (rayon::ThreadPoolBuilder::new())
+            .num_threads(config.get_verifier_threads())
+            .thread_name(|index| format!("verifier-{index}"))
+            .build()
             .context("cannot start the verifier threads")?;
         // The first verification builds the keys' table, which must not delay the first payments.
         network.get_committee().get_prepared_keys().verify_batch(&[]);
         let draining = CancellationToken::new();
-        let driver_config = config.to_driver_config(network.get_file().gateways.len());
+        let (submission_sender, submissions) = mpsc::channel(MAX_QUEUED_SUBMISSIONS);
         let engine = Engine {
-            driver: ConnectedDriver::start(network.clone(), driver_config, Some(key)),
-            jobs,
-            state: state.clone(),
-            max_faulty: network.get_committee().get_max_faulty(),
-            quorum: network.get_committee().get_quorum(),
+            network: network.clone(),
+            machine: GatewayMachine::new(
+                network.clone(),
+                config.to_driver_config(network.get_file().gateways.len()),
+                config.get_max_in_flight(),
+                Some(verifier_threads),
+                rand::random(),
+            ),
+            links: ValidatorLinks::start(&network, Some(key)),
+            submissions,
+            telemetry: Telemetry::new(network.get_committee()),
             readiness,
-            draining: draining.clone(),
         };
-        let handle = GatewayHandle::new(network, state, job_sender);
+        let handle = GatewayHandle::new(network, submission_sender);
         let address = listener.local_address();
         let accept = accept_connections(listener, handle.clone(), draining.clone());
         let http = config.http.as_ref().map(|config| {
@@ -141,13 +153,8 @@ impl Gateway {
 
     /// Stops listening, sheds new operations so that clients fail over, and finishes admitted ones.
     pub async fn shut_down(self) {
-        let admission = &self.handle.state.admission;
-        admission.close();
         self.draining.cancel();
-        let deadline = Instant::now() + DRAIN_TIMEOUT;
-        while admission.get_in_flight() > 0 && Instant::now() < deadline {
-            sleep(FLUSH_DELAY).await;
-        }
+        timeout(DRAIN_TIMEOUT, self.handle.drain_operations()).await.ok();
         sleep(FLUSH_DELAY).await;
     }
 }
@@ -193,6 +200,7 @@ async fn accept_connections(
     draining: CancellationToken,
 ) {
     let mut connections = JoinSet::new();
+    let connection_count = metrics::gauge!("quorumpay_gateway_connections");
     loop {
         tokio::select! {
             connection = listener.accept() => {
@@ -201,7 +209,7 @@ async fn accept_connections(
             Some(_) = connections.join_next() => {}
             () = draining.cancelled() => break,
         }
-        handle.state.telemetry.connections.set(connections.len() as f64);
+        connection_count.set(connections.len() as f64);
     }
     drop(listener);
     while connections.join_next().await.is_some() {}
@@ -209,10 +217,18 @@ async fn accept_connections(
 
 async fn serve_connection(connection: AcceptedConnection, handle: GatewayHandle) {
     let AcceptedConnection { mut receiver, sender, peer_address, .. } = connection;
-    let session = handle.open_session(Sink::Stream(sender));
+    let session = handle.open_session(Sink::Stream(sender.clone()));
     let error = loop {
         match receiver.receive().await.map(|frame| decode_frame(&frame)) {
-            Ok(Ok(operations)) => handle.submit_operations(&session, operations),
+            Ok(Ok(operations)) if sender.get_queued_bytes() <= MAX_UNREAD_BYTES => {
+                handle.submit_operations(session.clone(), operations).await;
+            }
+            Ok(Ok(operations)) => {
+                let shed = operations
+                    .iter()
+                    .map(|(tag, operation)| (*tag, operation.to_overloaded_reply()));
+                session.send_replies(shed);
+            }
             Ok(Err(error)) => break error.to_string(),
             Err(error) => break error.to_string(),
         }

@@ -114,7 +114,7 @@ impl Relay {
 
     /// Returns the number of validators whose recent status says that they vote.
     pub fn get_active_count(&self) -> usize {
-        self.resolver.driver.get_active(self.context.timer.now).len()
+        self.resolver.driver.get_active_validators(self.context.timer.now).len()
     }
 
     /// Returns the cursors for a later [`Relay::new`]. They are consistent at any time.

@@ -147,7 +147,7 @@ pub fn check_driver(input: &[u8]) {
         });
         for (tag, operation) in verify_operations(&TEST.network, now, operations.collect()).0 {
             unanswered.insert(tag);
-            driver.submit(now, tag, operation);
+            driver.submit_operation(now, tag, operation);
         }
         if let Some(validator) = cluster.choose_reconnection() {
             driver.handle_disconnected(now, validator);
@@ -157,7 +157,6 @@ pub fn check_driver(input: &[u8]) {
             driver.handle_response(now, validator, response);
         }
         let output = driver.poll(now);
-        driver.estimate_queueing_delay(now);
         driver.get_next_timeout();
         for frame in output.frames {
             for validator in frame.validators.iter() {

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use quorumpay_driver::{DriverConfig, build_read_request, remove_forged_reads};
+use quorumpay_driver::{Driver, DriverConfig, build_read_request, remove_forged_reads};
 use quorumpay_protocol::{Hash, Network};
-use quorumpay_service::Clock;
 
 use super::backend::Backend;
 use crate::{
-    ClientConfig, Completion, ConnectedDriver, Operation, Outcome, Reply, stream::TaggedOperation,
+    ClientConfig, Completion, Operation, Outcome, Reply, ValidatorLinks, stream::TaggedOperation,
     verify_operations,
 };
 
@@ -22,7 +21,8 @@ struct Tag {
 
 pub struct DirectBackend {
     network: Arc<Network>,
-    driver: ConnectedDriver<Tag>,
+    driver: Driver<Tag>,
+    links: ValidatorLinks,
     unverified: Vec<(Tag, Operation)>,
     open_count: usize,
 }
@@ -30,9 +30,9 @@ pub struct DirectBackend {
 impl DirectBackend {
     pub fn new(network: Arc<Network>, config: &ClientConfig) -> Self {
         let driver_config = DriverConfig { timeout: config.timeout, ..DriverConfig::default() };
-        let driver =
-            ConnectedDriver::start(network.clone(), driver_config, config.identity.as_ref());
-        Self { network, driver, unverified: Vec::new(), open_count: 0 }
+        let driver = Driver::new(network.clone(), driver_config, rand::random());
+        let links = ValidatorLinks::start(&network, config.identity.as_ref());
+        Self { network, driver, links, unverified: Vec::new(), open_count: 0 }
     }
 }
 
@@ -52,18 +52,24 @@ impl Backend for DirectBackend {
     }
 
     async fn wait_for_input(&mut self) {
-        self.driver.wait_for_input().await;
+        let timeout = self.driver.get_next_timeout();
+        self.links.wait_for_input(&mut self.driver, timeout).await;
     }
 
     fn poll(&mut self) -> Vec<Completion> {
-        let mut completions = Vec::new();
+        let (now, mut completions) =
+            (self.links.handle_queued_events(&mut self.driver), Vec::new());
         if !self.unverified.is_empty() {
             let valid;
             (valid, completions) =
-                verify_operations(&self.network, Clock::new().now(), self.unverified.split_off(0));
-            self.driver.submit_operations(valid);
+                verify_operations(&self.network, now, self.unverified.split_off(0));
+            for (tag, operation) in valid {
+                self.driver.submit_operation(now, tag, operation);
+            }
         }
-        completions.append(&mut self.driver.poll().completions);
+        let mut output = self.driver.poll(now);
+        self.links.send_frames(output.frames);
+        completions.append(&mut output.completions);
         let completions = completions.into_iter().map(|Completion { tag, mut reply }| {
             if let (Reply::SignedAccounts(replies), Some(hash)) = (&mut reply, &tag.request_hash) {
                 remove_forged_reads(&self.network, hash, replies);
@@ -81,6 +87,6 @@ impl Backend for DirectBackend {
     }
 
     fn is_connected(&self) -> bool {
-        self.driver.get_driver().get_connected().len() >= self.network.get_committee().get_quorum()
+        self.driver.get_connected_validators().len() >= self.network.get_committee().get_quorum()
     }
 }

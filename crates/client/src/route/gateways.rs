@@ -20,8 +20,8 @@ use super::{
 use crate::{
     CertifiedTransfer, ClientConfig, Completion, Failure, Operation, Outcome, PendingReason, Reply,
     Verifier,
-    connected_driver::sleep_until,
     stream::{FinalTransfers, GatewayMessage, TaggedOperation, decode_frame},
+    validator_links::sleep_until,
 };
 
 /// One timer serves all operations.

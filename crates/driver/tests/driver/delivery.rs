@@ -62,25 +62,21 @@ fn validators_that_are_catching_up_get_only_probes_until_they_accept_a_record() 
 }
 
 #[test]
-fn forgers_get_few_records_until_their_penalty_ends() {
+fn forgers_get_every_record_but_few_batches_until_they_are_repaired() {
     let mut simulation = Simulation::new(40);
-    simulation.set_behavior(0..13, Behavior::ForgeSignatures);
-    for _ in 0..100 {
-        simulation.submit_payment();
-        simulation.run_for(10);
-    }
-    let mut counts = simulation.get_applied_counts().into_iter();
-    assert!(counts.by_ref().take(13).all(|count| (10..30).contains(&count)));
-    assert!(counts.all(|count| count == 100));
-
-    simulation.set_behavior(0..13, Behavior::Honest);
-    simulation.run_for(5000);
-    let earlier_count = simulation.get_applied_counts()[0];
-    for _ in 0..20 {
-        simulation.submit_payment();
-        simulation.run_for(10);
-    }
-    assert_eq!(simulation.get_applied_counts()[0], earlier_count + 20);
+    let mut run_second = |behavior| {
+        simulation.set_behavior(0..13, behavior);
+        let earlier_count = simulation.count_requested_votes(0);
+        for _ in 0..100 {
+            simulation.submit_payment();
+            simulation.run_for(10);
+        }
+        simulation.count_requested_votes(0) - earlier_count
+    };
+    assert!((10..=11).contains(&run_second(Behavior::ForgeSignatures)));
+    let [.., last_count] = [Behavior::Honest; 3].map(&mut run_second);
+    assert!(last_count >= 70, "{last_count}");
+    assert_eq!(simulation.get_applied_counts(), [400; 40]);
 }
 
 #[test]

@@ -18,7 +18,7 @@ fn list_accused(simulation: &Simulation) -> Vec<usize> {
     for (validators, request) in &simulation.requests {
         if let Request::DoubleSigning(DoubleSigningRequest::SubmitEvidence(evidence)) = request {
             assert!(evidence.verify(&simulation.cluster.test.network));
-            assert_eq!(*validators, simulation.driver.get_connected());
+            assert_eq!(*validators, simulation.driver.get_connected_validators());
             accused.push(evidence.get_accusation().validator.into());
         }
     }

@@ -63,7 +63,7 @@ fn liar_stays_avoided_while_it_lies_and_returns_when_it_stops() {
         let is_healthy = |simulation: &mut Simulation| {
             simulation.submit_payment();
             simulation.run_for(200);
-            simulation.driver.get_healthy(simulation.now).contains(ValidatorIndex(0))
+            simulation.driver.get_healthy_validators(simulation.now).contains(ValidatorIndex(0))
         };
         simulation.set_behavior(0..1, behavior);
         assert!((0..60).all(|_| !is_healthy(&mut simulation)), "{behavior:?}");

@@ -1,6 +1,6 @@
 //! Transfers that validators refuse, truthfully or not.
 
-use quorumpay_driver::{Outcome, PendingReason, Refusal, Reply};
+use quorumpay_driver::{Outcome, PendingReason, Refusal, Reply, TransferClass};
 use quorumpay_protocol::message::{RefusalReason, Rejection, Request};
 use quorumpay_testkit::byzantine::ReadMutation;
 
@@ -14,7 +14,7 @@ fn is_lookup(request: &Request) -> bool {
 }
 
 #[test]
-fn overdraft_is_refused_without_widening_its_batch() {
+fn overdraft_is_refused_without_broadcasting_its_batch() {
     let mut simulation = Simulation::new(40);
     let overdraft = simulation.sign_transfer(0, 0, &[(1, INITIAL_BALANCE + 1)]);
     let (tag, neighbor) = (simulation.submit_transfer(&overdraft), simulation.submit_payment());
@@ -26,7 +26,7 @@ fn overdraft_is_refused_without_widening_its_batch() {
 }
 
 #[test]
-fn replay_does_not_widen_its_batch_when_a_spare_voter_is_slow() {
+fn replay_does_not_broadcast_its_batch_when_a_spare_voter_is_slow() {
     let mut simulation = Simulation::new(40);
     simulation.set_round_trip(0..1, 80);
     let replayed = simulation.sign_transfer(0, 0, &[(1, 1)]);
@@ -38,15 +38,19 @@ fn replay_does_not_widen_its_batch_when_a_spare_voter_is_slow() {
 }
 
 #[test]
-fn transfer_that_splits_the_voters_is_retried_without_widening_its_batch() {
+fn transfer_that_splits_the_voters_is_retried_without_broadcasting_its_batch() {
     let mut simulation = Simulation::new(40);
     let [first, second] = [0, 1].map(|n| simulation.sign_transfer(1000, n, &[(1, 1)]));
     simulation.apply_transfer(10..40, &first);
     let tag = simulation.submit_transfer(&second);
     let neighbors = Vec::from_iter((0..15).map(|_| simulation.submit_payment()));
     simulation.run_until_idle();
-    assert!(!simulation.batches[0].is_broadcast);
-    assert_eq!(simulation.batches[0].certified_count, 15);
+    assert_eq!(simulation.count_requests(|request| matches!(request, Request::Vote(_))), 30);
+    assert!((30..40).all(|validator| simulation.count_requested_votes(validator) == 1));
+    assert_eq!(
+        (simulation.batches.len(), simulation.get_latency(neighbors[0])),
+        (1, to_duration(2))
+    );
     simulation.get_final_latencies(tag..neighbors[14] + 1);
 }
 
@@ -71,37 +75,38 @@ fn liars_that_refuse_at_random_split_a_batch_only_once() {
     let tags = Vec::from_iter((0..100).map(|_| simulation.submit_payment()));
     simulation.run_until_idle();
     assert_eq!(simulation.get_final_latencies(tags[0]..tags[99] + 1).len(), 100);
-    let requests = simulation.requests.iter();
-    assert_eq!(requests.filter(|(_, request)| matches!(request, Request::Certify(_))).count(), 2);
+    assert_eq!(simulation.records.len(), 2);
 }
 
 #[test]
 fn replays_of_one_batch_ask_one_validator_and_their_excess_is_shed_at_once() {
     let mut simulation = Simulation::new(4);
-    let transfers = (0..1100).map(|sender| simulation.sign_transfer(sender, 0, &[(1, 1)]));
+    simulation.class = TransferClass::Restricted;
+    let transfers = (0..600).map(|sender| simulation.sign_transfer(sender, 0, &[(1, 1)]));
     let transfers = Vec::from_iter(transfers);
     simulation.apply_batch(0..4, &transfers);
     let tags = Vec::from_iter(transfers.iter().map(|each| simulation.submit_transfer(each)));
     simulation.run_for(2);
     let lookups = simulation.requests.iter().filter(|(_, request)| is_lookup(request));
     let recipients = Vec::from_iter(lookups.map(|(validators, _)| *validators));
-    assert_eq!(recipients, [recipients[0]; 128]);
-    for tag in &tags[1024..] {
+    // The next validator is asked when the window of the first is full.
+    assert_eq!((recipients.len(), recipients.chunk_by(|a, b| a == b).count()), (128, 2));
+    for tag in &tags[512..] {
         assert_eq!(simulation.get_reply(*tag), Reply::Outcome(Outcome::Overloaded));
     }
     simulation.run_until_idle();
     // The certificates share their votes, so each response returns its token.
-    let slowest = simulation.get_final_latencies(0..1024).into_iter().max();
+    let slowest = simulation.get_final_latencies(0..512).into_iter().max();
     assert!(slowest < Some(to_duration(30)), "{slowest:?}");
 
-    // 24 of these are cached, and the others were shed.
+    // 12 of these are cached, and the others were shed.
     let batch_count = simulation.batches.len();
     let resent =
-        Vec::from_iter(transfers[1000..].iter().map(|each| simulation.submit_transfer(each)));
+        Vec::from_iter(transfers[500..].iter().map(|each| simulation.submit_transfer(each)));
     simulation.run_until_idle();
     simulation.get_final_latencies(resent[0]..resent[99] + 1);
     assert_eq!(simulation.batches.len(), batch_count, "a resubmission was voted on");
-    assert_eq!(simulation.count_requests(is_lookup), 1100);
+    assert_eq!(simulation.count_requests(is_lookup), 600);
 }
 
 #[test]
@@ -281,7 +286,7 @@ fn late_certificate_answers_a_resubmission_and_is_not_requested_again_meanwhile(
     let tag = simulation.submit_transfer(&transfer);
     simulation.run_for(1);
     assert_eq!(simulation.get_certificate(tag).transfer, transfer.transfer);
-    assert_eq!(simulation.count_requests(is_lookup), 4);
+    assert_eq!(simulation.count_requests(is_lookup), 3);
 }
 
 #[test]
@@ -300,7 +305,7 @@ fn conflict_lookup_does_not_wait_for_a_later_deadline_of_another() {
     simulation.disconnect_validators(0..4);
     simulation.run_until_idle();
     for tag in tags {
-        assert_eq!(simulation.get_latency(tag), to_duration(2000));
+        assert!(simulation.get_latency(tag) <= to_duration(2000));
     }
 }
 
@@ -361,7 +366,7 @@ fn equivocation_does_not_make_honest_validators_look_unhealthy() {
     simulation.lock_transfer(0..2, &locked);
     simulation.submit_transfer(&other);
     simulation.run_for(10);
-    assert_eq!(simulation.driver.get_healthy(simulation.now).len(), 4);
+    assert_eq!(simulation.driver.get_healthy_validators(simulation.now).len(), 4);
 }
 
 #[test]
@@ -392,10 +397,10 @@ fn false_hints_neither_delay_nor_refuse_an_honest_transfer() {
         simulation.apply_transfer(3..4, &first);
         simulation.run_until_idle();
         assert_eq!(simulation.get_certificate(tag).transfer, second.transfer);
-        assert!(simulation.count_requests(is_lookup) < simulation.batches.len());
+        assert!(simulation.count_requests(is_lookup) < simulation.count_requested_votes(3));
         simulation.get_latency(tag)
     };
     let latency_without_lookups = run_scenario(RefusalReason::SequenceGap);
-    assert_eq!(run_scenario(RefusalReason::Applied), latency_without_lookups);
-    assert_eq!(run_scenario(RefusalReason::Conflict), latency_without_lookups);
+    assert!(run_scenario(RefusalReason::Applied) <= latency_without_lookups);
+    assert!(run_scenario(RefusalReason::Conflict) <= latency_without_lookups);
 }

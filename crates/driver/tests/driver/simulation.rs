@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use quorumpay_driver::{
-    BatchStatistics, Driver, DriverConfig, Operation, Outcome, Reply, ValidatorSet,
-    verify_operations,
+    BatchStatistics, Driver, DriverConfig, Operation, Outcome, RecordStatistics, Reply,
+    TransferClass, ValidatorSet, verify_operations,
 };
 use quorumpay_protocol::{
     Certificate, SignedTransfer, ValidatorIndex, codec,
@@ -26,6 +26,8 @@ const ACCOUNT_COUNT: usize = 4200;
 struct Peer {
     behavior: Behavior,
     round_trip: Duration,
+    /// Delays every response but a status.
+    queueing_delay: Duration,
 }
 
 pub const fn to_duration(milliseconds: u64) -> Duration {
@@ -40,6 +42,9 @@ pub struct Simulation {
     /// Every request that the driver has sent.
     pub requests: Vec<(ValidatorSet, Request)>,
     pub batches: Vec<BatchStatistics>,
+    pub records: Vec<RecordStatistics>,
+    /// The class of the next submissions.
+    pub class: TransferClass,
     /// For each tag, its submission time and its replies with their latencies.
     operations: Vec<(Duration, Vec<(Duration, Reply)>)>,
     /// By arrival time and then by send order.
@@ -60,12 +65,18 @@ impl Simulation {
             driver: Driver::new(cluster.test.network.clone(), config, 0),
             cluster,
             peers: vec![
-                Peer { behavior: Behavior::Honest, round_trip: to_duration(2) };
+                Peer {
+                    behavior: Behavior::Honest,
+                    round_trip: to_duration(2),
+                    queueing_delay: Duration::ZERO
+                };
                 validator_count
             ],
             now: Duration::from_secs(1_800_000_000),
             requests: Vec::new(),
             batches: Vec::new(),
+            records: Vec::new(),
+            class: TransferClass::Regular,
             operations: Vec::new(),
             responses: BTreeMap::new(),
         };
@@ -80,6 +91,11 @@ impl Simulation {
     pub fn set_round_trip(&mut self, validators: Range<usize>, milliseconds: u64) {
         let validators = self.peers[validators].iter_mut();
         validators.for_each(|validator| validator.round_trip = to_duration(milliseconds));
+    }
+
+    pub fn set_queueing_delay(&mut self, validators: Range<usize>, milliseconds: u64) {
+        let validators = self.peers[validators].iter_mut();
+        validators.for_each(|validator| validator.queueing_delay = to_duration(milliseconds));
     }
 
     pub fn connect_validators(&mut self, validators: Range<usize>) {
@@ -126,7 +142,12 @@ impl Simulation {
         self.operations.push((self.now, Vec::new()));
         let (mut valid, _) =
             verify_operations(&self.cluster.test.network, self.now, vec![(tag, operation)]);
-        self.driver.submit(self.now, tag, valid.pop().expect("the operation is valid").1);
+        self.driver.submit_in_class(
+            self.now,
+            tag,
+            valid.pop().expect("the operation is valid").1,
+            self.class,
+        );
         tag
     }
 
@@ -221,23 +242,33 @@ impl Simulation {
         counted.map(|(validators, _)| validators.len()).sum()
     }
 
+    /// Counts the transfers in all vote requests to `validator`.
+    pub fn count_requested_votes(&self, validator: u8) -> usize {
+        let requests =
+            self.requests.iter().filter(|(set, _)| set.contains(ValidatorIndex(validator)));
+        requests.filter_map(|(_, request)| Some(request.get_batch()?.transfers.len())).sum()
+    }
+
     fn poll_driver(&mut self) {
         self.cluster.now = self.cluster.now.max(self.now);
         let output = self.driver.poll(self.now);
         self.batches.extend(output.batches);
+        self.records.extend(output.records);
         for completion in output.completions {
             let (submission_time, replies) = &mut self.operations[completion.tag];
             replies.push((self.now - *submission_time, completion.reply));
         }
         for frame in output.frames {
-            assert!((frame.validators - self.driver.get_connected()).is_empty());
+            assert!((frame.validators - self.driver.get_connected_validators()).is_empty());
             let Envelope::<Request> { id, body: request } = codec::decode(&frame.bytes).unwrap();
             for index in frame.validators.iter() {
-                let Peer { behavior, round_trip } = self.peers[usize::from(index)];
+                let Peer { behavior, round_trip, queueing_delay } = self.peers[usize::from(index)];
+                let latency =
+                    round_trip + queueing_delay * u32::from(request != Request::GetStatus);
                 if let Some(body) =
                     behavior.answer_request(&mut self.cluster, index.into(), &request)
                 {
-                    let key = (self.now + round_trip, self.requests.len(), index);
+                    let key = (self.now + latency, self.requests.len(), index);
                     self.responses.insert(key, Envelope { id, body });
                 }
             }

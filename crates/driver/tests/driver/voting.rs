@@ -66,7 +66,7 @@ fn load_is_batched_on_clock_ticks_and_spread_evenly() {
     assert_eq!(simulation.get_latency(1), to_duration(2 + 2));
     assert_eq!(simulation.get_final_latencies(tags).last(), Some(&to_duration(5 + 2)));
     assert_eq!(simulation.batches.len(), 42);
-    assert!(simulation.batches.iter().all(|batch| !batch.is_broadcast));
+    assert!(simulation.batches.iter().all(|batch| !batch.is_hedged));
     for validator in (0..40).map(ValidatorIndex) {
         let requests = simulation.requests.iter().filter(|(set, _)| set.contains(validator));
         let vote_count =
@@ -77,11 +77,12 @@ fn load_is_batched_on_clock_ticks_and_spread_evenly() {
 
 #[test]
 fn batches_grow_when_validators_queue_but_not_with_distance() {
-    for (initial_round_trip_ms, expected_size) in [(2, 20), (60, 5)] {
-        let mut simulation = Simulation::new(4);
-        simulation.set_round_trip(0..4, initial_round_trip_ms);
+    for (round_trip_ms, queueing_delay_ms, expected_size) in [(2, 80, 20), (82, 0, 5)] {
+        let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
+        let mut simulation = Simulation::with_config(4, config);
         simulation.run_load(100);
-        simulation.set_round_trip(0..4, 60);
+        simulation.set_round_trip(0..4, round_trip_ms);
+        simulation.set_queueing_delay(0..4, queueing_delay_ms);
         simulation.run_load(400);
         assert_eq!(simulation.batches.last().unwrap().transfer_count, expected_size);
     }
@@ -100,7 +101,9 @@ fn batch_closes_at_the_output_limit() {
         simulation.submit_transfer(&transfer.sign(simulation.cluster.test.network.get_id(), &key));
     }
     simulation.run_for(2);
-    let sizes: Vec<_> = simulation.batches.iter().map(|batch| batch.transfer_count).collect();
+    let batches = simulation.requests.iter().filter_map(|(_, request)| request.get_batch());
+    let mut sizes: Vec<_> = batches.map(|batch| batch.transfers.len()).collect();
+    sizes.dedup();
     assert_eq!(sizes, [MAX_BATCH_OUTPUTS / MAX_OUTPUTS, 1]);
 }
 
@@ -158,7 +161,7 @@ fn wide_area_finality_follows_the_nearest_quorum() {
     let tags = simulation.run_load(300);
     simulation.run_until_idle();
     assert_eq!(simulation.get_final_latencies(tags).last(), Some(&to_duration(90 + 5)));
-    assert!(simulation.batches.iter().rev().take(50).all(|batch| !batch.is_broadcast));
+    assert!(simulation.batches.iter().rev().take(50).all(|batch| !batch.is_hedged));
 }
 
 #[test]

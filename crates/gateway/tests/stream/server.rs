@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, num::NonZeroUsize};
 
 use quorumpay_client::{
-    Operation, Outcome, Reply,
+    Operation, Outcome, PendingReason, Reply,
     stream::{FrameBuilder, GatewayMessage, decode_frame},
 };
 use quorumpay_gateway::{Config, SpareVotes};
-use quorumpay_protocol::SignedTransfer;
+use quorumpay_protocol::{SignedTransfer, codec};
 use quorumpay_transport::{FrameReceiver, FrameSender};
 
 use crate::cluster::{Cluster, TIMEOUT, connect_stream};
@@ -77,22 +77,27 @@ async fn forgery_never_shares_the_outcome_of_the_transfer_with_its_id() {
 }
 
 #[tokio::test]
-async fn excess_is_shed_before_its_signature_is_checked() {
-    let cluster = Cluster::start();
-    let gateway = cluster.start_gateway_with(|config| config.max_in_flight = NonZeroUsize::new(40));
+async fn excess_waits_for_the_window_and_is_shed_unverified_when_that_stays_closed() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway_with(|config| config.max_in_flight = NonZeroUsize::new(26));
+    let mut transfers = sign_payments(&cluster, 200);
+    let client = cluster.connect_client(&[gateway.get_address()]);
+    let submissions = transfers.drain(100..).map(|transfer| client.submit(transfer));
+    let outcomes = futures::future::join_all(submissions).await;
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Final(_))));
+
+    for mut validator in cluster.validators.drain(..2) {
+        validator.shutdown().await;
+    }
     let (mut receiver, sender) = connect_stream(&gateway).await;
-    let mut transfers = sign_payments(&cluster, 100);
     transfers[99].signature[0] ^= 1;
     send_transfers(&sender, &transfers).await;
     let outcomes = receive_outcomes(&mut receiver, 100).await;
-    assert!(outcomes[..30].iter().all(|outcome| matches!(outcome, Outcome::Final(_))));
-    assert_eq!(outcomes[30..], vec![Outcome::Overloaded; 70]);
-
-    // A client that resends gets everything through the same window.
-    let client = cluster.connect_client(&[gateway.get_address()]);
-    let submissions = transfers[..99].iter().map(|transfer| client.submit(transfer.clone()));
-    let outcomes = futures::future::join_all(submissions).await;
-    assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Final(_))));
+    // The window counts bytes, and these payments have no memo.
+    let admitted_count = (26 * 160_usize).div_ceil(codec::get_encoded_length(&transfers[0]));
+    let (admitted, shed) = outcomes.split_at(admitted_count);
+    assert!(admitted.iter().all(|outcome| *outcome == Outcome::Pending(PendingReason::NoQuorum)));
+    assert!(shed.iter().all(|outcome| *outcome == Outcome::Overloaded));
 }
 
 #[tokio::test]

@@ -107,7 +107,7 @@ impl StaleLockResolver {
         }
         if !self.due_slots.is_empty()
             && self.queries.len() < MAX_QUERIES
-            && self.driver.get_connected().len() >= committee.get_quorum()
+            && self.driver.get_connected_validators().len() >= committee.get_quorum()
             && self.query_time.is_some_and(|time| context.timer.poll_deadline(time))
         {
             self.query_time = None;
@@ -147,7 +147,7 @@ impl StaleLockResolver {
             verify_operations(&context.network, context.timer.now, operations.collect());
         for ((slot, output_count), operation) in valid {
             if self.completing.insert(slot, output_count).is_none() {
-                self.driver.submit(context.timer.now, slot, operation);
+                self.driver.submit_operation(context.timer.now, slot, operation);
             }
         }
     }

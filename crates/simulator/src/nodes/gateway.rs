@@ -73,7 +73,7 @@ impl GatewayNode {
             verify_operations(&environment.scenario.network, now, vec![(tag, operation)]);
         require!(invalid.is_empty(), Liveness, "a valid operation was answered with {invalid:?}");
         for (tag, operation) in valid {
-            self.driver.submit(now, tag, operation);
+            self.driver.submit_operation(now, tag, operation);
         }
         self.poll_driver(environment)
     }

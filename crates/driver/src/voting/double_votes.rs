@@ -18,10 +18,7 @@ use quorumpay_protocol::{
 };
 use smallvec::SmallVec;
 
-use crate::{
-    CertifiedTransfer, ValidatorSet,
-    outbox::{Component, Outbox},
-};
+use crate::{CertifiedTransfer, context::Context};
 
 /// At 5,000 equivocations/s, the driver's timeout of 2 s is 20,000 transfers in 400 batches. That is
 /// 11 MB of transfers and, with 500 leaves and 40 votes per batch, 18 MB of trees and votes.
@@ -101,13 +98,13 @@ impl DoubleVoteDetector {
     }
 
     /// Sends new evidence once. The relay of any validator that stores it passes it on to the others.
-    pub fn submit_evidence<T>(&mut self, validators: ValidatorSet, outbox: &mut Outbox<T>) {
+    pub fn submit_evidence<T>(&mut self, context: &mut Context<T>) {
+        let validators = context.peers.get_connected();
         while !validators.is_empty()
             && let Some(evidence) = self.unsent.pop()
         {
             let request = Request::DoubleSigning(DoubleSigningRequest::SubmitEvidence(evidence));
-            let request = outbox.encode_request(Component::DoubleVotes, request);
-            outbox.send_request(validators, &request);
+            context.send_notification(validators, request);
         }
     }
 

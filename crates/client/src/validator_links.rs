@@ -1,0 +1,117 @@
+//! The connections and the clock of a quorum driver.
+
+use std::{future::pending, time::Duration};
+
+use quorumpay_protocol::{
+    Network, SigningKey, ValidatorIndex, codec, cost::RequestClass, limits::MAX_FRAME_BYTES,
+};
+use quorumpay_service::Clock;
+use quorumpay_transport::{ConnectionOptions, LinkEvent, LinkEvents, Links, Peer, SendError};
+
+use crate::{
+    VALIDATOR_OPTIONS,
+    driver::{Driver, RequestFrame},
+};
+
+/// Events handled between two polls, so that a flood cannot delay the timers.
+const MAX_EVENTS_PER_POLL: usize = 512;
+
+/// A send queue holds all windows of the driver, each with one frame beyond it. Hints add up to half to
+/// the votes. The queues share the frames.
+const LINK_OPTIONS: ConnectionOptions = ConnectionOptions {
+    max_queued_bytes: RequestClass::COUNT
+        * (RequestClass::Vote.get_gateway_window() + MAX_FRAME_BYTES),
+    ..VALIDATOR_OPTIONS
+};
+
+/// In one task, the owner waits for input, handles the queued events, polls the driver and sends its frames.
+pub struct ValidatorLinks {
+    links: Links,
+    events: LinkEvents,
+    clock: Clock,
+}
+
+impl ValidatorLinks {
+    /// Starts connecting to every validator. Must be called within a Tokio runtime.
+    pub fn start(network: &Network, identity: Option<&SigningKey>) -> Self {
+        let validators = network.get_file().validators.iter();
+        let peers = validators.map(|v| Peer { endpoint: v.endpoint.clone(), key: v.public_key });
+        let (links, events) = Links::start(peers, identity, LINK_OPTIONS);
+        Self { links, events, clock: Clock::new() }
+    }
+
+    /// Returns the driver's time.
+    pub fn get_time(&self) -> Duration {
+        self.clock.now()
+    }
+
+    /// Returns after passing `driver` one event, or at `timeout`. Cancel-safe.
+    pub async fn wait_for_input<T: Clone>(
+        &mut self,
+        driver: &mut Driver<T>,
+        timeout: Option<Duration>,
+    ) {
+        // A timer would round the time up to the next millisecond.
+        if timeout.is_some_and(|time| time <= self.clock.now()) {
+            return tokio::task::yield_now().await;
+        }
+        tokio::select! {
+            biased;
+            Some(event) = self.events.receive() => self.handle_event(driver, self.clock.now(), event),
+            () = sleep_until(self.clock, timeout) => {}
+        }
+    }
+
+    /// Passes `driver` the responses and connection changes that have arrived, and returns their time.
+    pub fn handle_queued_events<T: Clone>(&mut self, driver: &mut Driver<T>) -> Duration {
+        let now = self.clock.now();
+        for _ in 0..MAX_EVENTS_PER_POLL {
+            let Some(event) = self.events.try_receive() else { break };
+            self.handle_event(driver, now, event);
+        }
+        now
+    }
+
+    pub fn send_frames(&self, frames: impl IntoIterator<Item = RequestFrame>) {
+        for frame in frames {
+            // A closed connection is reported by its event.
+            for sender in
+                frame.validators.iter().filter_map(|index| self.links.get_sender(index.into()))
+            {
+                if sender.try_send(frame.bytes.clone()) == Err(SendError::Full) {
+                    sender.close();
+                }
+            }
+        }
+    }
+
+    fn handle_event<T: Clone>(&self, driver: &mut Driver<T>, now: Duration, event: LinkEvent) {
+        match event {
+            LinkEvent::Connected(index) => {
+                driver.handle_connected(now, ValidatorIndex(index as u8));
+            }
+            LinkEvent::Disconnected(index) => {
+                let error = self.links.get_last_error(index).map(|error| error.to_string());
+                tracing::info!(validator = index, error, "validator disconnected");
+                driver.handle_disconnected(now, ValidatorIndex(index as u8));
+            }
+            LinkEvent::Frame(index, frame) => match codec::decode(&frame) {
+                Ok(reply) => driver.handle_response(now, ValidatorIndex(index as u8), reply),
+                Err(error) => {
+                    if let Some(sender) = self.links.get_sender(index).filter(|s| !s.is_closed()) {
+                        tracing::warn!(validator = index, %error, "invalid response");
+                        sender.close();
+                    }
+                }
+            },
+        }
+    }
+}
+
+/// Waits until `time`, or forever if it is `None`.
+pub(crate) async fn sleep_until(clock: Clock, time: Option<Duration>) {
+    match time {
+        Some(time) => tokio::time::sleep_until(clock.to_instant(time)).await,
+        None => pending().await,
+    }
+}

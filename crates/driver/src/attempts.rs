@@ -1,0 +1,143 @@
+//! Who waits for each transfer. An attempt outlives its submitters' deadlines, so that a late vote still
+//! counts and a resubmission causes no second request.
+
+use std::{collections::hash_map::Entry, time::Duration};
+
+use foldhash::HashMap;
+use quorumpay_protocol::TransferId;
+use smallvec::SmallVec;
+
+use crate::{
+    CertifiedTransfer, Outcome, PendingReason, Reply, candidate::Candidate, context::Context,
+};
+
+/// The shortest time between two scans for expired submitters: 1% of a gateway's timeout.
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(20);
+
+/// One submission of a transfer.
+pub struct Submitter<T> {
+    pub tag: T,
+    pub notify_spendable: bool,
+    pub deadline: Duration,
+}
+
+pub type Submitters<T> = SmallVec<[Submitter<T>; 1]>;
+
+/// What all submissions of one transfer id share.
+pub struct Attempt<T> {
+    submitters: Submitters<T>,
+    /// Whether more than f validators have refused it. It then ends with its last submitter.
+    is_refused: bool,
+    /// The reply at a deadline.
+    pub pending_reason: PendingReason,
+    /// Whether a lookup of an unconfirmed hint is running.
+    pub has_lookup: bool,
+    pub retry_count: u8,
+    /// The transfer, while it waits to enter another batch.
+    pub waiting: Option<Box<Candidate>>,
+}
+
+impl<T> Attempt<T> {
+    pub fn has_submitters(&self) -> bool {
+        !self.submitters.is_empty()
+    }
+}
+
+pub struct Attempts<T> {
+    attempts: HashMap<TransferId, Attempt<T>>,
+    /// No deadline is more than [`MIN_SCAN_INTERVAL`] earlier.
+    scan_time: Option<Duration>,
+}
+
+impl<T: Clone> Attempts<T> {
+    pub fn new() -> Self {
+        Self { attempts: HashMap::default(), scan_time: None }
+    }
+
+    /// Returns whether that has started an attempt, instead of joining one.
+    pub fn add_submitter(
+        &mut self,
+        context: &mut Context<T>,
+        id: TransferId,
+        submitter: Submitter<T>,
+    ) -> bool {
+        self.scan_time.get_or_insert(submitter.deadline);
+        match self.attempts.entry(id) {
+            Entry::Occupied(attempt) => {
+                context.output.unproductive.push(submitter.tag.clone());
+                attempt.into_mut().submitters.push(submitter);
+                false
+            }
+            Entry::Vacant(entry) => {
+                context.output.new_transfer_count += 1;
+                entry.insert(Attempt {
+                    submitters: SmallVec::from_buf([submitter]),
+                    is_refused: false,
+                    pending_reason: PendingReason::NoQuorum,
+                    has_lookup: false,
+                    retry_count: 0,
+                    waiting: None,
+                });
+                true
+            }
+        }
+    }
+
+    pub fn get_attempt_mut(&mut self, id: &TransferId) -> Option<&mut Attempt<T>> {
+        self.attempts.get_mut(id)
+    }
+
+    /// Records that more than f validators have refused the transfer.
+    pub fn record_refusal(&mut self, context: &mut Context<T>, id: &TransferId) {
+        if let Some(attempt) = self.attempts.get_mut(id)
+            && !std::mem::replace(&mut attempt.is_refused, true)
+        {
+            let tags = attempt.submitters.iter().map(|submitter| submitter.tag.clone());
+            context.output.unproductive.extend(tags);
+        }
+    }
+
+    /// Ends the attempt, and returns those who still wait for it.
+    pub fn take_submitters(&mut self, id: &TransferId) -> Submitters<T> {
+        self.attempts.remove(id).map(|attempt| attempt.submitters).unwrap_or_default()
+    }
+
+    /// Ends the attempt with `outcome`.
+    pub fn send_outcome(
+        &mut self,
+        context: &mut Context<T>,
+        id: &TransferId,
+        outcome: Outcome<CertifiedTransfer>,
+    ) {
+        for submitter in self.take_submitters(id) {
+            context.send_reply(submitter.tag, Reply::Outcome(outcome.clone()));
+        }
+    }
+
+    /// Answers the submitters whose deadline has passed, and returns the attempts that end with that.
+    pub fn poll_deadlines(&mut self, context: &mut Context<T>) -> Vec<TransferId> {
+        self.scan_time.take_if(|_| self.attempts.is_empty());
+        if !self.scan_time.is_some_and(|time| context.timer.poll_deadline(time)) {
+            return Vec::new();
+        }
+        let (now, mut expired, mut ended) = (context.get_time(), Vec::new(), Vec::new());
+        self.attempts.retain(|id, attempt| {
+            let count = attempt.submitters.partition_point(|submitter| submitter.deadline <= now);
+            let submitters = attempt.submitters.drain(..count);
+            expired.extend(submitters.map(|submitter| (*id, submitter, attempt.pending_reason)));
+            let has_ended = attempt.is_refused && attempt.submitters.is_empty();
+            ended.extend(has_ended.then_some(*id));
+            !has_ended
+        });
+        // The order of the table must not affect the output.
+        expired.sort_by_key(|(id, submitter, _)| (submitter.deadline, id.0));
+        for (_, submitter, reason) in expired {
+            context.send_reply(submitter.tag, Reply::Outcome(Outcome::Pending(reason)));
+        }
+        let submitters = self.attempts.values().filter_map(|attempt| attempt.submitters.first());
+        let deadline = submitters.map(|submitter| submitter.deadline).min();
+        self.scan_time = deadline.map(|time| time.max(now + MIN_SCAN_INTERVAL));
+        self.scan_time.inspect(|time| context.timer.arm_timeout(*time));
+        ended
+    }
+}

@@ -1,0 +1,79 @@
+//! What every component of the driver borrows: the time, the validators and the output.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_protocol::{Network, message::Request};
+use quorumpay_sansio::Timer;
+
+use crate::{
+    Completion, DriverOutput, Reply, RequestFrame, ValidatorSet,
+    peers::Peers,
+    request::{Component, EncodedRequest},
+};
+
+pub struct Context<T> {
+    pub network: Arc<Network>,
+    pub timer: Timer,
+    pub peers: Peers,
+    pub output: DriverOutput<T>,
+    request_count: u64,
+}
+
+impl<T> Context<T> {
+    pub fn new(network: Arc<Network>, peers: Peers) -> Self {
+        let (timer, output) = (Timer::default(), DriverOutput::default());
+        Self { network, timer, peers, output, request_count: 0 }
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.timer.now
+    }
+
+    pub fn get_quorum(&self) -> usize {
+        self.network.get_committee().get_quorum()
+    }
+
+    pub fn get_max_faulty(&self) -> usize {
+        self.network.get_committee().get_max_faulty()
+    }
+
+    /// Returns an id that is greater than all earlier ones.
+    pub fn allocate_id(&mut self, component: Component) -> u64 {
+        self.request_count += 1;
+        component.build_request_id(self.request_count)
+    }
+
+    pub fn encode_request(&mut self, component: Component, body: Request) -> EncodedRequest {
+        EncodedRequest::new(self.allocate_id(component), body)
+    }
+
+    /// Sends `request`, and charges it to the window of each of `validators`.
+    pub fn send_request(&mut self, validators: ValidatorSet, request: &EncodedRequest) {
+        self.peers.record_request(self.timer.now, validators, request);
+        self.push_frame(validators, request);
+    }
+
+    /// Sends a status request to each validator for which one is due. These bypass the windows.
+    pub fn request_statuses(&mut self) {
+        let validators = self.peers.poll_statuses(&mut self.timer);
+        if !validators.is_empty() {
+            let request = self.encode_request(Component::Status, Request::GetStatus);
+            self.push_frame(validators, &request);
+        }
+    }
+
+    pub fn send_notification(&mut self, validators: ValidatorSet, body: Request) {
+        let request = self.encode_request(Component::Notifications, body);
+        self.send_request(validators & self.peers.get_connected(), &request);
+    }
+
+    pub fn send_reply(&mut self, tag: T, reply: Reply) {
+        self.output.completions.push(Completion { tag, reply });
+    }
+
+    fn push_frame(&mut self, validators: ValidatorSet, request: &EncodedRequest) {
+        if !validators.is_empty() {
+            self.output.frames.push(RequestFrame { validators, bytes: request.bytes.clone() });
+        }
+    }
+}

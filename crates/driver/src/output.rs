@@ -1,0 +1,68 @@
+//! What a poll of the driver returns.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumpay_protocol::ValidatorIndex;
+
+use crate::{Completion, ValidatorSet};
+
+/// One encoded `Envelope<Request>` for a set of validators. Frames must be sent in order on each
+/// connection. A caller that cannot queue one must close the connection.
+#[derive(Clone, Debug)]
+pub struct RequestFrame {
+    pub validators: ValidatorSet,
+    pub bytes: Bytes,
+}
+
+/// One batch whose voting has ended.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchStatistics {
+    pub transfer_count: usize,
+    pub certified_count: usize,
+    /// Whether any request followed those to the first selection of voters.
+    pub is_hedged: bool,
+}
+
+/// Transfers of one batch that were certified together.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordStatistics {
+    /// Their encoded size.
+    pub byte_count: usize,
+    /// The time since the batch was sent.
+    pub latency: Duration,
+    /// The part of `latency` that is not queueing: the round trip to the farthest signer.
+    pub base_latency: Duration,
+    /// The validator whose vote completed the quorum.
+    pub last_voter: ValidatorIndex,
+}
+
+/// Everything that the driver produced since the last poll.
+#[derive(Debug)]
+pub struct DriverOutput<T> {
+    pub frames: Vec<RequestFrame>,
+    pub completions: Vec<Completion<T>>,
+    /// Transfers that have started an attempt.
+    pub new_transfer_count: usize,
+    /// Submissions that turned out to be no new payment: duplicates, and transfers that more than f
+    /// validators have refused. Each still gets its reply, now or later.
+    pub unproductive: Vec<T>,
+    pub batches: Vec<BatchStatistics>,
+    pub records: Vec<RecordStatistics>,
+    /// For each record that a quorum has now stored, the time since it was certified.
+    pub delivery_latencies: Vec<Duration>,
+}
+
+impl<T> Default for DriverOutput<T> {
+    fn default() -> Self {
+        Self {
+            frames: Vec::new(),
+            completions: Vec::new(),
+            new_transfer_count: 0,
+            unproductive: Vec::new(),
+            batches: Vec::new(),
+            records: Vec::new(),
+            delivery_latencies: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,384 @@
+//! All that the driver knows about each validator, and the choice of whom to ask.
+//!
+//! A gateway cannot tell a liar from a lagging validator, or a slow one from a silent one. So latency
+//! and refusals only order the choice: every validator is asked when a quorum needs it, and every valid
+//! vote counts.
+
+mod status;
+mod window;
+
+use std::time::Duration;
+
+use quorumpay_protocol::{
+    Committee, ValidatorIndex,
+    cost::RequestClass,
+    message::{ApplyResult, Rejection, Response},
+};
+use quorumpay_sansio::{Budget, Timer};
+use status::StatusProbe;
+use window::Window;
+pub use window::{CERTIFICATE_BACKOFF, REQUEST_LIFETIME};
+
+use crate::{SpareVotes, ValidatorSet, request::EncodedRequest};
+
+/// Validators within this much of the q-th lowest score share the load. It exceeds the spread of
+/// equal machines, and is a third of the 25 ms that finality may add to the round trip.
+const SCORE_TOLERANCE: Duration = Duration::from_millis(8);
+/// The score of a useless response. Refusing 1% of the certified transfers then exceeds the tolerance.
+const FAILURE_SCORE: Duration = Duration::from_secs(1);
+/// For monitoring, a score is healthy up to four latencies plus this, the longest pause of a busy host.
+const HEALTH_MARGIN: Duration = Duration::from_millis(100);
+/// The hedge delay is twice the quorum's latency plus this, which covers a timer and a sync.
+const HEDGE_MARGIN: Duration = Duration::from_millis(4);
+/// Half of a gateway's timeout, so that the hedged request can still complete.
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A forger's votes are verified one by one until its refusal ratio is below this: after 24 valid votes.
+const FORGERY_EXPIRY_RATIO: f32 = 0.001;
+/// Retries of each kind may cost one part in this many of the new work.
+pub const WORK_PER_RETRY: usize = 10;
+/// Beyond that share: the transfers of a few retries per second, and of one average batch at once.
+const RETRY_BUDGET: Budget = Budget::new(250, 512);
+
+struct Peer {
+    /// Indexed by [`RequestClass`].
+    windows: [Window; RequestClass::COUNT],
+    status: StatusProbe,
+    /// A moving average of the share of a batch's certified transfers that its vote did not help.
+    refusal_ratio: f32,
+    has_forged: bool,
+    /// In transfers.
+    retry_budget: Budget,
+}
+
+impl Peer {
+    /// Returns the latency, plus a penalty if the response is likely to be useless.
+    fn compute_score(&self, now: Duration, class: RequestClass) -> Duration {
+        let window = &self.windows[class as usize];
+        let failure_ratio = if window.is_failing() { 1.0 } else { self.refusal_ratio };
+        let penalty_us = FAILURE_SCORE.as_micros() as f32 * failure_ratio;
+        window.estimate_latency(now) + Duration::from_micros(penalty_us as u64)
+    }
+
+    fn is_available(&self, now: Duration, class: RequestClass) -> bool {
+        // A batch must not overtake the certificates that its transfers may depend on.
+        let certificates = &self.windows[RequestClass::Certificate as usize];
+        self.windows[class as usize].is_available(now)
+            && !(class == RequestClass::Vote && certificates.is_full(now))
+    }
+}
+
+/// The validators to send a request to.
+pub struct Selection {
+    pub recipients: ValidatorSet,
+    /// The recipients that should answer usefully within `hedge_delay`.
+    pub expected: ValidatorSet,
+    pub hedge_delay: Duration,
+}
+
+/// The connected validators, ascending by score.
+struct Ranking {
+    entries: Vec<(Duration, ValidatorIndex)>,
+    /// The q-th lowest score.
+    quorum_score: Duration,
+    /// The highest latency among the first q.
+    quorum_latency: Duration,
+}
+
+impl Ranking {
+    /// Returns the validators that are as good as the q-th.
+    fn get_near(&self) -> ValidatorSet {
+        self.get_up_to(self.quorum_score + SCORE_TOLERANCE)
+    }
+
+    /// Returns the validators that answer sooner than a second request to others could.
+    fn get_useful(&self) -> ValidatorSet {
+        self.get_up_to(2 * self.quorum_score + SCORE_TOLERANCE)
+    }
+
+    fn get_up_to(&self, max_score: Duration) -> ValidatorSet {
+        let entries = self.entries.iter().take_while(|(score, _)| *score <= max_score);
+        entries.map(|(_, index)| *index).collect()
+    }
+}
+
+pub struct Peers {
+    peers: Vec<Peer>,
+    connected: ValidatorSet,
+    /// For each class, the connected validators whose window has room.
+    available: [ValidatorSet; RequestClass::COUNT],
+    /// For each class, the index at which the next selection starts.
+    rotations: [usize; RequestClass::COUNT],
+    quorum: usize,
+    spare_votes: SpareVotes,
+}
+
+/// Connections and windows.
+impl Peers {
+    pub fn new(committee: &Committee, spare_votes: SpareVotes, seed: u64) -> Self {
+        let create_peer = |_| Peer {
+            windows: RequestClass::ALL.map(Window::new),
+            status: StatusProbe::default(),
+            refusal_ratio: 0.0,
+            has_forged: false,
+            retry_budget: RETRY_BUDGET,
+        };
+        Self {
+            peers: committee.iter_indexes().map(create_peer).collect(),
+            connected: ValidatorSet::default(),
+            available: Default::default(),
+            rotations: [(seed % committee.get_size() as u64) as usize; _],
+            quorum: committee.get_quorum(),
+            spare_votes,
+        }
+    }
+
+    pub fn get_connected(&self) -> ValidatorSet {
+        self.connected
+    }
+
+    pub fn get_available(&self, class: RequestClass) -> ValidatorSet {
+        self.available[class as usize]
+    }
+
+    pub fn handle_connected(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.connected.insert(validator);
+        self.update_availability(now, validator);
+    }
+
+    pub fn handle_disconnected(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.connected.remove(validator);
+        let peer = self.get_peer_mut(validator);
+        peer.windows.iter_mut().for_each(Window::handle_disconnected);
+        peer.status = StatusProbe::default();
+        self.update_availability(now, validator);
+    }
+
+    pub fn record_request(
+        &mut self,
+        now: Duration,
+        validators: ValidatorSet,
+        request: &EncodedRequest,
+    ) {
+        for validator in validators.iter() {
+            let window = &mut self.get_peer_mut(validator).windows[request.class as usize];
+            window.record_request(now, request.id, request.cost);
+            self.update_availability(now, validator);
+        }
+    }
+
+    pub fn record_response(
+        &mut self,
+        now: Duration,
+        validator: ValidatorIndex,
+        request_id: u64,
+        response: &Response,
+    ) {
+        let is_served = match response {
+            Response::Rejected(rejection) => *rejection == Rejection::UnknownBatch,
+            Response::Applied(results) => *results != [ApplyResult::Declined],
+            _ => true,
+        };
+        let mut windows = self.get_peer_mut(validator).windows.iter_mut();
+        if windows.any(|window| window.record_response(now, request_id, is_served)) {
+            self.update_availability(now, validator);
+        }
+    }
+
+    /// Reopens the windows whose pause has ended or whose requests are lost.
+    pub fn poll_windows(&mut self, timer: &mut Timer) {
+        for validator in self.connected.iter() {
+            for window in &mut self.get_peer_mut(validator).windows {
+                window.expire_requests(timer.now);
+                timer.poll_deadline(window.get_resume_time());
+            }
+            self.update_availability(timer.now, validator);
+        }
+    }
+
+    fn update_availability(&mut self, now: Duration, validator: ValidatorIndex) {
+        let (peer, is_connected) =
+            (&self.peers[usize::from(validator)], self.connected.contains(validator));
+        for (class, available) in RequestClass::ALL.into_iter().zip(&mut self.available) {
+            available.remove(validator);
+            if is_connected && peer.is_available(now, class) {
+                available.insert(validator);
+            }
+        }
+    }
+
+    fn get_peer(&self, validator: ValidatorIndex) -> &Peer {
+        &self.peers[usize::from(validator)]
+    }
+
+    fn get_peer_mut(&mut self, validator: ValidatorIndex) -> &mut Peer {
+        &mut self.peers[usize::from(validator)]
+    }
+}
+
+/// Statuses.
+impl Peers {
+    /// Returns the validators whose status is requested now.
+    pub fn poll_statuses(&mut self, timer: &mut Timer) -> ValidatorSet {
+        let is_due = |validator: &ValidatorIndex| {
+            let Peer { windows, status, .. } = &mut self.peers[usize::from(*validator)];
+            let votes = &windows[RequestClass::Vote as usize];
+            let is_awaited = votes.get_idle_duration(timer.now).is_zero();
+            let latency = is_awaited.then(|| votes.estimate_latency(timer.now));
+            status.poll_request(timer, latency.unwrap_or_default())
+        };
+        self.connected.iter().filter(is_due).collect()
+    }
+
+    pub fn handle_status(&mut self, now: Duration, validator: ValidatorIndex, response: &Response) {
+        self.get_peer_mut(validator).status.handle_response(now, response);
+    }
+
+    pub fn get_active(&self, now: Duration) -> ValidatorSet {
+        self.connected.iter().filter(|index| self.get_peer(*index).status.is_active(now)).collect()
+    }
+
+    /// Returns the longest round trip to any of `validators` without queueing, if any is measured.
+    pub fn get_max_round_trip(&self, validators: ValidatorSet) -> Option<Duration> {
+        validators.iter().filter_map(|index| self.get_peer(index).status.get_round_trip()).max()
+    }
+}
+
+/// The usefulness of votes.
+impl Peers {
+    /// Records a vote that refused `refused_ratio` of the transfers that its batch certified.
+    pub fn record_vote(&mut self, validator: ValidatorIndex, refused_ratio: f32) {
+        let peer = self.get_peer_mut(validator);
+        peer.refusal_ratio += (refused_ratio - peer.refusal_ratio) / 4.0;
+        peer.has_forged &= peer.refusal_ratio > FORGERY_EXPIRY_RATIO;
+    }
+
+    /// Records a message that no honest validator sends.
+    pub fn record_forgery(&mut self, validator: ValidatorIndex) {
+        let peer = self.get_peer_mut(validator);
+        (peer.refusal_ratio, peer.has_forged) = (1.0, true);
+    }
+
+    pub fn has_forged(&self, validator: ValidatorIndex) -> bool {
+        self.get_peer(validator).has_forged
+    }
+
+    /// Adds the share of `transfer_count` new transfers to each validator's retry budget.
+    pub fn deposit_retries(&mut self, transfer_count: usize) {
+        let cost = transfer_count / WORK_PER_RETRY;
+        self.peers.iter_mut().for_each(|peer| peer.retry_budget.deposit_cost(cost));
+    }
+
+    /// Charges a retry of `cost` transfers to each of `validators` that has a budget, and returns those.
+    pub fn withdraw_retries(
+        &mut self,
+        now: Duration,
+        validators: ValidatorSet,
+        cost: usize,
+    ) -> ValidatorSet {
+        let has_budget = |index: &ValidatorIndex| {
+            self.get_peer_mut(*index).retry_budget.try_withdraw_cost(now, cost)
+        };
+        validators.iter().filter(has_budget).collect()
+    }
+}
+
+/// The choice of validators.
+impl Peers {
+    /// Selects the best `count` of `candidates`, the spares, and those that are due for a probe. If
+    /// fewer than `count` are likely to answer in time, it selects them all.
+    pub fn select_validators(
+        &mut self,
+        now: Duration,
+        class: RequestClass,
+        candidates: ValidatorSet,
+        count: usize,
+    ) -> Selection {
+        let (ranking, size) = (self.rank_validators(now, class), self.peers.len());
+        let (near, useful) = (ranking.get_near(), ranking.get_useful() & candidates);
+        let limit = match self.spare_votes {
+            SpareVotes::All => size,
+            SpareVotes::Count(spare_count) => count + usize::from(spare_count),
+        };
+        // The near validators take turns. Distant ones only fill the remainder, nearest first.
+        let (mut expected, rotation) =
+            (ValidatorSet::default(), &mut self.rotations[class as usize]);
+        for validator in (near & useful).iter_from(*rotation).take(limit) {
+            expected.insert(validator);
+            *rotation = usize::from(validator) + 1;
+        }
+        let ranked = ranking.entries.iter().map(|(_, index)| *index);
+        let distant = ranked.filter(|index| (useful - near).contains(*index));
+        expected = expected | distant.take(limit - expected.len()).collect();
+
+        let is_probe_due = |index: &ValidatorIndex| {
+            self.get_peer(*index).windows[class as usize].is_probe_due(now)
+        };
+        let recipients = match expected.len() < count || self.spare_votes == SpareVotes::All {
+            true => candidates,
+            false => expected | (candidates - near).iter().filter(is_probe_due).collect(),
+        };
+        let hedge_delay = (2 * ranking.quorum_latency + HEDGE_MARGIN).min(MAX_HEDGE_DELAY);
+        Selection { recipients, expected, hedge_delay }
+    }
+
+    /// Returns those of `candidates` that are as good as the best of them.
+    pub fn find_best(
+        &self,
+        now: Duration,
+        class: RequestClass,
+        candidates: ValidatorSet,
+    ) -> ValidatorSet {
+        let get_score = |index| self.get_peer(index).compute_score(now, class);
+        let max_score =
+            candidates.iter().map(get_score).min().unwrap_or_default() + SCORE_TOLERANCE;
+        candidates.iter().filter(|index| get_score(*index) <= 2 * max_score).collect()
+    }
+
+    /// Returns the validators that are neither silent nor useless as voters.
+    pub fn get_healthy(&self, now: Duration) -> ValidatorSet {
+        let is_healthy = |index: &ValidatorIndex| {
+            let peer = self.get_peer(*index);
+            let votes = &peer.windows[RequestClass::Vote as usize];
+            let max_score = 4 * votes.get_average_latency() + HEALTH_MARGIN;
+            // Without traffic, an old score says nothing.
+            votes.get_idle_duration(now) > FAILURE_SCORE
+                || peer.compute_score(now, RequestClass::Vote) <= max_score
+        };
+        self.connected.iter().filter(is_healthy).collect()
+    }
+
+    pub fn estimate_latency(
+        &self,
+        now: Duration,
+        class: RequestClass,
+        validator: ValidatorIndex,
+    ) -> Duration {
+        self.get_peer(validator).windows[class as usize].estimate_latency(now)
+    }
+
+    /// Returns the latency of the best quorum, and the part of it that is queueing.
+    pub fn estimate_quorum_latency(
+        &self,
+        now: Duration,
+        class: RequestClass,
+    ) -> (Duration, Duration) {
+        let Ranking { entries, quorum_latency, .. } = self.rank_validators(now, class);
+        let quorum = entries.iter().take(self.quorum).map(|(_, index)| *index).collect();
+        let round_trip = self.get_max_round_trip(quorum).unwrap_or(quorum_latency);
+        (quorum_latency, quorum_latency.saturating_sub(round_trip))
+    }
+
+    fn rank_validators(&self, now: Duration, class: RequestClass) -> Ranking {
+        let mut entries = Vec::with_capacity(self.peers.len());
+        let rank = |index| (self.get_peer(index).compute_score(now, class), index);
+        entries.extend(self.connected.iter().map(rank));
+        entries.sort_unstable();
+        let quorum = &entries[..self.quorum.min(entries.len())];
+        let latencies = quorum.iter().map(|(_, index)| self.estimate_latency(now, class, *index));
+        Ranking {
+            quorum_score: quorum.last().map_or(Duration::ZERO, |(score, _)| *score),
+            quorum_latency: latencies.max().unwrap_or_default(),
+            entries,
+        }
+    }
+}

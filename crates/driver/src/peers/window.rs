@@ -1,0 +1,168 @@
+//! The unanswered requests of one class at one validator.
+//!
+//! The window is the cost that the validator has served in about the last second. Requests beyond it
+//! wait in the driver, and are never sent if they are decided first. So a slow validator that is not
+//! needed skips work, one that is needed sets the rate, and neither has to reject anything.
+
+use std::{collections::VecDeque, time::Duration};
+
+use quorumpay_protocol::cost::RequestClass;
+use quorumpay_sansio::{Backoff, DecayingSum};
+
+/// Longer than any round trip plus the queueing that gateways allow, so that the window does not limit
+/// a validator that keeps up.
+const WINDOW_HORIZON: Duration = Duration::from_secs(1);
+/// 1,600 payments: 50 ms of one gateway's peak, for a validator that has not been asked recently.
+const MIN_WINDOW: usize = 256 << 10;
+/// The pause after a rejection: from one batching delay, to the rate of probes.
+const REJECTION_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(5), Duration::from_millis(100));
+/// The same for records, each of which costs a validator that is catching up q signature checks.
+pub const CERTIFICATE_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
+/// A request that is unanswered for this long counts as lost. A silent connection closes sooner.
+pub const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+/// So does one that a request sent this much later has overtaken.
+const MAX_REORDERING: Duration = Duration::from_secs(4);
+/// A validator that is left out gets one request in this interval: a tenth of the batches at most.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Assumed until the first response: a round trip and a sync within one region.
+const INITIAL_LATENCY: Duration = Duration::from_millis(10);
+/// An older latency is replaced by the next sample, so that one probe restores a validator.
+const LATENCY_LIFETIME: Duration = Duration::from_millis(50);
+
+struct OpenRequest {
+    id: u64,
+    cost: usize,
+    send_time: Duration,
+}
+
+pub struct Window {
+    class: RequestClass,
+    /// Oldest first.
+    requests: VecDeque<OpenRequest>,
+    open_cost: usize,
+    served_cost: DecayingSum,
+    /// A moving average, and the time of its last sample.
+    latency: Option<(Duration, Duration)>,
+    last_request_time: Duration,
+    /// Pauses and disconnections since the last served request. Until the next, one request is sent at
+    /// a time.
+    failure_count: u32,
+    resume_time: Duration,
+}
+
+impl Window {
+    pub fn new(class: RequestClass) -> Self {
+        Self {
+            class,
+            requests: VecDeque::new(),
+            open_cost: 0,
+            served_cost: DecayingSum::new(WINDOW_HORIZON),
+            latency: None,
+            last_request_time: Duration::ZERO,
+            failure_count: 0,
+            resume_time: Duration::ZERO,
+        }
+    }
+
+    pub fn is_full(&self, now: Duration) -> bool {
+        // A certificate is not work that a validator can skip, so it gets as many as it admits.
+        let is_ahead = self.class != RequestClass::Certificate
+            && self.open_cost >= MIN_WINDOW
+            && self.open_cost >= MIN_WINDOW + self.served_cost.get_value(now) as usize;
+        is_ahead || self.open_cost >= self.class.get_gateway_window()
+    }
+
+    pub fn is_available(&self, now: Duration) -> bool {
+        let may_follow =
+            self.failure_count == 0 || self.requests.is_empty() || self.is_probe_due(now);
+        now >= self.resume_time && may_follow && !self.is_full(now)
+    }
+
+    pub fn is_probe_due(&self, now: Duration) -> bool {
+        let interval = if self.requests.is_empty() { PROBE_INTERVAL } else { MAX_REORDERING };
+        now >= self.last_request_time + interval
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.failure_count > 0
+    }
+
+    pub fn get_resume_time(&self) -> Duration {
+        self.resume_time
+    }
+
+    /// Returns the time since the last request, or zero while any is unanswered.
+    pub fn get_idle_duration(&self, now: Duration) -> Duration {
+        match self.requests.is_empty() {
+            true => now.saturating_sub(self.last_request_time),
+            false => Duration::ZERO,
+        }
+    }
+
+    pub fn get_average_latency(&self) -> Duration {
+        self.latency.map_or(INITIAL_LATENCY, |(latency, _)| latency)
+    }
+
+    /// A validator that stops answering looks slow at once, before any response says so.
+    pub fn estimate_latency(&self, now: Duration) -> Duration {
+        let (average, oldest) = (self.get_average_latency(), self.requests.front());
+        oldest.map_or(average, |request| now.saturating_sub(request.send_time).max(average))
+    }
+
+    pub fn record_request(&mut self, now: Duration, id: u64, cost: usize) {
+        self.requests.push_back(OpenRequest { id, cost, send_time: now });
+        self.open_cost += cost;
+        self.last_request_time = now;
+    }
+
+    /// Returns false if `id` is not an unanswered request of this window.
+    pub fn record_response(&mut self, now: Duration, id: u64, is_served: bool) -> bool {
+        let position = self.requests.iter().position(|request| request.id == id);
+        let Some(request) = position.and_then(|position| self.requests.remove(position)) else {
+            return false;
+        };
+        self.open_cost -= request.cost;
+        self.remove_requests_until(request.send_time.checked_sub(MAX_REORDERING));
+        if is_served {
+            self.failure_count = 0;
+            self.served_cost.add_value(now, request.cost as f64);
+            self.record_latency(now, now.saturating_sub(request.send_time));
+        } else if now >= self.resume_time {
+            let is_certificate = self.class == RequestClass::Certificate;
+            let backoff = if is_certificate { CERTIFICATE_BACKOFF } else { REJECTION_BACKOFF };
+            self.resume_time = now + backoff.get_delay(self.failure_count);
+            self.failure_count = self.failure_count.saturating_add(1);
+        }
+        true
+    }
+
+    pub fn expire_requests(&mut self, now: Duration) {
+        if self.remove_requests_until(now.checked_sub(REQUEST_LIFETIME)) {
+            self.failure_count = self.failure_count.max(1);
+        }
+    }
+
+    pub fn handle_disconnected(&mut self) {
+        self.requests.clear();
+        (self.open_cost, self.failure_count) = (0, self.failure_count.max(1));
+    }
+
+    /// Removes the requests that were sent at `time` or earlier, and returns whether there were any.
+    fn remove_requests_until(&mut self, time: Option<Duration>) -> bool {
+        let request_count = self.requests.len();
+        while let Some(request) = self.requests.pop_front_if(|each| Some(each.send_time) <= time) {
+            self.open_cost -= request.cost;
+        }
+        self.requests.len() < request_count
+    }
+
+    fn record_latency(&mut self, now: Duration, sample: Duration) {
+        let average = match self.latency {
+            Some((average, time)) if now < time + LATENCY_LIFETIME => (3 * average + sample) / 4,
+            _ => sample,
+        };
+        self.latency = Some((average, now));
+    }
+}

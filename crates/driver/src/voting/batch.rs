@@ -1,0 +1,358 @@
+//! One open batch. It stays open until each transfer is certified or has a confirmed reason against it,
+//! however many validators have replied and however long the others take.
+//!
+//! A transfer that lacks votes goes first to validators that have not been asked, and then again to those
+//! that refused it. The other votes still count, so a false refusal makes work for its author alone.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use quorumpay_protocol::{
+    HashedRecord, IndexSet, TransferId, ValidatorIndex,
+    cost::RequestClass,
+    message::{RefusalReason, Request, VoteReply},
+};
+
+use super::{
+    hints::Hints,
+    leaves::{LeafState, Leaves},
+    tally::Tally,
+    views::Announcements,
+};
+use crate::{
+    RecordStatistics, ValidatorSet,
+    candidate::{Candidate, OpenBytes},
+    context::Context,
+    request::{Component, EncodedRequest},
+    round::{RetryTimer, Round},
+};
+
+/// A record costs every validator q signature checks, and each liar could cause one. So a record that
+/// leaves more than one in this many of the open transfers waits for a backoff.
+const LEAVES_PER_REMAINDER: usize = 8;
+/// A request's signature and wake-ups cost a validator as much as this many transfers.
+const REQUEST_COST_IN_TRANSFERS: usize = 16;
+/// The transfers whose unconfirmed hints are looked up with each retry. A liar has hints for all.
+const MAX_DISPUTES_PER_RETRY: usize = 32;
+
+/// What a poll found out about transfers.
+pub enum Decision {
+    /// Newly certified transfers, and the validators that need only their votes.
+    Certified(Arc<HashedRecord>, ValidatorSet),
+    /// It has left its batch, because an honest validator refuses it for this reason.
+    Refused(Box<(Candidate, Hints)>, RefusalReason),
+    /// It has left its batch, whose requests are lost.
+    Expired(TransferId),
+    /// It stays in its batch, although more than f validators refuse it.
+    Suspended(TransferId),
+}
+
+/// What batches write to.
+#[derive(Default)]
+pub struct Results {
+    pub decisions: Vec<Decision>,
+    pub open_bytes: OpenBytes,
+}
+
+pub struct OpenBatch {
+    pub leaves: Leaves,
+    pub tally: Tally,
+    pub start_time: Duration,
+    round: Round,
+    /// For the whole batch. Partial requests have the same id.
+    request: EncodedRequest,
+    /// The unanswered partial requests.
+    partial_requests: BTreeMap<ValidatorIndex, IndexSet>,
+    /// The validators that were sent the whole batch, until its first record.
+    holders: ValidatorSet,
+    /// For each open transfer with a refusal, as of the last evaluation.
+    hints: BTreeMap<usize, Hints>,
+    needs_evaluation: bool,
+    record_timer: RetryTimer,
+    retry_timer: RetryTimer,
+    request_count: usize,
+    is_settled: bool,
+}
+
+impl OpenBatch {
+    pub fn start<T>(
+        context: &mut Context<T>,
+        candidates: Vec<Candidate>,
+        sends_hints: bool,
+    ) -> Self {
+        context.peers.deposit_retries(candidates.len());
+        let (leaves, request) = Leaves::new(candidates, sends_hints);
+        let mut batch = Self {
+            tally: Tally::new(leaves.tree.get_batch_id(), leaves.get_count()),
+            leaves,
+            start_time: context.get_time(),
+            round: Round::new(RequestClass::Vote),
+            request: context.encode_request(Component::Voting, request),
+            partial_requests: BTreeMap::new(),
+            holders: ValidatorSet::default(),
+            hints: BTreeMap::new(),
+            needs_evaluation: false,
+            record_timer: RetryTimer::default(),
+            retry_timer: RetryTimer::default(),
+            request_count: 0,
+            is_settled: false,
+        };
+        batch.request_votes(context, &mut Vec::new());
+        batch
+    }
+
+    pub fn get_request_id(&self) -> u64 {
+        self.request.id
+    }
+
+    pub fn is_hedged(&self) -> bool {
+        self.request_count > 1
+    }
+
+    /// Returns the validators that have yet to answer their first request for the whole batch.
+    pub fn get_late_voters(&self) -> ValidatorSet {
+        let partial_voters = self.partial_requests.keys().copied().collect();
+        self.round.get_outstanding() - partial_voters - self.tally.get_voters()
+    }
+
+    /// Returns true once: when nearly all transfers are decided, and no further vote is expected.
+    pub fn poll_settled<T>(&mut self, context: &mut Context<T>) -> bool {
+        let has_settled = !self.is_settled
+            && self.leaves.get_open_count() <= self.leaves.get_count() / LEAVES_PER_REMAINDER
+            && !self.round.poll_expected(&mut context.timer);
+        self.is_settled |= has_settled;
+        has_settled
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.is_settled || self.leaves.get_open_count() > 0
+    }
+
+    /// Handles a vote, or with `None` a rejection or a disconnection.
+    pub fn handle_reply<T>(
+        &mut self,
+        context: &mut Context<T>,
+        announcements: &mut Announcements,
+        validator: ValidatorIndex,
+        reply: Option<VoteReply>,
+    ) {
+        if !self.round.record_response(validator) {
+            return;
+        }
+        let partial_indexes = self.partial_requests.remove(&validator);
+        let Some(reply) = reply else {
+            if !self.tally.get_voters().contains(validator) {
+                self.holders.remove(validator);
+                self.round.record_failure(validator);
+            }
+            return;
+        };
+        let (committee, leaf_count) = (context.network.get_committee(), self.leaves.get_count());
+        // A forger must not make the verification of a whole quorum fail.
+        let is_verified = context.peers.has_forged(validator);
+        let is_valid = reply.vote.signer == validator
+            && reply.vote.body.refused.get_end() <= leaf_count
+            && announcements.adopt_view(committee, &reply)
+            && (!is_verified || reply.vote.verify(committee, &self.leaves.tree.get_batch_id()));
+        if is_valid && self.tally.add_vote(reply, partial_indexes.as_ref(), is_verified) {
+            self.needs_evaluation = true;
+        } else {
+            context.peers.record_forgery(validator);
+        }
+    }
+
+    /// Certifies the transfers that a quorum accepts, and removes those with a confirmed refusal.
+    pub fn evaluate_votes<T>(
+        &mut self,
+        context: &mut Context<T>,
+        announcements: &Announcements,
+        results: &mut Results,
+    ) {
+        while self.needs_evaluation {
+            let has_quorum = self.tally.iter_votes().len() >= context.get_quorum();
+            if !has_quorum && self.round.poll_expected(&mut context.timer) {
+                return;
+            }
+            self.remove_superseded_votes(context, announcements);
+            self.hints = self.tally.collect_hints(|index| self.leaves.get_state(index).is_open());
+            self.remove_refused_transfers(context, results);
+            let indexes = self.find_accepted_indexes(context.get_quorum());
+            let open_count = self.leaves.get_open_count();
+            let is_nearly_all =
+                open_count - indexes.len() <= open_count.div_ceil(LEAVES_PER_REMAINDER);
+            if indexes.is_empty() {
+                self.needs_evaluation = false;
+            } else if is_nearly_all || self.record_timer.poll_retry(&mut context.timer) {
+                // A forged vote is removed, and the others are evaluated again.
+                self.needs_evaluation = !self.certify_transfers(context, indexes, results);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Asks for the votes that the open transfers lack. A retry adds to `disputes` the transfers of which
+    /// at most f validators say that their slot is applied or locked.
+    pub fn request_votes<T>(
+        &mut self,
+        context: &mut Context<T>,
+        disputes: &mut Vec<(Candidate, Hints)>,
+    ) {
+        if self.leaves.get_open_count() == 0 {
+            return;
+        }
+        let committee = context.network.get_committee();
+        let missing_counts = self.hints.values().map(|hints| hints.count_missing_votes(committee));
+        let min_missing_count =
+            committee.get_quorum().saturating_sub(self.tally.iter_votes().len());
+        let missing_count = match self.needs_evaluation && min_missing_count > 0 {
+            true => min_missing_count,
+            false => missing_counts.fold(min_missing_count, usize::max),
+        };
+        let recipients = self.round.poll_recipients(context, missing_count);
+        self.send_open_transfers(context, recipients);
+        if !self.hints.is_empty()
+            && !self.round.poll_expected(&mut context.timer)
+            && self.retry_timer.poll_retry(&mut context.timer)
+        {
+            self.retry_refusers(context, disputes);
+        }
+    }
+
+    /// Removes the transfer with `id`, if it is open and has a refusal.
+    pub fn remove_transfer(&mut self, id: &TransferId, open_bytes: &mut OpenBytes) {
+        let index = self.hints.keys().copied().find(|index| self.leaves.get_id(*index) == *id);
+        if let Some(index) = index {
+            self.hints.remove(&index);
+            self.leaves.set_state(index, LeafState::Removed, open_bytes);
+        }
+    }
+
+    pub fn expire_transfers(&mut self, results: &mut Results) {
+        for index in self.leaves.iter_open().collect::<Vec<_>>() {
+            self.leaves.set_state(index, LeafState::Removed, &mut results.open_bytes);
+            results.decisions.push(Decision::Expired(self.leaves.get_id(index)));
+        }
+        self.hints.clear();
+    }
+
+    fn remove_superseded_votes<T>(
+        &mut self,
+        context: &mut Context<T>,
+        announcements: &Announcements,
+    ) {
+        self.tally.retain_votes(|vote| {
+            let Some(announcement) = announcements.find_superseding(vote) else { return true };
+            // The signer stops voting when it sees its own higher announcement, and recovers.
+            let request = Request::Announce(vec![announcement.clone()]);
+            context.send_notification(ValidatorSet::from_iter([vote.signer]), request);
+            if !self.round.get_outstanding().contains(vote.signer) {
+                self.round.record_failure(vote.signer);
+            }
+            false
+        });
+    }
+
+    fn remove_refused_transfers<T>(&mut self, context: &Context<T>, results: &mut Results) {
+        let (committee, leaves) = (context.network.get_committee(), &mut self.leaves);
+        self.hints.retain(|&index, hints| {
+            if let Some(reason) = hints.find_confirmed_reason(committee) {
+                leaves.set_state(index, LeafState::Removed, &mut results.open_bytes);
+                hints.awaited = self.round.get_outstanding();
+                let refused = Box::new((leaves.to_candidate(index), *hints));
+                results.decisions.push(Decision::Refused(refused, reason));
+                return false;
+            }
+            if hints.refusers.len() > committee.get_max_faulty()
+                && leaves.get_state(index) == LeafState::Voting
+            {
+                leaves.set_state(index, LeafState::Suspended, &mut results.open_bytes);
+                results.decisions.push(Decision::Suspended(leaves.get_id(index)));
+            }
+            true
+        });
+    }
+
+    fn find_accepted_indexes(&self, quorum: usize) -> IndexSet {
+        let Some(spare_count) = self.tally.iter_votes().len().checked_sub(quorum) else {
+            return IndexSet::default();
+        };
+        let refused = self.hints.iter().filter(|(_, hints)| hints.refusers.len() > spare_count);
+        let mut refused = refused.map(|(index, _)| *index).peekable();
+        self.leaves.iter_open().filter(|index| refused.next_if_eq(index).is_none()).collect()
+    }
+
+    /// Returns false if a vote turned out to be forged.
+    fn certify_transfers<T>(
+        &mut self,
+        context: &mut Context<T>,
+        indexes: IndexSet,
+        results: &mut Results,
+    ) -> bool {
+        let Context { network, peers, timer, output, .. } = context;
+        let Some(votes) = self.tally.select_votes(network.get_committee(), &indexes, peers) else {
+            return false;
+        };
+        let signers: ValidatorSet = votes.iter().map(|vote| vote.signer).collect();
+        let mut voters = self.tally.iter_votes().map(|vote| vote.signer);
+        let latency = timer.now.saturating_sub(self.start_time);
+        output.records.push(RecordStatistics {
+            byte_count: self.leaves.count_bytes(&indexes),
+            latency,
+            base_latency: peers.get_max_round_trip(signers).unwrap_or_default().min(latency),
+            last_voter: voters.rfind(|voter| signers.contains(*voter)).expect("a quorum has voted"),
+        });
+        for index in indexes.iter() {
+            self.leaves.set_state(index, LeafState::Certified, &mut results.open_bytes);
+        }
+        self.hints.retain(|index, _| !indexes.contains(*index));
+        self.record_timer.stop();
+        let record = Arc::new(self.leaves.build_record(indexes, votes));
+        results.decisions.push(Decision::Certified(record, std::mem::take(&mut self.holders)));
+        true
+    }
+
+    fn retry_refusers<T>(
+        &mut self,
+        context: &mut Context<T>,
+        disputes: &mut Vec<(Candidate, Hints)>,
+    ) {
+        let open_count = self.leaves.get_open_count();
+        let is_remainder = open_count <= self.leaves.get_count() / 2;
+        // While most of the batch waits for a slow validator, one refusal does not repeat all of it.
+        let is_worthwhile = |validator: &ValidatorIndex| {
+            let refused = self.hints.values().filter(|hints| hints.refusers.contains(*validator));
+            let refusal_count = refused.count();
+            let repeated_count = open_count - refusal_count;
+            is_remainder || repeated_count <= refusal_count.max(REQUEST_COST_IN_TRANSFERS)
+        };
+        let refusers = self.hints.values().fold(ValidatorSet::default(), |set, h| set | h.refusers);
+        let idle = context.peers.get_available(RequestClass::Vote) - self.round.get_outstanding();
+        let candidates = (refusers & idle).iter().filter(is_worthwhile).collect();
+        let cost = REQUEST_COST_IN_TRANSFERS + open_count;
+        let validators = context.peers.withdraw_retries(context.get_time(), candidates, cost);
+        self.round.record_request(validators);
+        self.send_open_transfers(context, validators);
+
+        let is_disputed =
+            |hints: &Hints| !((hints.applied | hints.conflict) & validators).is_empty();
+        let disputed = self.hints.iter().filter(|(_, hints)| is_disputed(hints));
+        let disputed = disputed.map(|(index, hints)| (self.leaves.to_candidate(*index), *hints));
+        disputes.extend(disputed.take(MAX_DISPUTES_PER_RETRY));
+    }
+
+    fn send_open_transfers<T>(&mut self, context: &mut Context<T>, validators: ValidatorSet) {
+        if validators.is_empty() {
+            return;
+        }
+        self.request_count += 1;
+        let leaf_count = self.leaves.get_count();
+        if leaf_count - self.leaves.get_open_count() <= leaf_count / LEAVES_PER_REMAINDER {
+            self.holders = self.holders | validators;
+            return context.send_request(validators, &self.request);
+        }
+        let indexes: IndexSet = self.leaves.iter_open().collect();
+        self.partial_requests.extend(validators.iter().map(|index| (index, indexes.clone())));
+        let request = Request::PartialVote(self.leaves.build_partial_batch(indexes));
+        context.send_request(validators, &EncodedRequest::new(self.request.id, request));
+    }
+}

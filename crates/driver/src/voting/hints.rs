@@ -1,0 +1,61 @@
+//! What the validators said about one uncertified transfer. Each validator can lie only for itself.
+
+use quorumpay_protocol::{Committee, ValidatorIndex, message::RefusalReason};
+
+use crate::ValidatorSet;
+
+#[derive(Clone, Copy, Default)]
+pub struct Hints {
+    pub voters: ValidatorSet,
+    /// The validators that were asked, and had not voted when the transfer left its batch.
+    pub awaited: ValidatorSet,
+    pub refusers: ValidatorSet,
+    pub applied: ValidatorSet,
+    pub conflict: ValidatorSet,
+    applied_earlier_count: usize,
+    gap_count: usize,
+    insufficient_count: usize,
+}
+
+impl Hints {
+    pub fn new(voters: ValidatorSet) -> Self {
+        Self { voters, ..Self::default() }
+    }
+
+    pub fn add_refusal(&mut self, validator: ValidatorIndex, reason: RefusalReason) {
+        self.refusers.insert(validator);
+        match reason {
+            RefusalReason::Applied => self.applied.insert(validator),
+            RefusalReason::AppliedEarlier => self.applied_earlier_count += 1,
+            RefusalReason::Conflict => self.conflict.insert(validator),
+            RefusalReason::SequenceGap => self.gap_count += 1,
+            RefusalReason::InsufficientFunds => self.insufficient_count += 1,
+        }
+    }
+
+    /// Returns a reason that an honest validator has given. Insufficient funds need a quorum, because a
+    /// credit may still be on its way to some.
+    pub fn find_confirmed_reason(&self, committee: &Committee) -> Option<RefusalReason> {
+        let (quorum, honest_count) = (committee.get_quorum(), committee.get_max_faulty() + 1);
+        let reasons = [
+            (RefusalReason::InsufficientFunds, self.insufficient_count >= quorum),
+            (RefusalReason::Applied, self.applied.len() >= honest_count),
+            (RefusalReason::AppliedEarlier, self.applied_earlier_count >= honest_count),
+            (RefusalReason::Conflict, self.conflict.len() >= honest_count),
+            (RefusalReason::SequenceGap, self.gap_count >= honest_count),
+        ];
+        reasons.into_iter().find_map(|(reason, is_confirmed)| is_confirmed.then_some(reason))
+    }
+
+    /// Returns the validators that should get the certificate, if the slot turns out to have one.
+    pub fn find_lagging_validators(&self) -> ValidatorSet {
+        let lagging = (self.voters - self.refusers) | self.conflict;
+        if lagging.is_empty() { lagging } else { (lagging | self.awaited) - self.applied }
+    }
+
+    /// Returns the fewest further votes that could make a quorum for or against the transfer.
+    pub fn count_missing_votes(&self, committee: &Committee) -> usize {
+        let acceptance_count = (self.voters - self.refusers).len();
+        committee.get_quorum().saturating_sub(acceptance_count.max(self.insufficient_count))
+    }
+}

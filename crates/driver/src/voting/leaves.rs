@@ -1,0 +1,115 @@
+//! The transfers of one batch, and which of them are still open.
+
+use std::sync::Arc;
+
+use quorumpay_protocol::{
+    Batch, BatchTree, HashedRecord, HintedBatch, IndexSet, MISSING_HINT, PartialBatch, Record,
+    Slot, TransferId, VoteList, message::Request,
+};
+
+use crate::candidate::{Candidate, Charge, OpenBytes};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LeafState {
+    /// It counts in [`OpenBytes`].
+    Voting,
+    /// More than f validators have refused it, for no common reason. It keeps its votes.
+    Suspended,
+    Certified,
+    /// It has left the batch without a certificate.
+    Removed,
+}
+
+impl LeafState {
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Voting | Self::Suspended)
+    }
+}
+
+pub struct Leaves {
+    batch: Arc<Batch>,
+    ids: Vec<TransferId>,
+    charges: Vec<Charge>,
+    states: Vec<LeafState>,
+    open_count: usize,
+    pub tree: BatchTree,
+}
+
+impl Leaves {
+    /// Also returns the request for a vote on all of `candidates`.
+    pub fn new(candidates: Vec<Candidate>, sends_coordinate_hints: bool) -> (Self, Request) {
+        let hints = candidates.iter().map(|candidate| candidate.coordinate_hint);
+        let has_hints = sends_coordinate_hints && hints.clone().any(|hint| hint != MISSING_HINT);
+        let hints = has_hints.then(|| hints.collect());
+        let (ids, charges, transfers): (Vec<_>, Vec<_>, Vec<_>) =
+            candidates.into_iter().map(|each| (each.id, each.charge, each.transfer)).collect();
+        let (tree, batch) = (BatchTree::build(&ids), Arc::new(Batch { transfers }));
+        let request = match hints {
+            Some(hints) => Request::HintedVote(HintedBatch { batch: batch.clone(), hints }),
+            None => Request::Vote(batch.clone()),
+        };
+        let (states, open_count) = (vec![LeafState::Voting; ids.len()], ids.len());
+        (Self { batch, ids, charges, states, open_count, tree }, request)
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.ids.len()
+    }
+
+    pub fn get_open_count(&self) -> usize {
+        self.open_count
+    }
+
+    pub fn get_state(&self, index: usize) -> LeafState {
+        self.states[index]
+    }
+
+    pub fn get_id(&self, index: usize) -> TransferId {
+        self.ids[index]
+    }
+
+    pub fn get_slot(&self, index: usize) -> &Slot {
+        self.batch.transfers[index].transfer.get_slot()
+    }
+
+    pub fn iter_open(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.states.len()).filter(|index| self.states[*index].is_open())
+    }
+
+    pub fn get_certified(&self) -> IndexSet {
+        (0..self.states.len()).filter(|index| self.states[*index] == LeafState::Certified).collect()
+    }
+
+    pub fn count_bytes(&self, indexes: &IndexSet) -> usize {
+        indexes.iter().map(|index| self.charges[index].byte_count as usize).sum()
+    }
+
+    /// Moves the open leaf at `index` to any state but [`LeafState::Voting`].
+    pub fn set_state(&mut self, index: usize, state: LeafState, open_bytes: &mut OpenBytes) {
+        if std::mem::replace(&mut self.states[index], state) == LeafState::Voting {
+            open_bytes.remove_charge(self.charges[index]);
+        }
+        self.open_count -= usize::from(!state.is_open());
+    }
+
+    pub fn to_candidate(&self, index: usize) -> Candidate {
+        let (id, transfer) = (self.ids[index], self.batch.transfers[index].clone());
+        Candidate { id, transfer, coordinate_hint: MISSING_HINT, charge: self.charges[index] }
+    }
+
+    pub fn build_partial_batch(&self, indexes: IndexSet) -> PartialBatch {
+        PartialBatch::new(&self.batch, &self.tree, indexes)
+    }
+
+    pub fn build_record(&self, indexes: IndexSet, votes: VoteList) -> HashedRecord {
+        let (mut ids, mut transfers) =
+            (Vec::with_capacity(indexes.len()), Vec::with_capacity(indexes.len()));
+        for index in indexes.iter() {
+            ids.push(self.ids[index]);
+            transfers.push(self.batch.transfers[index].transfer.clone());
+        }
+        let (leaf_count, cover) = (self.tree.get_leaf_count(), self.tree.get_cover(indexes.iter()));
+        let record = Record { leaf_count, indexes, cover, votes, transfers };
+        HashedRecord { record, ids, tree: self.tree.clone() }
+    }
+}

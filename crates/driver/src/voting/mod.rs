@@ -1,0 +1,207 @@
+//! Puts transfers into batches, collects their votes, and turns them into records.
+
+mod batch;
+mod double_votes;
+mod hints;
+mod leaves;
+mod tally;
+mod views;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub use batch::Decision;
+use batch::{OpenBatch, Results};
+use double_votes::DoubleVoteDetector;
+pub use hints::Hints;
+use leaves::LeafState;
+use quorumpay_protocol::{
+    BatchId, IndexSet, Network, TransferId, ValidatorIndex, Vote, cost::RequestClass,
+    message::Response,
+};
+use views::Announcements;
+
+use crate::{
+    BatchStatistics, CertifiedTransfer, DriverConfig, TransferClass, ValidatorSet,
+    batcher::Batcher,
+    candidate::Candidate,
+    context::Context,
+    peers::{Peers, REQUEST_LIFETIME},
+};
+
+/// Settled batches whose late votes are still assessed: over half a second of them.
+const MAX_SETTLED_BATCHES: usize = 128;
+
+/// What remains of a batch once nearly all of it is decided.
+struct SettledBatch {
+    batch_id: BatchId,
+    certified: IndexSet,
+    /// The validators that have yet to vote on the whole batch.
+    late_voters: ValidatorSet,
+    /// At most one for each validator, including those that no certificate holds.
+    votes: Vec<Vote>,
+}
+
+impl SettledBatch {
+    /// Only the refusal of a certified transfer counts against a validator.
+    fn assess_refusals(&self, peers: &mut Peers, validator: ValidatorIndex, refused: &IndexSet) {
+        if !self.certified.is_empty() {
+            let refusal_count =
+                refused.iter().filter(|index| self.certified.contains(*index)).count();
+            peers.record_vote(validator, refusal_count as f32 / self.certified.len() as f32);
+        }
+    }
+}
+
+pub struct Voting {
+    sends_coordinate_hints: bool,
+    batcher: Batcher<Candidate>,
+    announcements: Announcements,
+    /// Both by request id, and so oldest first. A batch with a few open transfers is in both.
+    batches: BTreeMap<u64, Box<OpenBatch>>,
+    settled: BTreeMap<u64, SettledBatch>,
+    results: Results,
+    double_votes: DoubleVoteDetector,
+}
+
+impl Voting {
+    pub fn new(network: Arc<Network>, config: &DriverConfig) -> Self {
+        Self {
+            sends_coordinate_hints: config.coordinate_hints,
+            batcher: Batcher::new(RequestClass::Vote, config.batch_delay),
+            announcements: Announcements::default(),
+            batches: BTreeMap::new(),
+            settled: BTreeMap::new(),
+            results: Results::default(),
+            double_votes: DoubleVoteDetector::new(network),
+        }
+    }
+
+    pub fn get_open_bytes(&self, class: TransferClass) -> usize {
+        self.results.open_bytes.get_total(class)
+    }
+
+    pub fn get_next_batch_time(&self) -> Duration {
+        self.batcher.get_next_batch_time()
+    }
+
+    /// Queues `candidate` for the next batch.
+    pub fn push_transfer(&mut self, candidate: Candidate) {
+        self.results.open_bytes.add_charge(candidate.charge);
+        let output_count = candidate.transfer.transfer.get_outputs().len();
+        self.batcher.push_item(candidate, output_count);
+    }
+
+    /// Stops collecting votes for a disputed or suspended transfer.
+    pub fn remove_transfer(&mut self, id: &TransferId) {
+        let batches = self.batches.values_mut();
+        batches.for_each(|batch| batch.remove_transfer(id, &mut self.results.open_bytes));
+    }
+
+    pub fn handle_response<T>(
+        &mut self,
+        context: &mut Context<T>,
+        validator: ValidatorIndex,
+        request_id: u64,
+        response: Response,
+    ) {
+        let reply = if let Response::Vote(reply) = response { Some(reply) } else { None };
+        if let Some(settled) = self.settled.get_mut(&request_id)
+            && settled.late_voters.remove(validator)
+            && let Some(vote) = reply.as_ref().map(|reply| &reply.vote)
+        {
+            let is_forged = vote.signer != validator
+                || (context.peers.has_forged(validator)
+                    && !vote.verify(context.network.get_committee(), &settled.batch_id));
+            if is_forged {
+                context.peers.record_forgery(validator);
+            } else {
+                settled.assess_refusals(&mut context.peers, validator, &vote.body.refused);
+                settled.votes.push(vote.clone());
+            }
+        }
+        if let Some(batch) = self.batches.get_mut(&request_id) {
+            batch.handle_reply(context, &mut self.announcements, validator, reply);
+        }
+    }
+
+    pub fn handle_disconnected<T>(&mut self, context: &mut Context<T>, validator: ValidatorIndex) {
+        for batch in self.batches.values_mut() {
+            batch.handle_reply(context, &mut self.announcements, validator, None);
+        }
+    }
+
+    /// Evaluates the new votes, and returns what has been decided since the last call.
+    pub fn poll_decisions<T>(&mut self, context: &mut Context<T>) -> Vec<Decision> {
+        let mut batches = std::mem::take(&mut self.batches);
+        batches.retain(|_, batch| {
+            batch.evaluate_votes(context, &self.announcements, &mut self.results);
+            if batch.leaves.get_open_count() > 0
+                && context.timer.poll_deadline(batch.start_time + REQUEST_LIFETIME)
+            {
+                batch.expire_transfers(&mut self.results);
+            }
+            if batch.poll_settled(context) {
+                self.settle_batch(context, batch);
+            }
+            let is_open = batch.is_open();
+            context.output.batches.extend((!is_open).then(|| BatchStatistics {
+                transfer_count: batch.leaves.get_count(),
+                certified_count: batch.leaves.get_certified().len(),
+                is_hedged: batch.is_hedged(),
+            }));
+            is_open
+        });
+        self.batches = batches;
+        std::mem::take(&mut self.results.decisions)
+    }
+
+    /// Asks for the votes that open batches lack, oldest first, and then starts the new batches. Returns
+    /// the disputed transfers whose hints should be looked up.
+    pub fn request_votes<T>(&mut self, context: &mut Context<T>) -> Vec<(Candidate, Hints)> {
+        self.double_votes.submit_evidence(context);
+        let mut disputes = Vec::new();
+        self.batches.values_mut().for_each(|batch| batch.request_votes(context, &mut disputes));
+        for candidates in self.batcher.poll_batches(context) {
+            let batch = OpenBatch::start(context, candidates, self.sends_coordinate_hints);
+            context.timer.arm_timeout(batch.start_time + REQUEST_LIFETIME);
+            self.batches.insert(batch.get_request_id(), batch.into());
+        }
+        disputes
+    }
+
+    /// Compares the known votes on `certified` with those on the other transfers of its slot.
+    pub fn check_double_votes(&mut self, now: Duration, certified: &CertifiedTransfer) {
+        if self.double_votes.has_slot(certified.get_transfer().get_slot()) {
+            let batch_id = certified.record.tree.get_batch_id();
+            let settled = self.settled.values().rfind(|batch| batch.batch_id == batch_id);
+            self.double_votes.check_certified(now, certified, settled.map_or(&[], |b| &b.votes));
+        }
+    }
+
+    /// Assesses the votes of `batch` and shows them to the double-vote detector.
+    fn settle_batch<T>(&mut self, context: &mut Context<T>, batch: &OpenBatch) {
+        let OpenBatch { leaves, tally, .. } = batch;
+        let settled = SettledBatch {
+            batch_id: leaves.tree.get_batch_id(),
+            certified: leaves.get_certified(),
+            late_voters: batch.get_late_voters(),
+            votes: tally.iter_votes().cloned().collect(),
+        };
+        for (validator, refused) in tally.get_first_refusals() {
+            settled.assess_refusals(&mut context.peers, *validator, refused);
+        }
+        let is_relevant = |index: &usize| {
+            leaves.get_state(*index) != LeafState::Certified
+                || self.double_votes.has_slot(leaves.get_slot(*index))
+        };
+        let contested: IndexSet = tally.iter_contested_indexes().filter(is_relevant).collect();
+        if !contested.is_empty() {
+            let record = leaves.build_record(contested, settled.votes.iter().cloned().collect());
+            self.double_votes.add_contested(context.get_time(), record);
+        }
+        self.settled.insert(batch.get_request_id(), settled);
+        if self.settled.len() > MAX_SETTLED_BATCHES {
+            self.settled.pop_first();
+        }
+    }
+}

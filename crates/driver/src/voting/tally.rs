@@ -1,0 +1,147 @@
+//! The votes on one batch: the latest of each validator. Every request holds all transfers that are
+//! still open, so a later vote makes an earlier one redundant.
+//!
+//! A signature is verified only when its vote is about to enter a certificate, so a batch normally
+//! costs one verification of exactly q signatures.
+
+use std::collections::BTreeMap;
+
+use quorumpay_protocol::{
+    BatchId, Committee, IndexSet, ValidatorIndex, Vote, VoteList,
+    message::{RefusalReason, VoteReply},
+};
+
+use super::hints::Hints;
+use crate::{ValidatorSet, peers::Peers};
+
+/// A vote that is consistent with its request.
+struct Ballot {
+    vote: Vote,
+    /// The requested indexes that the vote refuses, ascending.
+    refusals: Vec<(usize, RefusalReason)>,
+    is_verified: bool,
+}
+
+pub struct Tally {
+    batch_id: BatchId,
+    leaf_count: usize,
+    /// In the order of arrival.
+    ballots: Vec<Ballot>,
+    /// The refused set of each validator's first vote, if that was on the whole batch.
+    first_refusals: Vec<(ValidatorIndex, IndexSet)>,
+}
+
+impl Tally {
+    pub fn new(batch_id: BatchId, leaf_count: usize) -> Self {
+        Self { batch_id, leaf_count, ballots: Vec::new(), first_refusals: Vec::new() }
+    }
+
+    /// Adds the reply to a request for `partial_indexes`, or for the whole batch. Returns false, and adds
+    /// nothing, unless the reply has one reason for each requested index that it refuses.
+    pub fn add_vote(
+        &mut self,
+        VoteReply { vote, reasons, .. }: VoteReply,
+        partial_indexes: Option<&IndexSet>,
+        is_verified: bool,
+    ) -> bool {
+        let is_requested = |index: &usize| partial_indexes.is_none_or(|set| set.contains(*index));
+        let refused = vote.body.refused.iter().filter(is_requested);
+        if refused.clone().count() != reasons.len() {
+            return false;
+        }
+        let (refusals, vote_count) = (refused.zip(reasons).collect(), self.ballots.len());
+        self.retain_votes(|earlier| earlier.signer != vote.signer);
+        if partial_indexes.is_none() && self.ballots.len() == vote_count {
+            self.first_refusals.push((vote.signer, vote.body.refused.clone()));
+        }
+        self.ballots.push(Ballot { vote, refusals, is_verified });
+        true
+    }
+
+    pub fn get_first_refusals(&self) -> &[(ValidatorIndex, IndexSet)] {
+        &self.first_refusals
+    }
+
+    pub fn retain_votes(&mut self, mut is_kept: impl FnMut(&Vote) -> bool) {
+        self.ballots.retain(|ballot| is_kept(&ballot.vote));
+    }
+
+    pub fn iter_votes(&self) -> impl ExactSizeIterator<Item = &Vote> + DoubleEndedIterator {
+        self.ballots.iter().map(|ballot| &ballot.vote)
+    }
+
+    pub fn get_voters(&self) -> ValidatorSet {
+        self.iter_votes().map(|vote| vote.signer).collect()
+    }
+
+    /// Returns the hints for each open index that any vote refuses. Every voter accepts the others.
+    pub fn collect_hints(&self, is_open: impl Fn(usize) -> bool) -> BTreeMap<usize, Hints> {
+        let (mut hints, empty) = (BTreeMap::new(), Hints::new(self.get_voters()));
+        for Ballot { vote, refusals, .. } in &self.ballots {
+            for (index, reason) in refusals.iter().filter(|(index, _)| is_open(*index)) {
+                hints.entry(*index).or_insert(empty).add_refusal(vote.signer, *reason);
+            }
+        }
+        hints
+    }
+
+    /// Returns a minimal set of verified votes that certifies `indexes`, each of which a quorum accepts.
+    /// If a vote is forged, it removes that and returns `None`.
+    pub fn select_votes(
+        &mut self,
+        committee: &Committee,
+        indexes: &IndexSet,
+        peers: &mut Peers,
+    ) -> Option<VoteList> {
+        let signers = self.choose_signers(indexes, committee.get_quorum());
+        let mut signatures = Vec::with_capacity(signers.len());
+        for ballot in self.ballots.iter_mut().filter(|ballot| signers.contains(ballot.vote.signer))
+        {
+            if !std::mem::replace(&mut ballot.is_verified, true) {
+                signatures.extend(ballot.vote.prepare_signature(committee, &self.batch_id));
+            }
+        }
+        let invalid = committee.get_prepared_keys().find_invalid(&signatures).into_iter();
+        let forgers: ValidatorSet =
+            invalid.map(|index| ValidatorIndex(signatures[index].key_index as u8)).collect();
+        forgers.iter().for_each(|signer| peers.record_forgery(signer));
+        self.retain_votes(|vote| !forgers.contains(vote.signer));
+        self.first_refusals.retain(|(signer, _)| !forgers.contains(*signer));
+        forgers.is_empty().then(|| {
+            let mut votes: Vec<_> =
+                self.iter_votes().filter(|v| signers.contains(v.signer)).collect();
+            votes.sort_unstable_by_key(|vote| vote.signer);
+            votes.into_iter().cloned().collect()
+        })
+    }
+
+    /// Returns the indexes that one validator accepts, and another refuses because it has locked or
+    /// applied their slot.
+    pub fn iter_contested_indexes(&self) -> impl Iterator<Item = usize> {
+        let hints = self.collect_hints(|_| true).into_iter();
+        (hints.filter(|(_, hints)| !(hints.applied | hints.conflict).is_empty()))
+            .map(|(index, _)| index)
+            .filter(|index| self.iter_votes().any(|vote| !vote.body.refused.contains(*index)))
+    }
+
+    /// Drops each vote that no transfer at `indexes` needs, the least useful first.
+    fn choose_signers(&self, indexes: &IndexSet, quorum: usize) -> ValidatorSet {
+        let mut signers = self.get_voters();
+        if signers.len() == quorum {
+            return signers;
+        }
+        let mut acceptances = vec![signers.len(); self.leaf_count];
+        let refusals = self.ballots.iter().flat_map(|ballot| &ballot.refusals);
+        refusals.for_each(|(index, _)| acceptances[*index] -= 1);
+        let mut ballots: Vec<_> = self.ballots.iter().collect();
+        ballots.sort_by_key(|ballot| (ballot.refusals.len(), !ballot.is_verified));
+        for Ballot { vote, .. } in ballots.into_iter().rev() {
+            let accepted = indexes.iter().filter(|index| !vote.body.refused.contains(*index));
+            if signers.len() > quorum && accepted.clone().all(|index| acceptances[index] > quorum) {
+                accepted.for_each(|index| acceptances[index] -= 1);
+                signers.remove(vote.signer);
+            }
+        }
+        signers
+    }
+}

@@ -1,0 +1,166 @@
+//! How much work of each class may start. Costs are in bytes.
+//!
+//! Payments are admitted by Little's law: the open ones may cost the recent *certified* rate, times the
+//! base latency plus a queueing allowance. No reply count or latency rank enters, since liars control f
+//! of each. While the latency is below that sum, the window exceeds what is open and the rate can grow
+//! exponentially. Above it, the window shrinks, and a stall closes it.
+//!
+//! Every other class has a budget per second, so no class can displace another.
+
+use std::time::Duration;
+
+use quorumpay_client::{
+    Operation,
+    driver::{Driver, RecordStatistics, TransferClass},
+};
+use quorumpay_protocol::{codec, cost::BASE_REQUEST_COST};
+use quorumpay_sansio::{Budget, DecayingSum};
+
+/// The encoded size of a payment with a short memo.
+pub const PAYMENT_BYTES: usize = 160;
+/// With f validators faulty, a payment waits for the slowest of q machines, whose pauses reach 100 ms
+/// without any queue. Twice that also covers a change to the longest route, until that is measured.
+const QUEUEING_ALLOWANCE: Duration = Duration::from_millis(200);
+/// A liar can inflate its round trip. With this limit, a payment still meets the driver's timeout.
+const MAX_BASE_LATENCY: Duration = Duration::from_secs(1);
+/// The certified rate is an average over about this time. It exceeds the allowance, so that a pause
+/// within the allowance does not close the window. At a latency of 50 ms, the rate grows tenfold in 0.4 s.
+const RATE_HORIZON: Duration = Duration::from_millis(500);
+/// The minimum windows of 48 gateways are 60 ms of the peak rate.
+const MIN_WINDOW: usize = 256 * PAYMENT_BYTES;
+/// Restricted clients together may waste 4,000 payments per second, and one for this many certified.
+const CERTIFIED_PER_RESTRICTED: usize = 8;
+const RESTRICTED_BYTES_PER_S: usize = 4000 * PAYMENT_BYTES;
+/// 250,000 reads per second, which cost as much traffic as 50,000 payments.
+const READ_BYTES_PER_S: usize = 250_000 * 41;
+/// 2,000 queries per second. Each costs every validator a signature: 5% of a core.
+const QUERY_BYTES_PER_S: usize = 2000 * (BASE_REQUEST_COST + 128);
+/// 1,000 certificates of 27 votes per second, which cost every validator 10% of a core.
+const CERTIFICATE_BYTES_PER_S: usize = 1000 * (BASE_REQUEST_COST + 2560);
+/// A budget with a longer debt is charged no more, so that one client cannot close a class for long.
+const MAX_DEBT_DURATION: Duration = Duration::from_secs(1);
+/// A budget holds the work of one of this many parts of a second, which is the longest batch interval.
+const BURSTS_PER_S: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Handed over by a client.
+    Certificate,
+    Payment,
+    Read,
+    /// A signed read or a slot query, which goes to every validator alone.
+    Query,
+    /// Any operation but a certificate, of a client whose work is mostly unproductive.
+    Restricted,
+}
+
+impl Class {
+    pub const ALL: [Self; 5] =
+        [Self::Certificate, Self::Payment, Self::Read, Self::Query, Self::Restricted];
+
+    /// Returns the class and the cost of `operation`.
+    pub fn classify_operation(operation: &Operation, is_restricted: bool) -> (Self, usize) {
+        let (class, fixed_cost) = match operation {
+            Operation::Submit { .. } => (Self::Payment, 0),
+            Operation::Read { .. } => (Self::Read, 0),
+            Operation::ReadSigned { .. } | Operation::QuerySlot { .. } => {
+                (Self::Query, BASE_REQUEST_COST)
+            }
+            Operation::SubmitCertificate(_) => (Self::Certificate, BASE_REQUEST_COST),
+        };
+        let class =
+            if is_restricted && class != Self::Certificate { Self::Restricted } else { class };
+        (class, fixed_cost + codec::get_encoded_length(operation))
+    }
+
+    pub fn get_transfer_class(self) -> TransferClass {
+        if self == Self::Restricted { TransferClass::Restricted } else { TransferClass::Regular }
+    }
+
+    fn create_budget(self) -> Option<Budget> {
+        let bytes_per_s = match self {
+            Self::Payment => return None,
+            Self::Certificate => CERTIFICATE_BYTES_PER_S,
+            Self::Read => READ_BYTES_PER_S,
+            Self::Query => QUERY_BYTES_PER_S,
+            Self::Restricted => RESTRICTED_BYTES_PER_S,
+        };
+        Some(Budget::new(bytes_per_s as u64, bytes_per_s / BURSTS_PER_S))
+    }
+}
+
+pub struct Admission {
+    max_window: usize,
+    /// The window above its minimum.
+    earned_window: DecayingSum,
+    /// Indexed by [`Class`].
+    budgets: [Option<Budget>; Class::ALL.len()],
+}
+
+impl Admission {
+    pub fn new(max_window: usize) -> Self {
+        let budgets = Class::ALL.map(Class::create_budget);
+        Self { max_window, earned_window: DecayingSum::new(RATE_HORIZON), budgets }
+    }
+
+    pub fn get_window(&self, now: Duration) -> usize {
+        (MIN_WINDOW + self.earned_window.get_value(now) as usize).min(self.max_window)
+    }
+
+    /// Returns when `class` can admit work, or `None` if that takes a decision on open work.
+    pub fn get_admission_time<T: Clone>(
+        &self,
+        now: Duration,
+        class: Class,
+        driver: &Driver<T>,
+    ) -> Option<Duration> {
+        let budget_time =
+            self.budgets[class as usize].map_or(now, |budget| budget.get_available_time());
+        match self.get_window_room(now, class, driver) {
+            None => Some(budget_time),
+            Some(0) => None,
+            // Signatures are verified just before their batch leaves, and so all together.
+            Some(_) => Some(budget_time.max(driver.get_next_batch_time())),
+        }
+    }
+
+    /// Returns the cost that `class` can admit at its admission time.
+    pub fn get_room<T: Clone>(&self, now: Duration, class: Class, driver: &Driver<T>) -> usize {
+        let balance = self.budgets[class as usize].map(|budget| budget.get_balance(now));
+        balance.into_iter().chain(self.get_window_room(now, class, driver)).min().unwrap_or(0)
+    }
+
+    pub fn withdraw_cost(&mut self, now: Duration, class: Class, cost: usize) {
+        if let Some(budget) = &mut self.budgets[class as usize]
+            && budget.is_available(now + MAX_DEBT_DURATION)
+        {
+            budget.withdraw_cost(now, cost);
+        }
+    }
+
+    /// Adds `cost` to the budget of restricted clients.
+    pub fn deposit_restricted(&mut self, cost: usize) {
+        if let Some(budget) = &mut self.budgets[Class::Restricted as usize] {
+            budget.deposit_cost(cost);
+        }
+    }
+
+    pub fn record_certified(&mut self, now: Duration, record: &RecordStatistics) {
+        let target_latency = record.base_latency.min(MAX_BASE_LATENCY) + QUEUEING_ALLOWANCE;
+        let weight = target_latency.div_duration_f64(RATE_HORIZON);
+        self.earned_window.add_value(now, record.byte_count as f64 * weight);
+        self.deposit_restricted(record.byte_count / CERTIFIED_PER_RESTRICTED);
+    }
+
+    /// Each class of transfers may fill the window, so restricted ones never take the room of others.
+    fn get_window_room<T: Clone>(
+        &self,
+        now: Duration,
+        class: Class,
+        driver: &Driver<T>,
+    ) -> Option<usize> {
+        matches!(class, Class::Payment | Class::Restricted).then(|| {
+            self.get_window(now).saturating_sub(driver.get_open_bytes(class.get_transfer_class()))
+        })
+    }
+}

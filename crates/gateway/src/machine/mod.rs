@@ -1,0 +1,268 @@
+//! The gateway's logic, as a deterministic state machine without I/O.
+//!
+//! ```text
+//! operation -> fair queue of its class -> admission -> verification -> quorum driver -> reply
+//!                  |
+//!                  +-> shed, when the queue is full or the operation has waited too long
+//! ```
+//!
+//! Its host passes in operations, passes validators' responses to [`GatewayMachine::get_driver_mut`], and
+//! calls [`GatewayMachine::poll`] after either and at [`GatewayMachine::get_next_timeout`].
+
+mod admission;
+mod clients;
+mod fair_queue;
+mod verification;
+
+use std::{sync::Arc, time::Duration};
+
+pub(crate) use admission::PAYMENT_BYTES;
+use admission::{Admission, Class};
+pub use clients::ClientId;
+use clients::Clients;
+use fair_queue::FairQueue;
+use quorumpay_client::{
+    Completion, Failure, Operation, Outcome, Refusal, Reply,
+    driver::{Driver, DriverConfig, DriverOutput},
+};
+use quorumpay_protocol::{Network, codec::get_encoded_length};
+use quorumpay_sansio::Timer;
+use rayon::ThreadPool;
+use verification::verify_in_parallel;
+
+/// An operation that has waited this long is shed. A pause of a needed validator rarely lasts longer, and
+/// the client can still finish at another gateway within a second.
+const MAX_QUEUEING_TIME: Duration = Duration::from_millis(300);
+/// The interval of that check.
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The queue of each class. Half of it holds that time of 170,000 payments/s.
+const QUEUE_CAPACITY: usize = 16 << 20;
+/// Finding a forgery in a batch costs about this many valid signatures.
+const FORGERY_WEIGHT: usize = 4;
+
+/// An operation from its arrival to its last reply.
+#[derive(Clone, Debug)]
+pub struct OpenOperation<T> {
+    /// The host's tag.
+    pub tag: T,
+    pub arrival_time: Duration,
+    client: ClientId,
+    class: Class,
+    cost: u32,
+    notify_spendable: bool,
+}
+
+pub struct GatewayMachine<T> {
+    network: Arc<Network>,
+    driver: Driver<OpenOperation<T>>,
+    /// Indexed by [`Class`].
+    queues: [FairQueue<(OpenOperation<T>, Operation)>; Class::ALL.len()],
+    admission: Admission,
+    clients: Clients,
+    verifier_threads: Option<ThreadPool>,
+    /// Replies that did not come from the driver.
+    completions: Vec<Completion<OpenOperation<T>>>,
+    /// How long the oldest of the last admitted payments had waited.
+    admission_delay: Option<Duration>,
+    open_count: usize,
+    is_draining: bool,
+    expiry_time: Duration,
+    timer: Timer,
+}
+
+impl<T: Clone + Send> GatewayMachine<T> {
+    /// `max_in_flight` bounds the payment window, in payments. Without `verifier_threads`, every
+    /// signature is verified by the caller of [`Self::poll`].
+    pub fn new(
+        network: Arc<Network>,
+        config: DriverConfig,
+        max_in_flight: usize,
+        verifier_threads: Option<ThreadPool>,
+        seed: u64,
+    ) -> Self {
+        Self {
+            driver: Driver::new(network.clone(), config, seed),
+            network,
+            queues: Class::ALL.map(|_| FairQueue::new(QUEUE_CAPACITY)),
+            admission: Admission::new(max_in_flight.saturating_mul(PAYMENT_BYTES)),
+            clients: Clients::default(),
+            verifier_threads,
+            completions: Vec::new(),
+            admission_delay: None,
+            open_count: 0,
+            is_draining: false,
+            expiry_time: Duration::ZERO,
+            timer: Timer::default(),
+        }
+    }
+
+    pub fn submit_operations(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        operations: impl IntoIterator<Item = (T, Operation)>,
+    ) {
+        let is_restricted = self.clients.is_restricted(now, client);
+        for (tag, operation) in operations {
+            let (class, cost) = Class::classify_operation(&operation, is_restricted);
+            let notify_spendable = operation.is_spendable_requested();
+            let open = OpenOperation {
+                tag,
+                arrival_time: now,
+                client,
+                class,
+                cost: cost as u32,
+                notify_spendable,
+            };
+            self.open_count += 1;
+            let rejected = match self.is_draining {
+                true => Some((open, operation)),
+                false => self.queues[class as usize].push_item(client, (open, operation), cost),
+            };
+            self.completions.extend(rejected.map(shed_operation));
+        }
+    }
+
+    pub fn poll(&mut self, now: Duration) -> DriverOutput<OpenOperation<T>> {
+        self.timer = Timer::new(now);
+        for class in Class::ALL {
+            if self.get_admission_time(class).is_some_and(|time| time <= now) {
+                self.admit_operations(now, class);
+            }
+        }
+        self.shed_expired_operations(now);
+        let mut output = self.driver.poll(now);
+        output.completions.append(&mut self.completions);
+        self.account_for_output(now, &output);
+        let admission_times = Class::ALL.map(|class| self.get_admission_time(class));
+        let times = admission_times.into_iter().chain([self.driver.get_next_timeout()]).flatten();
+        times.for_each(|time| self.timer.arm_timeout(time));
+        output
+    }
+
+    /// Returns when to poll next if no input follows the last poll. That may be at once.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.timer.get_next_timeout()
+    }
+
+    /// Sheds all further operations.
+    pub fn start_draining(&mut self) {
+        self.is_draining = true;
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    pub fn get_driver(&self) -> &Driver<OpenOperation<T>> {
+        &self.driver
+    }
+
+    pub fn get_driver_mut(&mut self) -> &mut Driver<OpenOperation<T>> {
+        &mut self.driver
+    }
+
+    /// Returns the number of operations without their last reply.
+    pub fn get_open_count(&self) -> usize {
+        self.open_count
+    }
+
+    /// Returns the payment window, in bytes.
+    pub fn get_window(&self, now: Duration) -> usize {
+        self.admission.get_window(now)
+    }
+
+    /// Returns how long the oldest payment had waited, if any were admitted since the last call.
+    pub fn take_admission_delay(&mut self) -> Option<Duration> {
+        self.admission_delay.take()
+    }
+
+    fn get_admission_time(&self, class: Class) -> Option<Duration> {
+        let has_operations = !self.queues[class as usize].is_empty();
+        has_operations
+            .then(|| self.admission.get_admission_time(self.timer.now, class, &self.driver))?
+    }
+
+    fn admit_operations(&mut self, now: Duration, class: Class) {
+        let room = self.admission.get_room(now, class, &self.driver);
+        let (operations, cost) = self.queues[class as usize].take_items(room);
+        self.admission.withdraw_cost(now, class, cost);
+        for group in operations.chunk_by(|(left, _), (right, _)| left.client == right.client) {
+            let cost = group.iter().map(|(open, _)| open.cost as usize).sum();
+            self.clients.record_admitted(now, group[0].0.client, cost);
+        }
+        if class == Class::Payment {
+            let oldest_time = operations.iter().map(|(open, _)| open.arrival_time).min();
+            self.admission_delay = oldest_time.map(|time| now.saturating_sub(time));
+        }
+        let threads = self.verifier_threads.as_ref().filter(|_| class != Class::Read);
+        let (valid, mut invalid) = verify_in_parallel(threads, &self.network, now, operations);
+        self.completions.append(&mut invalid);
+        for (open, operation) in valid {
+            self.driver.submit_in_class(now, open, operation, class.get_transfer_class());
+        }
+    }
+
+    fn shed_expired_operations(&mut self, now: Duration) {
+        if self.queues.iter().all(FairQueue::is_empty)
+            || !self.timer.poll_deadline(self.expiry_time)
+        {
+            return;
+        }
+        self.expiry_time = now + EXPIRY_INTERVAL;
+        self.timer.arm_timeout(self.expiry_time);
+        for queue in &mut self.queues {
+            let expired =
+                queue.take_expired(|(open, _)| now >= open.arrival_time + MAX_QUEUEING_TIME);
+            self.completions.extend(expired.into_iter().map(shed_operation));
+        }
+    }
+
+    fn account_for_output(&mut self, now: Duration, output: &DriverOutput<OpenOperation<T>>) {
+        output.records.iter().for_each(|record| self.admission.record_certified(now, record));
+        for open in &output.unproductive {
+            self.charge_unproductive(now, open, open.cost as usize);
+        }
+        for Completion { tag: open, reply } in &output.completions {
+            if let cost @ 1.. = measure_unproductive_cost(open, reply) {
+                self.charge_unproductive(now, open, cost);
+            }
+            if !(open.notify_spendable && matches!(reply, Reply::Outcome(Outcome::Final(_)))) {
+                self.open_count -= 1;
+                // Its admission was a deposit, so that only unproductive work uses up the budget.
+                if open.class == Class::Restricted {
+                    self.admission.deposit_restricted(open.cost as usize);
+                }
+            }
+        }
+    }
+
+    fn charge_unproductive(&mut self, now: Duration, open: &OpenOperation<T>, cost: usize) {
+        self.clients.record_unproductive(now, open.client, cost);
+        if open.class == Class::Restricted {
+            self.admission.withdraw_cost(now, Class::Restricted, cost);
+        }
+    }
+}
+
+/// An operation that is shed before its admission has cost nothing.
+fn shed_operation<T>(
+    (open, operation): (OpenOperation<T>, Operation),
+) -> Completion<OpenOperation<T>> {
+    Completion { tag: OpenOperation { cost: 0, ..open }, reply: operation.to_overloaded_reply() }
+}
+
+/// Returns the unproductive cost that only a reply shows: a failure that the client caused, or transfers
+/// that it had validators send.
+fn measure_unproductive_cost<T>(open: &OpenOperation<T>, reply: &Reply) -> usize {
+    let cost = open.cost as usize;
+    let fetched_bytes = match reply {
+        Reply::Outcome(Outcome::Invalid) => return FORGERY_WEIGHT * cost,
+        Reply::Failed(Failure::SequenceNotReached | Failure::InvalidProof(_)) => return cost,
+        Reply::Outcome(Outcome::Superseded(other)) => get_encoded_length(other.get_transfer()),
+        Reply::Outcome(Outcome::Refused(Refusal::Equivocation(other))) => get_encoded_length(other),
+        Reply::Slot(report) => get_encoded_length(&report.transfers),
+        _ => 0,
+    };
+    fetched_bytes.saturating_sub(cost)
+}
