@@ -72,3 +72,24 @@ TLS keeps up to one partial record for each connection outside the budget, and o
 connection limit bounds those. Clients behind the same address as a busy flood, and all clients under a flood from more
 addresses than there are handshakes, are admitted only by chance. That includes listed peers, whose key is unknown until
 their handshake ends; their established connections are not affected.
+
+## Idle connections outlasted busy ones
+
+With 1,024 descriptors, 600 idle connections from distinct addresses all stayed, while only 59 of 200 busy wallets behind one
+address connected. The pool examined one candidate, the top of the max-min ranking, which belongs to the largest address.
+A unit test even asserted that an address replaces only its own idle connections.
+
+| option | result |
+| --- | --- |
+| Take the idle connections of all addresses first, in the same ranking | Chosen. It costs one more list per ranking. |
+| The same for handshakes | Rejected: there "idle" means older than 0.5 s, so one address could evict every slow client. |
+| A connection is busy while any buffer is not empty | Built and removed: one byte of a frame would hold a connection until its timeout. So an upload that lasts longer than the idle time can lose its connection in a full pool. |
+| An HTTP request without a body is busy until it is answered | Chosen, for long polls. |
+
+Still open: a new connection counts as busy for one idle time, so addresses that reconnect continually get their equal share.
+
+## Memory inside rustls
+
+rustls holds up to 64 KiB of an incomplete handshake message, also after the handshake: 2 GiB for a full pool. It does not report
+the size, so the meter charges the ciphertext since the last read that produced plaintext. That misses at most one read.
+HTTPS is charged from its first byte, which bounds its handshakes' memory without a second pool and its share of the descriptors.

@@ -8,7 +8,9 @@ use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use metrics::{counter, gauge};
 use quorumpay_service::{count_client_descriptors, raise_open_file_limit, read_file};
-use quorumpay_transport::{ConnectionPool, Meter, accept_socket, bind_socket};
+use quorumpay_transport::{
+    Buffer, ConnectionPool, Meter, SENT_BYTES_METRIC, accept_socket, bind_socket,
+};
 use rustls::{
     ServerConfig,
     crypto::aws_lc_rs,
@@ -22,7 +24,10 @@ use tokio::{
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
+use tokio_util::{
+    io::{InspectReader, InspectWriter},
+    sync::CancellationToken,
+};
 
 use crate::{
     HttpConfig, TlsConfig,
@@ -114,7 +119,8 @@ impl<H: Send + Sync + 'static> HttpListener<H> {
         let lease = self.pool.admit_connection(peer.ip()).await?;
         let (server, meter) = (self.server.clone(), lease.get_meter().clone());
         tasks.spawn(async move {
-            let connection = Box::pin(server.serve_socket(socket, client, meter));
+            let connection = Box::pin(server.serve_socket(socket, client, meter.clone()));
+            let connection = meter.run_within_budget(connection);
             if let Some(Err(error)) = lease.run_until_evicted(connection).await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
             }
@@ -134,11 +140,18 @@ impl Server {
         socket.set_nodelay(true)?;
         let mut socket = TimeoutWriter::new(socket);
         socket.set_timeout(Some(self.timeout));
-        let socket = Box::pin(socket);
+        let sent_bytes = counter!(SENT_BYTES_METRIC);
+        let socket =
+            InspectWriter::new(Box::pin(socket), |bytes| sent_bytes.increment(bytes.len() as u64));
         match &self.tls {
             Some(tls) => {
+                let socket = InspectReader::new(socket, |ciphertext| {
+                    meter.update_bytes(Buffer::Ciphertext, |count| count + ciphertext.len());
+                });
                 let stream = timeout(self.timeout, tls.accept(socket)).await??;
-                self.serve_requests(stream, client, meter).await
+                let stream =
+                    InspectReader::new(stream, |_| meter.update_bytes(Buffer::Ciphertext, |_| 0));
+                self.serve_requests(stream, client, meter.clone()).await
             }
             None => self.serve_requests(socket, client, meter).await,
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{
     Router,
-    body::{Body, Bytes, to_bytes},
+    body::{Body, Bytes, HttpBody, to_bytes},
     response::Response,
 };
 use hyper::{Request, body::Incoming};
@@ -19,13 +19,15 @@ pub async fn serve_metered_request(
     meter: Arc<Meter>,
 ) -> Result<Response, axum::Error> {
     meter.record_request();
+    // A long poll waits for the server. A request whose body stalls must still become idle.
+    let _open_request = request.body().is_end_stream().then(|| meter.start_request());
     meter.wait_for_memory().await;
     request.extensions_mut().insert(meter.clone());
     let Ok(response) = router.oneshot(request).await;
     meter.update_bytes(Buffer::Receive, |_| 0);
     // Every route returns its body as one buffer, so nothing is copied.
     let (head, body) = response.into_parts();
-    let body = ChargedBytes::new(to_bytes(body, usize::MAX).await?, meter);
+    let body = ChargedBytes::new(to_bytes(body, usize::MAX).await?, meter.clone());
     Ok(Response::from_parts(head, Body::from(Bytes::from_owner(body))))
 }
 

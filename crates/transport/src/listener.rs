@@ -125,11 +125,8 @@ struct Acceptor {
 
 impl Acceptor {
     async fn run(self: Arc<Self>, listener: TcpListener, max_pending_handshakes: usize) {
-        let handshake_pool = ConnectionPool::new(PoolLimits {
-            max_connections: max_pending_handshakes,
-            max_buffered_bytes: usize::MAX,
-            min_idle_time: MIN_EVICTION_AGE,
-        });
+        let handshake_pool =
+            ConnectionPool::for_handshakes(max_pending_handshakes, MIN_EVICTION_AGE);
         let mut handshakes = JoinSet::new();
         let mut backlog_start_time = Instant::now();
         loop {

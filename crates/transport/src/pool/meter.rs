@@ -2,7 +2,10 @@
 
 use std::{
     net::IpAddr,
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
+    task::Poll,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -15,6 +18,9 @@ use super::ConnectionPool;
 pub enum Buffer {
     Receive,
     Send,
+    /// Ciphertext that has produced no plaintext. rustls holds up to 64 KiB of an incomplete handshake
+    /// message, also after the handshake, and does not report it.
+    Ciphertext,
 }
 
 /// Reports a connection's requests and buffers to its pool. It is closed by an eviction or with its
@@ -29,8 +35,9 @@ pub struct Meter {
 
 struct Usage {
     request_time: Instant,
+    open_request_count: usize,
     /// By [`Buffer`].
-    buffers: [BufferUsage; 2],
+    buffers: [BufferUsage; 3],
 }
 
 impl Usage {
@@ -46,17 +53,33 @@ struct BufferUsage {
     progress_time: Instant,
 }
 
+struct OpenRequest<'a>(&'a Meter);
+
+impl Drop for OpenRequest<'_> {
+    fn drop(&mut self) {
+        self.0.record_request();
+        self.0.usage.lock().open_request_count -= 1;
+    }
+}
+
 impl Meter {
     pub(super) fn new(pool: Arc<ConnectionPool>, source: IpAddr) -> Self {
         let now = Instant::now();
-        let buffers = [BufferUsage { byte_count: 0, progress_time: now }; 2];
-        let usage = Mutex::new(Usage { request_time: now, buffers });
+        let buffers = [BufferUsage { byte_count: 0, progress_time: now }; 3];
+        let usage = Mutex::new(Usage { request_time: now, open_request_count: 0, buffers });
         Self { pool, source, usage, closed: SetOnce::new() }
     }
 
     /// Restarts the connection's idle time.
     pub fn record_request(&self) {
         self.usage.lock().request_time = Instant::now();
+    }
+
+    /// Keeps the connection from counting as idle until the returned guard is dropped.
+    #[must_use]
+    pub fn start_request(&self) -> impl Drop {
+        self.usage.lock().open_request_count += 1;
+        OpenRequest(self)
     }
 
     /// Maps the byte count of `buffer` through `update`. An increase may evict any connection of the
@@ -98,6 +121,18 @@ impl Meter {
         }
     }
 
+    /// Awaits `connection`, whose reads are inside a library, with [`Self::wait_for_memory`] before each poll.
+    pub async fn run_within_budget<T>(&self, connection: impl Future<Output = T>) -> T {
+        let mut connection = pin!(connection);
+        loop {
+            self.wait_for_memory().await;
+            match futures::poll!(&mut connection) {
+                Poll::Ready(output) => return output,
+                Poll::Pending => futures::pending!(),
+            }
+        }
+    }
+
     /// Takes the bytes out of the budget at once, so that no other connection is evicted for them.
     pub(super) fn close(&self) {
         let usage = self.usage.lock();
@@ -114,8 +149,11 @@ impl Meter {
         self.pool.evicted_bytes_freed.notify_waiters();
     }
 
-    pub(super) fn get_request_time(&self) -> Instant {
-        self.usage.lock().request_time
+    /// Returns the time since the last request, or zero while one is open.
+    pub(super) fn get_idle_time(&self, now: Instant) -> Duration {
+        let usage = self.usage.lock();
+        let is_busy = usage.open_request_count > 0;
+        if is_busy { Duration::ZERO } else { now.duration_since(usage.request_time) }
     }
 
     /// Returns the buffered bytes, and their product with the nanoseconds without progress.

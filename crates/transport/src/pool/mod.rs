@@ -7,13 +7,14 @@
 //! | --- | --- |
 //! | connections | the one whose last request is oldest |
 //! | memory | those whose buffers have held the most bytes for the longest |
+//!
+//! A busy connection is closed for a newcomer only if no connection of any source is idle.
 
 mod meter;
 #[cfg(test)]
 mod tests;
 
 use std::{
-    cmp::Reverse,
     collections::{HashMap, hash_map::Entry},
     net::{IpAddr, Ipv6Addr},
     sync::{
@@ -65,6 +66,8 @@ pub struct PoolLimits {
 /// Admits connections within [`PoolLimits`], and evicts them to stay there.
 pub struct ConnectionPool {
     limits: PoolLimits,
+    /// Whether a newcomer may replace an idle connection of a source that holds fewer than its own.
+    evicts_any_idle: bool,
     /// An evicted connection keeps its permit until its socket is closed.
     permits: Arc<Semaphore>,
     /// The sum over all open meters.
@@ -82,19 +85,45 @@ struct Table {
     next_id: u64,
     /// The order of eviction for newcomers at `ranking_time`, from the end.
     ranking: Vec<Weak<Meter>>,
+    /// Those of `ranking` that were idle.
+    idle_ranking: Vec<Weak<Meter>>,
     ranking_time: Instant,
 }
 
 impl ConnectionPool {
     pub fn new(limits: PoolLimits) -> Arc<Self> {
+        Self::create(limits, true)
+    }
+
+    /// Returns a pool in which a handshake counts as idle from `min_eviction_age`. It may only be slow,
+    /// so no source with more handshakes replaces it.
+    pub(crate) fn for_handshakes(max_connections: usize, min_eviction_age: Duration) -> Arc<Self> {
+        Self::create(
+            PoolLimits {
+                max_connections,
+                max_buffered_bytes: usize::MAX,
+                min_idle_time: min_eviction_age,
+            },
+            false,
+        )
+    }
+
+    fn create(limits: PoolLimits, evicts_any_idle: bool) -> Arc<Self> {
         let (sources, ranking_time) = (HashMap::new(), Instant::now());
         Arc::new(Self {
             limits,
+            evicts_any_idle,
             permits: Semaphore::new(limits.max_connections.min(Semaphore::MAX_PERMITS)).into(),
             buffered_bytes: 0.into(),
             evicted_bytes: 0.into(),
             evicted_bytes_freed: Notify::new(),
-            table: Mutex::new(Table { sources, next_id: 0, ranking: Vec::new(), ranking_time }),
+            table: Mutex::new(Table {
+                sources,
+                next_id: 0,
+                ranking: Vec::new(),
+                idle_ranking: Vec::new(),
+                ranking_time,
+            }),
         })
     }
 
@@ -128,7 +157,7 @@ impl ConnectionPool {
     /// Returns whether [`Self::admit_connection`] would succeed now.
     pub(crate) fn can_admit(&self, address: IpAddr) -> bool {
         self.permits.available_permits() > 0
-            || self.table.lock().find_victim(identify_source(address), &self.limits).is_some()
+            || self.table.lock().find_victim(identify_source(address), self).is_some()
     }
 
     /// Evicts one connection for a newcomer of `source`. Completes only if it has found none by `deadline`.
@@ -145,7 +174,7 @@ impl ConnectionPool {
 
     fn evict_for_newcomer(&self, source: IpAddr) -> bool {
         let mut table = self.table.lock();
-        table.find_victim(source, &self.limits).inspect(|victim| victim.close()).is_some()
+        table.find_victim(source, self).inspect(|victim| victim.close()).is_some()
     }
 
     /// Waits while more than two evictions' worth of bytes is still allocated.
@@ -211,20 +240,30 @@ impl Table {
     }
 
     /// Returns the connection that a newcomer of `source` may replace.
-    fn find_victim(&mut self, source: IpAddr, limits: &PoolLimits) -> Option<Arc<Meter>> {
+    fn find_victim(&mut self, source: IpAddr, pool: &ConnectionPool) -> Option<Arc<Meter>> {
+        let now = Instant::now();
+        let is_idle = |meter: &Meter| meter.get_idle_time(now) >= pool.limits.min_idle_time;
         let is_closed = |meter: &mut Weak<Meter>| meter.upgrade().is_none_or(|it| it.is_closed());
         while self.ranking.pop_if(is_closed).is_some() {}
         if self.ranking.is_empty() || self.ranking_time.elapsed() >= RANKING_INTERVAL {
-            let ranking = self.rank_connections(|meter| (1, Reverse(meter.get_request_time())));
+            let ranking = self.rank_connections(|meter| (1, meter.get_idle_time(now)));
+            let idle = ranking.iter().filter(|meter| pool.evicts_any_idle && is_idle(meter));
+            let idle_ranking = idle.copied().map(Arc::downgrade).collect();
             self.ranking = ranking.into_iter().map(Arc::downgrade).collect();
+            self.idle_ranking = idle_ranking;
             self.ranking_time = Instant::now();
+        }
+        while let Some(candidate) = self.idle_ranking.last() {
+            match candidate.upgrade().filter(|meter| !meter.is_closed() && is_idle(meter)) {
+                None => self.idle_ranking.pop(),
+                victim => return victim,
+            };
         }
         let victim = self.ranking.last()?.upgrade()?;
         let [victim_count, newcomer_count] =
             [victim.source, source].map(|source| self.sources.get(&source).map_or(0, HashMap::len));
-        let is_idle = victim.get_request_time().elapsed() >= limits.min_idle_time;
         // With a difference of one, two busy sources would evict each other in turn.
-        let min_difference = if is_idle { 0 } else { 2 };
+        let min_difference = if is_idle(&victim) { 0 } else { 2 };
         (victim_count >= newcomer_count + min_difference).then_some(victim)
     }
 }

@@ -56,13 +56,49 @@ async fn busy_source_yields_connections_until_the_shares_are_equal() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn largest_source_replaces_only_its_own_idle_connections() {
+async fn largest_source_replaces_its_own_idle_connections_and_then_others() {
     let (pool, meters) = fill_pool([2, 1, 1, 1]).await;
     advance(LIMITS.min_idle_time).await;
-    for is_admitted in [true, true, true, false] {
-        assert_eq!(open_connection(&pool, 1).await.is_some(), is_admitted);
+    for expected in [&[1][..], &[1, 2], &[1, 2, 3], &[0, 1, 2, 3]] {
+        assert!(open_connection(&pool, 1).await.is_some());
+        assert_eq!(list_evicted(&meters), expected);
     }
-    assert_eq!(list_evicted(&meters), [1, 2, 3]);
+    assert!(open_connection(&pool, 1).await.is_none());
+    assert!(open_connection(&pool, 2).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_connections_of_one_source_outlast_idle_ones_of_any_other() {
+    for newcomer in [1, 2, 4] {
+        let (pool, meters) = fill_pool([1, 1, 3, 2]).await;
+        advance(LIMITS.min_idle_time).await;
+        [0, 1, 3].into_iter().for_each(|index| meters[index].record_request());
+        assert!(open_connection(&pool, newcomer).await.is_some(), "{newcomer}");
+        assert_eq!(list_evicted(&meters), [2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_time_starts_when_a_request_ends() {
+    let pool = ConnectionPool::new(PoolLimits { max_connections: 1, ..LIMITS });
+    let meter = open_connection(&pool, 1).await.unwrap();
+    let request = meter.start_request();
+    advance(3 * LIMITS.min_idle_time).await;
+    assert!(open_connection(&pool, 2).await.is_none());
+    drop(request);
+    for is_admitted in [false, true] {
+        advance(LIMITS.min_idle_time / 2).await;
+        assert_eq!(open_connection(&pool, 2).await.is_some(), is_admitted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_handshakes_does_not_replace_a_slow_one_of_another_source() {
+    let pool = ConnectionPool::for_handshakes(3, LIMITS.min_idle_time);
+    let slow = open_connection(&pool, 2).await.unwrap();
+    advance(LIMITS.min_idle_time).await;
+    while open_connection(&pool, 1).await.is_some() {}
+    assert!(!slow.is_closed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -119,7 +155,10 @@ async fn reads_wait_until_an_evicted_connection_has_freed_its_buffer() {
     evicted.get_meter().update_bytes(Buffer::Receive, |_| 801);
     evicted.get_meter().wait_for_memory().await;
     let mut memory = std::pin::pin!(reader.get_meter().wait_for_memory());
+    let mut connection = std::pin::pin!(reader.get_meter().run_within_budget(async {}));
     assert!(poll!(&mut memory).is_pending());
+    assert!(poll!(&mut connection).is_pending());
     drop(evicted);
+    assert!(poll!(&mut connection).is_ready());
     assert!(poll!(&mut memory).is_ready());
 }
