@@ -12,8 +12,9 @@ use crate::{
 };
 
 /// Builds a transfer of the kind that the wallet signs.
-pub fn build_transfer(slot: Slot, outputs: Outputs, _random: &mut Random) -> Transfer {
-    Transfer::new(slot, outputs).expect("the workload's amounts are validated")
+pub fn build_transfer(slot: Slot, outputs: Outputs, random: &mut Random) -> Transfer {
+    Transfer::new_randomized(slot, outputs, random.random())
+        .expect("the workload's amounts are validated")
 }
 
 /// Draws the outputs of one source.
