@@ -109,7 +109,9 @@ class Client:
             for recipient, amount, memo in transfer.outputs
         ]
         sender = format_address(self.network, transfer.slot.sender)
-        return {"sender": sender, "sequence": str(transfer.slot.sequence), "outputs": outputs}
+        body = {"sender": sender, "sequence": str(transfer.slot.sequence), "outputs": outputs}
+        random_fields = {"nonce": transfer.nonce, "seed": transfer.seed}
+        return body | {name: value.hex() for name, value in random_fields.items() if value}
 
     def parse_slot(self, body: Json) -> Slot:
         return Slot(parse_address(self.network, body["sender"]), int(body["sequence"]))
@@ -128,13 +130,15 @@ class Client:
         path = tuple(map(bytes.fromhex, body["path"]))
         votes = decode_votes(base64.b64decode(body["votes"]))
         proof = Proof(body["leaf_count"], body["index"], path, votes)
-        return Certificate(Transfer(self.parse_slot(body["transfer"]), outputs), proof)
+        nonce, seed = (bytes.fromhex(body["transfer"].get(name, "")) for name in ("nonce", "seed"))
+        return Certificate(Transfer(self.parse_slot(body["transfer"]), outputs, nonce, seed), proof)
 
     async def send_request(
         self, url: str, body: Json | None = None, headers: dict[str, str] | None = None
     ) -> tuple[int | None, Json]:
         """Sends a GET, or a POST of `body`. The status is None if no complete response arrives."""
         method = "GET" if body is None else "POST"
+        headers = {"QuorumPay-Protocol": "3", **(headers or {})}
         try:
             async with self.session.request(
                 method, url, json=body, headers=headers, timeout=HTTP_TIMEOUT
@@ -234,7 +238,7 @@ class Client:
         decoder = await self.call_validator(validator, bytes([VOTE_REQUEST]) + batch, VOTE_RESPONSE)
         if decoder is None:
             return None
-        vote = decode_vote(decoder)
+        vote = decode_vote(decoder, [])
         self.record.direct_votes.append(DirectVote(signed.transfer, monotonic(), vote))
         return vote
 

@@ -27,6 +27,8 @@ class Domain(IntEnum):
     READ_REQUEST = 11
     READ_REPLY = 12
     ACCOUNT_QUERY = 17
+    OUTPUT_SALT = 24
+    SALTED_OUTPUT = 25
 
 
 def compute_hash(domain: Domain, *parts: bytes) -> bytes:

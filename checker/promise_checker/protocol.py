@@ -30,6 +30,8 @@ from .encoding import (
 )
 
 BECH32M_CONSTANT = 0x2BC830A3
+NONCE_SIZE, SEED_SIZE, SALT_SIZE = 4, 16, 16
+FIRST_SET_REFERENCE = 4096
 
 
 class Slot(NamedTuple):
@@ -54,22 +56,45 @@ class Output(NamedTuple):
     amount: int
     memo: bytes = b""
 
-    def compute_leaf(self) -> bytes:
-        amount = encode_integer(self.amount, 8)
-        return compute_hash(Domain.OUTPUT, self.recipient, amount, self.memo)
+    def compute_leaf(self, salt: bytes) -> bytes:
+        domain = Domain.SALTED_OUTPUT if salt else Domain.OUTPUT
+        return compute_hash(domain, salt, self.recipient, encode_integer(self.amount, 8), self.memo)
+
+
+class Header(NamedTuple):
+    kind: int
+    slot: Slot
+    output_count: int
+    nonce: bytes
 
 
 class Transfer(NamedTuple):
     slot: Slot
     outputs: tuple[Output, ...]
+    nonce: bytes = b""
+    seed: bytes = b""
+    """Kind 1 has a nonce with one output, and a seed with several. Kind 0 has neither."""
+
+    @property
+    def header(self) -> Header:
+        return Header(1 if self.nonce or self.seed else 0, self.slot, len(self.outputs), self.nonce)
 
     def encode(self) -> bytes:
-        header = [b"\0", self.slot.encode()]
+        header = [bytes([self.header.kind]), self.slot.encode(), encode_varint(len(self.outputs))]
         outputs = [
             recipient + encode_varint(amount) + bytes([len(memo)]) + memo
             for recipient, amount, memo in self.outputs
         ]
-        return b"".join([*header, encode_varint(len(outputs)), *outputs])
+        return b"".join([*header, self.nonce, self.seed, *outputs])
+
+    def derive_salt(self, index: int) -> bytes:
+        if not self.seed:
+            return b""
+        return compute_hash(Domain.OUTPUT_SALT, self.seed, encode_integer(index, 2))[:SALT_SIZE]
+
+    def compute_output_root(self) -> bytes:
+        salts = map(self.derive_salt, range(len(self.outputs)))
+        return compute_root(Domain.OUTPUT_NODE, list(map(Output.compute_leaf, self.outputs, salts)))
 
 
 class SignedTransfer(NamedTuple):
@@ -83,7 +108,7 @@ class Vote(NamedTuple):
     timestamp_ms: int
     view: tuple[tuple[int, int], ...]
     encoding: bytes
-    """The signer, the ballot and the signature, as received."""
+    """The signer, the ballot and the signature, with the refused set in place."""
 
     @property
     def incarnation(self) -> int:
@@ -172,16 +197,16 @@ def parse_address(network: Network, address: str) -> bytes:
     return public_key
 
 
-def hash_header(network: Network, slot: Slot, output_count: int, output_root: bytes) -> bytes:
+def hash_header(network: Network, header: Header, output_root: bytes) -> bytes:
+    kind, slot, output_count, nonce = header
     counts = encode_integer(slot.sequence, 8) + encode_integer(output_count, 2)
-    parts = [network.network_id, b"\0", slot.sender, counts, output_root]
+    parts = [network.network_id, bytes([kind]), slot.sender, counts, output_root, nonce]
     return compute_hash(Domain.TRANSFER, *parts)
 
 
 @functools.cache
 def compute_transfer_id(network: Network, transfer: Transfer) -> bytes:
-    root = compute_root(Domain.OUTPUT_NODE, [output.compute_leaf() for output in transfer.outputs])
-    return hash_header(network, transfer.slot, len(transfer.outputs), root)
+    return hash_header(network, transfer.header, transfer.compute_output_root())
 
 
 def compute_batch_id(transfer_id: bytes, proof: Proof) -> bytes:
@@ -271,20 +296,39 @@ def assemble_certificate(
     return None
 
 
-def decode_vote(decoder: Decoder) -> Vote:
+def read_refused_set(decoder: Decoder, earlier_sets: list[bytes]) -> bytes:
+    """Returns the encoding of a vote's set, which may be a reference to one of `earlier_sets`."""
     start = decoder.offset
-    signer, refused = decoder.read_integer(1), decoder.read_index_set()
+    number = decoder.read_varint() - FIRST_SET_REFERENCE
+    if number >= len(earlier_sets):
+        raise ProtocolError(f"a vote refers to refused set {number} of {len(earlier_sets)}")
+    if number >= 0:
+        return earlier_sets[number]
+    decoder.offset = start
+    indexes, encoding = decoder.read_index_set(), decoder.data[start : decoder.offset]
+    if encoding in earlier_sets:
+        raise ProtocolError("a vote list repeats a refused set instead of referring to it")
+    if indexes:
+        earlier_sets.append(encoding)
+    return encoding
+
+
+def decode_vote(decoder: Decoder, earlier_sets: list[bytes]) -> Vote:
+    signer, set_encoding = decoder.read_integer(1), read_refused_set(decoder, earlier_sets)
+    start = decoder.offset
     timestamp_ms, _log_position = decoder.read_varint(), decoder.read_varint()
     entry_count = decoder.read_varint()
     view = tuple((decoder.read_integer(1), decoder.read_integer(4)) for _ in range(entry_count))
     decoder.read_bytes(64)
-    return Vote(signer, refused, timestamp_ms, view, decoder.data[start : decoder.offset])
+    encoding = bytes([signer]) + set_encoding + decoder.data[start : decoder.offset]
+    return Vote(signer, Decoder(set_encoding).read_index_set(), timestamp_ms, view, encoding)
 
 
 @functools.lru_cache(maxsize=1 << 10)
 def decode_votes(data: bytes) -> tuple[Vote, ...]:
     decoder = Decoder(data)
-    votes = decoder.read_list(lambda: decode_vote(decoder))
+    earlier_sets: list[bytes] = []
+    votes = decoder.read_list(lambda: decode_vote(decoder, earlier_sets))
     decoder.require_end()
     return votes
 
@@ -298,17 +342,21 @@ def decode_receipts(network: Network, file: bytes) -> list[Receipt]:
     """Returns the payments that a certificate file of either variant discloses."""
     decoder = Decoder(file)
     magic, variant, kind = decoder.read_bytes(5), decoder.read_integer(1), decoder.read_integer(1)
-    if magic != b"QPCF\1" or variant > 1 or kind != 0:
+    if magic != b"QPCF\2" or variant > 1 or kind > 1:
         raise ProtocolError(f"a certificate file starts with {file[:7]!r}")
     slot, output_count = Slot(decoder.read_hash(), decoder.read_varint()), decoder.read_varint()
+    nonce = decoder.read_bytes(NONCE_SIZE if kind == 1 and output_count == 1 else 0)
+    is_salted = kind == 1 and output_count > 1
     if variant == 0:
+        seed = decoder.read_bytes(SEED_SIZE if is_salted else 0)
         outputs = {index: decode_output(decoder) for index in range(output_count)}
-        transfer_id = compute_transfer_id(network, Transfer(slot, tuple(outputs.values())))
+        transfer_id = compute_transfer_id(network, Transfer(slot, tuple(outputs.values()), nonce, seed))
     else:
-        index, output = decoder.read_integer(2), decode_output(decoder)
-        path = decoder.read_list(decoder.read_hash)
-        root = follow_path(Domain.OUTPUT_NODE, output.compute_leaf(), index, output_count, path)
-        outputs, transfer_id = {index: output}, hash_header(network, slot, output_count, root)
+        index, salt = decoder.read_integer(2), decoder.read_bytes(SALT_SIZE if is_salted else 0)
+        output, path = decode_output(decoder), decoder.read_list(decoder.read_hash)
+        root = follow_path(Domain.OUTPUT_NODE, output.compute_leaf(salt), index, output_count, path)
+        outputs = {index: output}
+        transfer_id = hash_header(network, Header(kind, slot, output_count, nonce), root)
     leaf_count, leaf_index = decoder.read_integer(2), decoder.read_integer(2)
     path = decoder.read_list(decoder.read_hash)
     proof = Proof(leaf_count, leaf_index, path, decode_votes(file[decoder.offset :]))

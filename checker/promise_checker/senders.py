@@ -56,11 +56,19 @@ class Senders:
         memo = self.random.randbytes(self.random.choice([0, 8, 64]))
         return Output(payee, self.random.randint(1, MAX_PAYMENT), memo)
 
+    def draw_transfer(self, slot: Slot, outputs: Sequence[Output]) -> Transfer:
+        """One transfer in four has kind 0."""
+        if self.random.random() < 0.25:
+            return Transfer(slot, tuple(outputs))
+        if len(outputs) == 1:
+            return Transfer(slot, tuple(outputs), nonce=self.random.randbytes(NONCE_SIZE))
+        return Transfer(slot, tuple(outputs), seed=self.random.randbytes(SEED_SIZE))
+
     def sign_next(
         self, key: SigningKey, outputs: Sequence[Output], intent: Intent
     ) -> SignedTransfer:
         slot = Slot(get_address(key), self.next_sequences[get_address(key)])
-        return self.client.sign_transfer(key, Transfer(slot, tuple(outputs)), intent)
+        return self.client.sign_transfer(key, self.draw_transfer(slot, outputs), intent)
 
     async def settle_transfers(self, transfers: Sequence[SignedTransfer]) -> bool:
         """Resends the same bytes to any gateway until all are final, or returns False."""
@@ -165,7 +173,7 @@ class Senders:
             await asyncio.sleep(0.2)
             # The latest slot still has its certificate at the validators, and earlier ones do not.
             genuine = self.random.choice(settled[-self.random.choice([1, 2, len(settled)]) :])
-            transfer = genuine.transfer._replace(outputs=(self.draw_output(),))
+            transfer = self.draw_transfer(genuine.transfer.slot, [self.draw_output()])
             conflicting = self.client.sign_transfer(key, transfer, Intent.CONFLICT)
             for url in self.client.cluster.gateway_urls:
                 for signed in (conflicting, genuine):

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 from nacl.signing import SigningKey
 
-from .encoding import Domain, compute_hash, compute_root, encode_integer, encode_list
+from .encoding import Domain, compute_hash, encode_integer, encode_list
 from .protocol import SignedTransfer, Slot, compute_transfer_id
 from .record import AccessAttempt, Intent
 from .senders import Senders
@@ -17,6 +17,7 @@ from .senders import Senders
 REQUEST_INTERVAL_S = 0.3
 QUERY_LIFETIME_S = 600
 SECONDS_PER_DAY = 86_400
+SHAPES_PER_KIND = 8192
 FIRST_POSITION = encode_list([bytes(8)])
 DELEGATE_REQUESTS = {
     "ListRecords": b"\x07" + bytes(8) + encode_integer(100, 2),
@@ -39,9 +40,9 @@ def encode_slot_scope(sequence: int) -> bytes:
 
 
 def encode_transfer_proof(signed: SignedTransfer) -> bytes:
-    leaves = [output.compute_leaf() for output in signed.transfer.outputs]
-    root = compute_root(Domain.OUTPUT_NODE, leaves)
-    return TRANSFER_PROOF + encode_integer(len(leaves), 2) + root + signed.signature
+    kind, _, output_count, nonce = signed.transfer.header
+    shape = encode_integer(SHAPES_PER_KIND * kind + output_count, 2)
+    return TRANSFER_PROOF + shape + nonce + signed.transfer.compute_output_root() + signed.signature
 
 
 class Stranger:
@@ -114,7 +115,7 @@ class Stranger:
 
     async def submit_forgeries(self, url: str, final: SignedTransfer) -> None:
         """A valid signature would get the slot's certificate, as `final` or as `superseded`."""
-        conflict = final.transfer._replace(outputs=(self.senders.draw_output(),))
+        conflict = self.senders.draw_transfer(final.transfer.slot, [self.senders.draw_output()])
         for transfer in (final.transfer, conflict):
             signature = self.key.sign(compute_transfer_id(self.record.network, transfer)).signature
             body = {"transfer": self.client.format_transfer(transfer), "signature": signature.hex()}

@@ -71,7 +71,7 @@ def sign_vote(
     ballot = refused + bytes([signer, 0]) + encode_varint(len(entries)) + b"".join(entries)
     batch_id = compute_batch_id(compute_transfer_id(NETWORK, transfer), Proof(1, 0, (), ()))
     signature = sign_statement(signer, Domain.VOTE, batch_id, ballot)
-    return decode_vote(Decoder(bytes([signer]) + ballot + signature))
+    return decode_vote(Decoder(bytes([signer]) + ballot + signature), [])
 
 
 def certify_transfer(transfer: Transfer, signers: Iterable[int] = (0, 1, 2)) -> Certificate:

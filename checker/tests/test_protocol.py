@@ -1,10 +1,13 @@
-"""The pruned search for compatible quorums finds what an exhaustive one finds."""
+"""The search for compatible quorums, and the decoders against the test vectors."""
 
 import itertools
+import json
+from pathlib import Path
 from random import Random
 
-from promise_checker.protocol import Vote, are_compatible, list_compatible_sets
+from promise_checker.protocol import Network, Vote, are_compatible, decode_receipts, find_proof_error, list_compatible_sets
 
+VECTORS = Path(__file__).parents[2] / "test-vectors"
 SIGNERS = range(5)
 QUORUM = 3
 
@@ -26,3 +29,14 @@ def test_pruned_search_equals_exhaustive_search() -> None:
         assert list(list_compatible_sets(votes, QUORUM)) == expected
         set_counts.append(len(expected))
     assert min(set_counts) == 0 < max(set_counts)
+
+
+def test_certificate_vectors_of_both_kinds_verify(tmp_path: Path) -> None:
+    network_path = tmp_path / "network.toml"
+    network_path.write_text(json.loads((VECTORS / "network.json").read_text())["network_file"])
+    network = Network.load(network_path)
+    for case in json.loads((VECTORS / "certificates.json").read_text())["valid"]:
+        for file in [case["file"], *case["payment_files"]]:
+            receipt, *_ = decode_receipts(network, bytes.fromhex(file))
+            assert receipt.transfer_id.hex() == case["transfer_id"]
+            assert find_proof_error(network, receipt.transfer_id, receipt.proof) is None
