@@ -115,6 +115,16 @@ impl TestNetwork {
         }
     }
 
+    /// Certifies one transfer in a batch whose second leaf every vote refuses.
+    pub fn certify_beside_refusal(&self, signed: &SignedTransfer) -> Certificate {
+        let id = signed.transfer.compute_id(self.network.get_id());
+        let tree = BatchTree::build(&[id, Default::default()]);
+        let body = VoteBody { refused: [1].into_iter().collect(), ..VoteBody::default() };
+        let votes = (0..self.network.get_committee().get_quorum())
+            .map(|validator| self.sign_vote(validator, &tree.get_batch_id(), body.clone()));
+        Certificate::new(signed.transfer.clone(), &tree, 0, votes.collect())
+    }
+
     /// Certifies one transfer in a batch of its own.
     pub fn certify_transfer(&self, transfer: &SignedTransfer) -> Certificate {
         let record = self.certify_batch(std::slice::from_ref(transfer));

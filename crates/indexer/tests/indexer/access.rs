@@ -177,3 +177,25 @@ async fn empty_token_file_is_refused_and_no_token_opens_an_indexer_without_one()
     let path = format!("/v1/transfers/{}", payroll.id);
     assert_eq!(payroll.fetch_body(&path, &format!("Bearer {TOKEN}")).await.0, 401);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_sender_gets_the_seed_even_if_one_recipient_has_every_output() {
+    let fixture = Fixture::start();
+    // The outputs span a chunk and two segments.
+    let signed = fixture.keys.sign_transfer(EMPLOYER, 0, &[(MERCHANT, 5); 40]);
+    let id = signed.transfer.compute_id(fixture.keys.network.get_id());
+    fixture.publish_entries(0, [fixture.certify_batch(&[signed])]).await;
+    let fetch_route = async |route: &str, account| {
+        let path = format!("/v1/transfers/{id}{route}account={}", fixture.format_address(account));
+        reqwest::get(fixture.get_url(&path)).await.unwrap()
+    };
+    for (account, is_sender) in [(EMPLOYER, true), (MERCHANT, false)] {
+        assert_eq!(
+            fetch_route("?", account).await.text().await.unwrap().contains("\"seed\""),
+            is_sender
+        );
+        assert_eq!(fetch_route("/certificate?", account).await.status().is_success(), is_sender);
+    }
+    let file = fetch_route("/certificate?output_index=39&", MERCHANT).await.bytes().await.unwrap();
+    assert_eq!(CertificateFile::decode(&file).unwrap().verify(&fixture.keys.network), Ok(id));
+}

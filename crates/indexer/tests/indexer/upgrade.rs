@@ -1,9 +1,10 @@
-//! Dates, pages and certificates, from a new store and from one that release 0.1.0 wrote.
+//! Dates, pages and certificates, from a new store and from those of earlier releases.
 
 use flate2::read::GzDecoder;
 use jiff::Timestamp;
+use quorumpay_http::{PROTOCOL_HEADER, PROTOCOL_VERSION, schema::Votes};
 use quorumpay_protocol::{
-    BatchTree, CertificateFile, Record, Transfer, VoteBody, compute_transfer_ids,
+    BatchTree, CertificateFile, Record, Transfer, VoteBody, codec, compute_transfer_ids,
     testing::TestNetwork,
 };
 
@@ -14,7 +15,9 @@ const TIME_MS: u64 = 1_600_000_000_000;
 
 /// The `data_directory` of release 0.1.0 after [`build_records`] and a SIGKILL.
 const STORE_V1: &[u8] = include_bytes!("../fixtures/store-v1.tar.gz");
-/// The cursor that it gave the merchant after the first payment.
+/// That of release 0.2.0 after a clean stop, with one more record, whose votes repeat a refused set.
+const STORE_V2: &[u8] = include_bytes!("../fixtures/store-v2.tar.gz");
+/// The cursor that both gave the merchant after the first payment.
 const CURSOR_V1: &str = "0101000000000000000100000000000000010000000000000058bebdd2297fc0a5";
 
 /// Returns a record of all `transfers` but the second, with a vote for each `(timestamp_ms, refused)`.
@@ -103,10 +106,33 @@ async fn date_is_the_median_timestamp_of_the_accepting_votes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn version_1_store_keeps_its_history_and_cursors_and_gets_the_same_dates() {
+    open_old_store(STORE_V1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn version_2_store_keeps_its_history_cursors_and_expanded_votes() {
+    let fixture = open_old_store(STORE_V2).await;
+    let expected =
+        fixture.keys.certify_beside_refusal(&fixture.keys.sign_kind_0_transfer(99, 0, &[(0, 1)]));
+    let url = fixture
+        .get_url(&format!("/v1/transfers/{}", expected.verify(&fixture.keys.network).unwrap()));
+    let get_request = || reqwest::Client::new().get(&url);
+    let votes = &expected.proof.votes;
+    for (request, bytes) in [
+        (get_request(), votes.encode_expanded()),
+        (get_request().header(PROTOCOL_HEADER, PROTOCOL_VERSION), codec::encode(votes)),
+    ] {
+        let body: serde_json::Value = request.send().await.unwrap().json().await.unwrap();
+        assert_eq!(body["certificate"]["votes"], *Votes::new(&bytes).0);
+    }
+}
+
+/// Opens the store in `archive`, and asserts that it serves and extends the history of [`build_records`].
+async fn open_old_store(archive: &[u8]) -> Fixture {
     let mut fixture = Fixture::start();
     fixture.stop_indexer().await;
-    fixture.config.data_directory.push("v1");
-    tar::Archive::new(GzDecoder::new(STORE_V1)).unpack(&fixture.config.data_directory).unwrap();
+    fixture.config.data_directory.push("old");
+    tar::Archive::new(GzDecoder::new(archive)).unpack(&fixture.config.data_directory).unwrap();
     for sender in [100, 101] {
         fixture.restart_indexer();
         assert_serves_records(&fixture).await;
@@ -119,4 +145,5 @@ async fn version_1_store_keeps_its_history_and_cursors_and_gets_the_same_dates()
     fixture.publish_entries(1, [fixture.certify_payments([73, 75])]).await;
     let expected: Vec<u64> = (3..=71).chain([73, 75]).collect();
     assert_eq!(fixture.read_feed(Some(CURSOR_V1)).await.0, expected);
+    fixture
 }

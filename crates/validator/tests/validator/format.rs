@@ -1,4 +1,4 @@
-//! The committed directories of a validator in format version 1, which every release must open.
+//! The committed directories that each release's validator wrote, which every later release must open.
 //!
 //! They hold two [`Round`]s: the first in the snapshot and the archives, the second in the log.
 
@@ -31,19 +31,23 @@ struct Round {
 }
 
 impl Round {
-    fn new(test: &TestNetwork, index: usize) -> Self {
-        let sign = |sender, sequence, amount| {
-            test.sign_kind_0_transfer(
-                4 * index + sender,
-                sequence,
-                &[(ACCOUNT_COUNT + index, amount)],
-            )
+    fn new(test: &TestNetwork, release: &str, index: usize) -> Self {
+        let sign = |sender: usize, sequence, amount| {
+            let (sender, outputs) = (4 * index + sender, [(ACCOUNT_COUNT + index, amount)]);
+            match release {
+                "0.1.0" | "0.2.0" => test.sign_kind_0_transfer(sender, sequence, &outputs),
+                _ => test.sign_transfer(sender, sequence, &outputs),
+            }
+        };
+        let certify = |signed| match release {
+            "0.1.0" => test.certify_batch(&[signed]),
+            _ => test.certify_beside_refusal(&signed).to_record().unwrap(),
         };
         let (signer, key) = (ValidatorIndex(2 + index as u8), &test.validator_keys[2 + index]);
         Self {
-            applied: test.certify_batch(&[sign(0, 0, AMOUNT)]),
-            deferred: test.certify_batch(&[sign(1, 1, AMOUNT)]),
-            predecessor: test.certify_batch(&[sign(1, 0, AMOUNT)]),
+            applied: certify(sign(0, 0, AMOUNT)),
+            deferred: certify(sign(1, 1, AMOUNT)),
+            predecessor: certify(sign(1, 0, AMOUNT)),
             locked: sign(2, 0, AMOUNT),
             proof: EquivocationProof([sign(3, 0, 1), sign(3, 0, 2)]),
             announcement: Signed::sign(
@@ -58,8 +62,8 @@ impl Round {
 }
 
 /// Returns each disk of validator 0 with its directory in the fixture.
-fn list_disks(cluster: &Cluster) -> [(&MemoryDisk, PathBuf); 3] {
-    let fixture = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v1");
+fn list_disks<'a>(cluster: &'a Cluster, release: &str) -> [(&'a MemoryDisk, PathBuf); 3] {
+    let fixture = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release);
     let node = &cluster.nodes[0];
     [(&node.data, "data"), (&node.archive, "archive"), (&node.watermark, "keys")]
         .map(|(disk, name)| (disk, fixture.join(name)))
@@ -82,10 +86,14 @@ fn read_accounts(cluster: &mut Cluster) -> Vec<(u64, u64, u64)> {
 }
 
 #[test]
-fn directories_of_format_version_1_open_with_their_whole_state() {
+fn directories_of_every_release_open_with_their_whole_state() {
+    ["0.1.0", "0.2.0"].into_iter().for_each(assert_whole_state);
+}
+
+fn assert_whole_state(release: &str) {
     let mut cluster = Cluster::start(4, ACCOUNT_COUNT);
-    let rounds = [0, 1].map(|index| Round::new(&cluster.test, index));
-    for (disk, directory) in list_disks(&cluster) {
+    let rounds = [0, 1].map(|index| Round::new(&cluster.test, release, index));
+    for (disk, directory) in list_disks(&cluster, release) {
         disk.wipe();
         copy_files(&OsDisk::open(directory).unwrap(), disk);
     }
@@ -137,23 +145,24 @@ fn directories_of_format_version_1_open_with_their_whole_state() {
 }
 
 #[test]
-#[ignore = "replaces the committed fixture"]
+#[ignore = "replaces the committed fixture of this release"]
 fn write_fixture() {
+    let release = env!("CARGO_PKG_VERSION");
     let mut cluster = Cluster::start(4, ACCOUNT_COUNT);
     for (index, snapshot_interval_bytes) in [1, u64::MAX].into_iter().enumerate() {
         cluster.nodes[0].settings.snapshot_interval_bytes = snapshot_interval_bytes;
         cluster.restart_node(0);
         cluster.pass_start_up_check(0);
-        let round = Round::new(&cluster.test, index);
+        let round = Round::new(&cluster.test, release, index);
         cluster.collect_votes(&[0], &round.locked);
         cluster.submit_proof(0, round.proof.0);
         cluster
             .send_request(0, Request::Apply(vec![round.applied.encode(), round.deferred.encode()]));
         cluster.send_request(0, Request::Announce(vec![round.announcement]));
     }
-    for (disk, directory) in list_disks(&cluster) {
+    for (disk, directory) in list_disks(&cluster, release) {
         fs::remove_dir_all(&directory).ok();
         copy_files(disk, &OsDisk::open(directory).unwrap());
     }
-    directories_of_format_version_1_open_with_their_whole_state();
+    assert_whole_state(release);
 }

@@ -11,7 +11,17 @@ use crate::model::*;
 /// queue. The certificate files are those of "a".
 #[test]
 fn version_1_wallet_resumes_and_its_certificates_verify() {
-    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v1");
+    assert_wallet_resumes("tests/fixtures/v1");
+}
+
+/// The same, with a refused set that every vote of "a" repeats.
+#[test]
+fn wallet_of_release_0_2_0_resumes_and_its_certificates_verify() {
+    assert_wallet_resumes("tests/fixtures/0.2.0");
+}
+
+fn assert_wallet_resumes(fixture_directory: &str) {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture_directory);
     let (root, mut model) = (tempfile::tempdir().unwrap(), Model::with_balances(&[100]));
     for name in ["wallet.toml", "key.pem", "state.redb"] {
         fs::copy(fixtures.join(name), root.path().join(name)).unwrap();
