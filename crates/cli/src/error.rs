@@ -47,6 +47,8 @@ pub enum ErrorKind {
     Passphrase = 12,
     /// Another process with the validator's key was running.
     DuplicateInstance = 13,
+    /// The payment was not signed before the timeout, and will not be made.
+    NotSent = 14,
 }
 
 /// The result of a command. `?` converts any error, and infers its kind from its type.
@@ -68,6 +70,10 @@ impl CommandError {
     /// Sets the exit code and prints nothing, so that `--json` still prints one document.
     pub fn from_printed_result(kind: ErrorKind) -> Self {
         Self { kind, error: None }
+    }
+
+    pub fn get_kind(&self) -> ErrorKind {
+        self.kind
     }
 
     /// Prints the error and returns its exit code.
@@ -118,6 +124,7 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
     match error {
         InvalidKeyLength(_)
         | ZeroAmount
+        | InvalidRecipient
         | WrongNetwork { .. }
         | NotFound(_)
         | AlreadyExists(_)
@@ -125,6 +132,10 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         | MalformedKey(_) => ErrorKind::InvalidInput,
         InvalidCertificate(_) | NotRecipient => ErrorKind::VerificationFailed,
         InsufficientFunds { .. } => ErrorKind::InsufficientFunds,
+        NotSent(_) => ErrorKind::NotSent,
+        Timeout(_) => ErrorKind::Unfinished,
+        PossibleRepeat { .. } => ErrorKind::NotConfirmed,
+        HistoryUnavailable(_) => ErrorKind::Unavailable,
         InUse(_) => ErrorKind::WalletInUse,
         Indeterminate(_) | NeedsRestore | RestoreUnconfirmed { .. } => ErrorKind::NeedsRestore,
         KeyConflict(_) => ErrorKind::IdempotencyConflict,

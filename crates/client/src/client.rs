@@ -11,8 +11,8 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Certificate, Network, Sequence, SignedTransfer, Slot,
-    access::SlotProof,
+    AccountState, Address, Amount, Certificate, Network, Sequence, Signed, SignedTransfer, Slot,
+    access::SlotProof, message::ReadReply,
 };
 use tokio::{
     sync::oneshot,
@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ClientConfig, Failure, Operation, Outcome, PendingReason, Pipeline, Reply, SlotReport,
+    driver::compute_medians,
 };
 
 /// The pause between signed reads while validators have yet to apply the previous transfer.
@@ -34,7 +35,7 @@ pub struct Client(Arc<ClientState>);
 
 struct ClientState {
     network: Arc<Network>,
-    timeout: Duration,
+    config: ClientConfig,
     pipeline: Pipeline,
     next_tag: AtomicU64,
     callers: Arc<Mutex<HashMap<u64, oneshot::Sender<Reply>>>>,
@@ -61,8 +62,7 @@ impl IntoSequence for u64 {
 impl Client {
     /// Starts connecting. Must be called within a Tokio runtime.
     pub fn connect(network: Arc<Network>, config: ClientConfig) -> Self {
-        let timeout = config.timeout;
-        let (pipeline, mut completions) = Pipeline::connect(network.clone(), config);
+        let (pipeline, mut completions) = Pipeline::connect(network.clone(), config.clone());
         let callers = Arc::new(Mutex::new(HashMap::<u64, oneshot::Sender<Reply>>::default()));
         let task_callers = callers.clone();
         let task = tokio::spawn(async move {
@@ -76,14 +76,15 @@ impl Client {
             }
         });
         let (next_tag, _dispatch_task) = (AtomicU64::new(0), AbortOnDropHandle::new(task));
-        Self(Arc::new(ClientState {
-            network,
-            timeout,
-            pipeline,
-            next_tag,
-            callers,
-            _dispatch_task,
-        }))
+        Self(Arc::new(ClientState { network, config, pipeline, next_tag, callers, _dispatch_task }))
+    }
+
+    pub fn get_network(&self) -> &Arc<Network> {
+        &self.0.network
+    }
+
+    pub fn get_config(&self) -> &ClientConfig {
+        &self.0.config
     }
 
     /// Submits `transfer`. Submitting the same transfer again is always safe.
@@ -95,15 +96,39 @@ impl Client {
         }
     }
 
-    /// Returns a quorum read, for display. Its next sequence is at least `min_sequence`.
+    /// Returns the median of each field over the signed replies of a quorum of validators whose next
+    /// sequence is at least `min_sequence`. Each lies between two honest validators' values.
     pub async fn read_account(
         &self,
         address: Address,
         min_sequence: impl IntoSequence,
     ) -> Result<AccountState, Failure> {
         let min_sequence = min_sequence.into_sequence();
-        match self.execute(Operation::Read { address, min_sequence }).await {
-            Reply::Account(state) => Ok(state),
+        let quorum = self.0.network.get_committee().get_quorum();
+        let deadline = Instant::now() + self.0.config.timeout;
+        loop {
+            let replies = self.read_signed_accounts(address, min_sequence, rand::random()).await?;
+            let mut states: Vec<_> = replies.iter().map(|reply| reply.body.accounts[0]).collect();
+            states.retain(|state| state.next_sequence >= min_sequence);
+            if states.len() >= quorum {
+                return Ok(compute_medians(&mut states));
+            }
+            if Instant::now() >= deadline {
+                return Err(Failure::SequenceNotReached);
+            }
+            sleep(PROOF_RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns the verified replies to [`Operation::ReadSigned`].
+    pub async fn read_signed_accounts(
+        &self,
+        address: Address,
+        sequence: Sequence,
+        nonce: [u8; 16],
+    ) -> Result<Vec<Signed<ReadReply>>, Failure> {
+        match self.execute(Operation::ReadSigned { address, sequence, nonce }).await {
+            Reply::SignedAccounts(replies) => Ok(replies),
             reply => Err(get_failure(&reply)),
         }
     }
@@ -117,13 +142,9 @@ impl Client {
     ) -> Result<Amount, Failure> {
         let sequence = sequence.into_sequence();
         let max_faulty = self.0.network.get_committee().get_max_faulty();
-        let deadline = Instant::now() + self.0.timeout;
+        let deadline = Instant::now() + self.0.config.timeout;
         loop {
-            let operation = Operation::ReadSigned { address, sequence, nonce: rand::random() };
-            let replies = match self.execute(operation).await {
-                Reply::SignedAccounts(replies) => replies,
-                reply => return Err(get_failure(&reply)),
-            };
+            let replies = self.read_signed_accounts(address, sequence, rand::random()).await?;
             let states = replies.iter().map(|reply| reply.body.accounts[0]);
             let matching = states.clone().filter(|state| state.next_sequence == sequence);
             let mut balances: Vec<_> = matching.map(|state| state.balance).collect();
@@ -148,7 +169,8 @@ impl Client {
         }
     }
 
-    /// Hands `certificate` to every validator, and waits until a quorum has stored it.
+    /// Hands `certificate` to every validator, and waits until a quorum has stored it. A gateway can
+    /// claim that falsely, so keep it until [`Self::read_account`] shows a later sequence of the payer.
     pub async fn submit_certificate(&self, certificate: Certificate) -> Result<(), Failure> {
         match self.execute(Operation::SubmitCertificate(Box::new(certificate))).await {
             Reply::Acknowledged => Ok(()),

@@ -44,6 +44,7 @@ pub use config::{DriverConfig, SpareVotes};
 pub use driver::Driver;
 pub use operation::{Operation, VerifiedOperation, build_read_request, verify_operations};
 pub use output::{BatchStatistics, DriverOutput, RecordStatistics, RequestFrame};
+pub use reads::compute_medians;
 pub use reply::{
     CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
 };

@@ -164,7 +164,8 @@ fn iter_current_states(
     states.filter(move |state| state.next_sequence >= min_sequence)
 }
 
-fn compute_medians(states: &mut [AccountState]) -> AccountState {
+/// Returns the median of each field. `states` is not empty.
+pub fn compute_medians(states: &mut [AccountState]) -> AccountState {
     if states.iter().all(|state| *state == states[0]) {
         return states[0];
     }

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Credential,
-    http::schema::{AccountCounts, FeedPage, HistoryPage},
+    http::schema::{AccountCounts, FeedPage, FinalTransfer, HistoryPage},
 };
 
 /// Four times the largest page.
@@ -97,6 +97,15 @@ impl IndexerClient {
     ) -> Result<HistoryPage, ClientError> {
         let query = PageQuery { cursor, limit, wait_ms: None };
         self.fetch_json(&format!("{address}/history"), query, self.timeout).await
+    }
+
+    /// Returns the transfer that is final for `sequence` of `address`.
+    pub async fn read_transfer(
+        &self,
+        address: &str,
+        sequence: u64,
+    ) -> Result<FinalTransfer, ClientError> {
+        self.fetch_json(&format!("{address}/transfers/{sequence}"), (), self.timeout).await
     }
 
     async fn fetch_json<T: DeserializeOwned>(

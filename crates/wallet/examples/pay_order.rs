@@ -22,7 +22,7 @@ pub async fn pay_order(arguments: &[String]) -> Result<TransferId, Box<dyn Error
     let output = Output { recipient, amount: amount.parse()?, memo };
     // After a crash or a timeout, the same call returns the same receipt and pays nothing more.
     let payment = Payment { key: order_id.parse()?, output: output.clone() };
-    let receipt = timeout(Duration::from_secs(60), wallet.pay(payment)).await??;
+    let receipt = wallet.pay_with_timeout(payment, Duration::from_secs(60)).await?;
     timeout(Duration::from_secs(60), wallet.deliver_certificates()).await??;
     wallet.close().await;
 

@@ -5,13 +5,13 @@ use std::{io, path::PathBuf, sync::Arc};
 use quorumpay_protocol::{Amount, CertificateError, NetworkId};
 
 use crate::{
-    IdempotencyKey,
+    IdempotencyKey, Obstacle,
     limits::{MAX_QUEUED_PAYMENTS, MAX_RECEIVED_CERTIFICATES},
     payment::MAX_KEY_BYTES,
 };
 
-/// A failed wallet operation. A network failure is none of these: the wallet retries, and reports
-/// an [`Obstacle`](crate::Obstacle) meanwhile.
+/// A failed wallet operation. After a network failure the wallet retries, and reports an
+/// [`Obstacle`](crate::Obstacle) meanwhile.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WalletError {
     #[error("idempotency key has {0} bytes, expected 1 to {MAX_KEY_BYTES}")]
@@ -20,6 +20,26 @@ pub enum WalletError {
     KeyConflict(IdempotencyKey),
     #[error("the amount of a payment must be greater than zero")]
     ZeroAmount,
+    #[error(
+        "the recipient is not a valid Ed25519 public key, or has small order: nobody or anybody \
+         could spend the payment"
+    )]
+    InvalidRecipient,
+    /// The wallet has forgotten the payment, so its idempotency key can be used again.
+    #[error("the payment was not signed before its timeout, and will not be made: {}", describe_delay(.0))]
+    NotSent(Option<Obstacle>),
+    /// The wallet holds the payment, and makes it exactly once, after a restart too.
+    #[error("the payment is not final at its timeout, and the wallet keeps it: {}", describe_delay(.0))]
+    Timeout(Option<Obstacle>),
+    /// Nothing was queued. [`Wallet::confirm_repeats`](crate::Wallet::confirm_repeats) permits `keys`.
+    #[error(
+        "{} new payment(s) may repeat what another copy of this wallet has paid: {}",
+        keys.len(),
+        describe_repeat(*missing_transfer_count)
+    )]
+    PossibleRepeat { keys: Vec<IdempotencyKey>, missing_transfer_count: u64 },
+    #[error("cannot import the transfers that another copy of this wallet has made: {0}")]
+    HistoryUnavailable(String),
     #[error("the wallet would hold {0} unfinished payments, the limit is {MAX_QUEUED_PAYMENTS}")]
     QueueFull(usize),
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
@@ -70,6 +90,17 @@ pub enum WalletError {
     Io(Arc<io::Error>),
     #[error("the wallet has stopped; open it again")]
     Stopped,
+}
+
+fn describe_delay(obstacle: &Option<Obstacle>) -> String {
+    obstacle.as_ref().map_or("the network has not answered".into(), Obstacle::to_string)
+}
+
+fn describe_repeat(missing_transfer_count: u64) -> String {
+    match missing_transfer_count {
+        0 => "it has paid the same recipient, amount and memo".into(),
+        count => format!("{count} of its transfers are not imported from an indexer yet"),
+    }
 }
 
 impl From<io::Error> for WalletError {

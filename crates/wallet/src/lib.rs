@@ -4,7 +4,7 @@
 //! network I/O, over a durable [`Store`]. A [`WalletDirectory`] keeps the key and the store in files.
 //!
 //! ```no_run
-//! use std::sync::Arc;
+//! use std::{sync::Arc, time::Duration};
 //!
 //! use quorumpay_client::{Client, ClientConfig, Route};
 //! use quorumpay_protocol::{Memo, Network, Output};
@@ -19,7 +19,8 @@
 //! let recipient = network.parse_address(merchant)?;
 //! let output = Output { recipient, amount: "12.50".parse()?, memo: Memo::new(b"order 1047")? };
 //! // After a crash or a timeout, the same call returns the same receipt and pays nothing more.
-//! let receipt = wallet.pay(Payment { key: "order-1047".parse()?, output }).await?;
+//! let payment = Payment { key: "order-1047".parse()?, output };
+//! let receipt = wallet.pay_with_timeout(payment, Duration::from_secs(60)).await?;
 //! println!("final in transfer {}", receipt.transfer_id);
 //!
 //! wallet.deliver_certificates().await?;
@@ -30,12 +31,14 @@
 
 mod directory;
 mod error;
+mod history_client;
 mod key_file;
 mod limits;
 mod machine;
 mod payment;
 mod pending_payment;
 mod query_client;
+mod routes;
 mod store;
 mod wallet;
 mod worker;
@@ -50,5 +53,6 @@ pub use machine::{
 };
 pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt};
 pub use pending_payment::PendingPayment;
+pub use routes::RouteRotation;
 pub use store::{FileStore, MemoryStore, Store, WriteBatch};
 pub use wallet::Wallet;

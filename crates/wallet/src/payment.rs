@@ -3,7 +3,8 @@
 use std::{fmt, str::FromStr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_protocol::{Certificate, Output, TransferId};
+use quorumpay_crypto::is_valid_public_key;
+use quorumpay_protocol::{Amount, Certificate, Output, TransferId};
 use serde::Serialize;
 
 use crate::WalletError;
@@ -53,6 +54,18 @@ pub struct Payment {
     pub output: Output,
 }
 
+impl Payment {
+    /// Fails if the wallet would refuse the output under an unused key.
+    pub fn check_output(&self) -> Result<(), WalletError> {
+        if self.output.amount == Amount::ZERO {
+            return Err(WalletError::ZeroAmount);
+        }
+        is_valid_public_key(&self.output.recipient.0)
+            .then_some(())
+            .ok_or(WalletError::InvalidRecipient)
+    }
+}
+
 /// The proof that a payment is final.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {
@@ -66,7 +79,7 @@ pub struct Receipt {
 /// What a wallet knows about a payment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PaymentStatus {
-    /// The key is unused, or its payment was refused before signing.
+    /// The key is unused, or its payment was refused or timed out before signing.
     Absent,
     /// The payment is queued, or signed and not yet final.
     Unfinished,

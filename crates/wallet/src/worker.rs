@@ -7,7 +7,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::future::{Fuse, FutureExt, join_all};
 use quorumpay_client::Client;
-use quorumpay_protocol::{Certificate, Network, SigningKey};
+use quorumpay_protocol::{Certificate, Network, SigningKey, Slot};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::Instant,
@@ -15,7 +15,8 @@ use tokio::{
 
 use crate::{
     Action, ActionResult, IdempotencyKey, Payment, PaymentStatus, PendingPayment, Progress,
-    Receipt, RestorePolicy, Store, WalletError, WalletMachine, query_client::collect_replies,
+    Receipt, RestorePolicy, RouteRotation, Store, WalletError, WalletMachine,
+    query_client::collect_replies,
 };
 
 /// The commands of one step: enough to fill a transfer. Further callers wait.
@@ -25,6 +26,10 @@ type Responder<T> = oneshot::Sender<Result<T, WalletError>>;
 
 pub(crate) enum Command {
     Enqueue(Vec<Payment>),
+    EnqueueWithDeadline(Payment, Instant),
+    ConfirmRepeats(Vec<IdempotencyKey>),
+    Import(Vec<Certificate>),
+    AcceptMissingHistory,
     Receive(Box<Certificate>),
     QueryState,
     Deliver,
@@ -36,6 +41,8 @@ pub(crate) type Call = (Command, Responder<Vec<PendingPayment>>);
 
 pub(crate) struct Worker<S> {
     machine: WalletMachine<S>,
+    /// The origin of the machine's time.
+    start: Instant,
     progress: watch::Sender<Result<Progress, WalletError>>,
     waiters: HashMap<IdempotencyKey, Vec<Responder<Receipt>>>,
 }
@@ -45,12 +52,13 @@ impl<S: Store> Worker<S> {
         machine: WalletMachine<S>,
         progress: watch::Sender<Result<Progress, WalletError>>,
     ) -> Self {
-        Self { machine, progress, waiters: HashMap::new() }
+        Self { machine, start: Instant::now(), progress, waiters: HashMap::new() }
     }
 
     /// Runs until `calls` closes or the store fails.
     pub async fn run(mut self, client: Client, mut calls: mpsc::Receiver<Call>) {
-        let start = Instant::now();
+        let (start, mut routes) =
+            (self.start, RouteRotation::new(client, &self.machine.get_address()));
         let mut in_flight = std::pin::pin!(Fuse::terminated());
         loop {
             let (mut batch, mut result) = (Vec::new(), None);
@@ -64,14 +72,23 @@ impl<S: Store> Worker<S> {
             // Payments that arrived along with a certificate join the next transfer.
             let room = MAX_STEP_COMMANDS - batch.len();
             batch.extend(std::iter::from_fn(|| calls.try_recv().ok()).take(room));
-            let now = start.elapsed();
+            let (now, failure_count) = (start.elapsed(), self.machine.get_route_failure_count());
             let step = move || self.run_step(now, batch, result).map(|action| (self, action));
             let Ok(Ok((worker, action))) = tokio::task::spawn_blocking(step).await else { return };
             self = worker;
+            if self.machine.get_route_failure_count() > failure_count {
+                routes.advance_route();
+            }
             if let Some(action) = action {
                 let network = self.machine.get_network().clone();
                 in_flight.set(
-                    perform_action(network, self.machine.get_key().clone(), &client, action).fuse(),
+                    perform_action(
+                        network,
+                        self.machine.get_key().clone(),
+                        routes.select_client(),
+                        action,
+                    )
+                    .fuse(),
                 );
             }
         }
@@ -115,6 +132,15 @@ impl<S: Store> Worker<S> {
                     .map(|(payment, status)| self.add_waiter(payment.key, status))
                     .collect());
             }
+            Command::EnqueueWithDeadline(payment, deadline) => {
+                let status = self.machine.enqueue_with_deadline(&payment, deadline - self.start)?;
+                return Ok(vec![self.add_waiter(payment.key, status)]);
+            }
+            Command::ConfirmRepeats(keys) => self.machine.confirm_repeats(keys),
+            Command::Import(certificates) => {
+                certificates.iter().try_for_each(|each| self.machine.import_certificate(each))?;
+            }
+            Command::AcceptMissingHistory => self.machine.accept_missing_history(),
             Command::Receive(certificate) => self.machine.receive_certificate(*certificate)?,
             Command::QueryState => self.machine.request_state_query(),
             Command::Deliver => self.machine.request_delivery(),
@@ -142,7 +168,7 @@ impl<S: Store> Worker<S> {
 async fn perform_action(
     network: Arc<Network>,
     key: SigningKey,
-    client: &Client,
+    client: Client,
     action: Action,
 ) -> ActionResult {
     match action {
@@ -150,8 +176,13 @@ async fn perform_action(
         Action::QueryState(state_query) => {
             ActionResult::QueryState(collect_replies(network, key, state_query).await)
         }
-        Action::Deliver(certificates) => {
-            let deliveries = certificates.into_iter().map(|proof| client.submit_certificate(proof));
+        Action::Deliver { certificates, nonce } => {
+            let client = &client;
+            let deliveries = certificates.into_iter().map(|certificate| async move {
+                let Slot { sender, sequence } = *certificate.transfer.get_slot();
+                client.submit_certificate(certificate).await?;
+                client.read_signed_accounts(sender, sequence + 1, nonce).await
+            });
             ActionResult::Deliver(join_all(deliveries).await)
         }
     }

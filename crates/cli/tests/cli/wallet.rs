@@ -2,9 +2,18 @@
 
 use std::{fs, process::Stdio, thread::sleep, time::Instant};
 
+use quorumpay_protocol::{Address, Network};
 use rustix::process::Signal;
 
 use crate::shell::{Shell, expect_exit_code};
+
+fn copy_wallet(shell: &Shell, source: &str, destination: &str) {
+    fs::create_dir(shell.get_path(destination)).unwrap();
+    for name in ["wallet.toml", "key.pem", "state.redb"] {
+        fs::copy(shell.get_path(source).join(name), shell.get_path(destination).join(name))
+            .unwrap();
+    }
+}
 
 #[test]
 fn wallet_killed_at_any_point_pays_exactly_once() {
@@ -68,6 +77,11 @@ fn invalid_payments_have_distinct_exit_codes_and_sign_nothing() {
     shell.expect_error(1, &format!("{pay} --amount 1 --certificate missing/out"));
     shell.expect_error(5, &format!("{pay} --amount 10.000001"));
     shell.expect_error(3, "wallet new --wallet alice");
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let zero = network.format_address(&Address([0; 32]));
+    let message =
+        shell.expect_error(3, &format!("wallet pay --wallet alice --to {zero} --amount 1"));
+    assert!(message.contains("small order"), "{message}");
 
     assert_eq!(shell.run_command(&format!("{pay} --amount 1 --idempotency-key a"))["sequence"], 0);
     shell.expect_error(10, &format!("{pay} --amount 2 --idempotency-key a"));
@@ -111,17 +125,15 @@ fn outdated_copy_and_exported_key_pay_only_after_a_restore() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
     let pay = format!("wallet pay --to {} --amount 1 --wallet", shell.create_wallet("bob"));
-    fs::create_dir(shell.get_path("copy")).unwrap();
-    for name in ["wallet.toml", "key.pem", "state.redb"] {
-        fs::copy(shell.get_path("alice").join(name), shell.get_path("copy").join(name)).unwrap();
-    }
+    copy_wallet(&shell, "alice", "copy");
     shell.run_command(&format!("{pay} alice"));
     shell.run_command(&format!("{pay} alice"));
 
     shell.expect_error(9, &format!("{pay} copy"));
     shell.expect_error(9, "wallet resume --wallet copy");
     assert_eq!(shell.run_command("wallet restore --wallet copy --yes")["next_sequence"], 2);
-    assert_eq!(shell.run_command(&format!("{pay} copy"))["sequence"], 2);
+    shell.expect_error(11, &format!("{pay} copy"));
+    assert_eq!(shell.run_command(&format!("{pay} copy --allow-repeat"))["sequence"], 2);
 
     let run_with_passphrase = |passphrase, exit_code, arguments: &str| {
         expect_exit_code(
@@ -137,8 +149,68 @@ fn outdated_copy_and_exported_key_pay_only_after_a_restore() {
     run_with_passphrase("secret", 9, &format!("{pay} new"));
     run_with_passphrase("secret", 0, &format!("{restore} --yes"));
     shell.expect_error(12, &format!("{pay} new"));
-    assert_eq!(run_with_passphrase("secret", 0, &format!("{pay} new"))["sequence"], 3);
+    assert_eq!(
+        run_with_passphrase("secret", 0, &format!("{pay} new --allow-repeat"))["sequence"],
+        3
+    );
     shell.wait_for_balance("bob", 4);
+}
+
+#[test]
+fn payment_that_timed_out_unsigned_is_not_made_later() {
+    let shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 100);
+    let pay = format!(
+        "wallet pay --wallet alice --to {} --idempotency-key a",
+        shell.create_wallet("bob")
+    );
+    shell.signal_processes("validator", Signal::STOP);
+    let message = shell.expect_error(14, &format!("{pay} --amount 500 --timeout 1"));
+    assert!(message.contains("will not be made"), "{message}");
+    shell.signal_processes("validator", Signal::CONT);
+    shell.run_command(&format!(
+        "wallet pay --wallet devnet/wallets/treasury --to {alice} --amount 1000"
+    ));
+    shell.run_command(&format!("{pay} --amount 3"));
+    shell.wait_for_balance("alice", 1097);
+}
+
+#[test]
+fn restored_backup_repeats_no_payroll_without_confirmation() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    let bob = shell.create_wallet("bob");
+    copy_wallet(&shell, "alice", "backup");
+    copy_wallet(&shell, "alice", "other");
+    shell.write_file("may.csv", format!("address,amount,memo\n{bob},10,May\n"));
+    let payroll = "wallet payroll may.csv --run-id may --yes --wallet";
+    let pay = format!("wallet pay --to {bob} --amount 1 --wallet");
+    shell.run_command(&format!("{payroll} alice"));
+    // Validators serve only the last certificate, so the payroll's must come from the indexer.
+    shell.run_command(&format!("{pay} alice --memo 1"));
+
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let failing_restore =
+        format!("wallet restore --indexer {}/absent --wallet", network.get_file().indexers[0]);
+    assert_eq!(
+        shell.run_command(&format!("{failing_restore} backup"))["missing_transfer_count"],
+        1
+    );
+    let message = shell.expect_error(11, &format!("{pay} backup --memo 2"));
+    assert!(message.contains("--accept-missing-history"), "{message}");
+
+    assert_eq!(shell.run_command("wallet restore --wallet backup")["missing_transfer_count"], 0);
+    for option in ["", "--dry-run"] {
+        let message = shell.expect_error(11, &format!("{payroll} backup {option}"));
+        assert!(message.contains(&bob) && message.contains("--allow-repeat"), "{message}");
+    }
+    shell.run_command(&format!("{pay} backup --memo 2"));
+    shell.wait_for_balance("bob", 12);
+    shell.run_command(&format!("{payroll} backup --allow-repeat"));
+
+    shell.run_command(&format!("{failing_restore} other --accept-missing-history"));
+    shell.run_command(&format!("{pay} other --memo 3"));
+    shell.wait_for_balance("bob", 23);
 }
 
 #[test]

@@ -138,10 +138,18 @@ async fn payments_finish_when_their_gateway_crashes_or_shuts_down() {
 async fn busy_client_spreads_the_load_of_a_failed_gateway() {
     let cluster = Cluster::start();
     let failed_address = bind_mock_gateway().local_address();
-    let answer = |tag, _: &Operation| {
-        Some(GatewayMessage::Reply { tag, reply: Reply::Account(AccountState::default()) })
+    let (network, keys) = (cluster.test.network.clone(), cluster.test.validator_keys.clone());
+    let answer = move |tag, operation: &Operation| {
+        let Operation::ReadSigned { address, nonce, .. } = *operation else { return None };
+        let hash = ReadRequest { nonce, addresses: vec![address] }.compute_hash();
+        let replies = network.get_committee().iter_indexes().zip(&keys).map(|(signer, key)| {
+            let body = ReadReply { accounts: vec![AccountState::default()] };
+            Signed::sign(network.get_committee(), signer, key, &hash, body)
+        });
+        Some(GatewayMessage::Reply { tag, reply: Reply::SignedAccounts(replies.collect()) })
     };
-    let (addresses, mocks): (Vec<_>, Vec<_>) = (0..3).map(|_| start_mock_gateway(answer)).unzip();
+    let (addresses, mocks): (Vec<_>, Vec<_>) =
+        (0..3).map(|_| start_mock_gateway(answer.clone())).unzip();
     let client = cluster.connect_client(&[&[failed_address], &addresses[..]].concat());
     let reads = (0..600).map(|index| client.read_account(TestNetwork::derive_address(index), 0));
     futures::future::try_join_all(reads).await.unwrap();

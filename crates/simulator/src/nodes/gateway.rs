@@ -68,6 +68,15 @@ impl GatewayNode {
         tag: Tag,
         operation: Operation,
     ) -> Checked {
+        if matches!(operation, Operation::SubmitCertificate(_))
+            && self.is_tampering(environment, &tag)
+            && environment.scheduler.random.random()
+        {
+            environment.scheduler.coverage.increment(Counter::TamperedGatewayReplies);
+            let event = Event::Reply { tag, reply: Reply::Acknowledged };
+            environment.scheduler.schedule_after(Duration::from_millis(1), event);
+            return Ok(());
+        }
         let now = self.clock.get_time(&environment.scheduler);
         let (valid, invalid) =
             verify_operations(&environment.scenario.network, now, vec![(tag, operation)]);
@@ -110,16 +119,17 @@ impl GatewayNode {
         for Completion { tag, reply } in output.completions {
             let mut reply = reply.build_certificate();
             check_reply(environment, &tag, &reply)?;
-            if self.is_dishonest
-                && environment.is_fault_period()
-                && matches!(tag, Tag::Wallet { .. })
-            {
+            if self.is_tampering(environment, &tag) {
                 reply = self.tamper_with_reply(environment, reply);
             }
             let delay = environment.scheduler.random.draw_delay(Duration::from_millis(1));
             environment.scheduler.schedule_after(delay, Event::Reply { tag, reply });
         }
         Ok(())
+    }
+
+    fn is_tampering(&self, environment: &Environment, tag: &Tag) -> bool {
+        self.is_dishonest && environment.is_fault_period() && matches!(tag, Tag::Wallet { .. })
     }
 
     /// Replaces half of the final outcomes, to tempt the wallet into signing again or into accepting
@@ -131,7 +141,7 @@ impl GatewayNode {
     ) -> Reply<Certificate> {
         let Reply::Outcome(Outcome::Final(mut certificate)) = reply else { return reply };
         let earlier = self.last_certificate.replace(certificate.clone());
-        let outcome = match (environment.scheduler.random.random_range(0..12), earlier) {
+        let outcome = match (environment.scheduler.random.random_range(0..14), earlier) {
             (0, Some(earlier)) => Outcome::Superseded(earlier),
             (1, _) => {
                 certificate.proof.votes = certificate.proof.votes[..1].into();
@@ -141,6 +151,7 @@ impl GatewayNode {
             (3, _) => Outcome::Refused(Refusal::InsufficientFunds),
             (4, _) => Outcome::Pending(PendingReason::NoQuorum),
             (5, _) => Outcome::Overloaded,
+            (6, _) => Outcome::Pending(PendingReason::OutcomeUnknown),
             _ => return Reply::Outcome(Outcome::Final(certificate)),
         };
         environment.scheduler.coverage.increment(Counter::TamperedGatewayReplies);

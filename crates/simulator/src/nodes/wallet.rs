@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use quorumpay_driver::{Failure, Operation, Outcome, PendingReason, Reply};
 use quorumpay_protocol::{
-    Certificate, Sequence, Signed, ValidatorIndex,
+    Certificate, Sequence, Signed, Slot, ValidatorIndex,
     access::SlotQuery,
     message::{Envelope, ReadReply, Rejection, Request, Response, SlotStatus},
 };
@@ -66,11 +66,15 @@ struct OpenAction {
     result: ActionResult,
     deadline: Duration,
     state_query: Option<(StateQuery, BTreeMap<ValidatorIndex, PartialReply>)>,
+    /// The slots of the certificates, and the nonce of their signed reads.
+    delivery: Option<(Vec<Slot>, [u8; 16])>,
 }
 
 struct Order {
     time: Duration,
     payment: Payment,
+    /// After `NotSent`, the application repeats the payment without one.
+    timeout: Option<Duration>,
     is_finished: bool,
 }
 
@@ -105,7 +109,13 @@ impl WalletNode {
             };
             let output = scenario.build_output(random.random_range(0..ACCOUNT_COUNT), amount, &key);
             let payment = Payment { key: key.parse().expect("the key is short"), output };
-            orders.push(Order { time: random.draw_ms(0..end_ms), payment, is_finished: false });
+            let timeout = random.random::<bool>().then(|| random.draw_ms(0..500));
+            orders.push(Order {
+                time: random.draw_ms(0..end_ms),
+                payment,
+                timeout,
+                is_finished: false,
+            });
         }
         orders.sort_by_key(|order| order.time);
         let mut contents = MemoryStore::default();
@@ -142,7 +152,13 @@ impl WalletNode {
         while let Some(order) =
             self.orders.get(self.enqueued_count).filter(|order| order.time <= now)
         {
-            let statuses = self.machine.enqueue(std::slice::from_ref(&order.payment));
+            let statuses = match order.timeout {
+                Some(timeout) => self
+                    .machine
+                    .enqueue_with_deadline(&order.payment, local_time + timeout)
+                    .map(|status| vec![status]),
+                None => self.machine.enqueue(std::slice::from_ref(&order.payment)),
+            };
             require!(
                 statuses.is_ok(),
                 Liveness,
@@ -156,6 +172,11 @@ impl WalletNode {
         }
         if let Some(action) = self.action.take_if(|action| action.deadline <= now) {
             self.machine.handle_result(local_time, action.result);
+            if let Some((slots, _)) = action.delivery
+                && self.machine.get_progress().undelivered_count == 0
+            {
+                slots.iter().try_for_each(|slot| environment.checker.check_spendable(slot))?;
+            }
         }
         let Ok(effects) = self.machine.poll(local_time) else {
             self.restart_process(environment);
@@ -199,6 +220,12 @@ impl WalletNode {
                 );
                 Counter::WalletPayments
             }
+            Err(WalletError::NotSent(_)) => {
+                let statuses = self.machine.enqueue(std::slice::from_ref(payment));
+                let is_unused = matches!(statuses.as_deref(), Ok([PaymentStatus::Absent]));
+                require!(is_unused, ExactlyOnce, "the unsent {:?} has {statuses:?}", payment.key);
+                return Ok(());
+            }
             Err(error) => {
                 let is_overdraft = payment.output.amount.0 == OVERDRAFT_AMOUNT;
                 require!(
@@ -217,6 +244,7 @@ impl WalletNode {
 
     fn start_action(&mut self, environment: &mut Environment, action: Action) -> Checked {
         self.action_count += 1;
+        let mut delivery = None;
         let (result, operations) = match action {
             Action::QueryState(state_query) => {
                 self.start_state_query(environment, state_query);
@@ -234,32 +262,31 @@ impl WalletNode {
                 let result = ActionResult::Submit(Outcome::Pending(PendingReason::Unreachable));
                 (result, vec![Operation::Submit { transfer, notify_spendable: false }])
             }
-            Action::Deliver(certificates) => {
+            Action::Deliver { certificates, nonce } => {
+                delivery = Some((
+                    certificates.iter().map(|each| *each.transfer.get_slot()).collect(),
+                    nonce,
+                ));
                 let result =
                     ActionResult::Deliver(vec![Err(Failure::Unreachable); certificates.len()]);
-                (
-                    result,
-                    certificates
-                        .into_iter()
-                        .map(Box::new)
-                        .map(Operation::SubmitCertificate)
-                        .collect(),
-                )
+                let certificates = certificates.into_iter().map(Box::new);
+                (result, certificates.map(Operation::SubmitCertificate).collect())
             }
         };
-        let scheduler = &mut environment.scheduler;
         for (item, operation) in operations.into_iter().enumerate() {
-            let tag = Tag::Wallet { wallet: self.index, action: self.action_count, item };
-            let gateway = scheduler.random.draw_item(&self.gateways);
-            let delay = scheduler.random.draw_delay(Duration::from_millis(1));
-            scheduler.schedule_after(delay, Event::Operation { gateway, tag, operation });
+            self.send_operation(environment, item, operation);
         }
-        self.action = Some(OpenAction {
-            result,
-            deadline: scheduler.now + OPERATION_TIMEOUT,
-            state_query: None,
-        });
+        let deadline = environment.scheduler.now + OPERATION_TIMEOUT;
+        self.action = Some(OpenAction { result, deadline, state_query: None, delivery });
         Ok(())
+    }
+
+    fn send_operation(&self, environment: &mut Environment, item: usize, operation: Operation) {
+        let scheduler = &mut environment.scheduler;
+        let tag = Tag::Wallet { wallet: self.index, action: self.action_count, item };
+        let gateway = scheduler.random.draw_item(&self.gateways);
+        let delay = scheduler.random.draw_delay(Duration::from_millis(1));
+        scheduler.schedule_after(delay, Event::Operation { gateway, tag, operation });
     }
 
     pub fn handle_reply(
@@ -274,7 +301,19 @@ impl WalletNode {
         };
         match (&mut action.result, reply) {
             (ActionResult::Submit(result), Reply::Outcome(outcome)) => *result = outcome,
-            (ActionResult::Deliver(results), Reply::Acknowledged) => results[item] = Ok(()),
+            (ActionResult::Deliver(_), Reply::Acknowledged) => {
+                let (slots, nonce) = action.delivery.clone().expect("the action is a delivery");
+                let (address, sequence) = (slots[item].sender, slots[item].sequence + 1);
+                self.send_operation(
+                    environment,
+                    item,
+                    Operation::ReadSigned { address, sequence, nonce },
+                );
+                return Ok(());
+            }
+            (ActionResult::Deliver(results), Reply::SignedAccounts(replies)) => {
+                results[item] = Ok(replies)
+            }
             _ => {}
         }
         action.deadline = environment.scheduler.now;
@@ -291,6 +330,7 @@ impl WalletNode {
             result: ActionResult::QueryState(BTreeMap::new()),
             deadline: environment.scheduler.now + QUERY_TIMEOUT,
             state_query: Some((state_query, BTreeMap::new())),
+            delivery: None,
         });
     }
 
@@ -330,6 +370,7 @@ impl WalletNode {
             result: ActionResult::QueryState(replies),
             deadline,
             state_query: Some((state_query, partials)),
+            ..
         }) = self.action.as_mut().filter(|_| id == self.action_count)
         else {
             return Ok(());

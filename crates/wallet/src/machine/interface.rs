@@ -1,9 +1,11 @@
 //! What a [`WalletMachine`](super::WalletMachine) exchanges with its caller.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal};
-use quorumpay_protocol::{Amount, Certificate, Sequence, SignedTransfer, ValidatorIndex};
+use quorumpay_protocol::{
+    Amount, Certificate, Sequence, Signed, SignedTransfer, ValidatorIndex, message::ReadReply,
+};
 
 use super::{StateQuery, StateReply};
 use crate::{IdempotencyKey, Receipt, WalletError};
@@ -14,8 +16,12 @@ use crate::{IdempotencyKey, Receipt, WalletError};
 pub enum Action {
     Submit(SignedTransfer),
     QueryState(StateQuery),
-    /// Hand each certificate to the validators.
-    Deliver(Vec<Certificate>),
+    /// Hand each certificate to the validators, and then collect signed reads of its sender for the
+    /// following sequence, with `nonce`.
+    Deliver {
+        certificates: Vec<Certificate>,
+        nonce: [u8; 16],
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -23,8 +29,8 @@ pub enum ActionResult {
     Submit(Outcome),
     /// The replies of the validators that answered.
     QueryState(BTreeMap<ValidatorIndex, StateReply>),
-    /// For each certificate, whether a quorum acknowledged it.
-    Deliver(Vec<Result<(), Failure>>),
+    /// For each certificate, the signed reads of its sender.
+    Deliver(Vec<Result<Vec<Signed<ReadReply>>, Failure>>),
 }
 
 /// The outputs of one poll. The state that they depend on is durable.
@@ -81,7 +87,12 @@ pub struct Progress {
     /// A lower bound of the balance, before the unfinished payments.
     pub proven_balance: Amount,
     pub unfinished_count: usize,
-    /// Certificates that a quorum has not acknowledged yet.
+    /// Transfers of another copy whose outputs are unknown. While there is one, every new payment
+    /// needs confirmation.
+    pub missing_transfer_count: u64,
+    /// The sequences of those transfers, ascending.
+    pub missing_sequences: Vec<Range<u64>>,
+    /// Certificates that a quorum has not provably applied yet.
     pub undelivered_count: usize,
     /// Whether a state query that began after the last request for one has succeeded.
     pub is_state_queryed: bool,

@@ -10,19 +10,22 @@
 //!   it does not know. Such a transfer proves that this is an outdated copy, which signs nothing
 //!   more until it is restored.
 
+mod admission;
 mod interface;
+mod provisional;
 mod results;
 mod state;
 mod state_query;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 pub use interface::{
     Action, ActionResult, Effects, Obstacle, Progress, RestorePolicy, RestoreState,
 };
+use provisional::ProvisionalQueue;
 use quorumpay_protocol::{
-    Address, Amount, Certificate, Network, Outputs, SigningKey, Slot, Transfer,
-    limits::MAX_OUTPUTS, message::ReadRequest,
+    Address, Certificate, Network, Outputs, SigningKey, Slot, Transfer, limits::MAX_OUTPUTS,
+    message::ReadRequest,
 };
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
@@ -32,24 +35,32 @@ pub use state::{KeyOrigin, initialize_store};
 pub use state_query::{StateQuery, StateReply};
 
 use crate::{
-    IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError,
-    limits::{MAX_QUEUED_PAYMENTS, MAX_RECEIVED_CERTIFICATES},
+    IdempotencyKey, Payment, Receipt, Store, WalletError, limits::MAX_RECEIVED_CERTIFICATES,
 };
 
 /// The first grace period of a state query. It doubles after each failure, so that fast liars cannot
 /// keep slow honest validators from being heard.
 const GRACE_PERIOD: Backoff = Backoff::new(Duration::from_millis(100), Duration::MAX);
 
+/// The number of the first payment that arrived in each queue after a state query began.
+#[derive(Clone, Copy)]
+struct QueueEnds {
+    durable: u64,
+    provisional: u64,
+}
+
 /// The action that awaits its result.
 enum InFlight {
     Submit,
-    /// `queue_end` is the number of the first payment that arrived after the state query began.
     QueryState {
         state_query: StateQuery,
-        queue_end: u64,
+        queue_ends: QueueEnds,
     },
-    /// The first `received_count` received certificates, and then the last own one if undelivered.
+    /// `slots` are those of the first `received_count` received certificates, and then that of the
+    /// last own one if it is undelivered.
     Deliver {
+        slots: Vec<Slot>,
+        nonce: [u8; 16],
         received_count: usize,
     },
 }
@@ -59,6 +70,9 @@ pub struct WalletMachine<S> {
     network: Arc<Network>,
     key: SigningKey,
     state: State<S>,
+    /// It follows the durable queue of `state`.
+    provisional: ProvisionalQueue,
+    confirmed_keys: BTreeSet<IdempotencyKey>,
     nonce_generator: ChaCha20Rng,
     restore: RestoreState,
     in_flight: Option<InFlight>,
@@ -67,6 +81,7 @@ pub struct WalletMachine<S> {
     is_submission_due: bool,
     /// Consecutive failed submissions and state queries.
     failure_count: u32,
+    route_failure_count: u64,
     retry_time: Duration,
     delivery_time: Duration,
     obstacle: Option<Obstacle>,
@@ -74,7 +89,8 @@ pub struct WalletMachine<S> {
 }
 
 impl<S: Store> WalletMachine<S> {
-    /// Opens a store that [`initialize_store`] has prepared. `seed` is random for each opening.
+    /// Opens a store that [`initialize_store`] has prepared. `seed` is secret, and random for each
+    /// opening.
     pub fn open(
         network: Arc<Network>,
         key: SigningKey,
@@ -95,12 +111,15 @@ impl<S: Store> WalletMachine<S> {
             network,
             key,
             state,
+            provisional: ProvisionalQueue::default(),
+            confirmed_keys: BTreeSet::new(),
             nonce_generator: ChaCha20Rng::from_seed(seed),
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
             in_flight: None,
             needs_state_query: true,
             is_submission_due: true,
             failure_count: 0,
+            route_failure_count: 0,
             retry_time: Duration::ZERO,
             delivery_time: Duration::ZERO,
             obstacle: None,
@@ -121,7 +140,7 @@ impl<S: Store> WalletMachine<S> {
         self.state.header.address
     }
 
-    /// Returns the unfinished payments in the order in which they will be made.
+    /// Returns the durable unfinished payments in the order in which they will be made.
     pub fn iter_unfinished(&self) -> impl ExactSizeIterator<Item = &Payment> {
         self.state.get_queue().iter()
     }
@@ -131,14 +150,15 @@ impl<S: Store> WalletMachine<S> {
         self.state.iter_payments()
     }
 
-    /// Returns the status of each payment, or an error if its key was used for another output.
-    pub fn read_statuses(&self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
-        self.state.read_statuses(payments)
-    }
-
     /// Returns the certificate of the account's last final transfer.
     pub fn read_last_certificate(&self) -> Result<Option<Arc<Certificate>>, WalletError> {
         self.state.read_last_certificate()
+    }
+
+    /// Returns how many submissions and deliveries have ended without a result that validators have
+    /// signed. After each, the caller moves to its next route.
+    pub fn get_route_failure_count(&self) -> u64 {
+        self.route_failure_count
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -147,7 +167,9 @@ impl<S: Store> WalletMachine<S> {
         Progress {
             next_sequence: header.next_sequence,
             proven_balance: header.proven_balance,
-            unfinished_count: self.state.get_queue().len(),
+            unfinished_count: self.get_unfinished_count(),
+            missing_transfer_count: self.state.count_missing_transfers(),
+            missing_sequences: self.state.get_missing_sequences().to_vec(),
             undelivered_count: self.get_undelivered_count(),
             is_state_queryed: !self.needs_state_query && !is_state_querying,
             restore: self.restore,
@@ -155,35 +177,8 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// Queues all of the payments whose keys are unused or, on an error, none of them. Returns each
-    /// payment's earlier status. The next poll makes them durable in one commit.
-    pub fn enqueue(&mut self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
-        let statuses = self.read_statuses(payments)?;
-        let mut outputs_by_key = BTreeMap::new();
-        let mut new_payments = Vec::new();
-        for (payment, status) in payments.iter().zip(&statuses) {
-            match outputs_by_key.insert(&payment.key, &payment.output) {
-                _ if payment.output.amount == Amount::ZERO => return Err(WalletError::ZeroAmount),
-                Some(output) if *output != payment.output => {
-                    return Err(WalletError::KeyConflict(payment.key.clone()));
-                }
-                None if *status == PaymentStatus::Absent => new_payments.push(payment),
-                _ => {}
-            }
-        }
-        if self.state.header.needs_restore && !new_payments.is_empty() {
-            return Err(WalletError::NeedsRestore);
-        }
-        let queue_length = self.state.get_queue().len() + new_payments.len();
-        if queue_length > MAX_QUEUED_PAYMENTS {
-            return Err(WalletError::QueueFull(queue_length));
-        }
-        new_payments.into_iter().for_each(|payment| self.state.push_payment(payment.clone()));
-        Ok(statuses)
-    }
-
     /// Keeps the certificate of a payment to this account, and hands it to the validators until a
-    /// quorum acknowledges it. That makes the credit spendable even if the payer has vanished.
+    /// quorum has applied it. That makes the credit spendable even if the payer has vanished.
     pub fn receive_certificate(&mut self, certificate: Certificate) -> Result<(), WalletError> {
         certificate.verify(&self.network)?;
         let (transfer, received) = (&certificate.transfer, self.state.get_received());
@@ -222,22 +217,42 @@ impl<S: Store> WalletMachine<S> {
     /// Chooses the next action, commits all changes, and only then returns the outputs. After an
     /// error, the caller drops the machine and opens the store again.
     pub fn poll(&mut self, now: Duration) -> Result<Effects, WalletError> {
-        let is_due = self.get_next_timeout().is_some_and(|time| time <= now);
+        while let Some(payment) = self.provisional.pop_expired(now) {
+            self.results.push((payment.key, Err(WalletError::NotSent(self.obstacle.clone()))));
+        }
+        let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
         let action = is_due.then(|| self.start_action(now)).transpose()?;
         self.state.commit()?;
         Ok(Effects { action, results: std::mem::take(&mut self.results) })
     }
 
-    /// Returns the time at which [`Self::poll`] will return an action without further input.
+    /// Returns the time at which [`Self::poll`] will have an effect without further input.
     pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.get_next_action_time().into_iter().chain(self.provisional.get_next_deadline()).min()
+    }
+
+    fn get_next_action_time(&self) -> Option<Duration> {
         let has_work = match self.restore {
-            RestoreState::NotNeeded => self.needs_state_query || !self.state.get_queue().is_empty(),
+            RestoreState::NotNeeded => self.needs_state_query || self.get_unfinished_count() > 0,
             RestoreState::Running(_) => true,
             RestoreState::Needed | RestoreState::Unconfirmed { .. } => false,
         };
         let delivery_time = (self.get_undelivered_count() > 0).then_some(self.delivery_time);
         let times = has_work.then_some(self.retry_time).into_iter().chain(delivery_time);
         times.min().filter(|_| self.in_flight.is_none())
+    }
+
+    fn get_unfinished_count(&self) -> usize {
+        self.state.get_queue().len() + self.provisional.iter_payments().len()
+    }
+
+    /// Moves provisional payments to the durable queue until that has `length` payments.
+    fn extend_durable_queue(&mut self, length: usize) {
+        while let Some(payment) =
+            self.provisional.pop_first_if(|_, _| self.state.get_queue().len() < length)
+        {
+            self.state.push_payment(payment);
+        }
     }
 
     fn get_undelivered_count(&self) -> usize {
@@ -268,14 +283,17 @@ impl<S: Store> WalletMachine<S> {
     /// No other function signs a transfer.
     fn sign_funded_payments(&mut self) {
         let mut balance = self.state.header.proven_balance;
-        let outputs: Outputs = (self.iter_unfinished().take(MAX_OUTPUTS))
+        let payments = self.iter_unfinished().chain(self.provisional.iter_payments());
+        let outputs: Outputs = (payments.take(MAX_OUTPUTS))
             .map_while(|payment| {
                 balance = balance.checked_sub(payment.output.amount)?;
                 Some(payment.output.clone())
             })
             .collect();
         if !outputs.is_empty() {
-            let transfer = Transfer::new(self.get_next_slot(), outputs)
+            self.extend_durable_queue(outputs.len());
+            let random_bytes = self.nonce_generator.random();
+            let transfer = Transfer::new_randomized(self.get_next_slot(), outputs, random_bytes)
                 .expect("queued amounts are positive, and their sum is at most the balance");
             self.state.set_pending(transfer.sign(self.network.get_id(), &self.key));
             self.is_submission_due = true;
@@ -291,8 +309,12 @@ impl<S: Store> WalletMachine<S> {
         let read =
             ReadRequest { nonce: self.nonce_generator.random(), addresses: vec![slot.sender] };
         let state_query = StateQuery { read, slot, grace_period };
-        let queue_end = self.state.get_queue_numbers().end;
-        self.in_flight = Some(InFlight::QueryState { state_query: state_query.clone(), queue_end });
+        let queue_ends = QueueEnds {
+            durable: self.state.get_queue_numbers().end,
+            provisional: self.provisional.get_next_number(),
+        };
+        self.in_flight =
+            Some(InFlight::QueryState { state_query: state_query.clone(), queue_ends });
         self.needs_state_query = false;
         Action::QueryState(state_query)
     }
@@ -303,7 +325,9 @@ impl<S: Store> WalletMachine<S> {
         if self.state.header.is_last_undelivered {
             certificates.extend(self.read_last_certificate()?.map(Arc::unwrap_or_clone));
         }
-        self.in_flight = Some(InFlight::Deliver { received_count });
-        Ok(Action::Deliver(certificates))
+        let slots = certificates.iter().map(|each| *each.transfer.get_slot()).collect();
+        let nonce = self.nonce_generator.random();
+        self.in_flight = Some(InFlight::Deliver { slots, nonce, received_count });
+        Ok(Action::Deliver { certificates, nonce })
     }
 }

@@ -3,15 +3,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_driver::{Failure, Outcome};
-use quorumpay_protocol::{Amount, Certificate, SignedTransfer, TransferId};
+use quorumpay_driver::{Failure, Outcome, build_read_request, remove_forged_reads};
+use quorumpay_protocol::{
+    Amount, Certificate, Signed, SignedTransfer, Slot, TransferId, message::ReadReply,
+};
 use quorumpay_sansio::Backoff;
 
 use super::{
-    ActionResult, InFlight, Obstacle, RestorePolicy, RestoreState, WalletMachine,
+    ActionResult, InFlight, Obstacle, QueueEnds, RestorePolicy, RestoreState, WalletMachine,
     state::StoredStatus, state_query::VerifiedAccountState,
 };
-use crate::{Receipt, Store, WalletError};
+use crate::{Payment, Receipt, Store, WalletError};
 
 /// The first delay is about the time that validators need to apply a certificate.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
@@ -28,20 +30,26 @@ impl<S: Store> WalletMachine<S> {
         let result = match (self.in_flight.take(), result) {
             (Some(InFlight::Submit), ActionResult::Submit(outcome)) => {
                 self.is_submission_due = false;
-                self.handle_outcome(now, outcome)
+                self.handle_outcome(now, outcome).inspect_err(|_| self.route_failure_count += 1)
             }
             (
-                Some(InFlight::QueryState { state_query, queue_end }),
+                Some(InFlight::QueryState { state_query, queue_ends }),
                 ActionResult::QueryState(replies),
             ) => {
                 self.is_submission_due = true;
                 self.handle_findings(
                     now,
                     state_query.verify_replies(&self.network, replies),
-                    queue_end,
+                    queue_ends,
                 )
             }
-            (Some(InFlight::Deliver { received_count }), ActionResult::Deliver(results)) => {
+            (
+                Some(InFlight::Deliver { slots, nonce, received_count }),
+                ActionResult::Deliver(reads),
+            ) => {
+                let verify =
+                    |(slot, replies): (_, Result<_, _>)| self.verify_applied(slot, nonce, replies?);
+                let results: Vec<_> = slots.into_iter().zip(reads).map(verify).collect();
                 return self.handle_acknowledgments(now, received_count, &results);
             }
             _ => panic!("the result does not match the action in flight"),
@@ -73,7 +81,7 @@ impl<S: Store> WalletMachine<S> {
         &mut self,
         now: Duration,
         verified: VerifiedAccountState,
-        queue_end: u64,
+        queue_ends: QueueEnds,
     ) -> Result<(), Obstacle> {
         let VerifiedAccountState { certificates, transfers, reply_count, balances } = verified;
         if !certificates.is_empty() {
@@ -94,7 +102,7 @@ impl<S: Store> WalletMachine<S> {
         // At least one of the f + 1 highest replies is honest, and only credits can follow it.
         let balance = balances[committee.get_max_faulty()].max(self.state.header.proven_balance);
         self.state.header.proven_balance = balance;
-        self.refuse_unfunded_payments(balance, queue_end);
+        self.refuse_unfunded_payments(balance, queue_ends);
         (self.failure_count, self.obstacle) = (0, None);
         match self.restore {
             RestoreState::Running(RestorePolicy::AllValidators)
@@ -123,11 +131,18 @@ impl<S: Store> WalletMachine<S> {
 
     /// Refuses the leading payments that exceed `balance`. A payment that arrived during the state query
     /// may rely on a later credit, so it waits for the next one.
-    fn refuse_unfunded_payments(&mut self, balance: Amount, queue_end: u64) {
-        while self.state.get_queue_numbers().start < queue_end
-            && self.state.get_queue().front().is_some_and(|first| first.output.amount > balance)
-            && let Some(payment) = self.state.pop_payment(None)
-        {
+    fn refuse_unfunded_payments(&mut self, balance: Amount, queue_ends: QueueEnds) {
+        let is_unfunded = |payment: &Payment| payment.output.amount > balance;
+        loop {
+            let is_earlier = self.state.get_queue_numbers().start < queue_ends.durable;
+            let refused = match self.state.get_queue().front() {
+                Some(first) if is_earlier && is_unfunded(first) => self.state.pop_payment(None),
+                Some(_) => None,
+                None => self.provisional.pop_first_if(|number, first| {
+                    number < queue_ends.provisional && is_unfunded(first)
+                }),
+            };
+            let Some(payment) = refused else { return };
             let error = WalletError::InsufficientFunds { amount: payment.output.amount, balance };
             self.results.push((payment.key, Err(error)));
         }
@@ -141,6 +156,9 @@ impl<S: Store> WalletMachine<S> {
         }
         let balance = &mut self.state.header.proven_balance;
         *balance = balance.checked_sub(transfer.get_total()).unwrap_or_default();
+        if self.state.header.needs_restore {
+            self.state.record_foreign_outputs(transfer);
+        }
         self.state.record_certificate(transfer_id, &certificate);
         (self.failure_count, self.obstacle) = (0, None);
         if self.state.get_received().is_empty() {
@@ -165,9 +183,24 @@ impl<S: Store> WalletMachine<S> {
         if self.restore == RestoreState::NotNeeded {
             self.restore = RestoreState::Needed;
         }
+        self.extend_durable_queue(usize::MAX);
         while let Some(payment) = self.state.pop_payment(Some(StoredStatus::Indeterminate)) {
             self.results.push((payment.key.clone(), Err(WalletError::Indeterminate(payment.key))));
         }
+    }
+
+    /// Succeeds if a quorum has signed a next sequence beyond `slot`.
+    fn verify_applied(
+        &self,
+        slot: Slot,
+        nonce: [u8; 16],
+        mut replies: Vec<Signed<ReadReply>>,
+    ) -> Result<(), Failure> {
+        let request_hash = build_read_request(slot.sender, nonce).compute_hash();
+        remove_forged_reads(&self.network, &request_hash, &mut replies);
+        replies.retain(|reply| reply.body.accounts[0].next_sequence > slot.sequence);
+        let is_applied = replies.len() >= self.network.get_committee().get_quorum();
+        is_applied.then_some(()).ok_or(Failure::SequenceNotReached)
     }
 
     fn handle_acknowledgments(
@@ -186,6 +219,7 @@ impl<S: Store> WalletMachine<S> {
         });
         match results.iter().find_map(|result| result.err()) {
             Some(failure) => {
+                self.route_failure_count += 1;
                 self.obstacle = Some(Obstacle::Undelivered(failure));
                 self.delivery_time = now + DELIVERY_DELAY;
             }

@@ -6,17 +6,20 @@
 
 use std::{
     collections::{BTreeMap, VecDeque, btree_map::Entry},
+    ops::Range,
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, Amount, Certificate, NetworkId, Sequence, SignedTransfer, TransferId, codec,
+    Address, Amount, Certificate, NetworkId, Output, Sequence, SignedTransfer, Transfer,
+    TransferId, codec,
 };
 
 use crate::{IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError, WriteBatch};
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 only adds keys and transfers of kind 1, so a store of version 1 needs no conversion.
+const FORMAT_VERSION: u32 = 2;
 
 /// The keys of the store. Numbers are big-endian, so that consecutive entries share pages.
 #[derive(BorshSerialize)]
@@ -35,6 +38,10 @@ enum StoreKey<'a> {
     Payment([u8; 8]),
     /// The transfer id and the certificate of this sequence.
     Certificate([u8; 8]),
+    /// The sequence of a transfer in which another copy of the wallet has paid this output.
+    ForeignOutput(&'a Output),
+    /// The ranges of sequences that another copy has used for unknown outputs.
+    MissingSequences,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -134,6 +141,7 @@ pub(super) struct State<S> {
     queue: VecDeque<Payment>,
     pending: Option<SignedTransfer>,
     received: Vec<Certificate>,
+    missing_sequences: Vec<Range<u64>>,
     staged: StagedValues,
     store: S,
     /// After a failed commit the store may or may not hold the staged values.
@@ -142,9 +150,11 @@ pub(super) struct State<S> {
 
 impl<S: Store> State<S> {
     pub fn load(store: S) -> Result<Self, WalletError> {
-        let staged = StagedValues::default();
-        let version = staged.read_required(&store, StoreKey::Version)?;
-        WalletError::check_version(FORMAT_VERSION, version)?;
+        let mut staged = StagedValues::default();
+        match staged.read_required(&store, StoreKey::Version)? {
+            1 => staged.write(StoreKey::Version, &FORMAT_VERSION),
+            version => WalletError::check_version(FORMAT_VERSION, version)?,
+        }
         let header: Header = staged.read_required(&store, StoreKey::Header)?;
         let mut state = Self {
             committed_header: header.clone(),
@@ -152,6 +162,7 @@ impl<S: Store> State<S> {
             queue: VecDeque::new(),
             pending: staged.read(&store, StoreKey::Pending)?,
             received: staged.read(&store, StoreKey::Received)?.unwrap_or_default(),
+            missing_sequences: staged.read(&store, StoreKey::MissingSequences)?.unwrap_or_default(),
             staged,
             store,
             has_failed: false,
@@ -183,7 +194,7 @@ impl<S: Store> State<S> {
     }
 
     /// Returns the numbers of the queued payments.
-    pub fn get_queue_numbers(&self) -> std::ops::Range<u64> {
+    pub fn get_queue_numbers(&self) -> Range<u64> {
         self.header.queue_start..self.header.queue_end
     }
 
@@ -266,10 +277,48 @@ impl<S: Store> State<S> {
         let sequence = certificate.transfer.get_slot().sequence;
         self.staged
             .write(StoreKey::Certificate(sequence.0.to_be_bytes()), &(transfer_id, certificate));
+        let skipped = self.header.next_sequence.0..sequence.0;
+        if !skipped.is_empty() {
+            self.update_missing_sequences(|missing| missing.push(skipped));
+        }
         self.staged.remove(StoreKey::Pending);
         self.pending = None;
         self.header.next_sequence = sequence + 1;
         self.header.is_last_undelivered = true;
+    }
+
+    pub fn record_foreign_outputs(&mut self, transfer: &Transfer) {
+        for output in transfer.get_outputs() {
+            self.staged.write(StoreKey::ForeignOutput(output), &transfer.get_slot().sequence);
+        }
+    }
+
+    pub fn is_foreign_output(&self, output: &Output) -> Result<bool, WalletError> {
+        Ok(self.staged.read::<Sequence>(&self.store, StoreKey::ForeignOutput(output))?.is_some())
+    }
+
+    pub fn get_missing_sequences(&self) -> &[Range<u64>] {
+        &self.missing_sequences
+    }
+
+    pub fn count_missing_transfers(&self) -> u64 {
+        self.missing_sequences.iter().map(|range| range.end - range.start).sum()
+    }
+
+    pub fn update_missing_sequences(&mut self, update: impl FnOnce(&mut Vec<Range<u64>>)) {
+        update(&mut self.missing_sequences);
+        self.staged.write(StoreKey::MissingSequences, &self.missing_sequences);
+    }
+
+    /// Returns whether `sequence` was missing.
+    pub fn remove_missing_sequence(&mut self, Sequence(sequence): Sequence) -> bool {
+        let index = self.missing_sequences.iter().position(|range| range.contains(&sequence));
+        let Some(index) = index else { return false };
+        self.update_missing_sequences(|missing| {
+            let parts = [missing[index].start..sequence, sequence + 1..missing[index].end];
+            missing.splice(index..=index, parts.into_iter().filter(|part| !part.is_empty()));
+        });
+        true
     }
 
     pub fn get_pending(&self) -> Option<&SignedTransfer> {

@@ -1,7 +1,11 @@
 //! A [`Store`] in one redb file on a [`Disk`].
+//!
+//! A value's checksum cannot show that a corrupt index hides a key, which would repeat a payment. So
+//! redb verifies every page when the file is opened, and [`Backend`] verifies each later read.
 
-use std::{fmt, io};
+use std::{collections::HashMap, fmt, io};
 
+use parking_lot::Mutex;
 use quorumpay_storage::{Disk, File, FileLock, OpenMode};
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -11,9 +15,8 @@ use super::{Store, WriteBatch};
 const FILE_NAME: &str = "state.redb";
 /// Maps a key to a checksum and a value.
 const TABLE: TableDefinition<&[u8], (u64, &[u8])> = TableDefinition::new("wallet");
-/// A file up to this size has all of its pages verified when it is opened. In a larger one that
-/// would delay every command, so only the checksums of the values that are read protect it.
-const MAX_VERIFIED_BYTES: u64 = 128 << 20;
+/// The size of redb's smallest page.
+const PAGE_BYTES: usize = 4096;
 /// Holds the pages that a payroll of 100,000 rows modifies.
 const CACHE_BYTES: usize = 128 << 20;
 
@@ -47,8 +50,8 @@ impl FileStore {
     fn from_file(file: Box<dyn File>) -> io::Result<Self> {
         let database = Database::builder()
             .set_cache_size(CACHE_BYTES)
-            .set_check_integrity_on_open(file.get_length()? <= MAX_VERIFIED_BYTES)
-            .create_with_backend(Backend(file))
+            .set_check_integrity_on_open(true)
+            .create_with_backend(Backend { file, page_checksums: Mutex::default() })
             .map_err(convert_error)?;
         Ok(Self { database, lock: None })
     }
@@ -110,7 +113,18 @@ fn convert_error(error: impl Into<redb::Error>) -> io::Error {
     }
 }
 
-struct Backend(Box<dyn File>);
+struct Backend {
+    file: Box<dyn File>,
+    /// By offset, as the page was last written or first read.
+    page_checksums: Mutex<HashMap<u64, u64>>,
+}
+
+/// Returns the offset and the checksum of each page of `bytes`. redb reads and writes whole pages,
+/// except for its header, which it reads only while it opens the file.
+fn iter_page_checksums(offset: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, u64)> {
+    let checksums = bytes.chunks_exact(PAGE_BYTES).map(xxh3_64);
+    (offset..).step_by(PAGE_BYTES).zip(checksums).filter(|(offset, _)| *offset > 0)
+}
 
 impl fmt::Debug for Backend {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -120,22 +134,31 @@ impl fmt::Debug for Backend {
 
 impl redb::StorageBackend for Backend {
     fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.get_length()?)
+        Ok(self.file.get_length()?)
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
-        Ok(self.0.read_exact_at(buffer, offset)?)
+        self.file.read_exact_at(buffer, offset)?;
+        let mut expected = self.page_checksums.lock();
+        for (offset, checksum) in iter_page_checksums(offset, buffer) {
+            if *expected.entry(offset).or_insert(checksum) != checksum {
+                Err(report_corruption(format_args!("the page at offset {offset} has changed")))?;
+            }
+        }
+        Ok(())
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        Ok(self.0.set_length(length)?)
+        self.page_checksums.lock().retain(|offset, _| *offset < length);
+        Ok(self.file.set_length(length)?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.sync()?)
+        Ok(self.file.sync()?)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
-        Ok(self.0.write_all_at(bytes, offset)?)
+        self.page_checksums.lock().extend(iter_page_checksums(offset, bytes));
+        Ok(self.file.write_all_at(bytes, offset)?)
     }
 }

@@ -13,7 +13,8 @@ pub type WriteBatch = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 /// A key-value store with atomic, durable commits, such as one table of a database.
 ///
 /// The implementation must exclude a second writer for as long as it is open: two writers could
-/// sign different transfers for one slot. [`io::ErrorKind::InvalidData`] reports corruption.
+/// sign different transfers for one slot. It must report corruption, also one that hides a key, as
+/// [`io::ErrorKind::InvalidData`].
 pub trait Store: Send + 'static {
     /// Returns the last committed value of `key`.
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;

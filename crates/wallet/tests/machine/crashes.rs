@@ -1,7 +1,9 @@
 //! The file store and the rules together, under power losses and corruption.
 
+use std::io::ErrorKind;
+
 use quorumpay_protocol::testing::TestNetwork;
-use quorumpay_storage::{MemoryDisk, MemoryMachine};
+use quorumpay_storage::{Disk, MemoryDisk, MemoryMachine, OpenMode, OsDisk};
 use quorumpay_wallet::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -90,4 +92,57 @@ fn corruption_is_reported_or_harmless() {
         }
     }
     assert!(error_count > 0);
+}
+
+/// After a crash, redb's header selects one of two commits, and the older one lacks the payment.
+#[test]
+fn corrupt_header_after_a_crash_repeats_no_payment() {
+    const HEADER_BITS: u64 = 320 * 8;
+    let (computer, mut model) = (MemoryMachine::new(0), Model::new(1000));
+    let (disk, payments) = (create_disk(&computer), [build_payment("a", 1)]);
+    let mut machine = model.open_machine(FileStore::open(&disk).unwrap()).unwrap();
+    model.run_machine(&mut machine);
+    machine.enqueue(&payments).unwrap();
+    model.run_actions(&mut machine, 1).unwrap();
+    let image = disk.save_image();
+    drop(machine);
+    for bit in 0..HEADER_BITS {
+        disk.load_image(&image);
+        flip_bits(&disk, bit / 8, 1 << (bit % 8));
+        let open_machine = || model.open_machine(FileStore::open(&disk)?);
+        if let Ok(mut machine) = open_machine() {
+            machine.enqueue(&payments).unwrap();
+            model.run_machine(&mut machine);
+        }
+        assert_eq!(model.get_paid_memos(), ["a"], "bit {bit}");
+    }
+}
+
+/// The store exceeds its cache, so the page of the key is read from the disk again.
+#[test]
+fn corruption_hides_no_key_of_a_large_store_whether_open_or_closed() {
+    const KEY: &[u8] = b"an idempotency key";
+    let root = tempfile::tempdir().unwrap();
+    let disk = OsDisk::open(root.path()).unwrap();
+    let mut store = FileStore::create(&disk).unwrap();
+    store.commit_batch(&[(KEY.into(), Some(vec![1]))].into()).unwrap();
+    let padding = (0..45_000).map(|index| (format!("padding {index}").into(), Some(vec![0; 4000])));
+    store.commit_batch(&padding.collect()).unwrap();
+
+    let bytes = std::fs::read(root.path().join("state.redb")).unwrap();
+    for (offset, _) in bytes.windows(KEY.len()).enumerate().filter(|(_, window)| *window == KEY) {
+        flip_bits(&disk, offset as u64, 1);
+    }
+    assert_eq!(store.read_value(KEY).map_err(|error| error.kind()), Err(ErrorKind::InvalidData));
+    drop(store);
+    assert_eq!(
+        FileStore::open(&disk).err().map(|error| error.kind()),
+        Some(ErrorKind::InvalidData)
+    );
+}
+
+fn flip_bits(disk: &dyn Disk, offset: u64, mask: u8) {
+    let (file, mut byte) = (disk.open_file("state.redb", OpenMode::Write).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ mask], offset).unwrap();
 }

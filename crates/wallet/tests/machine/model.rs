@@ -1,11 +1,12 @@
 //! The wallet of account 0 against seven real validators (f = 2, q = 5). The test is its gateway.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, ops::Range, time::Duration};
 
 use quorumpay_client::{Failure, Outcome, PendingReason};
 use quorumpay_protocol::{
-    Amount, Certificate, Memo, Output, SignedTransfer, Slot, Transfer, ValidatorIndex,
-    message::{Request, Response},
+    Address, Amount, Certificate, Memo, Output, Signed, SignedTransfer, Slot, Transfer,
+    ValidatorIndex,
+    message::{ReadReply, ReadRequest, Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_testkit::{Cluster, build_vote_request};
@@ -14,7 +15,7 @@ use quorumpay_wallet::*;
 pub const VALIDATOR_COUNT: usize = 7;
 const QUORUM: usize = 5;
 /// The last genesis account of [`Model::new`].
-const FUNDER: usize = 4;
+pub const FUNDER: usize = 4;
 const FUNDER_BALANCE: u64 = 1000;
 
 pub type PaymentResults = Vec<(IdempotencyKey, Result<Receipt, WalletError>)>;
@@ -30,6 +31,8 @@ pub struct Model {
     /// Whether a certificate reaches the validators without a delivery by the wallet.
     pub distributes_certificates: bool,
     pub now: Duration,
+    /// Gives each machine its own seed.
+    open_count: Cell<u8>,
 }
 
 pub fn build_payment(key: &str, units: u64) -> Payment {
@@ -57,12 +60,19 @@ impl Model {
             delivered: Vec::new(),
             distributes_certificates: true,
             now: Duration::ZERO,
+            open_count: Cell::new(0),
         }
     }
 
     pub fn open_machine<S: Store>(&self, store: S) -> Result<WalletMachine<S>, WalletError> {
         let key = TestNetwork::derive_account_key(0);
-        WalletMachine::open(self.cluster.test.network.clone(), key, store, [7; 32])
+        self.open_count.update(|count| count.wrapping_add(1));
+        WalletMachine::open(
+            self.cluster.test.network.clone(),
+            key,
+            store,
+            [self.open_count.get(); 32],
+        )
     }
 
     /// Makes the last `count` validators unreachable, and the others reachable.
@@ -111,8 +121,9 @@ impl Model {
             Action::QueryState(state_query) => {
                 ActionResult::QueryState(self.answer_state_query(&state_query))
             }
-            Action::Deliver(certificates) => {
-                let results = certificates.into_iter().map(|proof| self.deliver_certificate(proof));
+            Action::Deliver { certificates, nonce } => {
+                let results =
+                    certificates.into_iter().map(|proof| self.deliver_certificate(proof, nonce));
                 ActionResult::Deliver(results.collect())
             }
         }
@@ -149,13 +160,33 @@ impl Model {
         Outcome::Final(certificate)
     }
 
-    fn deliver_certificate(&mut self, certificate: Certificate) -> Result<(), Failure> {
+    fn deliver_certificate(
+        &mut self,
+        certificate: Certificate,
+        nonce: [u8; 16],
+    ) -> Result<Vec<Signed<ReadReply>>, Failure> {
         if self.reachable.len() < QUORUM {
             return Err(Failure::NoQuorum);
         }
-        self.delivered.push(certificate);
         self.apply_certificates();
-        Ok(())
+        self.cluster.apply_records(self.reachable.clone(), &[certificate.to_record().unwrap()]);
+        let sender = certificate.transfer.get_slot().sender;
+        self.delivered.push(certificate);
+        Ok(self.read_signed_accounts(sender, nonce))
+    }
+
+    pub fn read_signed_accounts(
+        &mut self,
+        address: Address,
+        nonce: [u8; 16],
+    ) -> Vec<Signed<ReadReply>> {
+        let request = Request::Read(ReadRequest { nonce, addresses: vec![address] });
+        let read_account =
+            |index| match self.cluster.send_intercepted_request(index, request.clone()) {
+                Some(Response::Read(reply)) => reply,
+                response => panic!("expected a read from validator {index}, got {response:?}"),
+            };
+        self.reachable.clone().map(read_account).collect()
     }
 
     /// Brings every reachable validator up to date.

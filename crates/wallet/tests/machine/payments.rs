@@ -2,7 +2,7 @@
 
 use quorumpay_client::{Outcome, PendingReason};
 use quorumpay_protocol::{
-    Amount, Sequence, ValidatorIndex,
+    Address, Amount, Sequence, ValidatorIndex,
     limits::MAX_OUTPUTS,
     message::{RefusalReason, SlotStatus},
     testing::TestNetwork,
@@ -12,7 +12,7 @@ use quorumpay_wallet::*;
 
 use crate::model::*;
 
-fn open_wallet(balance: u64) -> (Model, MemoryStore, WalletMachine<MemoryStore>) {
+pub fn open_wallet(balance: u64) -> (Model, MemoryStore, WalletMachine<MemoryStore>) {
     let (model, store) = (Model::new(balance), create_store(KeyOrigin::Generated));
     let machine = model.open_machine(store.clone()).unwrap();
     (model, store, machine)
@@ -189,8 +189,11 @@ fn certificates_are_kept_until_a_quorum_acknowledges_them() {
     let (mut model, store, mut machine) = open_wallet(100);
     machine.enqueue(&[build_payment("a", 1)]).unwrap();
     model.run_actions(&mut machine, 2).unwrap();
-    let incoming =
-        model.cluster.test.certify_transfer(&model.cluster.test.sign_transfer(2, 0, &[(0, 5)]));
+    let incoming = model.cluster.test.certify_transfer(&model.cluster.test.sign_transfer(
+        FUNDER,
+        0,
+        &[(0, 5)],
+    ));
     machine.receive_certificate(incoming.clone()).unwrap();
     model.set_down_count(3);
     model.run_machine(&mut machine);
@@ -218,4 +221,74 @@ fn foreign_certificates_and_networks_are_refused() {
 
     model.run_machine(&mut machine);
     assert!(matches!(Model::new(1).open_machine(store), Err(WalletError::WrongNetwork { .. })));
+}
+
+#[test]
+fn only_a_fresh_quorum_beyond_its_slot_releases_a_certificate() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    model.run_machine(&mut machine);
+    let test = &model.cluster.test;
+    let incoming = test.certify_transfer(&test.sign_transfer(FUNDER, 0, &[(0, 5)]));
+    let (payer, records) = (TestNetwork::derive_address(FUNDER), [incoming.to_record().unwrap()]);
+    machine.receive_certificate(incoming).unwrap();
+    for (applied_count, is_fresh, expected) in
+        [(0, true, 1), (4, true, 1), (5, false, 1), (5, true, 0)]
+    {
+        model.cluster.apply_records(0..applied_count, &records);
+        let now = machine.get_next_timeout().unwrap();
+        let Some(Action::Deliver { nonce, .. }) = machine.poll(now).unwrap().action else {
+            panic!()
+        };
+        let replies = model.read_signed_accounts(payer, if is_fresh { nonce } else { [0; 16] });
+        let repeated = [replies.clone(), replies].concat();
+        machine.handle_result(now, ActionResult::Deliver(vec![Ok(repeated)]));
+        assert_eq!(machine.get_progress().undelivered_count, expected, "{applied_count}");
+    }
+}
+
+#[test]
+fn equal_payments_of_two_open_wallets_never_share_a_receipt() {
+    let (mut model, store, mut first) = open_wallet(100);
+    let mut second = model.open_machine(store.copy_contents()).unwrap();
+    model.run_machine(&mut second);
+    first.enqueue(&[build_payment("a", 5)]).unwrap();
+    let receipt = model.run_machine(&mut first).remove(0).1.unwrap();
+
+    second.enqueue(&[Payment { key: "b".parse().unwrap(), ..build_payment("a", 5) }]).unwrap();
+    let Some(Action::Submit(signed)) = second.poll(model.now).unwrap().action else { panic!() };
+    assert_eq!(signed.transfer.get_slot(), receipt.certificate.transfer.get_slot());
+    let outcome = Outcome::Final((*receipt.certificate).clone());
+    second.handle_result(model.now, ActionResult::Submit(outcome));
+    let results = model.run_machine(&mut second);
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]), "{results:?}");
+}
+
+#[test]
+fn equal_outputs_get_their_own_indexes() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    let payments =
+        ["a", "b"].map(|key| Payment { key: key.parse().unwrap(), ..build_payment("a", 5) });
+    machine.enqueue(&payments).unwrap();
+    let receipts = Vec::from_iter(
+        model.run_machine(&mut machine).into_iter().map(|(_, result)| result.unwrap()),
+    );
+    assert_eq!(Vec::from_iter(receipts.iter().map(|receipt| receipt.output_index)), [0, 1]);
+    let expected = Vec::from_iter(receipts.into_iter().map(PaymentStatus::Final));
+    assert_eq!(machine.read_statuses(&payments).unwrap(), expected);
+}
+
+#[test]
+fn invalid_and_small_order_recipients_are_refused() {
+    let (_, _, mut machine) = open_wallet(100);
+    // y = 0 has order 4, y = 1 is the identity, and y = 2 is not on the curve.
+    for y_coordinate in 0..3 {
+        let mut payment = build_payment("a", 1);
+        payment.output.recipient = Address([0; 32]);
+        payment.output.recipient.0[0] = y_coordinate;
+        let result = machine.enqueue_with_deadline(&payment, std::time::Duration::MAX);
+        assert!(matches!(result, Err(WalletError::InvalidRecipient)));
+        let result = machine.enqueue(&[build_payment("b", 1), payment]);
+        assert!(matches!(result, Err(WalletError::InvalidRecipient)));
+    }
+    assert_eq!(machine.get_progress().unfinished_count, 0);
 }

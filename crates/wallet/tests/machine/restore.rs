@@ -50,6 +50,7 @@ fn outdated_copy_signs_nothing_until_it_is_restored() {
     copy.request_restore(RestorePolicy::AllValidators);
     model.run_machine(&mut copy);
     assert_eq!(copy.enqueue(&[build_payment("b", 1)]).unwrap(), [PaymentStatus::Indeterminate]);
+    copy.import_certificate(&model.certified[&1]).unwrap();
     pay_each(&mut model, &mut copy, &["d"]);
     assert_eq!(model.get_paid_memos(), ["a", "b", "c", "d"]);
 }
@@ -113,4 +114,43 @@ fn liars_cannot_set_the_restored_sequence() {
     model.run_machine(&mut machine);
     let progress = machine.get_progress();
     assert_eq!((progress.restore, progress.next_sequence), (RestoreState::NotNeeded, Sequence(2)));
+}
+
+#[test]
+fn restored_backup_repeats_no_payment_without_confirmation() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let backup = store.copy_contents();
+    let mut original = model.open_machine(store.clone()).unwrap();
+    pay_each(&mut model, &mut original, &["a", "b", "c", "last"]);
+    leave_pending_transfer(&mut model, store, "pending");
+    let mut copy = model.open_machine(backup.clone()).unwrap();
+    model.run_machine(&mut copy);
+    copy.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut copy);
+
+    let payments = ["a", "b", "c", "last", "pending", "new"].map(|key| build_payment(key, 1));
+    let list_refused_keys = |copy: &mut WalletMachine<_>| {
+        copy.poll(model.now).unwrap();
+        match model.open_machine(backup.clone()).unwrap().enqueue(&payments) {
+            Err(WalletError::PossibleRepeat { keys, missing_transfer_count }) => (
+                Vec::from_iter(keys.iter().map(IdempotencyKey::as_str)).join(" "),
+                missing_transfer_count,
+            ),
+            result => panic!("{result:?}"),
+        }
+    };
+    let test = &model.cluster.test;
+    let mut forged = model.certified[&0].clone();
+    forged.transfer = test.sign_transfer(0, 0, &[(2, 1)]).transfer;
+    assert!(copy.import_certificate(&forged).is_err());
+    copy.import_certificate(&test.certify_transfer(&test.sign_transfer(2, 0, &[(1, 1)]))).unwrap();
+    assert_eq!(list_refused_keys(&mut copy), ("a b c last pending new".into(), 3));
+    copy.import_certificate(&model.certified[&1]).unwrap();
+    assert_eq!(copy.get_progress().missing_sequences, [0..1, 2..3]);
+    copy.accept_missing_history();
+    assert_eq!(list_refused_keys(&mut copy), ("b last pending".into(), 0));
+
+    copy.confirm_repeats([payments[1].key.clone()]);
+    pay_each(&mut model, &mut copy, &["b", "new"]);
+    assert_eq!(model.get_paid_memos(), ["a", "b", "c", "last", "pending", "b", "new"]);
 }

@@ -6,6 +6,7 @@ mod keys;
 mod pay;
 mod payroll;
 mod receive;
+mod repeats;
 mod restore;
 mod resume;
 mod session;

@@ -4,17 +4,22 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use quorumpay_protocol::{Amount, CertificateFile, Memo, Output};
-use quorumpay_wallet::{IdempotencyKey, Payment, PaymentStatus, Receipt};
+use quorumpay_wallet::{IdempotencyKey, Payment, PaymentStatus, Receipt, WalletError};
 use serde::Serialize;
 
 use super::{
+    repeats::confirm_repeats,
     resume::{PaymentView, complete_payments, describe_resumed_payments},
     session::{Session, SessionArguments},
 };
 use crate::{
-    commands::certificate::write_certificate_file, console::Console, error::CommandResult,
+    commands::certificate::write_certificate_file,
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
     output_file::check_output_path,
 };
+
+const RESUME_ADVICE: &str = "`quorumpay wallet resume` makes each unfinished payment exactly once";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,6 +39,9 @@ pub struct Arguments {
     /// same result and pays nothing more.
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<IdempotencyKey>,
+    /// Pay even if another copy of this restored wallet may have made the same payment.
+    #[arg(long)]
+    allow_repeat: bool,
     /// Write the payment's certificate to this file.
     #[arg(long, value_name = "OUT")]
     certificate: Option<PathBuf>,
@@ -57,28 +65,50 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         memo: Memo::new(arguments.memo.as_bytes())?,
     };
     arguments.certificate.as_deref().map(check_output_path).transpose()?;
-    let machine = session.open_machine()?;
+    let mut machine = session.open_machine()?;
 
     // Without a key, a command that equals an interrupted one is its retry, not a second payment.
     let interrupted = machine.iter_unfinished().find(|payment| payment.output == output);
     let key = arguments.idempotency_key.or_else(|| interrupted.map(|payment| payment.key.clone()));
     let payment = Payment { key: key.unwrap_or_else(IdempotencyKey::generate), output };
-    let is_repeat =
-        machine.read_statuses(std::slice::from_ref(&payment))? != [PaymentStatus::Absent];
+    let payments = std::slice::from_ref(&payment);
+    let statuses = machine.read_statuses(payments)?;
+    let is_repeat = statuses != [PaymentStatus::Absent];
+    if !is_repeat {
+        payment.check_output()?;
+    }
+    confirm_repeats(&mut machine, payments, &statuses, arguments.allow_repeat)?;
     let others = machine.iter_unfinished().filter(|other| other.key != payment.key);
-    let payments: Vec<Payment> = std::iter::once(&payment).chain(others).cloned().collect();
-    let results = session.run_wallet(machine, async |wallet| {
-        let results = complete_payments(&session, wallet, &payments).await?;
+    let others: Vec<Payment> = others.cloned().collect();
+    let (resumed, receipt) = session.run_wallet(machine, async |wallet| {
+        let results = match complete_payments(&session, wallet, &others).await {
+            // Exit code 6 would say that the wallet holds this payment too.
+            Err(error) if error.get_kind() == ErrorKind::Unfinished && !is_repeat => {
+                console.print_notice(format_args!(
+                    "warning: earlier payments are unfinished; {RESUME_ADVICE}"
+                ));
+                Err(WalletError::NotSent(wallet.get_progress()?.obstacle))?
+            }
+            results => results?,
+        };
+        let (resumed, notice) = describe_resumed_payments(&session.network, &others, &results);
+        if !resumed.is_empty() {
+            console.print_notice(notice);
+        }
+        let result = match wallet.pay_with_timeout(payment.clone(), session.timeout).await {
+            Err(error @ WalletError::Timeout(_)) => {
+                return Err(CommandError::new(
+                    ErrorKind::Unfinished,
+                    format!("{error}; {RESUME_ADVICE}"),
+                ));
+            }
+            Err(error @ WalletError::NotSent(_)) => return Err(error.into()),
+            result => result,
+        };
         session.deliver_certificates(wallet, console).await;
-        Ok(results)
+        Ok((resumed, result?))
     })?;
 
-    let (resumed, notice) =
-        describe_resumed_payments(&session.network, &payments[1..], &results[1..]);
-    if !resumed.is_empty() {
-        console.print_notice(notice);
-    }
-    let receipt = results[0].clone()?;
     if is_repeat {
         console.print_notice("an earlier command requested this payment; it was made only once");
     }
@@ -87,7 +117,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             format!("the payment is final; repeat it with --idempotency-key {:?} to get its certificate", payment.key)
         })?;
     }
-    let payment = PaymentView::new(&session.network, &payment, &results[0]);
+    let payment = PaymentView::new(&session.network, &payment, &Ok(receipt));
     let report = Report { payment, is_repeat, resumed };
     Ok(console.print_result(&report, &report.payment)?)
 }

@@ -29,6 +29,12 @@ pub struct Arguments {
     /// of this account, the next payment conflicts with it and can lock the account for good.
     #[arg(long)]
     yes: bool,
+    /// The indexer that has the transfers of other copies [default: those of the network file].
+    #[arg(long, value_name = "URL")]
+    indexer: Option<String>,
+    /// Forget the transfers that no indexer supplies. The wallet may then repeat their payments.
+    #[arg(long)]
+    accept_missing_history: bool,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -37,8 +43,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     }
     let session = Session::open(&arguments.session)?;
     let progress = session.run_wallet(session.open_machine()?, async |wallet| {
-        let restore = async |policy| session.wait_for(wallet, wallet.restore(policy)).await;
-        let progress = match restore(RestorePolicy::AllValidators).await? {
+        let restore =
+            async |policy| session.wait_for(wallet, wallet.restore_sequence(policy)).await;
+        match restore(RestorePolicy::AllValidators).await? {
             Err(risk @ WalletError::RestoreUnconfirmed { .. }) => {
                 console.print_notice(format_args!("warning: {risk}"));
                 if !arguments.yes {
@@ -49,17 +56,31 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             result => result?,
         };
         session.deliver_certificates(wallet, console).await;
-        Ok(progress)
+        let urls = arguments.indexer.as_ref().map(std::slice::from_ref);
+        match wallet.import_history(urls.unwrap_or(&session.network.get_file().indexers)).await {
+            Err(error @ WalletError::HistoryUnavailable(_)) if arguments.accept_missing_history => {
+                console.print_notice(format_args!(
+                    "warning: {error}. The wallet may repeat their payments"
+                ));
+                wallet.accept_missing_history().await?;
+            }
+            Err(error @ WalletError::HistoryUnavailable(_)) => console.print_notice(format_args!(
+                "warning: {error}. Until a restore imports them or has --accept-missing-history, \
+                 every new payment needs --allow-repeat"
+            )),
+            result => result?,
+        }
+        Ok(wallet.get_progress()?)
     })?;
     let address = session.network.format_address(&session.directory.get_address());
     let (next_sequence, balance) = (progress.next_sequence, progress.proven_balance);
-    let document =
-        json!({ "address": address, "next_sequence": next_sequence, "balance": balance });
+    let document = json!({
+        "address": address,
+        "next_sequence": next_sequence,
+        "balance": balance,
+        "missing_transfer_count": progress.missing_transfer_count,
+    });
     let text = format!("restored {address}: next sequence {next_sequence}, balance {balance}");
-    console.print_notice(
-        "warning: this wallet does not know the idempotency keys and payrolls that another copy \
-         has paid; check the account's history before repeating one",
-    );
     Ok(console.print_result(&document, text)?)
 }
 

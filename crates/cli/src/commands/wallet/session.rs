@@ -2,9 +2,9 @@
 
 use std::{fmt::Display, path::PathBuf, sync::Arc, time::Duration};
 
-use quorumpay_client::{Client, ClientConfig, Route};
+use quorumpay_client::{Client, ClientConfig, Failure, Route};
 use quorumpay_protocol::{AccountState, Network};
-use quorumpay_wallet::{FileStore, Wallet, WalletDirectory, WalletMachine};
+use quorumpay_wallet::{FileStore, RouteRotation, Wallet, WalletDirectory, WalletMachine};
 use tokio::runtime::Runtime;
 
 use crate::{
@@ -13,8 +13,8 @@ use crate::{
     prompt::read_passphrase,
 };
 
-/// The wallet resubmits a transfer and surveys the validators when the client times out, so that
-/// happens several times within the default `--timeout`.
+/// The wallet moves to its next route when the client times out, so it reaches the direct one
+/// within the default `--timeout`.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -28,7 +28,8 @@ pub struct SessionArguments {
     /// Collect the quorum from the validators, without a gateway.
     #[arg(long)]
     direct: bool,
-    /// Give up after this many seconds without progress. Nothing is lost: see `wallet resume`.
+    /// Give up after this many seconds without progress. The error says whether the wallet keeps the
+    /// payment for `wallet resume`.
     #[arg(long, default_value_t = 30, value_name = "SECONDS")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
@@ -39,7 +40,7 @@ pub struct Session {
     pub network: Arc<Network>,
     pub directory: WalletDirectory,
     client: Client,
-    timeout: Duration,
+    pub timeout: Duration,
     runtime: Runtime,
 }
 
@@ -114,18 +115,32 @@ impl Session {
         }
     }
 
-    /// Returns the median state of the wallet's account. It is for display, never for signing.
+    /// Returns the median of the states of the wallet's account that a quorum has signed.
     pub fn read_account(&self) -> CommandResult<AccountState> {
+        self.retry_on_routes(async |client| {
+            client.read_account(self.directory.get_address(), 0).await
+        })
+    }
+
+    /// Repeats `operation` until it succeeds or the timeout has passed, each time on the next route.
+    pub fn retry_on_routes<T>(
+        &self,
+        operation: impl AsyncFn(Client) -> Result<T, Failure>,
+    ) -> CommandResult<T> {
         let deadline = std::time::Instant::now() + self.timeout;
-        loop {
-            match self.runtime.block_on(self.client.read_account(self.directory.get_address(), 0)) {
-                Ok(account) => return Ok(account),
-                Err(failure) if std::time::Instant::now() >= deadline => {
-                    return Err(self.report_unavailable(failure));
+        let mut routes = RouteRotation::new(self.client.clone(), &self.directory.get_address());
+        self.runtime.block_on(async {
+            loop {
+                match operation(routes.select_client()).await {
+                    Ok(value) => return Ok(value),
+                    Err(failure) if std::time::Instant::now() >= deadline => {
+                        return Err(self.report_unavailable(failure));
+                    }
+                    Err(_) => routes.advance_route(),
                 }
-                Err(_) => std::thread::sleep(CLIENT_TIMEOUT / 10),
+                tokio::time::sleep(CLIENT_TIMEOUT / 10).await;
             }
-        }
+        })
     }
 
     fn report_unavailable(&self, cause: impl Display) -> CommandError {

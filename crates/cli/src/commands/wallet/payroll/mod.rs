@@ -26,7 +26,10 @@ use results::{RowResult, RowStatus, write_certificates, write_results};
 use rows::Payroll;
 use serde::Serialize;
 
-use super::session::{Session, SessionArguments};
+use super::{
+    repeats::confirm_repeats,
+    session::{Session, SessionArguments},
+};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
@@ -54,7 +57,8 @@ pub struct Arguments {
     /// Pay only the addresses that this run has not paid, and skip the changed rows of the others.
     #[arg(long)]
     only_new_rows: bool,
-    /// Confirm rows whose address, amount and memo another run has paid within 20 days.
+    /// Confirm rows whose address, amount and memo another run has paid within 20 days, or which
+    /// another copy of this restored wallet may have paid.
     #[arg(long)]
     allow_repeat: bool,
     /// Write the result of each row to this file.
@@ -109,8 +113,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let prefix = session.network.get_file().address_prefix;
     let payroll = Payroll::read(&arguments.file, &arguments.table, prefix)?;
     arguments.check_output_paths()?;
-    let machine = session.open_machine()?;
-    let mut run = Run::new(&arguments, &session, &machine, payroll, console)?;
+    let mut machine = session.open_machine()?;
+    let mut run = Run::new(&arguments, &session, &mut machine, payroll, console)?;
 
     let outcome = if arguments.dry_run {
         run.check_account(&machine.get_progress())
@@ -156,7 +160,7 @@ impl<'a> Run<'a> {
     fn new(
         arguments: &'a Arguments,
         session: &'a Session,
-        machine: &WalletMachine<FileStore>,
+        machine: &mut WalletMachine<FileStore>,
         payroll: Payroll,
         console: Console,
     ) -> CommandResult<Self> {
@@ -192,7 +196,9 @@ impl<'a> Run<'a> {
 
         let has_payment: Vec<_> = payments.iter().map(Option::is_some).collect();
         let payments: Vec<_> = payments.into_iter().flatten().collect();
-        let mut statuses = machine.read_statuses(&payments)?.into_iter();
+        let statuses = machine.read_statuses(&payments)?;
+        confirm_repeats(machine, &payments, &statuses, arguments.allow_repeat)?;
+        let mut statuses = statuses.into_iter();
         let results = (has_payment.into_iter())
             .filter_map(|has_payment| match has_payment {
                 true => statuses.next().map(RowResult::from),

@@ -1,0 +1,43 @@
+//! The confirmation of payments that another copy of a restored wallet may have made.
+
+use std::collections::HashSet;
+
+use quorumpay_wallet::{FileStore, Payment, PaymentStatus, WalletError, WalletMachine};
+
+use crate::{
+    error::{CommandError, CommandResult, ErrorKind},
+    text::OutputView,
+};
+
+/// `wallet history` lists them all.
+const MAX_LISTED_PAYMENTS: usize = 20;
+
+/// Fails if one of `payments`, which have `statuses`, may be a repeat, unless `is_allowed`.
+pub fn confirm_repeats(
+    machine: &mut WalletMachine<FileStore>,
+    payments: &[Payment],
+    statuses: &[PaymentStatus],
+    is_allowed: bool,
+) -> CommandResult {
+    let new_payments = (payments.iter().zip(statuses))
+        .filter_map(|(payment, status)| (*status == PaymentStatus::Absent).then_some(payment));
+    let Err(error) = machine.check_repeats(new_payments) else { return Ok(()) };
+    let WalletError::PossibleRepeat { keys, missing_transfer_count } = &error else {
+        return Err(error.into());
+    };
+    if is_allowed {
+        machine.confirm_repeats(keys.iter().cloned());
+        return Ok(());
+    }
+    let mut message = error.to_string();
+    if *missing_transfer_count > 0 {
+        message += "\nRun `quorumpay wallet restore` again, with --indexer or --accept-missing-history if necessary.";
+    } else {
+        let listed: HashSet<_> = keys.iter().take(MAX_LISTED_PAYMENTS).collect();
+        for payment in payments.iter().filter(|payment| listed.contains(&payment.key)) {
+            message += &format!("\n  {}", OutputView::new(machine.get_network(), &payment.output));
+        }
+    }
+    message += "\nThis command paid nothing. Check `quorumpay wallet history`, and pass --allow-repeat to pay anyway";
+    Err(CommandError::new(ErrorKind::NotConfirmed, message))
+}

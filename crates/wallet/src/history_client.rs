@@ -1,0 +1,64 @@
+//! Fetches the certificates of an account's earlier transfers from an indexer.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use quorumpay_indexer::{ClientError, Credential, IndexerClient};
+use quorumpay_protocol::{
+    Certificate, Network, Sequence, SigningKey, Slot,
+    access::{AccountQuery, QueryScope},
+};
+use quorumpay_service::Clock;
+use tokio::time::{Instant, sleep};
+
+/// It includes the waits for the indexer's rate limit.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// Three times the target for an indexer's lag at the peak rate.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// The interval at which an indexer polls its sources.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct HistoryClient<'a> {
+    network: &'a Network,
+    key: &'a SigningKey,
+    client: IndexerClient,
+}
+
+impl<'a> HistoryClient<'a> {
+    pub fn new(network: &'a Network, key: &'a SigningKey, url: &str) -> anyhow::Result<Self> {
+        Ok(Self { network, key, client: IndexerClient::new(url, REQUEST_TIMEOUT)? })
+    }
+
+    /// Returns an unverified certificate for the account's slot at each of `sequences`.
+    pub async fn fetch_certificates(
+        &mut self,
+        sequences: &[u64],
+    ) -> anyhow::Result<Vec<Certificate>> {
+        let now = Clock::new().now();
+        let query = AccountQuery::sign(self.network.get_id(), self.key, QueryScope::History, now);
+        self.client.set_credential(Credential::Query(query));
+        try_join_all(sequences.iter().map(|sequence| self.fetch_certificate(*sequence))).await
+    }
+
+    async fn fetch_certificate(&self, sequence: u64) -> anyhow::Result<Certificate> {
+        let slot = Slot { sender: self.key.into(), sequence: Sequence(sequence) };
+        let address = self.network.format_address(&slot.sender);
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        let transfer = loop {
+            match self.client.read_transfer(&address, sequence).await {
+                Err(ClientError::Problem { status: 404, .. }) if Instant::now() < deadline => {
+                    sleep(POLL_INTERVAL).await;
+                }
+                result => break result?,
+            }
+        };
+        let certificate = transfer.certificate.context("the response has no certificate")?;
+        let certificate = certificate.parse(self.network)?;
+        ensure!(
+            *certificate.transfer.get_slot() == slot,
+            "the certificate is not for sequence {sequence} of the account"
+        );
+        Ok(certificate)
+    }
+}

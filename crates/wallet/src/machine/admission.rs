@@ -1,0 +1,119 @@
+//! Which payments a wallet accepts.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorumpay_protocol::Certificate;
+
+use super::WalletMachine;
+use crate::{
+    IdempotencyKey, Payment, PaymentStatus, Store, WalletError, limits::MAX_QUEUED_PAYMENTS,
+};
+
+impl<S: Store> WalletMachine<S> {
+    /// Returns the status of each payment, or an error if its key was used for another output.
+    pub fn read_statuses(&self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
+        let statuses = payments.iter().zip(self.state.read_statuses(payments)?);
+        statuses
+            .map(|(payment, status)| match self.provisional.get_payment(&payment.key) {
+                None => Ok(status),
+                Some(queued) if queued == payment => Ok(PaymentStatus::Unfinished),
+                Some(_) => Err(WalletError::KeyConflict(payment.key.clone())),
+            })
+            .collect()
+    }
+
+    /// Queues all of the payments whose keys are unused or, on an error, none of them. Returns each
+    /// payment's earlier status. The next poll makes them durable in one commit. They never expire.
+    pub fn enqueue(&mut self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
+        let statuses = self.read_statuses(payments)?;
+        let new_payments = self.select_new_payments(payments, &statuses)?.into_iter().cloned();
+        let provisional =
+            payments.iter().filter_map(|each| self.provisional.remove_payment(&each.key));
+        provisional.chain(new_payments).for_each(|payment| self.state.push_payment(payment));
+        Ok(statuses)
+    }
+
+    /// Like [`Self::enqueue`], but a new payment becomes durable only when it is signed, and ends with
+    /// [`WalletError::NotSent`] unless that happens before `deadline`.
+    pub fn enqueue_with_deadline(
+        &mut self,
+        payment: &Payment,
+        deadline: Duration,
+    ) -> Result<PaymentStatus, WalletError> {
+        let payments = std::slice::from_ref(payment);
+        let mut statuses = self.read_statuses(payments)?;
+        let is_new = !self.select_new_payments(payments, &statuses)?.is_empty();
+        if is_new || self.provisional.get_payment(&payment.key).is_some() {
+            self.provisional.push_payment(payment.clone(), deadline);
+        }
+        Ok(statuses.remove(0))
+    }
+
+    /// Fails if another copy of the wallet may have made one of `new_payments`, whose keys are unused.
+    /// Its idempotency keys are unknown, so only the outputs can be compared.
+    pub fn check_repeats<'a>(
+        &self,
+        new_payments: impl IntoIterator<Item = &'a Payment>,
+    ) -> Result<(), WalletError> {
+        let (missing_transfer_count, mut keys) = (self.state.count_missing_transfers(), Vec::new());
+        for Payment { key, output } in new_payments {
+            if self.state.header.needs_restore {
+                return Err(WalletError::NeedsRestore);
+            }
+            if !self.confirmed_keys.contains(key)
+                && (missing_transfer_count > 0 || self.state.is_foreign_output(output)?)
+            {
+                keys.push(key.clone());
+            }
+        }
+        keys.is_empty()
+            .then_some(())
+            .ok_or(WalletError::PossibleRepeat { keys, missing_transfer_count })
+    }
+
+    /// Exempts `keys` from [`Self::check_repeats`] until the wallet is closed.
+    pub fn confirm_repeats(&mut self, keys: impl IntoIterator<Item = IdempotencyKey>) {
+        self.confirmed_keys.extend(keys);
+    }
+
+    /// Records the outputs of one of [`Progress::missing_sequences`](crate::Progress), and ignores any
+    /// other valid certificate.
+    pub fn import_certificate(&mut self, certificate: &Certificate) -> Result<(), WalletError> {
+        certificate.verify(&self.network)?;
+        let slot = certificate.transfer.get_slot();
+        if slot.sender == self.get_address() && self.state.remove_missing_sequence(slot.sequence) {
+            self.state.record_foreign_outputs(&certificate.transfer);
+        }
+        Ok(())
+    }
+
+    /// Forgets the missing transfers. A payment that repeats one of theirs then needs no confirmation.
+    pub fn accept_missing_history(&mut self) {
+        self.state.update_missing_sequences(Vec::clear);
+    }
+
+    /// Returns one payment for each unused key, or an error if any of them cannot be queued.
+    fn select_new_payments<'a>(
+        &self,
+        payments: &'a [Payment],
+        statuses: &[PaymentStatus],
+    ) -> Result<Vec<&'a Payment>, WalletError> {
+        let (mut outputs_by_key, mut new_payments) = (BTreeMap::new(), Vec::new());
+        for (payment, status) in payments.iter().zip(statuses) {
+            match outputs_by_key.insert(&payment.key, &payment.output) {
+                Some(output) if *output != payment.output => {
+                    return Err(WalletError::KeyConflict(payment.key.clone()));
+                }
+                None if *status == PaymentStatus::Absent => new_payments.push(payment),
+                _ => {}
+            }
+        }
+        let queue_length = self.get_unfinished_count() + new_payments.len();
+        if queue_length > MAX_QUEUED_PAYMENTS {
+            return Err(WalletError::QueueFull(queue_length));
+        }
+        new_payments.iter().try_for_each(|payment| payment.check_output())?;
+        self.check_repeats(new_payments.iter().copied())?;
+        Ok(new_payments)
+    }
+}

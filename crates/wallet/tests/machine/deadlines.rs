@@ -1,0 +1,70 @@
+//! Payments with a deadline.
+
+use std::time::Duration;
+
+use quorumpay_wallet::*;
+
+use crate::{model::*, payments::open_wallet};
+
+const DEADLINE: Duration = Duration::from_secs(1);
+
+#[test]
+fn later_credit_funds_no_payment_that_timed_out_or_crashed_unsigned() {
+    for is_crash in [false, true] {
+        let (mut model, store, mut machine) = open_wallet(100);
+        model.set_down_count(VALIDATOR_COUNT);
+        machine.enqueue_with_deadline(&build_payment("a", 500), DEADLINE).unwrap();
+        if is_crash {
+            model.run_actions(&mut machine, 1).unwrap();
+            machine = model.open_machine(store).unwrap();
+        } else {
+            let results = model.run_machine(&mut machine);
+            let [(_, Err(WalletError::NotSent(cause)))] = &results[..] else {
+                panic!("{results:?}")
+            };
+            assert_eq!(*cause, Some(Obstacle::TooFewReplies { reply_count: 0, quorum: 5 }));
+        }
+        model.set_down_count(0);
+        model.credit_wallet(1000);
+        machine.enqueue(&[build_payment("a", 3)]).unwrap();
+        model.run_machine(&mut machine);
+        assert_eq!(model.cluster.read_account(0, 0).balance.0, 1097);
+    }
+}
+
+#[test]
+fn signed_and_enqueued_payments_never_expire() {
+    let (mut model, store, mut machine) = open_wallet(100);
+    model.run_machine(&mut machine);
+    model.set_down_count(VALIDATOR_COUNT);
+    let keys = ["signed", "enqueued before", "enqueued after"];
+    let payments = keys.map(|key| build_payment(key, 1));
+    machine.enqueue_with_deadline(&payments[0], DEADLINE).unwrap();
+    model.run_actions(&mut machine, 1).unwrap();
+    machine.enqueue(&payments[1..2]).unwrap();
+    for payment in &payments {
+        machine.enqueue_with_deadline(payment, DEADLINE).unwrap();
+    }
+    let conflict = machine.enqueue(&[build_payment(keys[2], 2)]);
+    assert!(matches!(conflict, Err(WalletError::KeyConflict(_))));
+    machine.enqueue(&payments[2..]).unwrap();
+    assert!(model.run_machine(&mut machine).is_empty() && model.now > DEADLINE);
+
+    model.set_down_count(0);
+    model.run_machine(&mut model.open_machine(store).unwrap());
+    assert_eq!(model.get_paid_memos(), keys);
+}
+
+#[test]
+fn deadline_passes_while_an_action_is_in_flight() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    for deadline in [2 * DEADLINE, DEADLINE] {
+        machine.enqueue_with_deadline(&build_payment("a", 1), deadline).unwrap();
+    }
+    let state_query = machine.poll(model.now).unwrap().action.unwrap();
+    assert_eq!(machine.get_next_timeout(), Some(DEADLINE));
+    model.now = DEADLINE;
+    machine.handle_result(DEADLINE, model.perform_action(state_query));
+    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Err(WalletError::NotSent(_)))]));
+    assert!(model.sent.is_empty());
+}

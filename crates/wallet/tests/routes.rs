@@ -1,0 +1,125 @@
+//! The async wallet against four validators on loopback, whose only gateways lie.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_client::{
+    Client, ClientConfig, Operation, Outcome, PendingReason, Refusal, Reply, Route,
+    stream::{GATEWAY_OPTIONS, GatewayMessage, TaggedOperation, decode_frame},
+};
+use quorumpay_protocol::{
+    AccountState, Amount, Certificate, GatewayEntry, Network, Output, SigningKey, codec,
+    testing::TestNetwork,
+};
+use quorumpay_testkit::{Role, ServedCluster};
+use quorumpay_transport::{AcceptedConnection, Listener, ListenerOptions};
+use quorumpay_wallet::*;
+use tokio::time::timeout;
+
+/// Far above any expected wait, for a loaded machine.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Forwards nothing, acknowledges every certificate, and answers each transfer with `outcome`.
+async fn serve_false_replies(
+    mut connection: AcceptedConnection,
+    outcome: Outcome<Box<Certificate>>,
+) {
+    while let Ok(frame) = connection.receiver.receive().await {
+        for (tag, operation) in decode_frame::<TaggedOperation>(&frame).unwrap_or_default() {
+            let reply = match operation {
+                Operation::Submit { .. } => Reply::Outcome(outcome.clone()),
+                Operation::SubmitCertificate(_) => Reply::Acknowledged,
+                _ => Reply::Account(AccountState {
+                    balance: Amount(1_000_000),
+                    ..Default::default()
+                }),
+            };
+            connection
+                .sender
+                .try_send(codec::encode(&GatewayMessage::Reply { tag, reply }).into())
+                .ok();
+        }
+    }
+}
+
+/// Starts the wallet of account 0. Accounts 0 and 1 have 100 base units each.
+fn start_wallet(outcome: Outcome<Box<Certificate>>) -> (ServedCluster, Client, Wallet) {
+    let cluster = ServedCluster::start(TestNetwork::new(4, &[100, 100]), Role::Public);
+    let (key, options) = (SigningKey::from_seed(&[7; 32]), ListenerOptions::new(GATEWAY_OPTIONS));
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key, options).unwrap();
+    let (public_key, endpoint) = (key.get_public_key(), listener.local_address().to_string());
+    let mut file = cluster.test.network.get_file().clone();
+    file.gateways = vec![GatewayEntry { public_key, endpoint, http_url: None, validator: None }; 2];
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(serve_false_replies(listener.accept().await, outcome.clone()));
+        }
+    });
+
+    let (network, key) =
+        (Arc::new(Network::new(file).unwrap()), TestNetwork::derive_account_key(0));
+    let mut store = MemoryStore::default();
+    initialize_store(&mut store, (&key).into(), KeyOrigin::Generated).unwrap();
+    let machine = WalletMachine::open(network.clone(), key, store, rand::random()).unwrap();
+    let config =
+        ClientConfig { timeout: Duration::from_secs(1), ..ClientConfig::new(Route::Gateways) };
+    let client = Client::connect(network, config);
+    (cluster, client.clone(), Wallet::start(machine, client))
+}
+
+fn build_payment(key: &str) -> Payment {
+    let output = Output {
+        recipient: TestNetwork::derive_address(1),
+        amount: Amount(5),
+        memo: Default::default(),
+    };
+    Payment { key: key.parse().unwrap(), output }
+}
+
+#[tokio::test]
+async fn false_refusal_moves_a_payment_to_the_direct_route() {
+    let lies = [
+        Outcome::Refused(Refusal::InsufficientFunds),
+        Outcome::Pending(PendingReason::OutcomeUnknown),
+    ];
+    for outcome in lies {
+        let (cluster, _, wallet) = start_wallet(outcome);
+        let receipt = wallet.pay_with_timeout(build_payment("a"), TIMEOUT).await.unwrap();
+        assert_eq!(receipt.certificate.verify(&cluster.test.network), Ok(receipt.transfer_id));
+    }
+}
+
+#[tokio::test]
+async fn false_acknowledgment_loses_no_certificate() {
+    let (cluster, _, wallet) = start_wallet(Outcome::Overloaded);
+    let certificate = cluster.test.certify_transfer(&cluster.test.sign_transfer(1, 0, &[(0, 5)]));
+    timeout(TIMEOUT, wallet.receive_certificate(certificate)).await.unwrap().unwrap();
+    assert_eq!(wallet.synchronize().await.unwrap().proven_balance, Amount(105));
+}
+
+#[tokio::test]
+async fn false_balance_is_never_reported() {
+    let (_cluster, client, _) = start_wallet(Outcome::Overloaded);
+    let address = TestNetwork::derive_address(0);
+    let mut routes = RouteRotation::new(client, &address);
+    let read_balance = async {
+        loop {
+            match routes.select_client().read_account(address, 0).await {
+                Ok(account) => return account.balance,
+                Err(_) => routes.advance_route(),
+            }
+        }
+    };
+    assert_eq!(timeout(TIMEOUT, read_balance).await, Ok(Amount(100)));
+}
+
+#[tokio::test]
+async fn timeout_says_whether_the_wallet_keeps_the_payment() {
+    let (cluster, _, wallet) = start_wallet(Outcome::Overloaded);
+    wallet.synchronize().await.unwrap();
+    drop(cluster);
+    wallet.enqueue(vec![build_payment("signed")]).await.unwrap();
+    let pay = |key| wallet.pay_with_timeout(build_payment(key), Duration::from_millis(20));
+    assert!(matches!(pay("signed").await, Err(WalletError::Timeout(_))));
+    assert!(matches!(pay("unsigned").await, Err(WalletError::NotSent(_))));
+    assert_eq!(wallet.get_progress().unwrap().unfinished_count, 1);
+}
