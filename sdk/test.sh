@@ -59,7 +59,9 @@ shop=$("$QUORUMPAY_BINARY" wallet address --wallet shop)
 check_example() {
     local directory=$1 address first second
     local command=("${@:2}" "$QUORUMPAY_NETWORK" "$directory")
+    mkdir -m 755 "$directory"
     address=$("${command[@]}")
+    [[ -n $(find "$directory/seed" -perm 600) ]]
     "$QUORUMPAY_BINARY" wallet pay --wallet devnet/wallets/treasury --to "$address" --amount 25
     first=$("${command[@]}" order-1047 "$shop" 12.50)
     second=$("${command[@]}" order-1047 "$shop" 12.50)

@@ -3,7 +3,9 @@
 Prints the address of the wallet in DIRECTORY. With an order, pays it and verifies the payment.
 """
 
+import os
 import sys
+from functools import partial
 from pathlib import Path
 
 import quorumpay as qp
@@ -16,7 +18,8 @@ Path(directory).mkdir(mode=0o700, exist_ok=True)
 seed_path = Path(directory, "seed")
 is_new = not seed_path.exists()
 if is_new:
-    seed_path.write_bytes(qp.SigningKey.generate().seed)
+    with open(seed_path, "xb", opener=partial(os.open, mode=0o600)) as file:
+        file.write(qp.SigningKey.generate().seed)
 key = qp.SigningKey(seed_path.read_bytes())
 
 store = qp.SqliteStore(Path(directory, "wallet.sqlite"))

@@ -13,6 +13,7 @@ import pytest
 import quorumpay as qp
 
 TIMEOUT_S = 60
+BALANCE = 1000
 
 
 def wait_until(is_done):
@@ -108,3 +109,31 @@ def proxy(devnet):
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         yield server
         server.shutdown()
+
+
+@pytest.fixture
+def key(devnet):
+    return devnet.create_funded_key(BALANCE)
+
+
+@pytest.fixture
+def payment(devnet):
+    return qp.Payment(key="order", recipient=devnet.create_address(), amount=100)
+
+
+@pytest.fixture
+def open_wallet(devnet, key, tmp_path):
+    def open_store(name="wallet", urls=None, origin="generated", store_class=qp.SqliteStore):
+        client = qp.Client(devnet.network, urls)
+        return qp.Wallet(client, key, store_class(tmp_path / name), origin=origin)
+
+    return open_store
+
+
+def expect_error(code):
+    return pytest.raises(qp.WalletError, match=f"^{code}:")
+
+
+def sign_payment(devnet, key, payment):
+    output = qp.Output(devnet.network.parse_address(payment.recipient), payment.amount)
+    return qp.Transfer(key.public_key, 0, (output,)).sign(devnet.network, key)

@@ -5,13 +5,13 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 import pytest
-from conftest import TIMEOUT_S, wait_until
+from conftest import BALANCE, TIMEOUT_S, expect_error, sign_payment, wait_until
 
 import quorumpay as qp
 
-BALANCE = 1000
 PAYER_SCRIPT = """
 import sys, quorumpay as qp
 network, url, seed, path, recipient = sys.argv[1:]
@@ -19,34 +19,6 @@ client, key = qp.Client(qp.Network.load(network), [url]), qp.SigningKey(bytes.fr
 wallet = qp.Wallet(client, key, qp.SqliteStore(path), origin="generated")
 wallet.pay(qp.Payment(key="order", recipient=recipient, amount=100))
 """
-
-
-@pytest.fixture
-def key(devnet):
-    return devnet.create_funded_key(BALANCE)
-
-
-@pytest.fixture
-def payment(devnet):
-    return qp.Payment(key="order", recipient=devnet.create_address(), amount=100)
-
-
-@pytest.fixture
-def open_wallet(devnet, key, tmp_path):
-    def open_store(name="wallet", urls=None, origin="generated", store_class=qp.SqliteStore):
-        client = qp.Client(devnet.network, urls)
-        return qp.Wallet(client, key, store_class(tmp_path / name), origin=origin)
-
-    return open_store
-
-
-def expect_error(code):
-    return pytest.raises(qp.WalletError, match=f"^{code}:")
-
-
-def sign_payment(devnet, key, payment):
-    output = qp.Output(devnet.network.parse_address(payment.recipient), payment.amount)
-    return qp.Transfer(key.public_key, 0, (output,)).sign(devnet.network, key)
 
 
 def test_key_is_paid_once_across_restarts(devnet, open_wallet, payment):
@@ -229,3 +201,36 @@ def test_received_certificate_is_resubmitted_after_a_restart(devnet, open_wallet
         assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE + 100
         with expect_error("not_recipient"):
             wallet.receive_certificate(wallet.pay(payment, TIMEOUT_S).certificate)
+
+
+def test_malformed_payment_does_not_stop_the_wallet(open_wallet, payment):
+    with open_wallet() as wallet:
+        for malformed in [None, *(replace(payment, key=key) for key in (1001, b"1", "", "\ud800"))]:
+            with pytest.raises(qp.FormatError):
+                wallet.pay(malformed)
+        with pytest.raises(TypeError):
+            wallet.enqueue(payment)
+        assert wallet.pay(payment, TIMEOUT_S).certificate.transfer.sequence == 0
+
+
+def test_invalid_or_small_order_recipient_is_refused(devnet, open_wallet, payment):
+    with open_wallet() as wallet:
+        # The points with y = 0 and y = 1 have small order, and no point has y = 2.
+        for y in range(3):
+            recipient = devnet.network.format_address(y.to_bytes(32, "little"))
+            with expect_error("invalid_recipient"):
+                wallet.enqueue([payment, replace(payment, key="invalid", recipient=recipient)])
+        assert wallet.synchronize(TIMEOUT_S).next_sequence == 0
+
+
+def test_equal_outputs_verify_with_their_own_indexes(devnet, open_wallet, payment):
+    with open_wallet() as wallet:
+        futures = wallet.enqueue([payment, replace(payment, key="second")])
+        certificate = futures[1].result(TIMEOUT_S).certificate
+    verify_output = partial(
+        qp.verify_payment, devnet.network, certificate, recipient=payment.recipient, amount=100
+    )
+    assert [verify_output(output_index=index).output_index for index in (0, 1)] == [0, 1]
+    for index, expected in ((None, "pass `output_index`"), (2, "no output at index 2")):
+        with pytest.raises(qp.VerificationError, match=expected):
+            verify_output(output_index=index)

@@ -15,7 +15,12 @@ const network = qp.Network.parse(readFileSync(networkFile, "utf8"));
 // A real backend keeps the seed in its secret manager.
 mkdirSync(directory, { recursive: true, mode: 0o700 });
 const isNew = !existsSync(`${directory}/seed`);
-if (isNew) writeFileSync(`${directory}/seed`, qp.SigningKey.generate().exportSeed());
+if (isNew) {
+  writeFileSync(`${directory}/seed`, qp.SigningKey.generate().exportSeed(), {
+    flag: "wx",
+    mode: 0o600,
+  });
+}
 const key = new qp.SigningKey(readFileSync(`${directory}/seed`));
 
 const store = await FileStore.open(`${directory}/wallet`);

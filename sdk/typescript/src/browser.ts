@@ -3,7 +3,7 @@
 import { type IDBPDatabase, openDB } from "idb";
 
 import { WalletError } from "./errors.js";
-import type { Store } from "./state.js";
+import type { Batch, Store } from "./store.js";
 
 type Database = IDBPDatabase<{ entries: { key: string; value: string } }>;
 
@@ -33,7 +33,11 @@ export class IndexedDbStore implements Store {
     return this.database.get("entries", key);
   }
 
-  async commitBatch(batch: ReadonlyMap<string, string | undefined>): Promise<void> {
+  listKeys(): Promise<string[]> {
+    return this.database.getAllKeys("entries");
+  }
+
+  async commitBatch(batch: Batch): Promise<void> {
     const { store, done } = this.database.transaction("entries", "readwrite", {
       durability: "strict",
     });

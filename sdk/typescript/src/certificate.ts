@@ -86,26 +86,38 @@ export function verifyCertificate(
 }
 
 /**
- * Returns the first output with exactly the `expected` values if its transfer is final on `network`,
- * and throws a `VerificationError` otherwise. It needs no connection.
+ * Returns the output with exactly the `expected` values if its transfer is final on `network`.
+ * Throws a `VerificationError` otherwise, or if several outputs match and `outputIndex` does not
+ * select one. It needs no connection.
  */
 export function verifyPayment(
   network: Network,
   certificate: Certificate | PaymentCertificate,
-  expected: Credit,
+  expected: Credit & { readonly outputIndex?: number },
 ): VerifiedPayment {
   const encoding = encodeOutput(buildOutput(network, expected));
   const [{ sender }, firstIndex, outputs] =
     "transfer" in certificate
       ? [certificate.transfer, 0, certificate.transfer.outputs]
       : [certificate.header, certificate.outputIndex, [certificate.output]];
-  const offset = outputs.findIndex((output) => equalBytes(encodeOutput(output), encoding));
-  if (offset < 0) {
-    const amount = formatAmount(expected.amount);
-    throw new VerificationError(`no output pays ${amount} to ${expected.recipient} with that memo`);
+  const indexes = outputs
+    .flatMap((output, offset) =>
+      equalBytes(encodeOutput(output), encoding) ? [firstIndex + offset] : [],
+    )
+    .filter((index) => index === (expected.outputIndex ?? index));
+  const [outputIndex] = indexes;
+  const payment = `${formatAmount(expected.amount)} to ${expected.recipient} with that memo`;
+  if (outputIndex === undefined) {
+    const position = expected.outputIndex === undefined ? "" : ` at index ${expected.outputIndex}`;
+    throw new VerificationError(`no output${position} pays ${payment}`);
+  }
+  if (indexes.length > 1) {
+    throw new VerificationError(
+      `outputs ${indexes.join(", ")} each pay ${payment}: pass \`outputIndex\``,
+    );
   }
   const transferId = verifyCertificate(network, certificate);
-  return { transferId, outputIndex: firstIndex + offset, sender: network.formatAddress(sender) };
+  return { transferId, outputIndex, sender: network.formatAddress(sender) };
 }
 
 /** Returns a certificate for each output that discloses that output alone. */

@@ -42,9 +42,11 @@ export class GatewayError extends QuorumPayError {
 }
 
 export type WalletErrorCode =
+  | "corrupt_store"
   | "in_use"
   | "indeterminate"
   | "insufficient_funds"
+  | "invalid_recipient"
   | "key_conflict"
   | "needs_restore"
   | "not_recipient"

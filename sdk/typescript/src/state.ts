@@ -17,10 +17,12 @@ import { hex } from "@scure/base";
 
 import { formatAmount } from "./amount.js";
 import { type Certificate, decodeCertificateFile, encodeCertificateFile } from "./certificate.js";
+import { VerifiedStore } from "./checksums.js";
 import { checkInteger, decode } from "./codec.js";
-import type { SigningKey } from "./crypto.js";
+import { isValidPublicKey, type SigningKey } from "./crypto.js";
 import { reportMalformed, WalletError } from "./errors.js";
 import type { Network } from "./network.js";
+import type { Store } from "./store.js";
 import {
   buildOutput,
   computeTotal,
@@ -38,26 +40,14 @@ import {
   signTransfer,
 } from "./transfer.js";
 
-const FORMAT_VERSION = 1;
+/** Version 1 had the same entries without checksums. */
+const FORMAT_VERSION = 2;
 /** Enough for a prefix and a hash in hexadecimal. */
 const MAX_KEY_BYTES = 128;
 /** Ten times a large payroll. The queue is in memory. */
 const MAX_QUEUED_PAYMENTS = 1_000_000;
 /** Received certificates share one stored value, which this keeps to 56 MB at most. */
 const MAX_RECEIVED_CERTIFICATES = 64;
-
-/** A key-value store that only one wallet can have open at a time, across processes and tabs. */
-export interface Store {
-  /** Returns the last committed value of `key`. */
-  readValue(key: string): Promise<string | undefined>;
-  /**
-   * Writes all of `batch` or none, and resolves once that survives a power loss. A value of
-   * `undefined` removes its key.
-   */
-  commitBatch(batch: ReadonlyMap<string, string | undefined>): Promise<void>;
-  /** Releases the store, so that another wallet can open it. */
-  close(): Promise<void>;
-}
 
 /** Whether a key can have signed a transfer before its wallet was created. */
 export type KeyOrigin = "generated" | "imported";
@@ -79,7 +69,7 @@ export interface Receipt {
 export type Result = Receipt | WalletError;
 
 interface Header {
-  readonly version: number;
+  version: number;
   readonly networkId: string;
   readonly address: string;
   /** While it is set, the queue is empty and the wallet signs nothing. */
@@ -114,7 +104,7 @@ export class WalletState {
   private constructor(
     private readonly network: Network,
     private readonly key: SigningKey,
-    private readonly store: Store,
+    private readonly store: VerifiedStore,
     readonly header: Header,
   ) {}
 
@@ -124,7 +114,7 @@ export class WalletState {
     store: Store,
     origin: KeyOrigin,
   ): Promise<WalletState> {
-    const state = new WalletState(network, key, store, {
+    const state = new WalletState(network, key, await VerifiedStore.open(store), {
       version: FORMAT_VERSION,
       networkId: hex.encode(network.id),
       address: network.formatAddress(key.publicKey),
@@ -137,6 +127,7 @@ export class WalletState {
     });
     const { header } = state;
     const stored = await state.readValue("header", header);
+    stored.version = Math.max(stored.version, FORMAT_VERSION);
     for (const name of ["version", "networkId", "address"] as const) {
       if (stored[name] !== header[name]) {
         throw new WalletError("wrong_store", `${name} is ${stored[name]}, not ${header[name]}`);
@@ -175,6 +166,10 @@ export class WalletState {
       const entry = await this.readValue<StoredPayment | null>(`payment/${key}`, null);
       if ((entry?.output ?? formatOutput(newOutputs.get(key) ?? output)) !== formatOutput(output)) {
         throw new WalletError("key_conflict", `"${key}" has another recipient, amount or memo`);
+      }
+      if (!entry && !isValidPublicKey(output.recipient)) {
+        const detail = `nobody or anybody can spend from ${credit.recipient}, in payment "${key}"`;
+        throw new WalletError("invalid_recipient", detail);
       }
       if (!entry) newOutputs.set(key, output);
       results.push([key, entry ? await this.readResult(key, entry) : undefined]);
@@ -350,9 +345,7 @@ export class WalletState {
   /** Without a `defaultValue`, the entry must exist. */
   private async readValue<T>(key: string, defaultValue?: T): Promise<T> {
     const text = this.staged.has(key) ? this.staged.get(key) : await this.store.readValue(key);
-    if (text !== undefined) return JSON.parse(text) as T;
-    if (defaultValue === undefined) throw new Error(`the store is corrupt: it lacks ${key}`);
-    return defaultValue;
+    return (text === undefined ? defaultValue : JSON.parse(text)) as T;
   }
 }
 

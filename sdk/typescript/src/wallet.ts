@@ -21,9 +21,9 @@ import {
   type Payment,
   type Receipt,
   type Result,
-  type Store,
   WalletState,
 } from "./state.js";
+import type { Store } from "./store.js";
 
 /** About the time that validators need to apply a certificate. It doubles after each failure. */
 const MIN_RETRY_DELAY_MS = 20;
@@ -130,8 +130,10 @@ export class Wallet {
 
   /** Durably queues all of `payments` or none, and returns the promise of each one's receipt. */
   async enqueue(payments: readonly Payment[]): Promise<Promise<Receipt>[]> {
+    // Reading a malformed argument may throw, which must not stop the wallet.
+    const copies = payments.map((payment) => ({ ...payment }));
     const receipts = await this.runExclusive(async () => {
-      const results = await this.state.enqueuePayments(payments);
+      const results = await this.state.enqueuePayments(copies);
       return results.map(([key, result]) => this.trackReceipt(key, result));
     });
     // A separate task, so that concurrent calls share one commit.
@@ -195,7 +197,7 @@ export class Wallet {
 
   /** Waits for the request in flight and closes the store. Unfinished payments stay queued. */
   async close(): Promise<void> {
-    this.stop("the wallet is closed");
+    this.stop(new WalletError("stopped", "the wallet is closed"));
     await Promise.all([this.action, this.lastTask]);
     await this.store.close();
   }
@@ -219,7 +221,8 @@ export class Wallet {
       try {
         return await task();
       } catch (error) {
-        throw error instanceof QuorumPayError ? error : this.stop(String(error));
+        const isCorrupt = error instanceof WalletError && error.code === "corrupt_store";
+        throw error instanceof QuorumPayError && !isCorrupt ? error : this.stop(error);
       }
     });
     this.lastTask = result.catch(() => undefined);
@@ -228,7 +231,7 @@ export class Wallet {
 
   private async commitState(): Promise<void> {
     const results = await this.state.commit().catch((error: unknown) => {
-      throw this.stop(`the store failed: ${String(error)}`);
+      throw this.stop(error);
     });
     for (const [key, result] of results) {
       this.receipts.get(key)?.settle(result);
@@ -245,8 +248,9 @@ export class Wallet {
     return receipt.promise;
   }
 
-  private stop(detail: string): WalletError {
-    this.stopReason ??= new WalletError("stopped", detail);
+  private stop(cause: unknown): WalletError {
+    this.stopReason ??=
+      cause instanceof WalletError ? cause : new WalletError("stopped", String(cause));
     clearTimeout(this.timer);
     for (const each of [...this.receipts.values(), ...this.waiters.keys()])
       each.settle(this.stopReason);
@@ -304,7 +308,7 @@ export class Wallet {
       this.retryTime = performance.now() + Math.max(this.retryDelayMs, error.retryAfterMs);
       this.retryDelayMs = Math.min(2 * this.retryDelayMs, MAX_RETRY_DELAY_MS);
     } else {
-      this.stop(String(error));
+      this.stop(error);
     }
   }
 

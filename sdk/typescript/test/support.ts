@@ -25,6 +25,24 @@ export async function waitUntil(isDone: () => boolean | Promise<boolean>): Promi
   }
 }
 
+/** A user's own `Store`, with only the required methods. */
+export class MemoryStore implements qp.Store {
+  constructor(readonly entries = new Map<string, string | undefined>()) {}
+
+  readValue(key: string): Promise<string | undefined> {
+    return Promise.resolve(this.entries.get(key));
+  }
+
+  commitBatch(batch: ReadonlyMap<string, string | undefined>): Promise<void> {
+    for (const [key, value] of batch) this.entries.set(key, value);
+    return Promise.resolve();
+  }
+
+  close(): Promise<void> {
+    return Promise.resolve();
+  }
+}
+
 /** Starts a devnet that ends with the test file. */
 export async function startDevnet() {
   const binary = process.env.QUORUMPAY_BINARY;

@@ -3,49 +3,14 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, mkdtempSync } from "node:fs";
-import { test, type TestContext } from "node:test";
-import { fileURLToPath } from "node:url";
-
-import { hex } from "@scure/base";
+import { cpSync } from "node:fs";
+import { test } from "node:test";
 
 import * as qp from "../src/index.js";
 import { FileStore } from "../src/node.js";
-import { buildOutput, formatSignedTransferJson } from "../src/transfer.js";
-import { Proxy, startDevnet, WAIT, waitUntil } from "./support.js";
-
-const BALANCE = 1000n;
-const devnet = await startDevnet();
-const { network } = devnet;
-const [firstUrl = "", secondUrl = ""] = network.gatewayUrls;
-
-/** Returns a funded key, a payment to a new address, and a proxy through which wallets connect. */
-async function createFixture(context: TestContext) {
-  const key = await devnet.createFundedKey(BALANCE);
-  const payment = { key: "order", recipient: devnet.createAddress(), amount: 100n };
-  const proxy = await Proxy.start(context, firstUrl);
-  const directory = mkdtempSync(`${devnet.directory}/test-`);
-  async function openWallet({ name = "wallet", urls = [proxy.url], isImported = false } = {}) {
-    const store = await FileStore.open(`${directory}/${name}`);
-    const client = new qp.Client(network, { gatewayUrls: urls });
-    const wallet = await qp.Wallet.open(client, key, store, {
-      origin: isImported ? "imported" : "generated",
-    });
-    context.after(() => wallet.close());
-    return wallet;
-  }
-  const seed = hex.encode(key.exportSeed());
-  const payerArguments = [
-    fileURLToPath(new URL("payer.js", import.meta.url)),
-    ...[devnet.networkPath, proxy.url, seed, `${directory}/wallet`, payment.recipient],
-  ];
-  return { key, payment, proxy, directory, openWallet, payerArguments };
-}
-
-function signPayment(key: qp.SigningKey, credit: qp.Credit): qp.SignedTransfer {
-  const transfer = { sender: key.publicKey, sequence: 0n, outputs: [buildOutput(network, credit)] };
-  return qp.signTransfer(network, transfer, key);
-}
+import { formatSignedTransferJson } from "../src/transfer.js";
+import { BALANCE, createFixture, devnet, network, secondUrl, signPayment } from "./fixture.js";
+import { MemoryStore, WAIT, waitUntil } from "./support.js";
 
 test("key is paid once across restarts", async (context) => {
   const { payment, openWallet } = await createFixture(context);
@@ -105,6 +70,8 @@ test("unfunded or malformed payment is refused before signing", async (context) 
   ]) {
     await assert.rejects(wallet.pay({ ...payment, ...change } as qp.Payment), qp.FormatError);
   }
+  await assert.rejects(wallet.pay(null as never), qp.FormatError);
+  await assert.rejects(wallet.enqueue(payment as never), TypeError);
   await assert.rejects(wallet.pay({ ...payment, amount: BALANCE + 1n }, WAIT), {
     code: "insufficient_funds",
   });
@@ -135,22 +102,24 @@ for (const isDroppedForwarded of [false, true]) {
   });
 }
 
-test("refused second opening does not release the lock", async (context) => {
-  const { openWallet, payerArguments } = await createFixture(context);
+test("neither a copy nor a refused second opening releases the lock", async (context) => {
+  const { directory, openWallet, payerArguments } = await createFixture(context);
   await openWallet();
   await assert.rejects(openWallet(), { code: "in_use" });
+  cpSync(`${directory}/wallet`, `${directory}/backup`, { recursive: true });
   const payer = spawnSync(process.execPath, payerArguments, { timeout: WAIT.timeoutMs });
   assert.match(String(payer.stderr), /in_use/);
 });
 
 test("transfer is not sent unless it is durable", async (context) => {
   const { key, payment, proxy } = await createFixture(context);
-  const store: qp.Store = {
-    readValue: () => Promise.resolve(undefined),
-    commitBatch: (batch) =>
-      batch.get("pending") ? Promise.reject(new Error("no space left")) : Promise.resolve(),
-    close: () => Promise.resolve(),
-  };
+  const store = new (class extends MemoryStore {
+    override commitBatch(batch: ReadonlyMap<string, string | undefined>): Promise<void> {
+      return batch.get("pending")
+        ? Promise.reject(new Error("no space left"))
+        : super.commitBatch(batch);
+    }
+  })();
   const client = new qp.Client(network, { gatewayUrls: [proxy.url] });
   const wallet = await qp.Wallet.open(client, key, store, { origin: "generated" });
   await assert.rejects(wallet.pay(payment, WAIT), { code: "stopped", message: /no space left/ });
@@ -259,4 +228,27 @@ test("received certificate is resubmitted after a restart", async (context) => {
   assert.equal((await wallet.synchronize(WAIT)).provenBalance, BALANCE + 100n);
   const receipt = await wallet.pay(payment, WAIT);
   await assert.rejects(wallet.receiveCertificate(receipt.certificate), { code: "not_recipient" });
+});
+
+test("invalid or small-order recipient is refused", async (context) => {
+  const { payment, openWallet } = await createFixture(context);
+  const wallet = await openWallet();
+  // The points with y = 0 and y = 1 have small order, and no point has y = 2.
+  for (const y of [0, 1, 2]) {
+    const recipient = network.formatAddress(new Uint8Array(32).fill(y, 0, 1));
+    const payments = [payment, { ...payment, key: "invalid", recipient }];
+    await assert.rejects(wallet.enqueue(payments), { code: "invalid_recipient" });
+  }
+  assert.equal((await wallet.synchronize(WAIT)).nextSequence, 0n);
+});
+
+test("equal outputs verify with their own indexes", async (context) => {
+  const { payment, openWallet } = await createFixture(context);
+  const receipts = await (await openWallet()).enqueue([payment, { ...payment, key: "second" }]);
+  const { certificate } = await Promise.race(receipts);
+  const verifyOutput = (outputIndex?: number) =>
+    qp.verifyPayment(network, certificate, { ...payment, outputIndex }).outputIndex;
+  assert.deepEqual([0, 1].map(verifyOutput), [0, 1]);
+  assert.throws(() => verifyOutput(), /pass `outputIndex`/);
+  assert.throws(() => verifyOutput(2), /no output at index 2/);
 });

@@ -137,21 +137,30 @@ def verify_payment(
     recipient: str,
     amount: int,
     memo: bytes = b"",
+    output_index: int | None = None,
 ) -> VerifiedPayment:
-    """Returns the first output with exactly these values if its transfer is final on `network`.
+    """Returns the output with exactly these values if its transfer is final on `network`.
 
-    Raises `VerificationError` otherwise. It needs no connection.
+    Raises `VerificationError` otherwise, or if several outputs match and `output_index` does not
+    select one. It needs no connection.
     """
     expected = Output(network.parse_address(recipient), amount, memo)
     if isinstance(certificate, Certificate):
         sender, outputs = certificate.transfer.sender, dict(enumerate(certificate.transfer.outputs))
     else:
         sender, outputs = certificate.header.sender, {certificate.output_index: certificate.output}
-    for index, output in outputs.items():
-        if output == expected:
-            transfer_id = certificate.verify(network)
-            return VerifiedPayment(transfer_id, index, network.format_address(sender))
-    raise VerificationError(f"no output pays {format_amount(amount)} to {recipient}, memo {memo!r}")
+    indexes = [
+        index
+        for index, output in outputs.items()
+        if output == expected and output_index in (None, index)
+    ]
+    payment = f"{format_amount(amount)} to {recipient}, memo {memo!r}"
+    if not indexes:
+        subject = "output" if output_index is None else f"output at index {output_index!r}"
+        raise VerificationError(f"no {subject} pays {payment}")
+    if len(indexes) > 1:
+        raise VerificationError(f"outputs {indexes} each pay {payment}: pass `output_index`")
+    return VerifiedPayment(certificate.verify(network), indexes[0], network.format_address(sender))
 
 
 def _read_file(reader: Reader) -> Certificate | PaymentCertificate:

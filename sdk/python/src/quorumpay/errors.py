@@ -5,9 +5,11 @@ from contextlib import contextmanager
 from typing import Literal
 
 WalletErrorCode = Literal[
+    "corrupt_store",
     "in_use",
     "indeterminate",
     "insufficient_funds",
+    "invalid_recipient",
     "key_conflict",
     "needs_restore",
     "not_recipient",

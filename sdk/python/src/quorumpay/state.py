@@ -20,14 +20,17 @@ from typing import Any, Literal
 
 from .amount import format_amount
 from .certificate import Certificate, decode_certificate_file
+from .checksums import VerifiedStore
 from .codec import check_integer, decode
 from .crypto import SigningKey
-from .errors import WalletError
+from .errors import FormatError, WalletError, report_malformed
 from .network import Network
 from .store import Store
 from .transfer import MAX_OUTPUTS, Output, SignedTransfer, Transfer
+from .zip215 import is_valid_public_key
 
-_FORMAT_VERSION = 1
+# Version 1 had the same entries without checksums.
+_FORMAT_VERSION = 2
 # Enough for a prefix and a hash in hexadecimal.
 _MAX_KEY_BYTES = 128
 # Ten times a large payroll. The queue is in memory.
@@ -81,7 +84,7 @@ class Header:
 
 class WalletState:
     def __init__(self, network: Network, key: SigningKey, store: Store, origin: KeyOrigin) -> None:
-        self._network, self._key, self._store = network, key, store
+        self._network, self._key, self._store = network, key, VerifiedStore(store)
         self._staged: dict[str, str | None] = {}
         self._results: list[tuple[str, Result]] = []
         # Thousands of payments can share one certificate.
@@ -90,6 +93,7 @@ class WalletState:
         self.header = Header(network.id.hex(), address, needs_restore=origin != "generated")
         self._committed_header: Header | None = None
         if stored := self._read_value("header"):
+            stored["version"] = max(stored["version"], _FORMAT_VERSION)
             for name in ("version", "network_id", "address"):
                 if stored[name] != (expected := getattr(self.header, name)):
                     raise WalletError("wrong_store", f"{name} is {stored[name]}, not {expected}")
@@ -119,15 +123,16 @@ class WalletState:
         new_outputs: dict[str, Output] = {}
         results = []
         for payment in payments:
-            key, recipient = payment.key, self._network.parse_address(payment.recipient)
-            check_integer("idempotency key length", len(key.encode()), 1, _MAX_KEY_BYTES)
-            output = Output(recipient, payment.amount, payment.memo)
+            key, output = _parse_payment(self._network, payment)
             entry = self._read_value(f"payment/{key}")
             earlier = (
                 entry["output"] if entry else new_outputs.setdefault(key, output).encode().hex()
             )
             if earlier != output.encode().hex():
                 raise WalletError("key_conflict", f"{key!r} has another recipient, amount or memo")
+            if not entry and not is_valid_public_key(output.recipient):
+                detail = f"nobody or anybody can spend from {payment.recipient}, in payment {key!r}"
+                raise WalletError("invalid_recipient", detail)
             results.append(self._read_result(key, entry) if entry else None)
         if new_outputs and self.header.needs_restore:
             raise WalletError("needs_restore", "the wallet is an outdated copy or an imported key")
@@ -263,6 +268,18 @@ class WalletState:
     def _read_value(self, key: str) -> Any:
         text = self._staged[key] if key in self._staged else self._store.read_value(key)
         return None if text is None else json.loads(text)
+
+
+def _parse_payment(network: Network, payment: Payment) -> tuple[str, Output]:
+    if not isinstance(payment, Payment):
+        raise FormatError(f"payment is of type {type(payment).__name__}, expected Payment")
+    if not isinstance(payment.key, str):
+        raise FormatError(f"idempotency key is of type {type(payment.key).__name__}, expected str")
+    with report_malformed("idempotency key"):
+        key_length = len(payment.key.encode())
+    check_integer("idempotency key length", key_length, 1, _MAX_KEY_BYTES)
+    recipient = network.parse_address(payment.recipient)
+    return payment.key, Output(recipient, payment.amount, payment.memo)
 
 
 def _decode_certificate(file_hex: str) -> Certificate:

@@ -1,17 +1,26 @@
 """Durable storage for one wallet."""
 
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager
 from os import PathLike
+from pathlib import Path
 from typing import Protocol
 
+import filelock
+
 from .errors import WalletError
+
+_PRIMARY_CODE_MASK = 0xFF
+# The statements are constant, so `SQLITE_ERROR` means a corrupt schema or file header.
+_CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_NOTADB
 
 
 class Store(Protocol):
     """A key-value store that only one wallet can have open at a time, across all processes.
 
-    The wallet calls it from several threads, but never concurrently.
+    The wallet calls it from several threads, but never concurrently. Migrating the entries of a
+    release before 0.3.0 also needs the method `list_keys()`, which returns every key.
     """
 
     def read_value(self, key: str) -> str | None:
@@ -32,31 +41,39 @@ class SqliteStore:
 
     def __init__(self, path: str | PathLike[str]) -> None:
         """Opens or creates the file. Raises `WalletError("in_use")` if it is open elsewhere."""
-        self._connection = sqlite3.connect(path, timeout=0, check_same_thread=False)
-        try:
+        self._path = Path(path).resolve()
+        with ExitStack() as resources, self._translate_errors():
+            # SQLite's POSIX lock ends when the process closes any descriptor of the file, as a
+            # backup does. This lock belongs to its own descriptor.
+            lock = filelock.FileLock(f"{self._path}.lock", timeout=0, thread_local=False)
+            resources.enter_context(lock)
+            self._connection = sqlite3.connect(path, timeout=0, check_same_thread=False)
+            resources.callback(self._connection.close)
+            self._connection.text_factory = bytes.decode
+            # SQLite silently discards a write-ahead log from its first corrupt frame. With a
+            # rollback journal, every commit is in the database file.
             self._connection.executescript(
                 """
                 PRAGMA locking_mode = EXCLUSIVE;
-                PRAGMA journal_mode = WAL;
-                PRAGMA synchronous = FULL;
+                PRAGMA synchronous = EXTRA;
                 PRAGMA fullfsync = ON;
+                PRAGMA journal_mode = DELETE;
                 BEGIN EXCLUSIVE;
                 CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value TEXT NOT NULL);
                 COMMIT;
                 """
             )
-        except sqlite3.Error as error:
-            self._connection.close()
-            if error.sqlite_errorcode == sqlite3.SQLITE_BUSY:
-                raise WalletError("in_use", f"another wallet has opened {path}") from error
-            raise
+            self._resources = resources.pop_all()
 
     def read_value(self, key: str) -> str | None:
-        row = self._connection.execute("SELECT value FROM entries WHERE key = ?", [key]).fetchone()
-        return None if row is None else str(row[0])
+        values = self._select_column("SELECT value FROM entries WHERE key = ?", key)
+        return values[0] if values else None
+
+    def list_keys(self) -> list[str]:
+        return self._select_column("SELECT key FROM entries NOT INDEXED")
 
     def commit_batch(self, batch: Mapping[str, str | None]) -> None:
-        with self._connection as transaction:
+        with self._translate_errors(), self._connection as transaction:
             for key, value in batch.items():
                 if value is None:
                     transaction.execute("DELETE FROM entries WHERE key = ?", [key])
@@ -64,4 +81,25 @@ class SqliteStore:
                     transaction.execute("REPLACE INTO entries VALUES (?, ?)", [key, value])
 
     def close(self) -> None:
-        self._connection.close()
+        self._resources.close()
+
+    def _select_column(self, statement: str, *parameters: str) -> list[str]:
+        # An unfinished cursor would keep SQLite's lock after `close`.
+        with self._translate_errors(), closing(self._connection.cursor()) as cursor:
+            return [str(value) for (value,) in cursor.execute(statement, parameters)]
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (filelock.Timeout, sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            code = getattr(error, "sqlite_errorcode", 0) & _PRIMARY_CODE_MASK
+            if code == sqlite3.SQLITE_BUSY or isinstance(error, filelock.Timeout):
+                raise WalletError("in_use", f"another wallet has opened {self._path}") from error
+            if code in _CORRUPTION_CODES or isinstance(error, UnicodeDecodeError):
+                raise build_corrupt_store(f"{self._path}: {error}") from error
+            raise
+
+
+def build_corrupt_store(cause: str) -> WalletError:
+    return WalletError("corrupt_store", f"{cause}; open a backup or an empty store, and restore it")

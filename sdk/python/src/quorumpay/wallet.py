@@ -100,7 +100,7 @@ class Wallet:
 
     def enqueue(self, payments: Sequence[Payment]) -> list[Future[Receipt]]:
         """Durably queues all of `payments` or none. The futures cannot be cancelled."""
-        futures = []
+        payments, futures = list(payments), []
         with self._update_state() as state:
             for payment, result in zip(payments, state.enqueue_payments(payments), strict=True):
                 future: Future[Receipt] = Future()
@@ -165,7 +165,7 @@ class Wallet:
 
     def close(self) -> None:
         """Waits for the request in flight and closes the store. Unfinished payments stay queued."""
-        self._stop("the wallet is closed")
+        self._stop(WalletError("stopped", "the wallet is closed"))
         self._worker.join()
         self._store.close()
 
@@ -181,23 +181,24 @@ class Wallet:
                 raise self._stop_reason
             try:
                 yield self._state
-            except QuorumPayError:
-                raise
             except BaseException as error:
-                self._stop(repr(error))
+                is_corrupt = isinstance(error, WalletError) and error.code == "corrupt_store"
+                if is_corrupt or not isinstance(error, QuorumPayError):
+                    self._stop(error)
                 raise
             try:
                 results = self._state.commit()
             except BaseException as error:
-                raise self._stop(f"the store failed: {error!r}") from error
+                raise self._stop(error) from None
             for key, result in results:
                 if future := self._futures.pop(key, None):
                     _settle_future(future, result)
             self._condition.notify_all()
 
-    def _stop(self, detail: str) -> WalletError:
+    def _stop(self, cause: BaseException) -> WalletError:
+        reason = cause if isinstance(cause, WalletError) else WalletError("stopped", repr(cause))
         with self._condition:
-            self._stop_reason = self._stop_reason or WalletError("stopped", detail)
+            self._stop_reason = self._stop_reason or reason
             while self._futures:
                 _settle_future(self._futures.popitem()[1], self._stop_reason)
             self._condition.notify_all()
@@ -220,7 +221,7 @@ class Wallet:
                 except GatewayError as obstacle:
                     self._record_obstacle(obstacle)
         except Exception as error:
-            self._stop(repr(error))
+            self._stop(error)
 
     def _wait_for_action(self) -> Callable[[], None]:
         with self._condition:

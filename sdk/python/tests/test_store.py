@@ -1,0 +1,129 @@
+"""Corruption, locking and migration of stores."""
+
+import json
+import random
+import shutil
+import subprocess
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from conftest import TIMEOUT_S, expect_error, wait_until
+
+import quorumpay as qp
+
+FLIP_COUNT = 300
+FORMAT_1_DIRECTORY = Path(__file__).parents[2] / "fixtures" / "store-v1"
+
+
+class MemoryStore(dict):
+    """A user's own `Store`, with only the required methods."""
+
+    read_value, commit_batch = dict.get, dict.update
+
+    def close(self):
+        pass
+
+
+@pytest.fixture
+def fill_store(devnet, key, payment, proxy):
+    """Stores final and queued payments. Returns a function that checks a damaged copy."""
+    paid = [replace(payment, key=f"paid-{index}", amount=1) for index in range(40)]
+    queued = [replace(payment, key=f"queued-{index}", amount=9) for index in range(3)]
+    proxy.intercept = lambda *_: None
+    offline_client = qp.Client(devnet.network, [proxy.url])
+
+    def fill(open_store):
+        with qp.Wallet(devnet.client, key, open_store(), origin="generated") as wallet:
+            receipts = [future.result(TIMEOUT_S) for future in wallet.enqueue(paid)]
+            wallet.deliver_certificates(TIMEOUT_S)
+        with qp.Wallet(offline_client, key, open_store()) as wallet:
+            wallet.enqueue(queued)
+
+        def get_error_code(open_copy):
+            """Returns `None` only if the copy has exactly the original payments."""
+            try:
+                with qp.Wallet(offline_client, key, open_copy(), origin="generated") as wallet:
+                    progress = wallet.get_progress()
+                    assert (progress.next_sequence, progress.proven_balance) == (1, 960)
+                    assert progress.unfinished_count == len(queued)
+                    assert [future.result(0) for future in wallet.enqueue(paid)] == receipts
+                    wallet.enqueue(queued)
+                    assert wallet.get_progress().unfinished_count == len(queued)
+            except qp.WalletError as error:
+                return error.code
+            return None
+
+        return get_error_code
+
+    return fill
+
+
+def test_flipped_bit_is_harmless_or_an_error(fill_store, tmp_path):
+    get_error_code = fill_store(lambda: qp.SqliteStore(tmp_path / "wallet"))
+    contents, generator, codes = (tmp_path / "wallet").read_bytes(), random.Random(0), set()
+    # Runs of zeros are unused space.
+    offsets = [offset for offset in range(len(contents)) if any(contents[offset : offset + 4])]
+    for offset in generator.sample(offsets, FLIP_COUNT):
+        damaged = bytearray(contents)
+        damaged[offset] ^= 1 << generator.randrange(8)
+        (tmp_path / "copy").write_bytes(damaged)
+        codes.add(get_error_code(lambda: qp.SqliteStore(tmp_path / "copy")))
+    assert codes == {None, "corrupt_store"}
+
+
+def test_each_lost_or_changed_entry_is_an_error(fill_store):
+    store = MemoryStore()
+    get_error_code = fill_store(lambda: store)
+    assert get_error_code(lambda: MemoryStore(store)) is None
+    for name in (name for name, value in store.items() if value):
+        for value in (None, store[name] + " "):
+            copy = MemoryStore(store | {name: value})
+            code = get_error_code(lambda copy=copy: copy)
+            # Nothing reads a node whose entries were all removed.
+            assert code == "corrupt_store" or (code, store[name]) == (None, "{}"), name
+
+
+def test_copying_an_open_store_keeps_its_lock(open_wallet, payment, tmp_path):
+    script = "import sys, quorumpay; quorumpay.SqliteStore(sys.argv[1])"
+    with open_wallet() as wallet:
+        receipt = wallet.pay(payment, TIMEOUT_S)
+        wallet.deliver_certificates(TIMEOUT_S)
+        shutil.copytree(tmp_path, tmp_path / "backup")
+        with expect_error("in_use"):
+            open_wallet()
+        command = [sys.executable, "-c", script, tmp_path / "wallet"]
+        assert "in_use" in subprocess.run(command, capture_output=True, text=True).stderr
+    with open_wallet("backup/wallet") as backup:
+        assert backup.pay(payment, TIMEOUT_S) == receipt
+
+
+def test_format_1_is_migrated(proxy, tmp_path):
+    directory = shutil.copytree(FORMAT_1_DIRECTORY, tmp_path / "store")
+    network, key = qp.Network.load(directory / "network.toml"), qp.SigningKey(b"\1" * 32)
+    recipient = network.format_address(qp.SigningKey(b"\3" * 32).public_key)
+    payments = [
+        qp.Payment(key=name, recipient=recipient, amount=amount)
+        for amount, name in enumerate(["final", "signed", "queued"], start=1)
+    ]
+    proxy.intercept = lambda *_: None
+    client, path = qp.Client(network, [proxy.url]), directory / "wallet.sqlite"
+    store = qp.SqliteStore(path)
+    entries = MemoryStore({name: store.read_value(name) for name in store.list_keys()})
+    store.close()
+    with pytest.raises(qp.WalletError, match="needs `list_keys`"):
+        qp.Wallet(client, key, entries)
+    for _ in range(2):
+        proxy.submissions.clear()
+        with qp.Wallet(client, key, qp.SqliteStore(path)) as wallet:
+            assert wallet.get_progress().unfinished_count == 2
+            receipt = wallet.enqueue(payments)[0].result(0)
+            assert receipt.certificate.verify(network) == receipt.transfer_id
+            assert wallet.get_progress().unfinished_count == 2
+            wait_until(lambda: proxy.submissions)
+        assert json.loads(proxy.submissions[0])["signature"] in entries["pending"]
+    store = qp.SqliteStore(path)
+    store.commit_batch({"payment/final": None})
+    with qp.Wallet(client, key, store) as wallet, expect_error("corrupt_store"):
+        wallet.enqueue(payments)

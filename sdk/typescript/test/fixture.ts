@@ -1,0 +1,45 @@
+/** The devnet of one test file, and each test's funded wallet. */
+
+import { mkdtempSync } from "node:fs";
+import type { TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
+
+import { hex } from "@scure/base";
+
+import * as qp from "../src/index.js";
+import { FileStore } from "../src/node.js";
+import { buildOutput } from "../src/transfer.js";
+import { Proxy, startDevnet } from "./support.js";
+
+export const BALANCE = 1000n;
+export const devnet = await startDevnet();
+export const { network } = devnet;
+export const [firstUrl = "", secondUrl = ""] = network.gatewayUrls;
+
+/** Returns a funded key, a payment to a new address, and a proxy through which wallets connect. */
+export async function createFixture(context: TestContext) {
+  const key = await devnet.createFundedKey(BALANCE);
+  const payment = { key: "order", recipient: devnet.createAddress(), amount: 100n };
+  const proxy = await Proxy.start(context, firstUrl);
+  const directory = mkdtempSync(`${devnet.directory}/test-`);
+  async function openWallet({ name = "wallet", urls = [proxy.url], isImported = false } = {}) {
+    const store = await FileStore.open(`${directory}/${name}`);
+    const client = new qp.Client(network, { gatewayUrls: urls });
+    const wallet = await qp.Wallet.open(client, key, store, {
+      origin: isImported ? "imported" : "generated",
+    });
+    context.after(() => wallet.close());
+    return wallet;
+  }
+  const seed = hex.encode(key.exportSeed());
+  const payerArguments = [
+    fileURLToPath(new URL("payer.js", import.meta.url)),
+    ...[devnet.networkPath, proxy.url, seed, `${directory}/wallet`, payment.recipient],
+  ];
+  return { key, payment, proxy, directory, openWallet, payerArguments };
+}
+
+export function signPayment(key: qp.SigningKey, credit: qp.Credit): qp.SignedTransfer {
+  const transfer = { sender: key.publicKey, sequence: 0n, outputs: [buildOutput(network, credit)] };
+  return qp.signTransfer(network, transfer, key);
+}

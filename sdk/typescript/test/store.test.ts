@@ -1,0 +1,121 @@
+/** Corruption and migration of stores. */
+
+import assert from "node:assert/strict";
+import { cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { test, type TestContext } from "node:test";
+
+import * as qp from "../src/index.js";
+import { FileStore } from "../src/node.js";
+import { createFixture, devnet, network } from "./fixture.js";
+import { MemoryStore, WAIT, waitUntil } from "./support.js";
+
+const FLIPS_PER_FILE = 100;
+const GENERATED = { origin: "generated" } as const;
+
+/** Stores final and queued payments. Returns a function that checks a damaged copy. */
+async function fillStore(context: TestContext, openStore: () => Promise<qp.Store> | qp.Store) {
+  const { key, payment, proxy } = await createFixture(context);
+  const listPayments = (length: number, amount: bigint) =>
+    Array.from({ length }, (_, index) => ({ ...payment, key: `${amount}-${index}`, amount }));
+  const [paid, queued] = [listPayments(40, 1n), listPayments(3, 9n)];
+  proxy.droppedPath = "/";
+  const offlineClient = new qp.Client(network, { gatewayUrls: [proxy.url] });
+  const first = await qp.Wallet.open(devnet.client, key, await openStore(), GENERATED);
+  const receipts = await Promise.all(await first.enqueue(paid));
+  await first.deliverCertificates(WAIT);
+  await first.close();
+  const second = await qp.Wallet.open(offlineClient, key, await openStore());
+  assert.equal((await second.enqueue(queued)).length, queued.length);
+  await second.close();
+
+  /** Returns "intact" only if the copy has exactly the original payments. */
+  return async function getErrorCode(openCopy: typeof openStore): Promise<string> {
+    let wallet;
+    try {
+      wallet = await qp.Wallet.open(offlineClient, key, await openCopy(), GENERATED);
+      const { nextSequence, provenBalance, unfinishedCount } = await wallet.getProgress();
+      assert.deepEqual([nextSequence, provenBalance, unfinishedCount], [1n, 960n, queued.length]);
+      const repeated = (await wallet.enqueue([...paid, ...queued])).slice(0, paid.length);
+      assert.equal((await wallet.getProgress()).unfinishedCount, queued.length);
+      assert.deepEqual(await Promise.all(repeated), receipts);
+      return "intact";
+    } catch (error) {
+      if (error instanceof qp.WalletError) return error.code;
+      throw error;
+    } finally {
+      await wallet?.close();
+    }
+  };
+}
+
+test("flipped bit is harmless or an error", async (context) => {
+  const directory = mkdtempSync(`${devnet.directory}/store-`);
+  const getErrorCode = await fillStore(context, () => FileStore.open(directory));
+  const names = readdirSync(directory).filter((name) => /\.ldb|\.log|MANIFEST/.test(name));
+  assert.equal(names.length, 3);
+  for (const name of names) {
+    const codes = new Set(["intact"]);
+    for (let index = 0; index < FLIPS_PER_FILE; index++) {
+      const [copy, contents] = [`${directory}-copy`, readFileSync(`${directory}/${name}`)];
+      const offset = Math.floor((contents.length * index) / FLIPS_PER_FILE);
+      contents.writeUInt8(contents.readUInt8(offset) ^ (1 << (index % 8)), offset);
+      cpSync(directory, copy, { recursive: true });
+      writeFileSync(`${copy}/${name}`, contents);
+      codes.add(await getErrorCode(() => FileStore.open(copy)));
+      rmSync(copy, { recursive: true });
+    }
+    assert.deepEqual([...codes], ["intact", "corrupt_store"], name);
+  }
+});
+
+test("each lost or changed entry is an error", async (context) => {
+  const store = new MemoryStore();
+  const getErrorCode = await fillStore(context, () => store);
+  assert.equal(await getErrorCode(() => new MemoryStore(new Map(store.entries))), "intact");
+  for (const [name, original] of store.entries) {
+    // Nothing reads a node whose entries were all removed.
+    if (original === undefined || original === "{}") continue;
+    for (const value of [undefined, `${original} `]) {
+      const copy = new MemoryStore(new Map(store.entries).set(name, value));
+      assert.equal(await getErrorCode(() => copy), "corrupt_store", name);
+    }
+  }
+});
+
+test("format 1 is migrated", async (context) => {
+  const { proxy, directory } = await createFixture(context);
+  cpSync(new URL("../../../fixtures/store-v1", import.meta.url), directory, { recursive: true });
+  const oldNetwork = qp.Network.parse(readFileSync(`${directory}/network.toml`, "utf8"));
+  const buildKey = (byte: number) => new qp.SigningKey(new Uint8Array(32).fill(byte));
+  const [key, recipient] = [buildKey(2), oldNetwork.formatAddress(buildKey(3).publicKey)];
+  const payments = ["final", "signed", "queued"].map((name, index) => {
+    return { key: name, recipient, amount: BigInt(index + 1) };
+  });
+  proxy.droppedPath = "/";
+  const client = new qp.Client(oldNetwork, { gatewayUrls: [proxy.url] });
+  const openStore = () => FileStore.open(`${directory}/wallet`);
+  const [original, copy] = [await openStore(), new MemoryStore()];
+  for (const name of await original.listKeys()) {
+    copy.entries.set(name, await original.readValue(name));
+  }
+  await original.close();
+  await assert.rejects(qp.Wallet.open(client, key, copy), /needs `listKeys`/);
+  for (let count = 0; count < 2; count++) {
+    proxy.submissions.length = 0;
+    const wallet = await qp.Wallet.open(client, key, await openStore());
+    context.after(() => wallet.close());
+    assert.equal((await wallet.getProgress()).unfinishedCount, 2);
+    const receipt = await Promise.race(await wallet.enqueue(payments));
+    assert.equal(qp.verifyCertificate(oldNetwork, receipt.certificate), receipt.transferId);
+    assert.equal((await wallet.getProgress()).unfinishedCount, 2);
+    await waitUntil(() => proxy.submissions.length > 0);
+    await wallet.close();
+    const { signature } = JSON.parse(proxy.submissions[0] ?? "") as { signature: string };
+    assert(copy.entries.get("pending")?.includes(signature));
+  }
+  const store = await openStore();
+  await store.commitBatch(new Map([["payment/final", undefined]]));
+  const wallet = await qp.Wallet.open(client, key, store);
+  context.after(() => wallet.close());
+  await assert.rejects(wallet.enqueue(payments), { code: "corrupt_store" });
+});
