@@ -74,9 +74,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
         def forward():
             nonlocal status
-            url, headers = self.server.gateway_url + self.path, {"content-type": "application/json"}
-            if "authorization" in self.headers:
-                headers["authorization"] = self.headers["authorization"]
+            url = self.server.gateway_url + self.path
+            headers = {name: value for name, value in self.headers.items() if name != "Host"}
             response = self.server.http.request(self.command, url, content=content, headers=headers)
             status = 200 if response.is_success else response.status_code
             return response.json() if response.content else {}

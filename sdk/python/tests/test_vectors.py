@@ -22,6 +22,7 @@ def parametrize_cases(cases):
 
 NETWORK = qp.Network(load_vectors("network")["description"])
 TRANSFERS, CERTIFICATES = load_vectors("transfers"), load_vectors("certificates")
+VERSION_1 = load_vectors("certificates-v1")
 READS, AUTHORIZATION = load_vectors("reads"), load_vectors("authorization")
 
 
@@ -96,7 +97,21 @@ def test_valid_certificate(case):
         assert form.verify(NETWORK).hex() == case["transfer_id"]
 
 
-@parametrize_cases(CERTIFICATES["invalid"])
+@parametrize_cases(VERSION_1["valid"])
+def test_certificate_of_version_1(case):
+    for file in (case["file"], *case["payment_files"]):
+        certificate = qp.decode_certificate_file(bytes.fromhex(file))
+        assert certificate.verify(NETWORK).hex() == case["transfer_id"]
+
+
+def test_expanded_vote_list():
+    case = CERTIFICATES["expanded"]
+    certificate = qp.decode_certificate_file(bytes.fromhex(case["file"]))
+    assert certificate.verify(NETWORK).hex() == case["transfer_id"]
+    assert certificate.encode_file().hex() == case["canonical_file"]
+
+
+@parametrize_cases(CERTIFICATES["invalid"] + VERSION_1["invalid"])
 def test_invalid_certificate(case):
     certificate = qp.decode_certificate_file(bytes.fromhex(case["file"]))
     with pytest.raises(qp.VerificationError):

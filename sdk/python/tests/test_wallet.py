@@ -234,3 +234,25 @@ def test_equal_outputs_verify_with_their_own_indexes(devnet, open_wallet, paymen
     for index, expected in ((None, "pass `output_index`"), (2, "no output at index 2")):
         with pytest.raises(qp.VerificationError, match=expected):
             verify_output(output_index=index)
+
+
+def test_two_open_wallets_never_share_a_receipt(devnet, open_wallet, payment):
+    with open_wallet("first") as first, open_wallet("second") as second:
+        second.synchronize(TIMEOUT_S)
+        first.pay(payment, TIMEOUT_S)
+        first.deliver_certificates(TIMEOUT_S)
+        with expect_error("indeterminate"):
+            second.pay(replace(payment, key="other"), TIMEOUT_S)
+    devnet.wait_for_account(payment.recipient, qp.Account(100, 0, 1))
+
+
+def test_payment_certificate_does_not_confirm_another_output(open_wallet, payment):
+    leaves = set()
+    with open_wallet() as wallet:
+        for keys in ("ab", "cd"):
+            futures = wallet.enqueue([replace(payment, key=key) for key in keys])
+            certificate = futures[0].result(TIMEOUT_S).certificate
+            for each in certificate.extract_payments():
+                assert certificate.transfer.seed not in each.encode_file()
+                leaves.add(each.output_path[0])
+    assert len(leaves) == 4

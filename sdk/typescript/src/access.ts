@@ -5,12 +5,13 @@ import { hex } from "@scure/base";
 import { checkInteger, checkU64, encodeInteger, joinBytes } from "./codec.js";
 import { computeHash, Domain, type SigningKey } from "./crypto.js";
 import type { Network } from "./network.js";
-import { buildOutputTree, type SignedTransfer } from "./transfer.js";
+import { buildOutputTree, getHeader, type SignedTransfer } from "./transfer.js";
 
 /** Half of the hour that servers accept, which tolerates the largest clock error in both directions. */
 const QUERY_LIFETIME_S = 1800;
 const HISTORY_SCOPE = Uint8Array.of(0);
 const SLOT_SCOPE = Uint8Array.of(1);
+const OUTPUT_COUNT_BITS = 13;
 
 export interface QueryOptions {
   /** Opens this slot alone, instead of the history. */
@@ -36,7 +37,8 @@ export function signQuery(
 
 /** Returns the value that opens a signed transfer's slot at an indexer. It needs no key. */
 export function buildTransferProof({ transfer, signature }: SignedTransfer): string {
-  const count = encodeInteger(transfer.outputs.length, 2);
-  const proof = joinBytes([count, buildOutputTree(transfer).root, signature]);
+  const { kind, outputCount, nonce } = getHeader(transfer);
+  const kindAndCount = encodeInteger((kind << OUTPUT_COUNT_BITS) | outputCount, 2);
+  const proof = joinBytes([kindAndCount, nonce, buildOutputTree(transfer).root, signature]);
   return `QuorumPay-Transfer ${hex.encode(proof)}`;
 }

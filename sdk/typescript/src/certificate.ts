@@ -5,7 +5,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 
 import { formatAmount } from "./amount.js";
-import { decode, encodeInteger, encodeList, joinBytes, type Reader } from "./codec.js";
+import { checkLength, decode, encodeInteger, encodeList, joinBytes, type Reader } from "./codec.js";
 import { computeHash, computeRoot, Domain } from "./crypto.js";
 import { FormatError, reportMalformed, VerificationError } from "./errors.js";
 import { Field } from "./json.js";
@@ -15,6 +15,7 @@ import {
   buildOutputTree,
   computeIdFromRoot,
   computeLeaf,
+  computeSalt,
   computeTransferId,
   type Credit,
   encodeHeader,
@@ -22,6 +23,7 @@ import {
   encodeTransfer,
   formatTransferJson,
   getHeader,
+  getSeedLength,
   type Output,
   parseTransferJson,
   readHeader,
@@ -32,9 +34,11 @@ import {
 } from "./transfer.js";
 import { encodeVotes, readVotes, verifyVotes, type Vote } from "./vote.js";
 
-// The magic bytes, format version 1, and the variant.
-const TRANSFER_FILE_HEADER = utf8ToBytes("QPCF\x01\x00");
-const PAYMENT_FILE_HEADER = utf8ToBytes("QPCF\x01\x01");
+/** The magic bytes and the format version. Every file of version 1 also decodes as version 2. */
+const FILE_HEADER = utf8ToBytes("QPCF\x02");
+const VERSION_1_FILE_HEADER = utf8ToBytes("QPCF\x01");
+const TRANSFER_VARIANT = 0;
+const PAYMENT_VARIANT = 1;
 /** The height of a tree whose leaf count has 16 bits. */
 const MAX_PATH_LENGTH = 16;
 
@@ -56,6 +60,8 @@ export interface Certificate {
 export interface PaymentCertificate {
   readonly header: TransferHeader;
   readonly outputIndex: number;
+  /** Only if the transfer has a seed. */
+  readonly salt?: Uint8Array;
   readonly output: Output;
   readonly outputPath: readonly Uint8Array[];
   readonly proof: FinalityProof;
@@ -124,7 +130,8 @@ export function verifyPayment(
 export function extractPayments({ transfer, proof }: Certificate): PaymentCertificate[] {
   const [header, tree] = [getHeader(transfer), buildOutputTree(transfer)];
   return transfer.outputs.map((output, outputIndex) => {
-    return { header, outputIndex, output, outputPath: tree.getPath(outputIndex), proof };
+    const salt = computeSalt(transfer, outputIndex);
+    return { header, outputIndex, salt, output, outputPath: tree.getPath(outputIndex), proof };
   });
 }
 
@@ -132,34 +139,40 @@ export function extractPayments({ transfer, proof }: Certificate): PaymentCertif
 export function encodeCertificateFile(certificate: Certificate | PaymentCertificate): Uint8Array {
   const subject =
     "transfer" in certificate
-      ? [TRANSFER_FILE_HEADER, encodeTransfer(certificate.transfer)]
+      ? [Uint8Array.of(TRANSFER_VARIANT), encodeTransfer(certificate.transfer)]
       : [
-          PAYMENT_FILE_HEADER,
+          Uint8Array.of(PAYMENT_VARIANT),
           encodeHeader(certificate.header),
           encodeInteger(certificate.outputIndex, 2),
+          certificate.salt,
           encodeOutput(certificate.output),
           encodeList(certificate.outputPath),
         ];
   const { leafCount, index, path, votes } = certificate.proof;
   const numbers = [encodeInteger(leafCount, 2), encodeInteger(index, 2)];
-  return joinBytes([...subject, ...numbers, encodeList(path), encodeVotes(votes)]);
+  return joinBytes([FILE_HEADER, ...subject, ...numbers, encodeList(path), encodeVotes(votes)]);
 }
 
 /** Decodes a certificate file, without verifying it. */
 export function decodeCertificateFile(contents: Uint8Array): Certificate | PaymentCertificate {
   return decode(contents, (reader) => {
-    const fileHeader = reader.readBytes(TRANSFER_FILE_HEADER.length);
-    if (equalBytes(fileHeader, TRANSFER_FILE_HEADER)) {
-      return { transfer: readTransfer(reader), proof: readProof(reader) };
-    }
-    if (!equalBytes(fileHeader, PAYMENT_FILE_HEADER)) {
+    const [fileHeader, variant] = [reader.readBytes(FILE_HEADER.length), reader.readInteger(1)];
+    if (!equalBytes(fileHeader, FILE_HEADER) && !equalBytes(fileHeader, VERSION_1_FILE_HEADER)) {
       throw new FormatError(
-        `${hex.encode(fileHeader)} does not start a certificate file of version 1`,
+        `${hex.encode(fileHeader)} does not start a certificate file of version 1 or 2`,
       );
     }
+    if (variant === TRANSFER_VARIANT) {
+      return { transfer: readTransfer(reader), proof: readProof(reader) };
+    }
+    if (variant !== PAYMENT_VARIANT) {
+      throw new FormatError(`certificate file variant ${variant} is unknown`);
+    }
+    const header = readHeader(reader);
     return {
-      header: readHeader(reader),
+      header,
       outputIndex: reader.readInteger(2),
+      salt: reader.readOptionalBytes(getSeedLength(header)),
       output: readOutput(reader),
       outputPath: readPath(reader),
       proof: readProof(reader),
@@ -193,8 +206,9 @@ export function parseCertificateJson(network: Network, value: unknown): Certific
 }
 
 function computeIdFromPayment(network: Network, payment: PaymentCertificate): Uint8Array {
-  const { header, outputIndex, output, outputPath } = payment;
-  const leaf = computeLeaf(output);
+  const { header, outputIndex, salt, output, outputPath } = payment;
+  checkLength("salt", salt, getSeedLength(header));
+  const leaf = computeLeaf(output, salt);
   const root = computeRoot(Domain.OutputNode, leaf, outputIndex, header.outputCount, outputPath);
   return computeIdFromRoot(network, header, root);
 }

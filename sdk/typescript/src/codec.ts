@@ -26,8 +26,14 @@ export function checkU64(name: string, value: unknown, min = 0n): bigint {
   return value;
 }
 
+/** Absent `bytes` have the length 0. */
+export function checkLength(name: string, bytes: Uint8Array | undefined, expected: number): void {
+  if ((bytes?.length ?? 0) !== expected) throw new FormatError(`${name} is not ${expected} bytes`);
+}
+
 /** Takes an array, because spreading the outputs of a large transfer could overflow the stack. */
-export function joinBytes(parts: readonly Uint8Array[]): Uint8Array {
+export function joinBytes(optionalParts: readonly (Uint8Array | undefined)[]): Uint8Array {
+  const parts = optionalParts.filter((part) => part !== undefined);
   const bytes = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
   let offset = 0;
   for (const part of parts) {
@@ -69,6 +75,11 @@ export class Reader {
     }
     this.offset += length;
     return this.copyBytesSince(this.offset - length);
+  }
+
+  /** Reads a field that is absent if its `length` is 0. */
+  readOptionalBytes(length: number): Uint8Array | undefined {
+    return length === 0 ? undefined : this.readBytes(length);
   }
 
   copyBytesSince(startOffset: number): Uint8Array {

@@ -19,6 +19,9 @@ export enum Domain {
   ReadRequest = 11,
   ReadReply = 12,
   AccountQuery = 17,
+  SlotState = 23,
+  OutputSalt = 24,
+  SaltedOutput = 25,
 }
 
 export function computeHash(domain: Domain, ...parts: Uint8Array[]): Uint8Array {

@@ -31,7 +31,7 @@ export type { WalletErrorCode } from "./errors.js";
 export { Network } from "./network.js";
 export type { KeyOrigin, Payment, Receipt } from "./state.js";
 export type { Store } from "./store.js";
-export { computeTransferId, signTransfer } from "./transfer.js";
+export { buildRandomizedTransfer, computeTransferId, signTransfer } from "./transfer.js";
 export type { Credit, Output, SignedTransfer, Transfer } from "./transfer.js";
 export { Wallet } from "./wallet.js";
 export type { Progress, WaitOptions } from "./wallet.js";

@@ -17,6 +17,11 @@ export class Field {
     return new Field((this.value as Record<string, unknown>)[name], `${this.path}.${name}`);
   }
 
+  findMember(name: string): Field | undefined {
+    const member = this.getMember(name);
+    return member.value === undefined ? undefined : member;
+  }
+
   getItems(maxLength: number): Field[] {
     if (!Array.isArray(this.value) || this.value.length > maxLength) {
       this.reject(`an array of at most ${maxLength} items`);

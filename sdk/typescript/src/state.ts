@@ -25,6 +25,7 @@ import type { Network } from "./network.js";
 import type { Store } from "./store.js";
 import {
   buildOutput,
+  buildRandomizedTransfer,
   computeTotal,
   computeTransferId,
   type Credit,
@@ -201,7 +202,7 @@ export class WalletState {
     }
     if (outputs.length > 0) {
       const transfer = { sender: this.key.publicKey, sequence: this.header.nextSequence, outputs };
-      this.setPending(signTransfer(this.network, transfer, this.key));
+      this.setPending(signTransfer(this.network, buildRandomizedTransfer(transfer), this.key));
     }
   }
 

@@ -119,8 +119,26 @@ test("valid certificates", () => {
   }
 });
 
+test("certificates of version 1", () => {
+  for (const each of listCases("certificates-v1", "valid")) {
+    for (const file of [each.getMember("file"), ...each.getMember("payment_files").getItems(3)]) {
+      const certificate = qp.decodeCertificateFile(file.getBytes());
+      assert.equal(qp.verifyCertificate(network, certificate), getText(each, "transfer_id"));
+    }
+  }
+});
+
+test("expanded vote list", () => {
+  const vector = loadVectors("certificates").getMember("expanded");
+  const certificate = qp.decodeCertificateFile(getBytes(vector, "file"));
+  assert.equal(qp.verifyCertificate(network, certificate), getText(vector, "transfer_id"));
+  assert.deepEqual(qp.encodeCertificateFile(certificate), getBytes(vector, "canonical_file"));
+});
+
 test("invalid and malformed certificates", () => {
-  for (const each of listCases("certificates", "invalid")) {
+  for (const each of ["certificates", "certificates-v1"].flatMap((file) =>
+    listCases(file, "invalid"),
+  )) {
     const certificate = qp.decodeCertificateFile(getBytes(each, "file"));
     assert.throws(
       () => qp.verifyCertificate(network, certificate),

@@ -252,3 +252,31 @@ test("equal outputs verify with their own indexes", async (context) => {
   assert.throws(() => verifyOutput(), /pass `outputIndex`/);
   assert.throws(() => verifyOutput(2), /no output at index 2/);
 });
+
+test("two open wallets never share a receipt", async (context) => {
+  const { payment, openWallet } = await createFixture(context);
+  const [first, second] = [await openWallet(), await openWallet({ name: "second" })];
+  await second.synchronize(WAIT);
+  await first.pay(payment, WAIT);
+  await first.deliverCertificates(WAIT);
+  await assert.rejects(second.pay({ ...payment, key: "other" }, WAIT), { code: "indeterminate" });
+  await devnet.waitForCredits(payment.recipient, 100n, 1n);
+});
+
+test("payment certificate does not confirm another output", async (context) => {
+  const { payment, openWallet } = await createFixture(context);
+  const [wallet, leaves] = [await openWallet(), new Set<string>()];
+  for (const keys of [
+    ["a", "b"],
+    ["c", "d"],
+  ]) {
+    const receipts = await wallet.enqueue(keys.map((key) => ({ ...payment, key })));
+    const { certificate } = await Promise.race(receipts);
+    const seed = Buffer.from(certificate.transfer.seed ?? []);
+    for (const each of qp.extractPayments(certificate)) {
+      assert(!Buffer.from(qp.encodeCertificateFile(each)).includes(seed));
+      leaves.add(String(each.outputPath[0]));
+    }
+  }
+  assert.equal(leaves.size, 4);
+});

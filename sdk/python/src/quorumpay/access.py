@@ -10,6 +10,7 @@ from .transfer import SignedTransfer
 # Half of the hour that servers accept, which tolerates the largest clock error in both directions.
 _QUERY_LIFETIME_S = 1800
 _HISTORY_SCOPE, _SLOT_SCOPE = b"\0", b"\1"
+_OUTPUT_COUNT_BITS = 13
 
 
 def sign_query(
@@ -31,5 +32,6 @@ def sign_query(
 
 def build_transfer_proof(signed: SignedTransfer) -> str:
     """Returns the value that opens the slot of `signed` at an indexer. It needs no key."""
-    count, root = len(signed.transfer.outputs), signed.transfer.build_output_tree()[-1][0]
-    return f"QuorumPay-Transfer {(encode_integer(count, 2) + root + signed.signature).hex()}"
+    header, root = signed.transfer.get_header(), signed.transfer.build_output_tree()[-1][0]
+    kind_and_count = encode_integer(header.kind << _OUTPUT_COUNT_BITS | header.output_count, 2)
+    return f"QuorumPay-Transfer {(kind_and_count + header.nonce + root + signed.signature).hex()}"

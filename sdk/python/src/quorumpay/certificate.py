@@ -10,11 +10,11 @@ from .crypto import Domain, compute_hash, compute_root, get_path
 from .errors import FormatError, VerificationError, report_malformed
 from .network import Network
 from .transfer import Output, Transfer, TransferHeader
-from .vote import Vote, read_votes, verify_votes
+from .vote import Vote, encode_votes, read_votes, verify_votes
 
-# The magic bytes, format version 1, and the variant.
-_TRANSFER_FILE_HEADER = b"QPCF\x01\x00"
-_PAYMENT_FILE_HEADER = b"QPCF\x01\x01"
+# The magic bytes and the format version. Every file of version 1 also decodes as version 2.
+_FILE_HEADER, _VERSION_1_FILE_HEADER = b"QPCF\x02", b"QPCF\x01"
+_TRANSFER_VARIANT, _PAYMENT_VARIANT = b"\0", b"\1"
 
 
 @dataclass(frozen=True)
@@ -33,10 +33,7 @@ class FinalityProof:
 
     def encode(self) -> bytes:
         numbers = encode_integer(self.leaf_count, 2) + encode_integer(self.index, 2)
-        return numbers + encode_list(self.path) + self.encode_votes()
-
-    def encode_votes(self) -> bytes:
-        return encode_list([vote.encode() for vote in self.votes])
+        return numbers + encode_list(self.path) + encode_votes(self.votes)
 
     def verify(self, network: Network, transfer_id: bytes) -> bytes:
         root = compute_root(Domain.BATCH_NODE, transfer_id, self.index, self.leaf_count, self.path)
@@ -51,15 +48,19 @@ class PaymentCertificate:
 
     header: TransferHeader
     output_index: int
+    # Empty if the transfer has no seed.
+    salt: bytes
     output: Output
     output_path: tuple[bytes, ...]
     proof: FinalityProof
 
     def encode_file(self) -> bytes:
         return (
-            _PAYMENT_FILE_HEADER
+            _FILE_HEADER
+            + _PAYMENT_VARIANT
             + self.header.encode()
             + encode_integer(self.output_index, 2)
+            + self.salt
             + self.output.encode()
             + encode_list(self.output_path)
             + self.proof.encode()
@@ -67,7 +68,8 @@ class PaymentCertificate:
 
     def verify(self, network: Network) -> bytes:
         """Returns the transfer id, or raises `VerificationError`."""
-        leaf, count = self.output.compute_leaf(), self.header.output_count
+        salt = check_bytes("salt", self.salt, self.header.get_seed_length())
+        leaf, count = self.output.compute_leaf(salt), self.header.output_count
         root = compute_root(Domain.OUTPUT_NODE, leaf, self.output_index, count, self.output_path)
         return self.proof.verify(network, self.header.compute_id(network, root))
 
@@ -97,11 +99,11 @@ class Certificate:
             "leaf_count": self.proof.leaf_count,
             "index": self.proof.index,
             "path": [node.hex() for node in self.proof.path],
-            "votes": base64.b64encode(self.proof.encode_votes()).decode(),
+            "votes": base64.b64encode(encode_votes(self.proof.votes)).decode(),
         }
 
     def encode_file(self) -> bytes:
-        return _TRANSFER_FILE_HEADER + self.transfer.encode() + self.proof.encode()
+        return _FILE_HEADER + _TRANSFER_VARIANT + self.transfer.encode() + self.proof.encode()
 
     def verify(self, network: Network) -> bytes:
         """Returns the transfer id, or raises `VerificationError`."""
@@ -111,7 +113,14 @@ class Certificate:
         """Returns a certificate for each output that discloses that output alone."""
         header, levels = self.transfer.get_header(), self.transfer.build_output_tree()
         return [
-            PaymentCertificate(header, index, output, get_path(levels, index), self.proof)
+            PaymentCertificate(
+                header,
+                index,
+                self.transfer.compute_salt(index),
+                output,
+                get_path(levels, index),
+                self.proof,
+            )
             for index, output in enumerate(self.transfer.outputs)
         ]
 
@@ -164,14 +173,18 @@ def verify_payment(
 
 
 def _read_file(reader: Reader) -> Certificate | PaymentCertificate:
-    file_header = reader.read_bytes(len(_TRANSFER_FILE_HEADER))
-    if file_header == _TRANSFER_FILE_HEADER:
+    file_header, variant = reader.read_bytes(len(_FILE_HEADER)), reader.read_bytes(1)
+    if file_header not in (_FILE_HEADER, _VERSION_1_FILE_HEADER):
+        raise FormatError(f"{file_header!r} does not start a certificate file of version 1 or 2")
+    if variant == _TRANSFER_VARIANT:
         return Certificate(Transfer.read(reader), FinalityProof.read(reader))
-    if file_header != _PAYMENT_FILE_HEADER:
-        raise FormatError(f"{file_header!r} is not the header of a certificate file of version 1")
+    if variant != _PAYMENT_VARIANT:
+        raise FormatError(f"certificate file variant {variant[0]} is unknown")
+    header = TransferHeader.read(reader)
     return PaymentCertificate(
-        TransferHeader.read(reader),
+        header,
         reader.read_integer(2),
+        reader.read_bytes(header.get_seed_length()),
         Output.read(reader),
         reader.read_list(Reader.read_hash),
         FinalityProof.read(reader),

@@ -26,6 +26,9 @@ class Domain(IntEnum):
     READ_REQUEST = 11
     READ_REPLY = 12
     ACCOUNT_QUERY = 17
+    SLOT_STATE = 23
+    OUTPUT_SALT = 24
+    SALTED_OUTPUT = 25
 
 
 def compute_hash(domain: Domain, *parts: bytes) -> bytes:

@@ -157,7 +157,9 @@ class WalletState:
                 break
             outputs.append(output)
         if outputs:
-            transfer = Transfer(self._key.public_key, self.header.next_sequence, tuple(outputs))
+            transfer = Transfer.build_randomized(
+                self._key.public_key, self.header.next_sequence, outputs
+            )
             self._set_pending(transfer.sign(self._network, self._key))
 
     def record_certificate(self, certificate: Certificate) -> None:
