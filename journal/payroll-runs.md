@@ -78,4 +78,4 @@ We compared 4,000 random rows, under 16 amount formats and 14 memo formats, with
 | --- | --- | --- |
 | amount | 120 | Under `General`, the export keeps binary error, such as 43.5150000000003, and we remove it. |
 | memo with date and time | 53 | In the two that we inspected, LibreOffice shows the minute before. Each entered time was a whole minute, so we infer that it truncates the 15 stored digits. Left. |
-| memo as a percentage | 1 | A tie that was rounded down. Fixed. |
+| memo as a percentage | 1 | A tie, which LibreOffice rounds down and we round up. We first read it the other way round, and reverted a fix that changed nothing. Left. |

@@ -71,13 +71,9 @@ impl CellFormat {
             return Ok(String::new());
         }
         // A spreadsheet rounds the decimal 1.005 up; `ssfmt` rounds its binary value, 1.00499..., down.
-        // A percentage is multiplied once more, so it needs a second step.
-        let mut value = round_to_significant_digits(value);
-        if value.fract() != 0.0 {
-            let magnitude = value.abs().next_up();
-            value = if self.code.contains('%') { magnitude.next_up() } else { magnitude }
-                .copysign(value);
-        }
+        let value = round_to_significant_digits(value);
+        let value =
+            if value.fract() == 0.0 { value } else { value.abs().next_up().copysign(value) };
         let options = FormatOptions { date_system: self.date_system, ..Default::default() };
         (self.parsed.as_ref())
             .filter(|format| !format.is_date_format() || (0.0..DATE_LIMIT).contains(&value))
