@@ -18,6 +18,8 @@ pub enum Route {
 pub struct ClientConfig {
     pub route: Route,
     /// How long an operation is resent, unchanged, before its last non-terminal reply is returned.
+    /// Through gateways, the time that a large request or reply is in transit does not count, and a
+    /// resend that is in flight at the end is awaited.
     pub timeout: Duration,
     /// The key that servers see. `None` is anonymous.
     pub identity: Option<SigningKey>,
@@ -27,9 +29,9 @@ pub struct ClientConfig {
     /// With `false`, a gateway's `overloaded` is returned at once, for a caller that has its own
     /// retry budget.
     pub resend_overloaded: bool,
-    /// The same for a gateway's `pending`.
+    /// With `false`, a gateway's `pending` is returned at once.
     pub resend_pending: bool,
-    /// Receives an operation's tag whenever a gateway answers `overloaded`.
+    /// Gets an operation's tag each time that a gateway sheds it and it stays open.
     pub overload_observer: Option<UnboundedSender<u64>>,
 }
 

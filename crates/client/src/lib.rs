@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | [`Client`] | one async call for each payment or read |
 //! | [`Pipeline`] | tagged [`Operation`]s in bulk, verified [`Completion`]s out |
+//! | [`GatewayRouter`] | failover and resends among gateways, without I/O |
 //! | [`stream`] | the binary protocol between a client and a gateway |
 //! | [`driver`], [`ValidatorLinks`] | the quorum logic, and its connections |
 //! | [`ValidatorConnection`] | requests to one validator |
@@ -28,6 +29,7 @@ mod config;
 mod credential;
 mod pipeline;
 mod route;
+mod router;
 pub mod stream;
 mod validator_connection;
 mod validator_links;
@@ -43,6 +45,6 @@ pub use quorumpay_driver::{
     self as driver, CertifiedTransfer, Completion, Failure, Operation, Outcome, PendingReason,
     Refusal, Reply, SlotReport, VerifiedOperation, Verifier, verify_operations,
 };
-pub use route::GatewayRanking;
+pub use router::{GatewayRanking, GatewayRouter, RouterAction, RouterEvent, RouterOutput};
 pub use validator_connection::{ConnectionError, VALIDATOR_OPTIONS, ValidatorConnection};
 pub use validator_links::ValidatorLinks;

@@ -24,16 +24,24 @@ const TARGET_FRAME_BYTES: usize = 64 << 10;
 /// A client's frame: the target size plus the largest transfer (440 KB) and its votes.
 const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
 
+/// A whole frame, too short for any message, which a gateway returns as soon as it reads it. It shows
+/// that the gateway is alive and has read all earlier frames.
+pub const PROBE_FRAME: &[u8] = &[0xff];
+
 /// The client's end of a connection. Keepalives are rare because a gateway has 25,000 clients; a
-/// client detects a stalled gateway by its unanswered operations.
+/// client detects a stalled gateway by an unanswered probe.
 pub const CLIENT_OPTIONS: ConnectionOptions = ConnectionOptions {
     keepalive_interval: Duration::from_secs(10),
     receive_timeout: Duration::from_secs(30),
+    // Above a pipeline's most open payments, 40 MB, and a payroll of a million rows, 110 MB.
+    max_queued_bytes: 256 << 20,
     ..ConnectionOptions::new(GATEWAY_PROTOCOL, MAX_FRAME_BYTES)
 };
 /// The gateway's end of a connection.
 pub const GATEWAY_OPTIONS: ConnectionOptions = ConnectionOptions {
     max_frame_length: MAX_CLIENT_FRAME_BYTES,
+    // The replies to a whole admission window.
+    max_queued_bytes: 8 << 20,
     send_timeout: Duration::from_secs(5),
     ..CLIENT_OPTIONS
 };
@@ -103,6 +111,11 @@ impl FrameBuilder {
         self.push_message(&(tag, operation));
     }
 
+    pub fn push_probe(&mut self) {
+        self.finish_frame();
+        self.frames.push(Bytes::from_static(PROBE_FRAME));
+    }
+
     /// Appends the replies of one connection, in order. Adjacent final transfers of one record
     /// become one message.
     pub fn push_replies(&mut self, replies: impl IntoIterator<Item = (u64, Reply)>) {
@@ -138,9 +151,7 @@ impl FrameBuilder {
 
     /// Returns the frames, and leaves the builder empty.
     pub fn take_frames(&mut self) -> Vec<Bytes> {
-        if !self.buffer.is_empty() {
-            self.finish_frame();
-        }
+        self.finish_frame();
         std::mem::take(&mut self.frames)
     }
 
@@ -152,7 +163,9 @@ impl FrameBuilder {
     }
 
     fn finish_frame(&mut self) {
-        self.frames.push(std::mem::take(&mut self.buffer).into());
+        if !self.buffer.is_empty() {
+            self.frames.push(std::mem::take(&mut self.buffer).into());
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::Context;
 use quorumpay_client::{
     ValidatorLinks,
-    stream::{GATEWAY_OPTIONS, decode_frame},
+    stream::{GATEWAY_OPTIONS, PROBE_FRAME, decode_frame},
 };
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, SigningKey};
@@ -219,7 +219,14 @@ async fn serve_connection(connection: AcceptedConnection, handle: GatewayHandle)
     let AcceptedConnection { mut receiver, sender, peer_address, .. } = connection;
     let session = handle.open_session(Sink::Stream(sender.clone()));
     let error = loop {
-        match receiver.receive().await.map(|frame| decode_frame(&frame)) {
+        let frame = receiver.receive().await;
+        if frame.as_ref().is_ok_and(|frame| frame == PROBE_FRAME) {
+            match sender.try_send(PROBE_FRAME.into()) {
+                Ok(()) => continue,
+                Err(error) => break error.to_string(),
+            }
+        }
+        match frame.map(|frame| decode_frame(&frame)) {
             Ok(Ok(operations)) if sender.get_queued_bytes() <= MAX_UNREAD_BYTES => {
                 handle.submit_operations(session.clone(), operations).await;
             }

@@ -1,16 +1,29 @@
 //! The client's side of the handshake.
 
-use std::{io::ErrorKind, net::Ipv4Addr, sync::Arc};
+use std::{
+    io::{self, ErrorKind},
+    net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use quorumpay_crypto::SigningKey;
 use rustls::ClientConfig;
-use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
+use tokio::{
+    io::AsyncReadExt,
+    net::{TcpStream, lookup_host},
+    time::timeout,
+};
 use tokio_rustls::TlsConnector;
 
 use crate::{
     ConnectionOptions, FrameReceiver, FrameSender, PublicKey, TransportError,
     connection::start_connection, frame::KEEPALIVE, tls, tls_session::Admission,
 };
+
+/// How long one address of a name is tried alone, as RFC 8305 recommends.
+const ADDRESS_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Connects to `endpoint` (`host:port`), which must prove `server_key`. With an `identity`, the
 /// server learns the client's key. Returns once the server has admitted the client.
@@ -41,7 +54,7 @@ async fn perform_handshake(
     config: Arc<ClientConfig>,
     options: ConnectionOptions,
 ) -> Result<(FrameReceiver, FrameSender), TransportError> {
-    let socket = TcpStream::connect(endpoint).await.map_err(|error| TransportError::Connect {
+    let socket = connect_socket(endpoint).await.map_err(|error| TransportError::Connect {
         endpoint: endpoint.to_owned(),
         error: Arc::new(error),
     })?;
@@ -63,4 +76,50 @@ async fn perform_handshake(
     }
     let (socket, tls) = stream.into_inner();
     Ok(start_connection(socket, tls.into(), Admission::Outgoing, options))
+}
+
+async fn connect_socket(endpoint: &str) -> io::Result<TcpStream> {
+    connect_any_address(lookup_host(endpoint).await?, TcpStream::connect).await
+}
+
+/// Returns the first connection, or the last error. The attempts overlap, because an address that
+/// drops packets would otherwise take the whole handshake timeout from the others.
+async fn connect_any_address<T, F: Future<Output = io::Result<T>>>(
+    mut addresses: impl Iterator<Item = SocketAddr>,
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<T> {
+    let mut attempts = FuturesUnordered::new();
+    let mut last_error = io::Error::new(ErrorKind::NotFound, "the name has no address");
+    loop {
+        attempts.extend(addresses.next().map(&connect));
+        match timeout(ADDRESS_ATTEMPT_DELAY, attempts.next()).await {
+            Ok(Some(Ok(socket))) => return Ok(socket),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_and_refusing_addresses_do_not_hide_a_working_one() {
+        let connect = |address: SocketAddr| async move {
+            match address.port() {
+                1 => std::future::pending().await,
+                2 => Err(ErrorKind::ConnectionRefused.into()),
+                port => Ok(port),
+            }
+        };
+        let connect_ports = async |ports: &[u16]| {
+            let addresses = ports.iter().map(|port| (Ipv4Addr::LOCALHOST, *port).into());
+            connect_any_address(addresses, connect).await.map_err(|error| error.kind())
+        };
+        assert_eq!(connect_ports(&[1, 2, 3]).await, Ok(3));
+        assert_eq!(connect_ports(&[2, 2]).await, Err(ErrorKind::ConnectionRefused));
+        assert_eq!(connect_ports(&[]).await, Err(ErrorKind::NotFound));
+    }
 }

@@ -104,6 +104,12 @@ impl Links {
         self.states[index].lock().sender.clone()
     }
 
+    /// Returns about how many bytes have arrived of an incomplete frame from the peer, if some of
+    /// them have arrived since the last call.
+    pub fn take_frame_progress(&self, index: usize) -> Option<usize> {
+        self.states[index].lock().sender.as_ref()?.take_frame_progress()
+    }
+
     /// Returns why the peer's latest connection or attempt failed, or `None` while it is connected
     /// or its first attempt is in progress.
     pub fn get_last_error(&self, index: usize) -> Option<TransportError> {

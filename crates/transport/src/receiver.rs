@@ -4,7 +4,7 @@ use std::{
     cell::RefCell,
     future::poll_fn,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -22,6 +22,9 @@ use crate::{
     sender::SendQueue,
     tls_session::{MAX_IO_LENGTH, TlsSession},
 };
+
+/// A read between frames that is no longer than this is not progress: a keepalive takes 26 bytes.
+const MAX_KEEPALIVE_READ_LENGTH: usize = 128;
 
 thread_local! {
     /// Ciphertext is decrypted in the poll that reads it, so all connections of a thread share one
@@ -41,6 +44,9 @@ pub struct FrameReceiver {
     last_read_time: Instant,
     /// When the wait for the remainder of the current frame began.
     frame_start_time: Option<Instant>,
+    /// The ciphertext that was read since the last frame or keepalive. Plaintext would show no
+    /// progress within a TLS record, which takes a second at 128 kbit/s.
+    partial_byte_count: usize,
 }
 
 impl FrameReceiver {
@@ -64,6 +70,7 @@ impl FrameReceiver {
             frame_timeout: options.frame_timeout,
             last_read_time: Instant::now(),
             frame_start_time: None,
+            partial_byte_count: 0,
         }
     }
 
@@ -78,8 +85,12 @@ impl FrameReceiver {
         tokio::task::coop::consume_budget().await;
         loop {
             let frame = self.decoder.decode_frame();
+            if !matches!(frame, Ok(None)) || self.partial_byte_count <= MAX_KEEPALIVE_READ_LENGTH {
+                self.partial_byte_count = 0;
+            }
             if let Some(frame) = frame.inspect_err(|error| self.queue.close(error.clone()))? {
                 self.frame_start_time = None;
+                self.queue.frame_progress.store(0, Ordering::Relaxed);
                 if let Some(meter) = self.queue.get_meter() {
                     meter.record_request();
                 }
@@ -108,7 +119,10 @@ impl FrameReceiver {
             biased;
             result = timeout_at(deadline, read) => {
                 self.last_read_time = Instant::now();
-                result.map_err(|_| timeout_error)??;
+                self.partial_byte_count += result.map_err(|_| timeout_error)??;
+                if self.partial_byte_count > MAX_KEEPALIVE_READ_LENGTH {
+                    queue.frame_progress.store(self.partial_byte_count, Ordering::Relaxed);
+                }
             }
             _ = queue.wait_for_close() => {}
         }
@@ -143,19 +157,21 @@ impl Drop for FrameReceiver {
     }
 }
 
-/// Reads the socket once, and passes the plaintext to `decoder`.
+/// Reads the socket once, and passes the plaintext to `decoder`. Returns the ciphertext's length.
 fn poll_plaintext(
     context: &mut Context<'_>,
     socket: &mut OwnedReadHalf,
     session: &TlsSession,
     decoder: &mut FrameDecoder,
-) -> Poll<Result<(), TransportError>> {
+) -> Poll<Result<usize, TransportError>> {
     READ_BUFFER.with_borrow_mut(|buffer| {
         let mut buffer = ReadBuf::new(buffer);
         ready!(Pin::new(socket).poll_read(context, &mut buffer))?;
         Poll::Ready(match buffer.filled() {
             [] => Err(TransportError::ClosedByPeer),
-            ciphertext => session.decrypt(ciphertext, decoder.get_input_buffer()),
+            ciphertext => {
+                session.decrypt(ciphertext, decoder.get_input_buffer()).map(|()| ciphertext.len())
+            }
         })
     })
 }

@@ -1,6 +1,12 @@
 //! The bounded send queue of a connection, and the handle that fills it.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -49,6 +55,10 @@ impl FrameSender {
         self.queue.state.lock().queued_bytes
     }
 
+    pub(crate) fn take_frame_progress(&self) -> Option<usize> {
+        Some(self.queue.frame_progress.swap(0, Ordering::Relaxed)).filter(|count| *count > 0)
+    }
+
     /// Refuses further frames, ends `receive`, and closes the connection once the queued frames are
     /// flushed or `send_timeout` has passed.
     pub fn close(&self) {
@@ -73,6 +83,8 @@ pub(crate) struct SendQueue {
     max_queued_bytes: usize,
     /// Set if the connection belongs to a pool.
     meter: Option<Arc<Meter>>,
+    /// The bytes that have arrived of an incomplete frame, or 0 if none has since this was taken.
+    pub(crate) frame_progress: AtomicUsize,
     frame_queued: Notify,
     capacity_released: Notify,
     close_reason: SetOnce<TransportError>,

@@ -5,7 +5,9 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use quorumpay_client::{
     CertifiedTransfer, Client, Failure, Operation, Outcome, PendingReason, Refusal, Reply, Route,
-    stream::{FinalTransfers, FrameBuilder, GatewayMessage, TaggedOperation, decode_frame},
+    stream::{
+        FinalTransfers, FrameBuilder, GatewayMessage, PROBE_FRAME, TaggedOperation, decode_frame,
+    },
 };
 use quorumpay_protocol::{
     AccountState, Amount, Certificate, Record, Signed, SignedTransfer, TransferId, ValidatorIndex,
@@ -27,6 +29,10 @@ fn start_mock_gateway(
         let mut connection = listener.accept().await;
         let mut received = Vec::new();
         while let Ok(frame) = connection.receiver.receive().await {
+            if frame == PROBE_FRAME {
+                connection.sender.try_send(frame).ok();
+                continue;
+            }
             for (tag, operation) in decode_frame::<TaggedOperation>(&frame).unwrap() {
                 if let Some(message) = answer(tag, &operation) {
                     connection.sender.try_send(codec::encode(&message).into()).ok();
@@ -161,7 +167,7 @@ async fn busy_client_spreads_the_load_of_a_failed_gateway() {
 }
 
 #[tokio::test]
-async fn caller_that_resends_by_itself_leaves_an_overloaded_gateway() {
+async fn caller_that_resends_by_itself_gets_each_overloaded_reply_of_its_gateway() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway();
     let (address, _mock) = start_mock_gateway(|tag, _| {
@@ -171,11 +177,9 @@ async fn caller_that_resends_by_itself_leaves_an_overloaded_gateway() {
     config.resend_overloaded = false;
     let client = Client::connect(cluster.build_network(&[address, gateway.get_address()]), config);
     let transfer = cluster.test.sign_transfer(0, 0, &[(1, 1)]);
-    assert_eq!(client.submit(transfer.clone()).await, Outcome::Overloaded);
-    // On a loaded machine, a resend may come after the gateway is no longer avoided.
-    let resend =
-        async { while !matches!(client.submit(transfer.clone()).await, Outcome::Final(_)) {} };
-    tokio::time::timeout(TIMEOUT, resend).await.expect("every resend went to the first gateway");
+    for _ in 0..20 {
+        assert_eq!(client.submit(transfer.clone()).await, Outcome::Overloaded);
+    }
 }
 
 #[tokio::test]

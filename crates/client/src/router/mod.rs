@@ -1,0 +1,237 @@
+//! The routing of operations to gateways, without I/O.
+//!
+//! An operation awaits one gateway at a time, and a verified result counts from any that it was sent
+//! to. Delay alone moves nothing, because all gateways share the validators' delays.
+//!
+//! | the gateway | its operations |
+//! | --- | --- |
+//! | disconnects, or does not answer a probe | all move, until it answers |
+//! | sends a false reply | all move, until a backoff has ended and a read succeeds |
+//! | completes none of a class, while others do | those of that class move, likewise |
+//! | answers `pending`, or nothing in 3 s | that one is resubmitted, or moves |
+//! | answers `overloaded` | that one is resent in a window, or uses another's spare capacity |
+
+mod connection;
+mod flow;
+mod gateway_set;
+mod operation;
+mod ranking;
+mod replies;
+mod timers;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use quorumpay_protocol::Network;
+use quorumpay_sansio::Timer;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+pub use self::ranking::GatewayRanking;
+use self::{
+    connection::Connection,
+    flow::CLASS_COUNT,
+    gateway_set::{Gateway, GatewaySet, Link},
+    operation::{OpenOperation, State},
+    timers::TimerQueue,
+};
+use crate::{ClientConfig, Completion, Reply, Verifier, stream::TaggedOperation};
+
+/// An input from the gateway at an index of the network file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RouterEvent {
+    Connected(usize),
+    Frame(usize, Bytes),
+    /// Part of a frame has arrived.
+    Progress(usize),
+    /// The connection has ended, or an attempt to connect has failed.
+    Disconnected(usize),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RouterAction {
+    /// Connect to the gateway, and reconnect after each failure until [`Self::Close`].
+    Connect(usize),
+    Send(usize, Bytes),
+    /// Close the connection, and report no more of its events.
+    Close(usize),
+}
+
+#[derive(Debug)]
+pub struct RouterOutput {
+    pub actions: Vec<RouterAction>,
+    /// Verified replies, with the caller's tags.
+    pub completions: Vec<Completion>,
+}
+
+/// The client's side of the route through gateways. Call [`Self::poll`] at the start, after any
+/// input, and at [`Self::get_next_timeout`]. Equal inputs give equal outputs.
+pub struct GatewayRouter {
+    config: ClientConfig,
+    set: GatewaySet,
+    verifier: Verifier,
+    /// By the tag on the wire.
+    operations: HashMap<u64, OpenOperation>,
+    next_tag: u64,
+    timers: TimerQueue,
+    next_timeout: Option<Duration>,
+    rng: ChaCha8Rng,
+    completions: Vec<Completion>,
+}
+
+impl GatewayRouter {
+    /// `seed` determines the jitter, and should differ between clients.
+    pub fn new(network: Arc<Network>, config: &ClientConfig, seed: u64) -> Self {
+        Self {
+            config: config.clone(),
+            set: GatewaySet::new(&network, config.home_gateway),
+            verifier: Verifier::new(network),
+            operations: HashMap::default(),
+            next_tag: 0,
+            timers: TimerQueue::default(),
+            next_timeout: None,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            completions: Vec::new(),
+        }
+    }
+
+    pub fn submit_operations(&mut self, now: Duration, operations: Vec<TaggedOperation>) {
+        for (caller_tag, operation) in operations {
+            let mut open =
+                OpenOperation::new(self.next_tag, caller_tag, operation, now + self.config.timeout);
+            if self.set.gateways.is_empty() {
+                let reply = open.take_timeout_reply();
+                self.completions.push(Completion { tag: caller_tag, reply });
+                continue;
+            }
+            open.route_after(now, None, &mut self.set);
+            open.arm_timer(&mut self.timers);
+            self.operations.insert(open.tag, open);
+            self.next_tag += 1;
+        }
+    }
+
+    /// Panics if the event's index is not that of a gateway.
+    pub fn handle_event(&mut self, now: Duration, event: RouterEvent) {
+        match event {
+            RouterEvent::Connected(index) => {
+                let mut connection = Box::<Connection>::default();
+                connection.start_waiting(now);
+                self.replace_link(index, Link::Connected(connection));
+            }
+            RouterEvent::Disconnected(index) => self.replace_link(index, Link::Reconnecting),
+            RouterEvent::Frame(index, frame) => self.handle_frame(now, index, &frame),
+            RouterEvent::Progress(index) => {
+                if let Some(connection) = self.set.gateways[index].get_connection() {
+                    connection.record_input(now, false);
+                }
+            }
+        }
+    }
+
+    pub fn poll(&mut self, now: Duration) -> RouterOutput {
+        let mut timer = Timer::new(now);
+        self.handle_timers(now);
+        loop {
+            self.resend_backlogs(&mut timer);
+            self.set.poll_health(&mut timer);
+            if !std::mem::take(&mut self.set.has_health_changed) {
+                break;
+            }
+            self.handle_health_change(now);
+        }
+        let actions = self.set.take_actions(&mut timer);
+        if self.operations.is_empty() {
+            self.timers = TimerQueue::default();
+        }
+        self.timers.get_next_time().into_iter().for_each(|time| timer.arm_timeout(time));
+        self.next_timeout = timer.get_next_timeout();
+        RouterOutput { actions, completions: std::mem::take(&mut self.completions) }
+    }
+
+    /// Returns when the next poll is due, as of the last poll.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.next_timeout
+    }
+
+    /// Returns the number of operations that await their last reply.
+    pub fn get_open_count(&self) -> usize {
+        self.operations.len()
+    }
+
+    /// Returns whether any gateway is connected.
+    pub fn is_connected(&self) -> bool {
+        self.set.gateways.iter().any(Gateway::is_connected)
+    }
+
+    fn replace_link(&mut self, index: usize, link: Link) {
+        let gateway = &mut self.set.gateways[index];
+        if gateway.is_connected() {
+            let lost = self.operations.values_mut().filter(|open| open.is_awaiting(index));
+            lost.for_each(|open| open.state = State::Unsent);
+        }
+        self.set.has_health_changed |=
+            !matches!((&gateway.link, &link), (Link::Reconnecting, Link::Reconnecting));
+        gateway.link = link;
+    }
+
+    /// Visits all operations, oldest first.
+    fn handle_health_change(&mut self, now: Duration) {
+        let mut operations =
+            Vec::from_iter(self.operations.iter_mut().map(|(tag, open)| (*tag, open)));
+        operations.sort_unstable_by_key(|(tag, _)| *tag);
+        for (_, open) in operations {
+            if open.handle_health_change(now, &mut self.set) {
+                open.arm_timer(&mut self.timers);
+            }
+        }
+    }
+
+    fn handle_timers(&mut self, now: Duration) {
+        while let Some((time, tags)) = self.timers.pop_due(now) {
+            for tag in tags {
+                let open = self.operations.get_mut(&tag);
+                let Some(open) = open.filter(|open| open.timer_time == time) else { continue };
+                if open.handle_timer(now, &mut self.set) {
+                    open.arm_timer(&mut self.timers);
+                } else {
+                    let reply = open.take_timeout_reply();
+                    self.complete_operation(tag, reply);
+                }
+            }
+        }
+    }
+
+    fn resend_backlogs(&mut self, timer: &mut Timer) {
+        for index in 0..self.set.gateways.len() {
+            for class in 0..CLASS_COUNT {
+                self.resend_backlog(timer, index, class);
+            }
+        }
+    }
+
+    /// Tries the oldest operation of each priority, because one of a later priority may have waited
+    /// long enough to use another gateway.
+    fn resend_backlog(&mut self, timer: &mut Timer, index: usize, class: usize) {
+        let mut start = (0, 0);
+        while let Some(&(priority, tag)) =
+            self.set.gateways[index].flows[class].backlog.range(start..).next()
+        {
+            let open = self.operations.get_mut(&tag).expect("a backlog holds open tags");
+            if open.try_resend(timer.now, &mut self.set) {
+                open.arm_timer(&mut self.timers);
+            } else {
+                timer.arm_timeout(self.set.gateways[index].flows[class].get_resend_time());
+                start = (priority + 1, 0);
+            }
+        }
+    }
+
+    fn complete_operation(&mut self, tag: u64, reply: Reply) {
+        if let Some(mut open) = self.operations.remove(&tag) {
+            open.detach_from_flow(&mut self.set);
+            self.completions.push(Completion { tag: open.caller_tag, reply });
+        }
+    }
+}

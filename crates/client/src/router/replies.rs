@@ -1,0 +1,153 @@
+//! The verification of a gateway's frames, and their effect on the open operations.
+
+use std::{sync::Arc, time::Duration};
+
+use quorumpay_protocol::{Certificate, Transfer};
+
+use super::{GatewayRouter, gateway_set::QUORUM_CHECK_TAG};
+use crate::{
+    CertifiedTransfer, Completion, Failure, Operation, Outcome, PendingReason, Reply,
+    stream::{FinalTransfers, GatewayMessage, PROBE_FRAME, decode_frame},
+};
+
+enum ReplyKind {
+    /// The caller gets it.
+    Result,
+    Shed,
+    /// The gateway has no result yet.
+    Pending,
+}
+
+fn classify_reply(reply: &Reply) -> ReplyKind {
+    match reply {
+        Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded) => ReplyKind::Shed,
+        Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown))
+        | Reply::Failed(Failure::InvalidCertificate) => ReplyKind::Result,
+        Reply::Outcome(Outcome::Pending(_)) | Reply::Failed(_) => ReplyKind::Pending,
+        _ => ReplyKind::Result,
+    }
+}
+
+impl GatewayRouter {
+    pub(super) fn handle_frame(&mut self, now: Duration, gateway: usize, frame: &[u8]) {
+        let Some(connection) = self.set.gateways[gateway].get_connection() else { return };
+        self.set.has_health_changed |= connection.is_silent();
+        connection.record_input(now, true);
+        if frame == PROBE_FRAME {
+            return connection.record_probe_reply(now);
+        }
+        let Ok(messages) = decode_frame(frame) else {
+            return self.set.record_false_reply(now, gateway);
+        };
+        for message in messages {
+            match message {
+                GatewayMessage::Final(finals) => self.handle_finals(now, gateway, finals),
+                GatewayMessage::Reply { tag: QUORUM_CHECK_TAG, reply: Reply::Account(_) } => {
+                    for flow in self.set.gateways[gateway].iter_resumable_flows(now) {
+                        flow.end_suspension();
+                        self.set.has_health_changed = true;
+                    }
+                }
+                GatewayMessage::Reply { tag, reply } => self.handle_reply(now, gateway, tag, reply),
+            }
+        }
+    }
+
+    /// Returns the transfer of the open submission with `tag`.
+    fn get_open_transfer(&self, tag: u64) -> Option<&Transfer> {
+        match &self.operations.get(&tag)?.operation {
+            Operation::Submit { transfer, .. } => Some(&transfer.transfer),
+            _ => None,
+        }
+    }
+
+    fn handle_finals(&mut self, now: Duration, gateway: usize, finals: FinalTransfers) {
+        let mut tags = finals.tags.clone();
+        tags.retain(|tag| self.get_open_transfer(*tag).is_some());
+        if tags.is_empty() {
+            return;
+        }
+        let record = finals.into_record(|tag| self.get_open_transfer(tag).cloned());
+        let record = record.and_then(|record| self.verifier.verify_record(record));
+        let Some(record) = record.map(Arc::new) else {
+            self.set.record_false_reply(now, gateway);
+            return tags.into_iter().for_each(|tag| self.fail_attempt(now, gateway, tag));
+        };
+        for (certified, tag) in CertifiedTransfer::iter_record(&record).zip(tags) {
+            let Some(open) = self.operations.get_mut(&tag) else { continue };
+            if std::mem::replace(&mut open.is_final, true) {
+                continue;
+            }
+            if open.is_awaiting(gateway) {
+                open.record_reply(now, &mut self.set);
+            }
+            open.record_result(now, gateway, &mut self.set);
+            let reply = Reply::Outcome(Outcome::Final(certified));
+            if open.operation.is_spendable_requested() {
+                self.completions.push(Completion { tag: open.caller_tag, reply });
+            } else {
+                self.complete_operation(tag, reply);
+            }
+        }
+    }
+
+    fn handle_reply(
+        &mut self,
+        now: Duration,
+        gateway: usize,
+        tag: u64,
+        reply: Reply<Box<Certificate>>,
+    ) {
+        // Tags are predictable, and some replies are unsigned.
+        let open = self.operations.get_mut(&tag);
+        let Some(open) = open.filter(|open| open.was_sent_to(gateway)) else { return };
+        let Some(reply) = self.verifier.verify_reply(&open.operation, reply) else {
+            self.set.record_false_reply(now, gateway);
+            return self.fail_attempt(now, gateway, tag);
+        };
+        // A submission gets an outcome until it is final, and only then any other reply. A
+        // resubmission of a final transfer gets an outcome again, which is not its result.
+        let is_submit = matches!(open.operation, Operation::Submit { .. });
+        if is_submit && open.is_final == matches!(reply, Reply::Outcome(_)) {
+            return self.fail_attempt(now, gateway, tag);
+        }
+        let is_awaited = open.is_awaiting(gateway);
+        if is_awaited {
+            open.record_reply(now, &mut self.set);
+        }
+        match classify_reply(&reply) {
+            ReplyKind::Result => {
+                open.record_result(now, gateway, &mut self.set);
+                return self.complete_operation(tag, reply);
+            }
+            _ if !is_awaited => return,
+            ReplyKind::Shed if !self.config.resend_overloaded => {
+                // Shedding is no evidence of a stall if it is the caller who resends.
+                open.get_flow(&mut self.set).reset_stall();
+                return self.complete_operation(tag, reply);
+            }
+            ReplyKind::Shed => {
+                if let Some(observer) = &self.config.overload_observer {
+                    observer.send(open.caller_tag).ok();
+                }
+                open.handle_shed(now, &mut self.set, &mut self.rng);
+            }
+            ReplyKind::Pending
+                if !self.config.resend_pending && matches!(reply, Reply::Outcome(_)) =>
+            {
+                return self.complete_operation(tag, reply);
+            }
+            ReplyKind::Pending => open.handle_pending(now, &mut self.set, &mut self.rng),
+        }
+        open.last_reply = Some(Box::new(reply));
+        open.arm_timer(&mut self.timers);
+    }
+
+    /// Moves the operation with `tag` to its next gateway, if it awaits `gateway`.
+    fn fail_attempt(&mut self, now: Duration, gateway: usize, tag: u64) {
+        if let Some(open) = self.operations.get_mut(&tag).filter(|open| open.is_awaiting(gateway)) {
+            open.handle_failure(now, &mut self.set, &mut self.rng);
+            open.arm_timer(&mut self.timers);
+        }
+    }
+}

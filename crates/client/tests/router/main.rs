@@ -1,0 +1,7 @@
+//! The gateway router against modelled gateways, in virtual time.
+
+mod failover;
+mod model;
+mod overload;
+mod ranking;
+mod slow_link;

@@ -1,0 +1,64 @@
+//! Large requests and replies at 256 kbit/s.
+
+use std::time::Duration;
+
+use quorumpay_client::Operation;
+use quorumpay_protocol::{access::SlotProof, limits::MAX_OUTPUTS, testing::TestNetwork};
+
+use crate::model::{Fault, Model};
+
+fn create_slow_model() -> Model {
+    let mut model = Model::with_config(|config| {
+        (config.timeout, config.home_gateway) = (Duration::from_secs(2), Some(0));
+    });
+    (model.bytes_per_milli, model.one_way_millis) = (32, 50);
+    model.submit_read();
+    model.run_until_idle();
+    model
+}
+
+#[test]
+fn payroll_is_uploaded_once_although_that_outlasts_the_timeout() {
+    for is_concurrent in [false, true] {
+        let mut model = create_slow_model();
+        for output_count in [MAX_OUTPUTS, MAX_OUTPUTS, 1] {
+            model.submit_transfer(0, output_count);
+            if !is_concurrent {
+                model.run_until_idle();
+            }
+        }
+        model.run_until_idle();
+        assert!((8000..20_000).contains(&model.compute_percentile(1..4, 100)));
+        assert_eq!(model.count_sends(), 3);
+    }
+}
+
+#[test]
+fn large_request_does_not_delay_the_detection_of_a_silent_gateway() {
+    let mut model = create_slow_model();
+    (model.bytes_per_milli, model.gateways[0].fault) = (u64::MAX, Some(Fault::Paused));
+    let tag = model.submit_transfer(0, MAX_OUTPUTS);
+    model.run_until_idle();
+    assert!(model.get_latency(tag) < 1000);
+}
+
+#[test]
+fn large_request_expires_on_time_once_it_has_arrived() {
+    let mut model = create_slow_model();
+    (model.bytes_per_milli, model.capacity) = (u64::MAX, 0);
+    let tag = model.submit_transfer(0, MAX_OUTPUTS);
+    model.run_until_idle();
+    assert!(model.now - model.submit_times[tag] < 2100);
+}
+
+#[test]
+fn large_reply_is_requested_once() {
+    let mut model = create_slow_model();
+    let transfer = TestNetwork::new(4, &[1]).sign_transfer(0, 0, &[(1, 1); MAX_OUTPUTS]);
+    let (slot, proof) = (*transfer.transfer.get_slot(), SlotProof::Transfer((&transfer).into()));
+    model.slot_report.transfers.push(transfer);
+    let tag = model.submit_operation(Operation::QuerySlot { slot, proof, nonce: [0; 16] });
+    model.run_until_idle();
+    assert!((4000..6000).contains(&model.get_latency(tag)));
+    assert!(model.gateways[1..].iter().all(|gateway| !gateway.is_open));
+}
