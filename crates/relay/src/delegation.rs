@@ -10,8 +10,9 @@ use quorumpay_protocol::{
 
 /// No request table counts this far.
 pub(crate) const DELEGATION_REQUEST_ID: u64 = u64::MAX;
-/// A delegation lasts a day.
-const RENEWAL_INTERVAL: Duration = Duration::from_hours(1);
+/// A delegation lasts a day, but the correction of any validator's clock can end it at once. With 40
+/// validators, this costs each four signature checks per second.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 /// After a request that was shed or lost.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -4,6 +4,12 @@ use std::time::{Duration, SystemTime};
 
 use tokio::time::Instant;
 
+/// Returns the system clock's time since the Unix epoch. Expiry times are compared with this, because
+/// a [`Clock`] does not follow a correction of the system clock.
+pub fn read_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
 /// Time since the Unix epoch that never decreases: the system clock is read once, and the monotonic
 /// clock advances it. Copies agree with each other.
 #[derive(Clone, Copy, Debug)]
@@ -15,8 +21,7 @@ pub struct Clock {
 impl Clock {
     /// Starts at the current system time.
     pub fn new() -> Self {
-        let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Self { start_time, start_instant: Instant::now() }
+        Self { start_time: read_unix_time(), start_instant: Instant::now() }
     }
 
     /// Returns the time since the Unix epoch.

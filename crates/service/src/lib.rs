@@ -8,7 +8,7 @@ mod logging;
 mod process;
 
 pub use admin::{AdminConfig, AdminError, AdminServer, Readiness};
-pub use clock::Clock;
+pub use clock::{Clock, read_unix_time};
 pub use key_file::{
     KeyFileError, create_private_file, generate_key_file, load_key_file, load_or_generate_key_file,
     write_key_file,

@@ -19,10 +19,19 @@ use super::{
 pub(crate) struct Context {
     /// The time of the call in progress.
     pub now: Duration,
+    /// The system clock, if the caller reports it apart from the monotonic `now`.
+    pub unix_time: Option<Duration>,
     pub ledger: Ledger,
     pub signer: Arc<Signer>,
     pub rng: ChaCha20Rng,
     pub outbox: Outbox,
+}
+
+impl Context {
+    /// Returns the time with which expiry times are compared.
+    pub fn get_unix_time(&self) -> Duration {
+        self.unix_time.unwrap_or(self.now)
+    }
 }
 
 /// Admits requests, and releases each one's permit with its reply.

@@ -80,7 +80,8 @@ impl Validator {
         let double_signing = DoubleSigningDetector::new(signer.clone(), evidence, rng.random());
         let outbox =
             Outbox::new(GroupCommit::new(log_bytes, settings.snapshot_interval_bytes, &mut rng));
-        let mut context = Context { now: Duration::ZERO, ledger, signer, rng, outbox };
+        let mut context =
+            Context { now: Duration::ZERO, unix_time: None, ledger, signer, rng, outbox };
         Self {
             recovery: Recovery::start(&mut context, archives.records.clone(), recorded_incarnation),
             context,
@@ -146,6 +147,12 @@ impl Validator {
         let commit =
             outbox.group_commit.start_commit(now, ledger, self.is_disk_full, watermark, rng);
         Some(Effect::Commit(commit))
+    }
+
+    /// Sets the time for the expiry of delegations and slot proofs, which may jump in either direction.
+    /// Call it before each step, or never: `now` then serves as the time since the Unix epoch.
+    pub fn set_unix_time(&mut self, unix_time: Duration) {
+        self.context.unix_time = Some(unix_time);
     }
 
     /// Returns when [`Self::run_step`] or [`Self::poll_effect`] has work without a further event.
@@ -331,7 +338,8 @@ impl Validator {
                 context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
             }
             Request::GetDelegation { public_key } => {
-                let delegation = context.signer.sign_relay_delegation(context.now, public_key);
+                let delegation =
+                    context.signer.sign_relay_delegation(context.get_unix_time(), public_key);
                 context.outbox.queue_reply_after_commit(permit, Response::Delegation(delegation));
             }
             Request::DoubleSigning(request) => {

@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     limits::MAX_FRAME_BYTES,
     message::{Envelope, Request, VALIDATOR_PROTOCOL},
 };
-use quorumpay_service::{Clock, count_client_descriptors, raise_open_file_limit};
+use quorumpay_service::{count_client_descriptors, raise_open_file_limit, read_unix_time};
 use quorumpay_transport::{
     AcceptedConnection, ConnectionOptions, FrameReceiver, Listener, ListenerOptions,
     identify_source,
@@ -103,7 +103,6 @@ impl Connections {
         let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
         let requested_transfers =
             monitoring::get_requested_transfer_counter(session.get_configured_role());
-        let clock = Clock::new();
         loop {
             let frame = receiver.receive().await?;
             received_bytes.increment(frame.len() as u64);
@@ -111,8 +110,11 @@ impl Connections {
             if let Some(batch) = request.body.get_batch() {
                 requested_transfers.increment(batch.transfers.len() as u64);
             }
-            let client =
-                session.identify_client(self.network.get_committee(), clock.now(), &request.body);
+            let client = session.identify_client(
+                self.network.get_committee(),
+                read_unix_time(),
+                &request.body,
+            );
             let event =
                 Event::Request(IncomingRequest::new(&self.network, client, request, frame.len()));
             inbox.send(Input::Event(event)).await.ok().context("the validator has stopped")?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flume::Sender;
-use quorumpay_service::{Clock, Readiness};
+use quorumpay_service::{Clock, Readiness, read_unix_time};
 use tokio::{sync::mpsc::Receiver, task::yield_now, time::timeout_at};
 
 use super::{input::Input, monitoring, router::Router};
@@ -49,6 +49,7 @@ impl StateTask {
                 slice_end = clock.now() + TIME_SLICE;
             }
             let now = clock.now();
+            self.validator.set_unix_time(read_unix_time());
             let queued = std::iter::from_fn(|| self.inputs.try_recv().ok());
             for input in first.into_iter().chain(queued).take(MAX_INPUTS_PER_STEP) {
                 match input {

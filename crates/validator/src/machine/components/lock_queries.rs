@@ -21,7 +21,7 @@ pub(super) fn create_proof_check(
     class: TrafficClass,
     queries: Vec<SlotQuery>,
 ) -> impl FnOnce() -> Result<(), AccessError> + use<> {
-    let (network_id, now) = (*context.signer.network.get_id(), context.now);
+    let (network_id, now) = (*context.signer.network.get_id(), context.get_unix_time());
     move || {
         if class != TrafficClass::PublicQuery {
             return Ok(());
