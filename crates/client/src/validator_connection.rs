@@ -84,6 +84,11 @@ impl ValidatorConnection {
         }
     }
 
+    /// Returns whether part of a response that is still incomplete has arrived since the last call.
+    pub fn take_response_progress(&self) -> bool {
+        self.sender.take_frame_progress()
+    }
+
     /// Returns the response to `request`. Calls may be concurrent, and have no timeout.
     pub async fn send_request(&self, request: Request) -> Result<Response, ConnectionError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);

@@ -14,6 +14,9 @@ pub const PAGE_LENGTH: usize = MAX_LIST_LENGTH;
 /// The interval between pages of all backlogs together: 1.6 million ids/s. Catching up 2 million
 /// transfers/s from 27 sources lists about 0.5 million.
 pub const PAGE_INTERVAL: Duration = Duration::from_micros(2500);
+/// How long a response that keeps arriving is awaited: the transport's limit for one frame. At
+/// 2 Mbit/s, it covers eight copies of the largest record.
+pub const MAX_RESPONSE_DURATION: Duration = Duration::from_secs(60);
 
 /// The default is for a sink that is a validator.
 #[derive(Clone, Copy, Debug)]

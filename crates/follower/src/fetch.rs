@@ -14,6 +14,7 @@ use quorumpay_sansio::Timer;
 
 use crate::{
     config::FollowerConfig,
+    downlink::Downlink,
     listing::Listing,
     missing::{BUFFER_BYTES, MissingRecord, MissingRecords, Stage},
 };
@@ -95,6 +96,7 @@ impl Fetcher {
         &mut self,
         timer: &mut Timer,
         missing: &mut MissingRecords,
+        downlink: &mut Downlink,
         listing: &Listing,
         head_position: ArchivePosition,
         sync_time: Duration,
@@ -113,14 +115,21 @@ impl Fetcher {
         let blocking = listing.iter_from(head_position).take_while(|(_, id)| {
             missing.get(id).is_some_and(|record| match record.stage {
                 Stage::Listed => is_overdue(record),
-                Stage::Requested { server, time } => {
-                    server != source && timer.poll_deadline(time + self.hedge_delay)
+                Stage::Requested { server, time, ref earlier_servers } => {
+                    let servers = earlier_servers.iter().copied().chain([server]);
+                    let delay =
+                        downlink.get_hedge_delay(timer.now, servers.clone(), self.hedge_delay);
+                    // An earlier server whose request has failed may serve the record again.
+                    let is_owed = servers.into_iter().any(|server| server == source)
+                        && downlink.has_fetch(source);
+                    !is_owed && timer.poll_deadline(time + delay)
                 }
                 Stage::Fetched { .. } | Stage::Acknowledged => false,
             })
         });
         let mut chunk: Vec<_> = blocking.take(self.chunk_length).collect();
-        if chunk.is_empty() && missing.has_buffer_space(source) {
+        if chunk.is_empty() && missing.has_buffer_space(source) && downlink.has_capacity(timer.now)
+        {
             for (position, id) in listing.iter_from(self.position.max(head_position)) {
                 let record = missing.get(id).filter(|record| matches!(record.stage, Stage::Listed));
                 if let Some(record) = record {
@@ -138,8 +147,21 @@ impl Fetcher {
         let (positions, ids): (Vec<ArchivePosition>, Vec<RecordId>) =
             chunk.into_iter().map(|(position, id)| (position, *id)).unzip();
         for id in &ids {
-            missing.set_stage(id, Stage::Requested { server: source, time: timer.now });
+            let earlier_servers = match missing.get_stage(id) {
+                Some(Stage::Requested { server, earlier_servers, .. }) => earlier_servers
+                    .iter()
+                    .chain([server])
+                    .copied()
+                    .filter(|server| *server != source)
+                    .collect(),
+                _ => Vec::new(),
+            };
+            missing.set_stage(
+                id,
+                Stage::Requested { server: source, time: timer.now, earlier_servers },
+            );
         }
+        downlink.start_fetch(timer.now, source);
         self.available_fetch_count -= 1;
         Some((Chunk { source, send_time: timer.now, ids }, positions))
     }
@@ -150,6 +172,7 @@ impl Fetcher {
         &mut self,
         now: Duration,
         missing: &mut MissingRecords,
+        downlink: &mut Downlink,
         Chunk { source, send_time, ids }: Chunk,
         records: Vec<Vec<u8>>,
     ) -> bool {
@@ -179,6 +202,7 @@ impl Fetcher {
                 _ => {}
             }
         }
+        downlink.finish_fetch(now, source, send_time, is_useful);
         if !is_useful {
             self.pause_end_time = now + MIN_PAUSE + 2 * (now - send_time);
         }

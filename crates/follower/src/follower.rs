@@ -12,6 +12,7 @@ use quorumpay_sansio::{BackoffTimer, Timer};
 
 use crate::{
     config::{FollowerConfig, PAGE_INTERVAL, RecordForm, SinkState},
+    downlink::Downlink,
     effect::{Effect, SourceFault},
     fetch::{Chunk, Fetcher},
     listing::{ListOutcome, Listing},
@@ -51,6 +52,7 @@ pub struct ArchiveFollower {
     rotation_time: Duration,
     sink: SinkState,
     missing: MissingRecords,
+    downlink: Downlink,
     pipeline: ApplyPipeline,
     effects: Vec<Effect>,
 }
@@ -80,6 +82,7 @@ impl ArchiveFollower {
         Self {
             record_form: config.record_form,
             missing: MissingRecords::new(sources.len(), rotation.len()),
+            downlink: Downlink::new(sources.len()),
             sources,
             rotation,
             next_list_turn: 0,
@@ -104,6 +107,11 @@ impl ArchiveFollower {
         let listing = &mut self.sources[usize::from(source)].listing;
         listing.is_connected = is_connected;
         listing.has_backlog |= is_connected;
+    }
+
+    /// Records that part of a response from `source` arrived at `time`.
+    pub fn handle_progress(&mut self, time: Duration, source: ValidatorIndex) {
+        self.downlink.record_progress(time, source);
     }
 
     /// A paused source is neither listed nor fetched from.
@@ -153,8 +161,14 @@ impl ArchiveFollower {
             self.pipeline.poll(timer, missing, listing, head_position, |records, batch| {
                 self.effects.push(Effect::Apply { records, batch });
             });
-            let chunk =
-                fetcher.poll_chunk(timer, missing, listing, *head_position, self.sink.sync_time);
+            let chunk = fetcher.poll_chunk(
+                timer,
+                missing,
+                &mut self.downlink,
+                listing,
+                *head_position,
+                self.sink.sync_time,
+            );
             if let Some((chunk, positions)) = chunk {
                 let request = self.record_form.build_request(positions);
                 self.effects.push(Effect::Fetch { source: listing.source, request, chunk });
@@ -232,7 +246,7 @@ impl ArchiveFollower {
         let byte_count = records.iter().map(Vec::len).sum();
         self.effects.push(Effect::Fetched { record_count: records.len(), byte_count });
         let fetcher = &mut self.sources[usize::from(source)].fetcher;
-        if fetcher.handle_records(now, &mut self.missing, chunk, records) {
+        if fetcher.handle_records(now, &mut self.missing, &mut self.downlink, chunk, records) {
             self.sources
                 .iter_mut()
                 .for_each(|source| source.fetcher.position = ArchivePosition::ZERO);

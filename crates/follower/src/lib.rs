@@ -13,6 +13,7 @@
 //! | a source that | costs |
 //! | --- | --- |
 //! | stalls | a hedge delay for one chunk, and then pauses for twice the time of its fetch |
+//! | sends slowly | the same, and eight times as long for each further one that the hedge selects |
 //! | serves other bytes, or a non-causal order | one drain of the pipeline, and is then suspended |
 //! | lists endless unknown ids | one full queue |
 //! | lists endless known ids | one page in each of its turns, once it is past twice the sink's length |
@@ -20,6 +21,7 @@
 //! | keeps changing its chain hash | one reset of its cursor in each backoff delay |
 
 mod config;
+mod downlink;
 mod effect;
 mod fetch;
 mod follower;
@@ -27,7 +29,9 @@ mod listing;
 mod missing;
 mod pipeline;
 
-pub use config::{FollowerConfig, PAGE_INTERVAL, PAGE_LENGTH, RecordForm, SinkState};
+pub use config::{
+    FollowerConfig, MAX_RESPONSE_DURATION, PAGE_INTERVAL, PAGE_LENGTH, RecordForm, SinkState,
+};
 pub use effect::{Effect, SourceFault};
 pub use fetch::Chunk;
 pub use follower::ArchiveFollower;

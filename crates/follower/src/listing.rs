@@ -42,6 +42,7 @@ pub struct Listing {
     pub(crate) is_request_pending: bool,
     pub(crate) request_time: Duration,
     progress_time: Duration,
+    covered_time: Duration,
     /// The end of the listed ids.
     cursor: ArchiveCursor,
     /// The archive's end, as the source last claimed it.
@@ -62,6 +63,7 @@ impl Listing {
             is_request_pending: false,
             request_time: Duration::ZERO,
             progress_time: now,
+            covered_time: Duration::ZERO,
             cursor: ArchiveCursor::default(),
             claimed_end: ArchivePosition::ZERO,
             max_queue_length: config.max_queued_pages * PAGE_LENGTH,
@@ -78,6 +80,11 @@ impl Listing {
     /// Returns when the covered cursor last advanced, or the follower was created.
     pub fn get_progress_time(&self) -> Duration {
         self.progress_time
+    }
+
+    /// Returns when a list last showed that the sink holds the whole archive.
+    pub fn get_covered_time(&self) -> Duration {
+        self.covered_time
     }
 
     pub fn get_listed_end(&self) -> ArchivePosition {
@@ -158,6 +165,9 @@ impl Listing {
                 self.queue.push_back(QueuedRecord { cursor: self.cursor, id: *id });
             }
             self.cursor.advance(id);
+        }
+        if self.get_lag() == 0 {
+            self.covered_time = now;
         }
         // Stored ids never fill the queue, so this is what stops an endless list of them. An honest
         // archive that is this much longer than the sink's is still listed in its turn.

@@ -15,6 +15,8 @@ pub(crate) enum Stage {
     Requested {
         server: ValidatorIndex,
         time: Duration,
+        /// The sources of the requests that this one hedges.
+        earlier_servers: Vec<ValidatorIndex>,
     },
     /// The bytes are unverified. They are kept while `is_sent`, in case the sink sheds them.
     Fetched {

@@ -8,7 +8,9 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use metrics::{Counter, Gauge, counter, gauge};
 use quorumpay_client::{ConnectionError, ValidatorConnection};
-use quorumpay_follower::{ArchiveFollower, Chunk, Effect, FollowerConfig, RecordForm, SourceFault};
+use quorumpay_follower::{
+    ArchiveFollower, Chunk, Effect, FollowerConfig, MAX_RESPONSE_DURATION, RecordForm, SourceFault,
+};
 use quorumpay_protocol::{
     ValidatorIndex,
     message::{Rejection, Request, Response},
@@ -17,7 +19,10 @@ use quorumpay_protocol::{
 use quorumpay_sansio::{Backoff, BackoffTimer, Timer};
 use quorumpay_service::Clock;
 use rand::seq::SliceRandom;
-use tokio::time::{error::Elapsed, sleep_until, timeout};
+use tokio::{
+    sync::Notify,
+    time::{sleep_until, timeout},
+};
 
 use crate::{
     ingest::{IngestJob, IngestResult},
@@ -31,6 +36,7 @@ const LIST_INTERVAL: Duration = Duration::from_millis(100);
 /// without this limit each list of each source would cause two.
 const JOB_INTERVAL: Duration = Duration::from_millis(20);
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// The wait for a response, or for its next bytes.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a slow source can delay the others: over two wide-area round trips.
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
@@ -45,8 +51,8 @@ const FAULT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration
 enum SourceError {
     #[error(transparent)]
     Connection(#[from] ConnectionError),
-    #[error("no response within {REQUEST_TIMEOUT:?}")]
-    Timeout(#[from] Elapsed),
+    #[error("no progress for {REQUEST_TIMEOUT:?}, or no response within {MAX_RESPONSE_DURATION:?}")]
+    Timeout,
     #[error(transparent)]
     Rejected(#[from] Rejection),
     #[error(transparent)]
@@ -71,6 +77,8 @@ enum Attempt {
 
 struct Link {
     connection: Option<Arc<ValidatorConnection>>,
+    /// Notified when part of a response has arrived.
+    progress: Arc<Notify>,
     backoff: BackoffTimer,
     attempt: Attempt,
     saved_cursor: ArchiveCursor,
@@ -101,6 +109,7 @@ impl Follower {
             let labels = [("source", source.to_string())];
             let link = Link {
                 connection: None,
+                progress: Arc::default(),
                 backoff: BackoffTimer::new(FAULT_BACKOFF),
                 attempt: Attempt::Ended,
                 saved_cursor: sources.store.get_log().load_source_cursor(source)?,
@@ -157,6 +166,12 @@ impl Follower {
     /// Starts the tasks that are due, and returns when to poll next.
     fn poll_archives(&mut self) -> Duration {
         let mut timer = Timer::new(self.clock.now());
+        for (source, link) in &self.links {
+            if link.connection.as_deref().is_some_and(ValidatorConnection::take_response_progress) {
+                self.archives.handle_progress(timer.now, *source);
+                link.progress.notify_waiters();
+            }
+        }
         self.archives.poll_records(&mut timer);
         self.report_progress(timer.now);
         self.archives.poll_lists(&mut timer, LIST_INTERVAL / self.links.len() as u32);
@@ -298,8 +313,16 @@ impl Follower {
             .connection
             .clone()
             .expect("only a connected source gets requests");
+        let progress = self.get_link(source).progress.clone();
+        let wait_for_silence =
+            async move { while timeout(REQUEST_TIMEOUT, progress.notified()).await.is_ok() {} };
         let exchange = async move {
-            match timeout(REQUEST_TIMEOUT, connection.send_request(request)).await?? {
+            let response = tokio::select! {
+                biased;
+                response = connection.send_request(request) => response?,
+                _ = timeout(MAX_RESPONSE_DURATION, wait_for_silence) => return Err(SourceError::Timeout),
+            };
+            match response {
                 Response::Rejected(rejection) => Err(rejection.into()),
                 response => Ok(response),
             }

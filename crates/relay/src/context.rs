@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use quorumpay_follower::MAX_RESPONSE_DURATION;
 use quorumpay_protocol::{
     Network, RecordId, ValidatorIndex, codec,
     compact::CompactRecord,
@@ -19,7 +20,7 @@ pub(crate) const FIRST_REQUEST_ID: u64 = 1 << 63;
 
 /// The own validator is trusted to answer, so this only has to exceed its longest queueing delay.
 const OWN_TIMEOUT: Duration = Duration::from_secs(10);
-/// A peer's largest response, 6 MiB, takes this long at 2 MiB/s.
+/// The wait for a peer's response, or for the next bytes of a large one.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The parameters of a [`crate::Relay`].
@@ -54,6 +55,13 @@ pub(crate) struct RequestResult {
     pub(crate) response: Option<Response>,
 }
 
+struct RequestState<K> {
+    kind: K,
+    send_time: Duration,
+    /// Whether progress on the connection postpones the deadline.
+    has_large_response: bool,
+}
+
 /// `K` tells the relay which component handles the reply to a request.
 pub(crate) struct Context<K> {
     pub(crate) network: Arc<Network>,
@@ -65,8 +73,8 @@ pub(crate) struct Context<K> {
     pub(crate) frames: Vec<OutgoingFrame>,
     is_connected: Vec<bool>,
     next_request_id: u64,
-    /// The kind and the send time of each request. Each component bounds its own requests.
-    requests: RequestTable<ValidatorIndex, (K, Duration)>,
+    /// Each component bounds its own requests.
+    requests: RequestTable<ValidatorIndex, RequestState<K>>,
 }
 
 impl<K> Context<K> {
@@ -124,7 +132,25 @@ impl<K> Context<K> {
             let bytes = codec::encode(&Envelope { id, body: request }).into();
             self.frames.push(OutgoingFrame { validator, bytes });
         }
-        self.requests.insert_request(id, validator, deadline, (kind.into(), now));
+        let has_large_response = matches!(
+            request,
+            Request::ListRecords { .. } | Request::FetchCompactRecords(_) | Request::Report { .. }
+        );
+        let state = RequestState { kind: kind.into(), send_time: now, has_large_response };
+        self.requests.insert_request(id, validator, deadline, state);
+    }
+
+    /// Records that part of a response from `validator` has arrived.
+    pub(crate) fn postpone_deadlines(&mut self, validator: ValidatorIndex) {
+        let deadline = self.timer.now + PEER_TIMEOUT;
+        self.requests.update_deadlines(validator, |request| {
+            let limit = request.state.send_time + MAX_RESPONSE_DURATION;
+            if request.state.has_large_response {
+                request.deadline.max(deadline.min(limit))
+            } else {
+                request.deadline
+            }
+        });
     }
 
     pub(crate) fn send_own_request(&mut self, request: &Request, kind: impl Into<K>) {
@@ -143,7 +169,8 @@ impl<K> Context<K> {
         validator: ValidatorIndex,
         response: Envelope<Response>,
     ) -> Option<(K, RequestResult)> {
-        let (kind, send_time) = self.requests.match_response(response.id, validator)?;
+        let RequestState { kind, send_time, .. } =
+            self.requests.match_response(response.id, validator)?;
         Some((kind, RequestResult { validator, send_time, response: Some(response.body) }))
     }
 
@@ -151,7 +178,7 @@ impl<K> Context<K> {
     pub(crate) fn take_failed_requests(&mut self) -> Vec<(K, RequestResult)> {
         let expired = self.requests.take_expired(self.timer.now).into_iter();
         let replies = expired.map(|request| {
-            let (kind, send_time) = request.state;
+            let RequestState { kind, send_time, .. } = request.state;
             (kind, RequestResult { validator: request.peer, send_time, response: None })
         });
         replies.collect()

@@ -180,6 +180,10 @@ impl RecoveryClient {
         }
     }
 
+    pub(crate) fn handle_progress(&mut self, now: Duration, peer: ValidatorIndex) {
+        self.follower.handle_progress(now, peer);
+    }
+
     pub(crate) fn handle_reply(
         &mut self,
         context: &mut Context<impl From<RequestKind>>,

@@ -85,6 +85,14 @@ impl Relay {
         }
     }
 
+    /// Records that part of a frame has arrived from `validator`.
+    pub fn handle_progress(&mut self, now: Duration, validator: ValidatorIndex) {
+        self.context.timer.now = now;
+        self.context.postpone_deadlines(validator);
+        self.catch_up.handle_progress(now, validator);
+        self.recovery.handle_progress(now, validator);
+    }
+
     /// Returns the frames to send, in order.
     pub fn poll(&mut self, now: Duration) -> Vec<OutgoingFrame> {
         self.context.timer = Timer::new(now);
@@ -115,6 +123,12 @@ impl Relay {
     /// Returns the number of validators whose recent status says that they vote.
     pub fn get_active_count(&self) -> usize {
         self.resolver.driver.get_active_validators(self.context.timer.now).len()
+    }
+
+    /// Returns the number of peers whose archive the relay has recently covered, or advanced in.
+    pub fn count_followed_peers(&self) -> usize {
+        let now = self.context.timer.now;
+        self.context.iter_peers().filter(|peer| self.catch_up.is_following(*peer, now)).count()
     }
 
     /// Returns the cursors for a later [`Relay::new`]. They are consistent at any time.

@@ -104,6 +104,11 @@ pub async fn serve(config: Config, shutdown: impl Future<Output = ()>) -> Result
             handle_event(&mut relay, &mut delegations, &links, clock.now(), event);
         }
         let now = clock.now();
+        for validator in network.get_committee().iter_indexes() {
+            if links.take_frame_progress(validator.into()) {
+                relay.handle_progress(now, validator);
+            }
+        }
         for effect in delegations.poll(now) {
             match effect {
                 DelegationEffect::Send(validator, request) => {
@@ -156,21 +161,28 @@ fn update_readiness(
     link_error: Option<TransportError>,
 ) {
     let active_count = relay.get_active_count();
+    let report_failure = |reason: String| {
+        if readiness.get_not_ready_reason().as_ref() != Some(&reason) {
+            tracing::warn!("{reason}");
+            readiness.set_not_ready(reason);
+        }
+    };
+    let (followed_count, required_count) = (relay.count_followed_peers(), quorum - 1);
     match link_error {
         _ if relay.is_validator_active() && active_count < quorum => readiness.set_not_ready(
             format!("connected to {active_count} validators that are active, a quorum is {quorum}"),
         ),
+        _ if relay.is_validator_active() && followed_count < required_count => {
+            report_failure(format!(
+                "catch-up follows the archives of {followed_count} peers, expected {required_count}: \
+                 check the validators' clocks and the relay's bandwidth"
+            ))
+        }
         _ if relay.is_validator_active() => readiness.set_ready(),
         None => readiness.set_not_ready("the validator is starting or recovering"),
-        Some(error) => {
-            let reason = format!(
-                "the validator is down, or `validator` or `validator_endpoint` is wrong: {error}"
-            );
-            if readiness.get_not_ready_reason().as_ref() != Some(&reason) {
-                tracing::warn!("{reason}");
-                readiness.set_not_ready(reason);
-            }
-        }
+        Some(error) => report_failure(format!(
+            "the validator is down, or `validator` or `validator_endpoint` is wrong: {error}"
+        )),
     }
 }
 

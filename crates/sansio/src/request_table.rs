@@ -44,8 +44,17 @@ impl<P: PartialEq, T> RequestTable<P, T> {
 
     /// Expires the requests to `peer`, whose connection has closed.
     pub fn expire_peer(&mut self, peer: P) {
+        self.update_deadlines(peer, |_| Duration::ZERO);
+    }
+
+    /// Replaces the deadline of each request to `peer`.
+    pub fn update_deadlines(
+        &mut self,
+        peer: P,
+        get_deadline: impl Fn(&PendingRequest<P, T>) -> Duration,
+    ) {
         for request in self.requests.values_mut().filter(|request| request.peer == peer) {
-            request.deadline = Duration::ZERO;
+            request.deadline = get_deadline(request);
         }
     }
 

@@ -6,6 +6,7 @@
 //! | [`Node`] | one real validator on memory disks, with a virtual clock |
 //! | [`Cluster`] | the active nodes of a committee |
 //! | [`ServedCluster`] | a cluster behind TLS listeners on loopback, in real time |
+//! | [`SlowLink`] | loopback proxies that share a bandwidth limit |
 //! | [`byzantine`] | response mutations, for directed tests, the simulator and the harness |
 //!
 //! ```
@@ -23,6 +24,7 @@ mod cluster;
 mod inline;
 mod node;
 mod server;
+mod slow_link;
 
 pub use quorumpay_validator::{ClientId, RequestSource, Role};
 
@@ -30,4 +32,5 @@ pub use crate::{
     cluster::{Cluster, build_vote_request},
     node::Node,
     server::ServedCluster,
+    slow_link::SlowLink,
 };

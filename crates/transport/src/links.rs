@@ -104,10 +104,9 @@ impl Links {
         self.states[index].lock().sender.clone()
     }
 
-    /// Returns about how many bytes have arrived of an incomplete frame from the peer, if some of
-    /// them have arrived since the last call.
-    pub fn take_frame_progress(&self, index: usize) -> Option<usize> {
-        self.states[index].lock().sender.as_ref()?.take_frame_progress()
+    /// Calls [`FrameSender::take_frame_progress`] on the peer's current connection.
+    pub fn take_frame_progress(&self, index: usize) -> bool {
+        self.states[index].lock().sender.as_ref().is_some_and(FrameSender::take_frame_progress)
     }
 
     /// Returns why the peer's latest connection or attempt failed, or `None` while it is connected

@@ -23,7 +23,7 @@ use crate::{
     tls_session::{MAX_IO_LENGTH, TlsSession},
 };
 
-/// A read between frames that is no longer than this is not progress: a keepalive takes 26 bytes.
+/// A read that is no longer than this is not progress: a keepalive takes 26 bytes.
 const MAX_KEEPALIVE_READ_LENGTH: usize = 128;
 
 thread_local! {
@@ -44,9 +44,6 @@ pub struct FrameReceiver {
     last_read_time: Instant,
     /// When the wait for the remainder of the current frame began.
     frame_start_time: Option<Instant>,
-    /// The ciphertext that was read since the last frame or keepalive. Plaintext would show no
-    /// progress within a TLS record, which takes a second at 128 kbit/s.
-    partial_byte_count: usize,
 }
 
 impl FrameReceiver {
@@ -70,7 +67,6 @@ impl FrameReceiver {
             frame_timeout: options.frame_timeout,
             last_read_time: Instant::now(),
             frame_start_time: None,
-            partial_byte_count: 0,
         }
     }
 
@@ -85,12 +81,9 @@ impl FrameReceiver {
         tokio::task::coop::consume_budget().await;
         loop {
             let frame = self.decoder.decode_frame();
-            if !matches!(frame, Ok(None)) || self.partial_byte_count <= MAX_KEEPALIVE_READ_LENGTH {
-                self.partial_byte_count = 0;
-            }
             if let Some(frame) = frame.inspect_err(|error| self.queue.close(error.clone()))? {
                 self.frame_start_time = None;
-                self.queue.frame_progress.store(0, Ordering::Relaxed);
+                self.queue.has_frame_progress.store(false, Ordering::Relaxed);
                 if let Some(meter) = self.queue.get_meter() {
                     meter.record_request();
                 }
@@ -116,16 +109,16 @@ impl FrameReceiver {
         // The socket is polled before the deadline, so a pause of the caller is not mistaken for
         // silence of the peer, whose keepalives wait in the socket.
         tokio::select! {
-            biased;
-            result = timeout_at(deadline, read) => {
-                self.last_read_time = Instant::now();
-                self.partial_byte_count += result.map_err(|_| timeout_error)??;
-                if self.partial_byte_count > MAX_KEEPALIVE_READ_LENGTH {
-                    queue.frame_progress.store(self.partial_byte_count, Ordering::Relaxed);
+                    biased;
+                    result = timeout_at(deadline, read) => {
+                        self.last_read_time = Instant::now();
+                        // Plaintext shows no progress within a TLS record, a second at 128 kbit/s.
+        if result.map_err(|_| timeout_error)?? > MAX_KEEPALIVE_READ_LENGTH {
+                            queue.has_frame_progress.store(true, Ordering::Relaxed);
+                        }
+                    }
+                    _ = queue.wait_for_close() => {}
                 }
-            }
-            _ = queue.wait_for_close() => {}
-        }
         // The frames of this read stay charged until the caller has taken and handled them all.
         self.report_buffer()
     }

@@ -4,7 +4,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, Ordering},
     },
 };
 
@@ -55,8 +55,9 @@ impl FrameSender {
         self.queue.state.lock().queued_bytes
     }
 
-    pub(crate) fn take_frame_progress(&self) -> Option<usize> {
-        Some(self.queue.frame_progress.swap(0, Ordering::Relaxed)).filter(|count| *count > 0)
+    /// Returns whether part of a frame that is still incomplete has arrived since the last call.
+    pub fn take_frame_progress(&self) -> bool {
+        self.queue.has_frame_progress.swap(false, Ordering::Relaxed)
     }
 
     /// Refuses further frames, ends `receive`, and closes the connection once the queued frames are
@@ -83,8 +84,8 @@ pub(crate) struct SendQueue {
     max_queued_bytes: usize,
     /// Set if the connection belongs to a pool.
     meter: Option<Arc<Meter>>,
-    /// The bytes that have arrived of an incomplete frame, or 0 if none has since this was taken.
-    pub(crate) frame_progress: AtomicUsize,
+    /// Set when part of a frame arrives, and cleared when it is complete.
+    pub(crate) has_frame_progress: AtomicBool,
     frame_queued: Notify,
     capacity_released: Notify,
     close_reason: SetOnce<TransportError>,

@@ -109,7 +109,7 @@ impl Backend for GatewayBackend {
             for event in std::iter::from_fn(|| events.try_receive()).take(MAX_EVENTS_PER_POLL) {
                 self.router.handle_event(now, convert_event(index, event));
             }
-            if links.take_frame_progress(0).is_some() {
+            if links.take_frame_progress(0) {
                 self.router.handle_event(now, RouterEvent::Progress(index));
             }
             *is_first_attempt = *is_first_attempt && links.get_sender(0).is_none();

@@ -15,6 +15,7 @@ use quorumpay_protocol::{
     message::{ReadReply, ReadRequest},
     testing::TestNetwork,
 };
+use quorumpay_testkit::SlowLink;
 use tokio::task::JoinHandle;
 
 use crate::cluster::{Cluster, INITIAL_BALANCE, TIMEOUT, bind_mock_gateway, create_client_config};
@@ -263,4 +264,28 @@ async fn timeout_returns_the_last_reply_or_unreachable() {
     });
     let client = connect_client(&[overloaded], Duration::from_secs(3));
     assert_eq!(client.submit(transfer).await, Outcome::Overloaded);
+}
+
+#[tokio::test]
+async fn upload_that_outlasts_the_timeout_gets_its_certificate() {
+    let cluster = Cluster::start();
+    let (gateways, link) =
+        ([cluster.start_gateway(), cluster.start_gateway()], SlowLink::new(32_000));
+    let addresses = gateways.each_ref().map(|gateway| link.start_proxy(gateway.get_address()));
+    let mut config = create_client_config(Route::Gateways);
+    config.timeout = Duration::from_secs(3);
+    let client = Client::connect(cluster.build_network(&addresses), config);
+    // 4.4 s on that link.
+    let payroll = cluster.test.sign_transfer(0, 0, &[(1, 1); 4096]);
+    assert!(matches!(client.submit(payroll).await, Outcome::Final(_)));
+}
+
+#[tokio::test]
+async fn gateway_without_validators_answers_a_probe() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    cluster.validators.clear();
+    let (mut receiver, sender) = crate::cluster::connect_stream(&gateway).await;
+    sender.try_send(PROBE_FRAME.into()).unwrap();
+    assert_eq!(receiver.receive().await.unwrap(), PROBE_FRAME);
 }

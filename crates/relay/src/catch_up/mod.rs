@@ -32,6 +32,8 @@ use crate::{
 
 /// Recovery stops waiting for a peer's queue that has not advanced for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A peer counts as followed for this long without progress: above a rotation through 255 peers, 13 s.
+const FOLLOW_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) enum RequestKind {
     ListOwn { acknowledged: Vec<RecordId> },
@@ -95,6 +97,15 @@ impl CatchUp {
         let listing = self.follower.get_listing(peer);
         listing.get_covered_cursor().position < position
             && now < listing.get_progress_time() + PROGRESS_TIMEOUT
+    }
+
+    pub(crate) fn is_following(&self, peer: ValidatorIndex, now: Duration) -> bool {
+        let listing = self.follower.get_listing(peer);
+        now < listing.get_progress_time().max(listing.get_covered_time()) + FOLLOW_TIMEOUT
+    }
+
+    pub(crate) fn handle_progress(&mut self, now: Duration, peer: ValidatorIndex) {
+        self.follower.handle_progress(now, peer);
     }
 
     pub(crate) fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {

@@ -1,7 +1,7 @@
 //! A relay for each validator of the testkit's cluster, on a network in which each message takes one tick.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     mem,
     ops::{Deref, DerefMut, Range},
     time::Duration,
@@ -26,6 +26,8 @@ pub struct RelayHost {
     connection: u64,
     /// The responses that arrive at the next tick, each with its validator.
     responses: Vec<(usize, Envelope<Response>)>,
+    /// By peer, the responses on a limited link, each with its remaining bytes.
+    downloads: BTreeMap<usize, VecDeque<(usize, Envelope<Response>)>>,
     needs_poll: bool,
 }
 
@@ -46,6 +48,8 @@ pub struct Cluster {
     /// The responses to [`Cluster::submit_request`].
     pub test_responses: Vec<Response>,
     pub id_window_length: Option<usize>,
+    /// The bandwidth of each relay, which its sending peers share equally.
+    pub bytes_per_second: Option<usize>,
     start_count: u64,
 }
 
@@ -76,6 +80,7 @@ impl Cluster {
             served_counts: BTreeMap::new(),
             test_responses: Vec::new(),
             id_window_length: None,
+            bytes_per_second: None,
             start_count: 0,
         };
         for index in 0..validator_count {
@@ -117,8 +122,13 @@ impl Cluster {
             }
         }
         let connection = self.start_count;
-        self.relays[index] =
-            Some(RelayHost { relay, connection, responses: Vec::new(), needs_poll: true });
+        self.relays[index] = Some(RelayHost {
+            relay,
+            connection,
+            responses: Vec::new(),
+            downloads: BTreeMap::new(),
+            needs_poll: true,
+        });
     }
 
     pub fn stop_relay(&mut self, index: usize) -> CatchUpCursors {
@@ -161,6 +171,16 @@ impl Cluster {
     /// Polls the relay only after an input or at its timeout, so that a missing timer shows.
     fn run_relay(&mut self, index: usize) {
         let (now, Some(host)) = (self.now, &mut self.relays[index]) else { return };
+        host.downloads.retain(|_, queue| !queue.is_empty());
+        let byte_count = self.bytes_per_second.unwrap_or(0) * TICK.as_millis() as usize / 1000;
+        let share = byte_count / host.downloads.len().max(1);
+        for (peer, queue) in &mut host.downloads {
+            queue[0].0 = queue[0].0.saturating_sub(share);
+            match queue.pop_front_if(|(remaining_bytes, _)| *remaining_bytes == 0) {
+                Some((_, response)) => host.responses.push((*peer, response)),
+                None => host.relay.handle_progress(now, ValidatorIndex(*peer as u8)),
+            }
+        }
         let is_due = host.relay.get_next_timeout().is_some_and(|timeout| timeout <= now);
         let needs_poll = mem::take(&mut host.needs_poll);
         if !needs_poll && !is_due && host.responses.is_empty() {
@@ -208,7 +228,12 @@ impl Cluster {
             if let Response::CompactRecords(records) = &reply.response.body {
                 *self.served_counts.entry((relay, index)).or_default() += records.len();
             }
-            host.responses.push((index, reply.response));
+            if self.bytes_per_second.is_some() && relay != index {
+                let length = codec::get_encoded_length(&reply.response);
+                host.downloads.entry(index).or_default().push_back((length, reply.response));
+            } else {
+                host.responses.push((index, reply.response));
+            }
         }
     }
 

@@ -7,3 +7,4 @@ mod cluster;
 mod faulty_peers;
 mod recovery;
 mod server;
+mod slow_link;

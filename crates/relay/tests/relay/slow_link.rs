@@ -1,0 +1,80 @@
+//! Catch-up over 2 Mbit/s for all peers together, and a relay that cannot catch up.
+
+use std::time::Duration;
+
+use quorumpay_protocol::{
+    Memo, Output, Record, SignedTransfer, Transfer,
+    limits::MAX_OUTPUTS,
+    message::{Rejection, Response},
+};
+
+use crate::cluster::{ACCOUNT_COUNT, Cluster};
+
+const SECOND: Duration = Duration::from_secs(1);
+const BYTES_PER_SECOND: usize = 250_000;
+
+/// Has validator 0 fetch the records in `time_factor` times what one copy of them takes.
+fn check_catch_up(
+    validator_count: usize,
+    time_factor: f64,
+    build_records: fn(&Cluster) -> Vec<Record>,
+) {
+    let mut cluster = Cluster::start(validator_count);
+    (1..validator_count).for_each(|index| _ = cluster.stop_relay(index));
+    cluster.stop_validator(0);
+    let records = build_records(&cluster);
+    cluster.apply_records(1..validator_count, &records);
+    cluster.bytes_per_second = Some(BYTES_PER_SECOND);
+    cluster.start_validator(0);
+    let byte_count: usize = records.iter().map(|record| record.encode_compact(&[]).0.len()).sum();
+    let timeout = SECOND.mul_f64(time_factor * byte_count as f64 / BYTES_PER_SECOND as f64);
+    let transfer_count = records.iter().map(|record| record.transfers.len() as u64).sum();
+    cluster.wait_until_applied(timeout, 0..1, transfer_count);
+}
+
+#[test]
+fn largest_record_arrives_at_any_committee_size() {
+    for validator_count in [4, 40] {
+        check_catch_up(validator_count, 4.0, |cluster| {
+            let transfers = [0, 1, 2, 3].map(|sender| {
+                let signed = cluster.test.sign_transfer(sender, 0, &[(ACCOUNT_COUNT, 1)]);
+                let memo = Memo::new(&[7; 64]).unwrap();
+                let output = Output { memo, ..signed.transfer.get_outputs()[0].clone() };
+                let transfer =
+                    Transfer::new(*signed.transfer.get_slot(), vec![output; MAX_OUTPUTS]);
+                SignedTransfer { transfer: transfer.unwrap(), ..signed }
+            });
+            vec![cluster.test.certify_batch(&transfers)]
+        });
+    }
+}
+
+#[test]
+fn backlog_uses_most_of_the_bandwidth() {
+    check_catch_up(13, 1.5, |cluster| cluster.build_records_to(ACCOUNT_COUNT, 1, 0..800, 400));
+}
+
+#[test]
+fn peers_that_refuse_lists_or_records_are_not_followed() {
+    for are_lists_refused in [false, true] {
+        let mut cluster = Cluster::start(4);
+        cluster.run_for(35 * SECOND);
+        assert_eq!(cluster.get_relay(0).count_followed_peers(), 3);
+        for node in &mut cluster.nodes[1..] {
+            node.interceptor = Some(Box::new(move |_, response| {
+                let is_refused = matches!(response, Response::CompactRecords(_))
+                    || (are_lists_refused && matches!(response, Response::RecordIds(_)));
+                Some(if is_refused {
+                    Response::Rejected(Rejection::Unauthorized)
+                } else {
+                    response
+                })
+            }));
+        }
+        cluster.apply_records(1..4, &cluster.build_records(1, 0..1, 1));
+        cluster.run_for(35 * SECOND);
+        assert_eq!(cluster.get_relay(0).count_followed_peers(), 0);
+        cluster.nodes.iter_mut().for_each(|node| node.interceptor = None);
+        cluster.wait_until(SECOND, |cluster| cluster.get_relay(0).count_followed_peers() == 3);
+    }
+}
