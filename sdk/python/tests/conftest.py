@@ -1,11 +1,15 @@
 """A real devnet, from the binary in QUORUMPAY_BINARY, and a proxy that misbehaves on demand."""
 
+import io
 import json
+import math
 import os
 import subprocess
 import threading
 import time
+import tomllib
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import httpx
 import pytest
@@ -27,9 +31,18 @@ class Devnet:
     def __init__(self, binary, description):
         self.network_path = description["network"]
         self.network = qp.Network.load(self.network_path)
+        self._process_ids = {each["name"]: each["pid"] for each in description["processes"]}
         self.client = qp.Client(self.network)
         self._pay_command = [binary, "wallet", "pay", "--network", self.network_path]
         self._pay_command += ["--wallet", description["treasury"]]
+
+    def signal_processes(self, name_prefixes, signal_number):
+        for name, process_id in self._process_ids.items():
+            if name.startswith(name_prefixes):
+                os.kill(process_id, signal_number)
+
+    def build_network(self, **changes):
+        return qp.Network(tomllib.loads(Path(self.network_path).read_text()) | changes)
 
     def create_address(self):
         return self.network.format_address(qp.SigningKey.generate().public_key)
@@ -54,6 +67,9 @@ class Proxy(ThreadingHTTPServer):
         self.url, self.gateway_url = f"http://127.0.0.1:{self.server_port}", gateway_url
         self.intercept = lambda _, forward: forward()
         self.submissions = []
+        # Replace the gateway's status and version header.
+        self.status, self.protocol_version = None, "3"
+        self.bytes_per_s = math.inf
         self.http = httpx.Client()
 
     def drop_submissions(self, *, is_forwarded):
@@ -70,6 +86,7 @@ class Proxy(ThreadingHTTPServer):
 class ProxyHandler(BaseHTTPRequestHandler):
     def handle_request(self):
         content = self.rfile.read(int(self.headers.get("content-length", 0)))
+        time.sleep(len(content) / self.server.bytes_per_s)
         status = 200
 
         def forward():
@@ -84,9 +101,14 @@ class ProxyHandler(BaseHTTPRequestHandler):
         if self.path == "/v1/transfers":
             self.server.submissions.append(content)
         if body is not None:
-            self.send_response(status)
+            self.send_response(self.server.status or status)
+            if self.server.protocol_version:
+                self.send_header("quorumpay-protocol", self.server.protocol_version)
             self.end_headers()
-            self.wfile.write(json.dumps(body).encode())
+            stream = io.BytesIO(body if isinstance(body, bytes) else json.dumps(body).encode())
+            while chunk := stream.read(256):
+                self.wfile.write(chunk)
+                time.sleep(len(chunk) / self.server.bytes_per_s)
 
     do_GET = do_POST = handle_request  # noqa: N815
 
@@ -103,11 +125,29 @@ def devnet(tmp_path_factory):
 
 
 @pytest.fixture
-def proxy(devnet):
-    with Proxy(devnet.network.gateway_urls[0]) as server:
-        threading.Thread(target=server.serve_forever, args=[0.01]).start()
-        yield server
-        server.shutdown()
+def proxies(devnet, key):
+    """Two proxies of the first gateway, in the order that the account of `key` prefers."""
+    url = devnet.network.gateway_urls[0]
+    with Proxy(url) as first, Proxy(url) as second:
+        by_url = {server.url: server for server in (first, second)}
+        for server in by_url.values():
+            threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield [
+            by_url[url]
+            for url in qp.Client(devnet.network, list(by_url)).rank_gateways(key.public_key)
+        ]
+        for server in by_url.values():
+            server.shutdown()
+
+
+@pytest.fixture
+def proxy(proxies):
+    return proxies[0]
+
+
+@pytest.fixture
+def urls(proxies):
+    return [server.url for server in proxies]
 
 
 @pytest.fixture
@@ -122,8 +162,10 @@ def payment(devnet):
 
 @pytest.fixture
 def open_wallet(devnet, key, tmp_path):
-    def open_store(name="wallet", urls=None, origin="generated", store_class=qp.SqliteStore):
-        client = qp.Client(devnet.network, urls)
+    def open_store(
+        name="wallet", urls=None, origin="generated", store_class=qp.SqliteStore, client=None
+    ):
+        client = client or qp.Client(devnet.network, urls)
         return qp.Wallet(client, key, store_class(tmp_path / name), origin=origin)
 
     return open_store

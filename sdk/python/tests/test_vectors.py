@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 import quorumpay as qp
-from quorumpay.client import verify_signed_accounts
 from quorumpay.codec import decode
+from quorumpay.gateway import verify_signed_accounts, verify_slot_states
 from quorumpay.zip215 import is_valid_public_key, verify_signature
 
 
@@ -23,6 +23,7 @@ def parametrize_cases(cases):
 NETWORK = qp.Network(load_vectors("network")["description"])
 TRANSFERS, CERTIFICATES = load_vectors("transfers"), load_vectors("certificates")
 VERSION_1 = load_vectors("certificates-v1")
+SLOTS = load_vectors("slots")
 READS, AUTHORIZATION = load_vectors("reads"), load_vectors("authorization")
 
 
@@ -145,6 +146,13 @@ def test_signed_read_counts_once_and_only_if_valid(case):
     nonce, replies = bytes.fromhex(READS["nonce"]), [case["json"]] * 2
     accounts = verify_signed_accounts(NETWORK, READS["address"], nonce, replies)
     assert accounts == ([qp.Account(12_500_000, 300, 2)] if case["is_valid"] else [])
+
+
+@parametrize_cases(SLOTS["states"])
+def test_slot_state_counts_once_and_only_if_valid(case):
+    slot = NETWORK.parse_address(SLOTS["address"]), int(SLOTS["sequence"])
+    states = verify_slot_states(NETWORK, slot, bytes.fromhex(SLOTS["nonce"]), [case["json"]] * 2)
+    assert states == ([case["json"]["state"]] if case["is_valid"] else [])
 
 
 @parametrize_cases(AUTHORIZATION["queries"])

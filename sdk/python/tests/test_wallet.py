@@ -29,7 +29,7 @@ def test_key_is_paid_once_across_restarts(devnet, open_wallet, payment):
         with expect_error("key_conflict"):
             wallet.enqueue([replace(payment, key="other"), replace(payment, amount=101)])
         wallet.deliver_certificates(TIMEOUT_S)
-        assert wallet.synchronize(TIMEOUT_S) == qp.Progress(1, 900, 0, 0, False, None)
+        assert wallet.synchronize(TIMEOUT_S) == qp.Progress(1, 900, 0, 0, False, None, 0)
     qp.verify_payment(devnet.network, receipt.certificate, recipient=payment.recipient, amount=100)
     devnet.wait_for_account(payment.recipient, qp.Account(100, 0, 1))
 
@@ -38,8 +38,7 @@ def test_payments_behind_a_pending_transfer_leave_as_one(devnet, open_wallet, pa
     payments = [replace(payment, key=str(index), amount=1) for index in range(20)]
     proxy.drop_submissions(is_forwarded=False)
     with open_wallet(urls=[proxy.url]) as wallet, ThreadPoolExecutor(len(payments)) as pool:
-        with expect_error("timeout"):
-            wallet.pay(payment, timeout_s=0.01)
+        wallet.enqueue([payment])
         wait_until(lambda: len(proxy.submissions) >= 2)
         receipts = pool.map(lambda each: wallet.pay(each, TIMEOUT_S), payments)
         wait_until(lambda: wallet.get_progress().unfinished_count == 21)
@@ -94,7 +93,7 @@ def test_transfer_is_not_sent_unless_it_is_durable(open_wallet, payment, proxy):
     assert proxy.submissions == []
 
 
-def test_false_replies_cause_a_failover(devnet, open_wallet, payment, proxy):
+def test_false_replies_cause_a_failover(devnet, open_wallet, payment, proxy, urls):
     def inflate_balances(body):
         for reply in body["replies"]:
             reply["account"]["balance"] = "5"
@@ -104,7 +103,6 @@ def test_false_replies_cause_a_failover(devnet, open_wallet, payment, proxy):
         body["certificate"]["index"] += 1
         return body
 
-    urls = [proxy.url, devnet.network.gateway_urls[1]]
     proxy.change_replies("/signed", inflate_balances)
     with open_wallet(urls=urls) as wallet, expect_error("insufficient_funds"):
         wallet.pay(replace(payment, amount=BALANCE + 1), TIMEOUT_S)
@@ -134,7 +132,7 @@ def test_outdated_copy_signs_nothing_until_restored(devnet, open_wallet, payment
         with expect_error("needs_restore"):
             wallet.pay(replace(payment, key="next"))
         assert wallet.restore(timeout_s=TIMEOUT_S).next_sequence == 1
-        wallet.pay(replace(payment, key="next"), TIMEOUT_S)
+        wallet.pay(replace(payment, key="next", memo=b"next"), TIMEOUT_S)
     devnet.wait_for_account(payment.recipient, qp.Account(200, 0, 2))
 
 
@@ -167,16 +165,8 @@ def test_transfer_with_an_unknown_outcome_is_indeterminate(
             future.result(TIMEOUT_S)
 
 
-def test_restore_completes_a_lock_that_one_gateway_shows(devnet, key, open_wallet, payment, proxy):
-    locked = sign_payment(devnet, key, payment).to_json(devnet.network)
-    proxy.change_replies("/slots/0", lambda body: body | {"transfers": [locked]})
-    with open_wallet(urls=[devnet.network.gateway_urls[1], proxy.url], origin="imported") as wallet:
-        progress = wallet.restore(timeout_s=TIMEOUT_S)
-    assert (progress.next_sequence, progress.proven_balance) == (1, 900)
-
-
 def test_restore_without_all_validators_needs_confirmation(open_wallet, payment, proxy):
-    proxy.change_replies("/slots/", lambda body: body | {"reply_count": 3})
+    proxy.change_replies("/slots/", lambda body: body | {"states": body["states"][:3] * 2})
     with open_wallet(urls=[proxy.url], origin="imported") as wallet:
         with expect_error("restore_unconfirmed"):
             wallet.restore(timeout_s=TIMEOUT_S)
@@ -185,7 +175,7 @@ def test_restore_without_all_validators_needs_confirmation(open_wallet, payment,
         assert wallet.restore(accept_quorum=True, timeout_s=TIMEOUT_S).proven_balance == BALANCE
 
 
-def test_received_certificate_is_resubmitted_after_a_restart(devnet, open_wallet, payment, proxy):
+def test_received_certificate_is_kept_across_a_restart(devnet, open_wallet, payment, proxy):
     with open_wallet() as wallet:
         own_payment = replace(payment, recipient=wallet.address)
     payer_key = devnet.create_funded_key(BALANCE)
@@ -193,11 +183,10 @@ def test_received_certificate_is_resubmitted_after_a_restart(devnet, open_wallet
     proxy.intercept = lambda *_: None
     with open_wallet(urls=[proxy.url]) as wallet, expect_error("timeout"):
         wallet.receive_certificate(certificate, timeout_s=0.05)
-    paths = []
-    proxy.intercept = lambda path, forward: paths.append(path) or forward()
     with open_wallet(urls=[proxy.url]) as wallet:
+        assert wallet.get_progress().undelivered_count == 1
+    with open_wallet() as wallet:
         wait_until(lambda: wallet.get_progress().undelivered_count == 0)
-        assert "/v1/certificates" in paths
         assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE + 100
         with expect_error("not_recipient"):
             wallet.receive_certificate(wallet.pay(payment, TIMEOUT_S).certificate)
@@ -256,3 +245,64 @@ def test_payment_certificate_does_not_confirm_another_output(open_wallet, paymen
                 assert certificate.transfer.seed not in each.encode_file()
                 leaves.add(each.output_path[0])
     assert len(leaves) == 4
+
+
+def test_unsigned_payment_ends_at_its_timeout(devnet, open_wallet, payment, proxy):
+    proxy.intercept = lambda *_: None
+    with open_wallet(urls=[proxy.url]) as wallet:
+        wait_until(lambda: wallet.get_progress().obstacle)
+        with pytest.raises(qp.WalletError, match=r"^not_sent: .* unreachable"):
+            wallet.pay(replace(payment, amount=500), timeout_s=0.01)
+        assert wallet.get_progress().unfinished_count == 0
+    with open_wallet() as wallet:
+        wallet.pay(replace(payment, amount=3), TIMEOUT_S)
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 3
+
+
+def test_only_signed_and_enqueued_payments_outlive_their_calls(open_wallet, payment, proxy):
+    enqueued, unsigned = (replace(payment, key=str(amount), amount=amount) for amount in (20, 3))
+    proxy.drop_submissions(is_forwarded=False)
+    with ThreadPoolExecutor() as pool, open_wallet(urls=[proxy.url]) as wallet:
+        pool.submit(wallet.pay, payment, TIMEOUT_S)
+        wait_until(lambda: proxy.submissions)
+        for each in (enqueued, unsigned):
+            pool.submit(wallet.pay, each, TIMEOUT_S)
+        wait_until(lambda: wallet.get_progress().unfinished_count == 3)
+        with expect_error("key_conflict"):
+            wallet.enqueue([replace(unsigned, amount=4)])
+        wallet.enqueue([enqueued])
+        for each in (payment, enqueued):
+            with expect_error("timeout"):
+                wallet.pay(each, timeout_s=0)
+    with open_wallet() as wallet:
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 120
+
+
+@pytest.mark.parametrize("has_indexer", [True, False])
+def test_restored_backup_repeats_nothing_unconfirmed(
+    devnet, key, open_wallet, payment, has_indexer
+):
+    payments = [replace(payment, key=str(amount), amount=amount) for amount in (1, 2, 3)]
+    open_wallet("backup").close()
+    with open_wallet() as wallet:
+        for each in payments:
+            wallet.pay(each, TIMEOUT_S)
+        wallet.deliver_certificates(TIMEOUT_S)
+    client = devnet.client if has_indexer else qp.Client(devnet.build_network(indexers=[]))
+    with open_wallet("backup", client=client) as wallet:
+        expected_count = 0 if has_indexer else 3
+        wait_until(
+            lambda: wallet.restore(timeout_s=TIMEOUT_S).missing_transfer_count == expected_count
+        )
+    with open_wallet("backup", client=client) as wallet:
+        for each in payments:
+            with expect_error("possible_repeat"):
+                wallet.enqueue([payment, each])
+        wallet.confirm_repeats([payments[0].key])
+        wallet.pay(payments[0], TIMEOUT_S)
+        if not has_indexer:
+            with expect_error("possible_repeat"):
+                wallet.pay(payment)
+            wallet.accept_missing_history()
+        wallet.pay(payment, TIMEOUT_S)
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 107

@@ -24,7 +24,7 @@ export interface QueryOptions {
 export function signQuery(
   network: Network,
   key: SigningKey,
-  { sequence, expiresAt = Math.floor(Date.now() / 1000) + QUERY_LIFETIME_S }: QueryOptions = {},
+  { sequence, expiresAt = computeExpiry(Date.now()) }: QueryOptions = {},
 ): string {
   const scope =
     sequence === undefined
@@ -41,4 +41,8 @@ export function buildTransferProof({ transfer, signature }: SignedTransfer): str
   const kindAndCount = encodeInteger((kind << OUTPUT_COUNT_BITS) | outputCount, 2);
   const proof = joinBytes([kindAndCount, nonce, buildOutputTree(transfer).root, signature]);
   return `QuorumPay-Transfer ${hex.encode(proof)}`;
+}
+
+export function computeExpiry(unixTimeMs: number): number {
+  return Math.floor(unixTimeMs / 1000) + QUERY_LIFETIME_S;
 }

@@ -29,6 +29,7 @@ import {
   readHeader,
   readOutput,
   readTransfer,
+  type Slot,
   type Transfer,
   type TransferHeader,
 } from "./transfer.js";
@@ -67,6 +68,8 @@ export interface PaymentCertificate {
   readonly proof: FinalityProof;
 }
 
+export type AnyCertificate = Certificate | PaymentCertificate;
+
 /** A final payment. Record `transferId` and `outputIndex` to credit it only once. */
 export interface VerifiedPayment {
   /** In hexadecimal. */
@@ -75,11 +78,18 @@ export interface VerifiedPayment {
   readonly sender: string;
 }
 
+export function getSlot(certificate: AnyCertificate): Slot {
+  return "transfer" in certificate ? certificate.transfer : certificate.header;
+}
+
+export function listOutputs(certificate: AnyCertificate): [index: number, output: Output][] {
+  return "transfer" in certificate
+    ? [...certificate.transfer.outputs.entries()]
+    : [[certificate.outputIndex, certificate.output]];
+}
+
 /** Returns the transfer id in hexadecimal, or throws a `VerificationError`. */
-export function verifyCertificate(
-  network: Network,
-  certificate: Certificate | PaymentCertificate,
-): string {
+export function verifyCertificate(network: Network, certificate: AnyCertificate): string {
   const id =
     "transfer" in certificate
       ? computeTransferId(network, certificate.transfer)
@@ -98,18 +108,13 @@ export function verifyCertificate(
  */
 export function verifyPayment(
   network: Network,
-  certificate: Certificate | PaymentCertificate,
+  certificate: AnyCertificate,
   expected: Credit & { readonly outputIndex?: number },
 ): VerifiedPayment {
   const encoding = encodeOutput(buildOutput(network, expected));
-  const [{ sender }, firstIndex, outputs] =
-    "transfer" in certificate
-      ? [certificate.transfer, 0, certificate.transfer.outputs]
-      : [certificate.header, certificate.outputIndex, [certificate.output]];
-  const indexes = outputs
-    .flatMap((output, offset) =>
-      equalBytes(encodeOutput(output), encoding) ? [firstIndex + offset] : [],
-    )
+  const { sender } = getSlot(certificate);
+  const indexes = listOutputs(certificate)
+    .flatMap(([index, output]) => (equalBytes(encodeOutput(output), encoding) ? [index] : []))
     .filter((index) => index === (expected.outputIndex ?? index));
   const [outputIndex] = indexes;
   const payment = `${formatAmount(expected.amount)} to ${expected.recipient} with that memo`;
@@ -136,7 +141,7 @@ export function extractPayments({ transfer, proof }: Certificate): PaymentCertif
 }
 
 /** Returns the bytes that `quorumpay certificate verify` reads. */
-export function encodeCertificateFile(certificate: Certificate | PaymentCertificate): Uint8Array {
+export function encodeCertificateFile(certificate: AnyCertificate): Uint8Array {
   const subject =
     "transfer" in certificate
       ? [Uint8Array.of(TRANSFER_VARIANT), encodeTransfer(certificate.transfer)]
@@ -154,7 +159,7 @@ export function encodeCertificateFile(certificate: Certificate | PaymentCertific
 }
 
 /** Decodes a certificate file, without verifying it. */
-export function decodeCertificateFile(contents: Uint8Array): Certificate | PaymentCertificate {
+export function decodeCertificateFile(contents: Uint8Array): AnyCertificate {
   return decode(contents, (reader) => {
     const [fileHeader, variant] = [reader.readBytes(FILE_HEADER.length), reader.readInteger(1)];
     if (!equalBytes(fileHeader, FILE_HEADER) && !equalBytes(fileHeader, VERSION_1_FILE_HEADER)) {

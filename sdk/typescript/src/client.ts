@@ -1,42 +1,34 @@
-/** Requests to gateways, with failover. Whatever can be verified in a reply is verified. */
+/** Requests to gateways and indexers, with failover. No result rests on a server's word. */
 
-import { randomBytes } from "@noble/hashes/utils.js";
-import { hex } from "@scure/base";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
 
-import { signQuery } from "./access.js";
-import { parseAmount } from "./amount.js";
+import { computeExpiry, signQuery } from "./access.js";
 import {
+  type AnyCertificate,
   type Certificate,
-  formatCertificateJson,
-  parseCertificateJson,
+  getSlot,
   verifyCertificate,
 } from "./certificate.js";
-import { checkInteger, encodeList, encodeVarint, joinBytes } from "./codec.js";
-import { computeHash, Domain, type SigningKey } from "./crypto.js";
-import {
-  FormatError,
-  GatewayError,
-  QuorumPayError,
-  reportMalformed,
-  VerificationError,
-} from "./errors.js";
-import { Field } from "./json.js";
-import { MAX_VALIDATORS, type Network } from "./network.js";
-import {
-  formatSignedTransferJson,
-  hasValidSignature,
-  isSameSlot,
-  isSameTransfer,
-  parseSignedTransferJson,
-  type SignedTransfer,
-} from "./transfer.js";
+import type { SigningKey } from "./crypto.js";
+import { FormatError, GatewayError, QuorumPayError, requireGatewayError } from "./errors.js";
+import { type Account, Gateway, type SlotReport, verifySlotCertificate } from "./gateway.js";
+import type { Network } from "./network.js";
+import { computeGatewayScore } from "./ranking.js";
+import { isSameTransfer, type SignedTransfer } from "./transfer.js";
+import { Transport } from "./transport.js";
 
+const PROTOCOL_VERSION = "3";
 /** A gateway answers within 2 s. */
 const DEFAULT_TIMEOUT_MS = 5000;
 /** A slot report with two of the largest transfers takes 2.3 MB. */
 const MAX_RESPONSE_BYTES = 4 << 20;
-/** The pause after a `Retry-After` header. It is fixed, so that a gateway cannot stall the client. */
-const RETRY_AFTER_MS = 1000;
+/**
+ * The statements of 256 validators take 80 KB. A longer response earns a longer timeout, so a gateway
+ * may exceed its request by more only after the others have failed.
+ */
+const USUAL_RESPONSE_BYTES = 96 << 10;
+/** A gateway that has failed goes last for this time, so that few calls wait for its timeout. */
+const DEMOTION_MS = 6 * DEFAULT_TIMEOUT_MS;
 
 /** Another transfer is final for the sequence, and `certificate` proves that. */
 export class SupersededError extends QuorumPayError {
@@ -47,238 +39,124 @@ export class SupersededError extends QuorumPayError {
   }
 }
 
-export interface Account {
-  /** Base units. */
-  readonly balance: bigint;
-  readonly nextSequence: bigint;
-  /** The number of outputs that the account has received. */
-  readonly creditCount: bigint;
-}
-
-/** One sequence of an account at the validators. The counts are the gateway's word. */
-export interface SlotReport {
-  readonly replyCount: number;
-  readonly appliedCount: number;
-  readonly gapCount: number;
-  /** The locked transfers, whose signatures are verified. */
-  readonly transfers: readonly SignedTransfer[];
-}
-
 export interface ClientOptions {
   /** The default is those of the network file. */
   readonly gatewayUrls?: readonly string[];
-  /** The limit for one request. */
+  /** For one request. It grows by the time that its bytes take at 64 kbit/s. */
   readonly timeoutMs?: number;
-}
-
-interface Request<T> {
-  readonly path: string;
-  /** Makes the request a POST. */
-  readonly body?: object;
-  readonly headers?: Record<string, string>;
-  readonly parse: (response: Field) => T;
 }
 
 /** Each call tries the gateways in turn, and throws a `GatewayError` if none has a result. */
 export class Client {
   readonly gatewayUrls: readonly string[];
   private readonly timeoutMs: number;
-  private firstIndex: number;
+  private readonly identities = new Map<string, Uint8Array>();
+  private readonly demotionEndTimes = new Map<string, number>();
 
   constructor(
     readonly network: Network,
     { gatewayUrls, timeoutMs = DEFAULT_TIMEOUT_MS }: ClientOptions = {},
   ) {
-    this.gatewayUrls = (gatewayUrls ?? network.gatewayUrls).map((url) => url.replace(/\/$/, ""));
+    for (const url of gatewayUrls ?? network.gatewayUrls) {
+      this.identities.set(trimUrl(url), network.gatewayIdentities.get(url) ?? utf8ToBytes(url));
+    }
+    this.gatewayUrls = [...this.identities.keys()];
     if (this.gatewayUrls.length === 0) {
       throw new FormatError("no gateway: pass `gatewayUrls`, or add `http_url` to the network");
     }
-    this.firstIndex = gatewayUrls ? 0 : Math.floor(Math.random() * this.gatewayUrls.length);
     this.timeoutMs = timeoutMs;
   }
 
-  /** Makes further calls start with the next gateway. */
-  switchGateway(): void {
-    this.firstIndex = (this.firstIndex + 1) % this.gatewayUrls.length;
+  /** Returns the URLs in the order that the account of `publicKey` prefers. */
+  rankGateways(publicKey: Uint8Array): string[] {
+    return [...this.identities]
+      .map(([url, identity]) => ({ url, score: computeGatewayScore(identity, publicKey) }))
+      .sort((left, right) => Number(right.score - left.score))
+      .map(({ url }) => url);
   }
 
   /** Returns the transfer's verified certificate. Submitting it again is always safe. */
   async submitTransfer(signed: SignedTransfer): Promise<Certificate> {
-    const parse = (response: Field) => {
-      const found = parseCertificateJson(this.network, response.getMember("certificate").value);
-      if (!isSameSlot(found.transfer, signed.transfer)) {
-        throw new VerificationError("the certificate is for another slot");
-      }
-      verifyCertificate(this.network, found);
-      return found;
-    };
-    const body = formatSignedTransferJson(this.network, signed);
-    const certificate = await this.sendWithFailover({ path: "transfers", body, parse });
-    if (!isSameTransfer(certificate.transfer, signed.transfer))
-      throw new SupersededError(certificate);
-    return certificate;
+    const { sender } = signed.transfer;
+    const certificate = await this.tryGateways(sender, (gateway) => gateway.submitTransfer(signed));
+    if (isSameTransfer(certificate.transfer, signed.transfer)) return certificate;
+    throw new SupersededError(certificate);
   }
 
-  /** Resolves when a gateway reports that a quorum of validators has stored the certificate. */
-  async submitCertificate(certificate: Certificate): Promise<void> {
-    const body = formatCertificateJson(this.network, certificate);
-    await this.sendWithFailover({ path: "certificates", body, parse: () => undefined });
+  /** Resolves when a quorum of validators has signed that the transfer is applied. */
+  async submitCertificate(certificate: AnyCertificate): Promise<void> {
+    verifyCertificate(this.network, certificate);
+    const { sender } = getSlot(certificate);
+    await this.tryGateways(sender, (gateway) => gateway.deliverCertificate(certificate));
   }
 
-  /** Returns a quorum read. It is the gateway's word: for display, never for signing. */
+  /** Returns the medians of a quorum's fresh statements: for display, never for signing. */
   async readAccount(address: string, minSequence = 0n): Promise<Account> {
-    const path = `${this.buildAccountPath(address)}?min_sequence=${minSequence}`;
-    return this.sendWithFailover({ path, parse: parseAccount });
+    const key = this.network.parseAddress(address);
+    return this.tryGateways(key, (gateway) => gateway.readAccount(key, minSequence));
   }
 
-  /** Returns the fresh, verified statements of more than f distinct validators. */
+  /** Returns the fresh, verified statements of at least a quorum of validators. */
   async readSignedAccounts(address: string, sequence: bigint): Promise<Account[]> {
-    const nonce = randomBytes(16);
-    const parse = (response: Field) => {
-      const accounts = verifySignedAccounts(
-        this.network,
-        address,
-        nonce,
-        response.getMember("replies"),
-      );
-      if (accounts.length <= this.network.maxFaulty) {
-        throw new VerificationError(`only ${accounts.length} replies have a valid signature`);
-      }
-      return accounts;
-    };
-    const query = `sequence=${sequence}&nonce=${hex.encode(nonce)}`;
-    return this.sendWithFailover({
-      path: `${this.buildAccountPath(address)}/signed?${query}`,
-      parse,
-    });
+    const key = this.network.parseAddress(address);
+    return this.tryGateways(key, (gateway) => gateway.readSignedAccounts(key, sequence));
   }
 
-  /** Asks every validator about one sequence of the account of `key`, through one gateway. */
+  /** Asks every validator about one sequence of the account of `key`. */
   async querySlot(key: SigningKey, sequence: bigint): Promise<SlotReport> {
-    return this.sendWithFailover(this.buildSlotQuery(key, sequence));
+    return this.tryGateways(key.publicKey, (gateway) => gateway.querySlot(key, sequence));
   }
 
-  /** Returns the report of each gateway that has one, so that no single one can hide a lock. */
-  async querySlotAtAllGateways(key: SigningKey, sequence: bigint): Promise<SlotReport[]> {
-    const request = this.buildSlotQuery(key, sequence);
-    const results = await Promise.all(
-      this.gatewayUrls.map((url) => this.sendRequest(url, request)),
-    );
-    return results.flatMap((result) => (result instanceof GatewayError ? [] : [result]));
-  }
-
-  private buildAccountPath(address: string): string {
-    this.network.parseAddress(address);
-    return `accounts/${address}`;
-  }
-
-  private buildSlotQuery(key: SigningKey, sequence: bigint): Request<SlotReport> {
-    const { network } = this;
-    const slot = { sender: key.publicKey, sequence };
-    const parseTransfer = (json: Field) => {
-      const signed = parseSignedTransferJson(network, json);
-      if (!isSameSlot(signed.transfer, slot) || !hasValidSignature(network, signed)) {
-        throw new VerificationError("a locked transfer is forged or for another slot");
+  /** Returns the verified certificate of one of the account's transfers, from an indexer. */
+  async fetchCertificate(key: SigningKey, sequence: bigint): Promise<Certificate> {
+    const [{ network }, slot] = [this, { sender: key.publicKey, sequence }];
+    let lastError = new GatewayError("unreachable", "the network file lists no indexer");
+    for (const url of network.indexerUrls) {
+      try {
+        return await new Transport(trimUrl(url), this.timeoutMs, MAX_RESPONSE_BYTES).sendRequest({
+          path: `accounts/${network.formatAddress(key.publicKey)}/transfers/${sequence}`,
+          authorize: (now) => signQuery(network, key, { expiresAt: computeExpiry(now) }),
+          parse: (response) => verifySlotCertificate(network, slot, response),
+        });
+      } catch (error) {
+        lastError = requireGatewayError(error);
       }
-      return signed;
-    };
-    const parse = (response: Field) => {
-      const getCount = (name: string) =>
-        response.getMember(name).getInteger(network.validatorKeys.length);
-      return {
-        replyCount: getCount("reply_count"),
-        appliedCount: getCount("applied_count"),
-        gapCount: getCount("gap_count"),
-        transfers: response.getMember("transfers").getItems(2).map(parseTransfer),
-      };
-    };
-    const path = `accounts/${network.formatAddress(key.publicKey)}/slots/${sequence}`;
-    return { path, headers: { authorization: signQuery(network, key, { sequence }) }, parse };
+    }
+    throw lastError;
   }
 
-  private async sendWithFailover<T>(request: Request<T>): Promise<T> {
+  /** Runs an account's `operation` on one gateway at a time, until it has a result. */
+  async tryGateways<T>(
+    publicKey: Uint8Array,
+    operation: (gateway: Gateway) => Promise<T>,
+  ): Promise<T> {
+    const now = performance.now();
+    const isDemoted = (url: string) => (this.demotionEndTimes.get(url) ?? now) > now;
+    const attempts = this.rankGateways(publicKey)
+      .sort((left, right) => Number(isDemoted(left)) - Number(isDemoted(right)))
+      .map((url) => ({ url, limit: USUAL_RESPONSE_BYTES }));
     const errors: GatewayError[] = [];
-    const entries = [...this.gatewayUrls.entries()];
-    for (const [index, url] of [...entries.splice(this.firstIndex), ...entries]) {
-      const result = await this.sendRequest(url, request);
-      if (!(result instanceof GatewayError)) {
-        this.firstIndex = index;
+    for (const { url, limit } of attempts) {
+      try {
+        const transport = new Transport(url, this.timeoutMs, limit, PROTOCOL_VERSION);
+        const result = await operation(new Gateway(this.network, transport));
+        this.demotionEndTimes.delete(url);
         return result;
+      } catch (cause) {
+        const error = requireGatewayError(cause);
+        this.demotionEndTimes.set(url, performance.now() + DEMOTION_MS);
+        if (error.code === "reply_too_large" && limit < MAX_RESPONSE_BYTES) {
+          attempts.push({ url, limit: MAX_RESPONSE_BYTES });
+        } else {
+          errors.push(error);
+        }
       }
-      errors.push(result);
     }
     // A gateway's own answer says more than a failed connection.
     throw errors.reduce((first, next) => (first.code === "unreachable" ? next : first));
   }
-
-  private async sendRequest<T>(url: string, request: Request<T>): Promise<T | GatewayError> {
-    try {
-      const response = await fetch(`${url}/v1/${request.path}`, {
-        headers: {
-          ...request.headers,
-          ...(request.body && { "content-type": "application/json" }),
-        },
-        redirect: "error",
-        signal: AbortSignal.timeout(this.timeoutMs),
-        ...(request.body && { method: "POST", body: JSON.stringify(request.body) }),
-      });
-      const json = await readJson(response);
-      const code = response.ok ? undefined : json.getMember("code").getString();
-      if (code === undefined || code === "superseded") return request.parse(json);
-      const retryAfterMs = response.headers.has("retry-after") ? RETRY_AFTER_MS : 0;
-      return new GatewayError(code, JSON.stringify(json.getMember("detail").value), retryAfterMs);
-    } catch (error) {
-      const code = error instanceof QuorumPayError ? "invalid_reply" : "unreachable";
-      return new GatewayError(code, `${url}: ${String(error)}`);
-    }
-  }
 }
 
-/** Returns the account in each validly signed reply, counting each validator once. */
-export function verifySignedAccounts(
-  network: Network,
-  address: string,
-  nonce: Uint8Array,
-  replies: Field,
-): Account[] {
-  const context = computeHash(
-    Domain.ReadRequest,
-    nonce,
-    encodeList([network.parseAddress(address)]),
-  );
-  const accounts = new Map<number, Account>();
-  for (const reply of replies.getItems(MAX_VALIDATORS)) {
-    const account = parseAccount(reply.getMember("account"));
-    const signer = reply.getMember("validator").getInteger(MAX_VALIDATORS - 1);
-    const fields = [account.balance, account.nextSequence, account.creditCount];
-    const body = encodeList([joinBytes(fields.map(encodeVarint))]);
-    const signature = reply.getMember("signature").getBytes(64);
-    if (network.verifyStatement(Domain.ReadReply, context, signer, body, signature)) {
-      accounts.set(signer, account);
-    }
-  }
-  return [...accounts.values()];
-}
-
-function parseAccount(json: Field): Account {
-  return {
-    balance: parseAmount(json.getMember("balance").getString()),
-    nextSequence: json.getMember("next_sequence").getU64(),
-    creditCount: json.getMember("credit_count").getU64(),
-  };
-}
-
-async function readJson(response: Response): Promise<Field> {
-  let length = 0;
-  const limiter = new TransformStream<Uint8Array, Uint8Array>({
-    transform(chunk, controller) {
-      length = checkInteger("response length", length + chunk.length, 0, MAX_RESPONSE_BYTES);
-      controller.enqueue(chunk);
-    },
-  });
-  const text = await new Response(response.body?.pipeThrough(limiter)).text();
-  return new Field(
-    reportMalformed("response", (): unknown => text && JSON.parse(text)),
-    "response",
-  );
+function trimUrl(url: string): string {
+  return url.replace(/\/$/, "");
 }

@@ -31,7 +31,7 @@ export class VerificationError extends QuorumPayError {
 export class GatewayError extends QuorumPayError {
   override name = "GatewayError";
 
-  /** @param code The code of the gateway's problem document, `unreachable` or `invalid_reply`. */
+  /** @param code The gateway's, or the client's own, such as `unreachable` or `invalid_reply`. */
   constructor(
     readonly code: string,
     detail: string,
@@ -39,6 +39,12 @@ export class GatewayError extends QuorumPayError {
   ) {
     super(`${code}: ${detail}`);
   }
+}
+
+/** Rethrows any other error. */
+export function requireGatewayError(error: unknown): GatewayError {
+  if (error instanceof GatewayError) return error;
+  throw error;
 }
 
 export type WalletErrorCode =
@@ -50,6 +56,8 @@ export type WalletErrorCode =
   | "key_conflict"
   | "needs_restore"
   | "not_recipient"
+  | "not_sent"
+  | "possible_repeat"
   | "queue_full"
   | "restore_unconfirmed"
   | "stopped"

@@ -18,7 +18,7 @@ export {
 } from "./certificate.js";
 export type { Certificate, PaymentCertificate, VerifiedPayment } from "./certificate.js";
 export { Client, SupersededError } from "./client.js";
-export type { Account, ClientOptions, SlotReport } from "./client.js";
+export type { ClientOptions } from "./client.js";
 export { SigningKey } from "./crypto.js";
 export {
   FormatError,
@@ -28,6 +28,7 @@ export {
   WalletError,
 } from "./errors.js";
 export type { WalletErrorCode } from "./errors.js";
+export type { Account, SlotReport } from "./gateway.js";
 export { Network } from "./network.js";
 export type { KeyOrigin, Payment, Receipt } from "./state.js";
 export type { Store } from "./store.js";

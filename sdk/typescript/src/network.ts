@@ -1,11 +1,19 @@
 /** The network file, which is a client's root of trust, and the network's addresses. */
 
 import { equalBytes } from "@noble/curves/utils.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { bech32m } from "@scure/base";
 import { parse as parseToml } from "smol-toml";
 
 import { parseAmount } from "./amount.js";
-import { checkInteger, encodeInteger, encodeList, encodeString, encodeVarint } from "./codec.js";
+import {
+  checkInteger,
+  encodeInteger,
+  encodeList,
+  encodeString,
+  encodeVarint,
+  joinBytes,
+} from "./codec.js";
 import { computeHash, Domain, isValidPublicKey, verifySignature } from "./crypto.js";
 import { FormatError, reportMalformed } from "./errors.js";
 import { Field } from "./json.js";
@@ -16,7 +24,7 @@ const MIN_VALIDATORS = 4;
 const MAX_FILE_LENGTH = 1 << 20;
 const ED25519_SCHEME = 0;
 
-/** A committee of validators, and the URLs of its gateways. */
+/** A committee of validators, and the URLs of its gateways and indexers. */
 export class Network {
   readonly name: string;
   readonly addressPrefix: string;
@@ -26,6 +34,9 @@ export class Network {
   readonly maxFaulty: number;
   readonly quorum: number;
   readonly gatewayUrls: readonly string[];
+  /** The input of rendezvous hashing for each URL. */
+  readonly gatewayIdentities = new Map<string, Uint8Array>();
+  readonly indexerUrls: readonly string[];
 
   /** Takes a parsed network file. For the body of `/v1/network`, also compare `id`. */
   constructor(description: unknown) {
@@ -51,10 +62,13 @@ export class Network {
     );
     const epoch = encodeInteger(file.getMember("epoch").getU64(), 8);
     this.committeeId = computeHash(Domain.Committee, this.id, epoch, keys);
-    const gateways = file.getMember("gateways");
-    this.gatewayUrls = (gateways.value === undefined ? [] : gateways.getItems(Infinity))
-      .map((gateway) => gateway.getMember("http_url"))
-      .flatMap((url) => (url.value === undefined ? [] : [url.getString()]));
+    for (const gateway of file.findMember("gateways")?.getItems(Infinity) ?? []) {
+      const url = gateway.findMember("http_url")?.getString();
+      if (url !== undefined) this.gatewayIdentities.set(url, parseGatewayIdentity(gateway));
+    }
+    this.gatewayUrls = [...this.gatewayIdentities.keys()];
+    const indexers = file.findMember("indexers")?.getItems(Infinity) ?? [];
+    this.indexerUrls = indexers.map((url) => url.getString());
   }
 
   /** Takes the text of a `network.toml`, of up to 2^20 characters. */
@@ -101,6 +115,13 @@ export class Network {
     const digest = computeHash(domain, this.committeeId, context, Uint8Array.of(signer), body);
     return key !== undefined && verifySignature(key, digest, signature);
   }
+}
+
+function parseGatewayIdentity(gateway: Field): Uint8Array {
+  const endpoint = gateway.findMember("endpoint")?.getString();
+  // The body of `/v1/network` has only URLs.
+  if (endpoint === undefined) return utf8ToBytes(gateway.getMember("http_url").getString());
+  return joinBytes([gateway.getMember("public_key").getBytes(32), utf8ToBytes(endpoint)]);
 }
 
 function parseValidatorKeys(validators: Field): Uint8Array[] {

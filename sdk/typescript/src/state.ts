@@ -9,6 +9,7 @@
  *     queue/<number>     the idempotency key of an unfinished payment, numbered by arrival
  *     payment/<key>      a payment's output and status
  *     certificate/<n>    the transfer id and the certificate file of sequence n
+ *     foreign/<hash>     present for each output that another copy of the wallet has paid
  */
 
 import { equalBytes } from "@noble/curves/utils.js";
@@ -16,7 +17,14 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 
 import { formatAmount } from "./amount.js";
-import { type Certificate, decodeCertificateFile, encodeCertificateFile } from "./certificate.js";
+import {
+  type AnyCertificate,
+  type Certificate,
+  decodeCertificateFile,
+  encodeCertificateFile,
+  getSlot,
+  listOutputs,
+} from "./certificate.js";
 import { VerifiedStore } from "./checksums.js";
 import { checkInteger, decode } from "./codec.js";
 import { isValidPublicKey, type SigningKey } from "./crypto.js";
@@ -26,6 +34,7 @@ import type { Store } from "./store.js";
 import {
   buildOutput,
   buildRandomizedTransfer,
+  computeLeaf,
   computeTotal,
   computeTransferId,
   type Credit,
@@ -39,6 +48,8 @@ import {
   readSignedTransfer,
   type SignedTransfer,
   signTransfer,
+  type Slot,
+  type Transfer,
 } from "./transfer.js";
 
 /** Version 1 had the same entries without checksums. */
@@ -82,6 +93,8 @@ interface Header {
   isLastUndelivered: boolean;
   queueStart: number;
   queueEnd: number;
+  /** The ranges of sequences that another copy used for unknown transfers. */
+  missingRanges: (readonly [start: bigint, end: bigint])[];
 }
 
 type Status =
@@ -93,9 +106,13 @@ type CertifiedTransfer = Omit<Receipt, "outputIndex">;
 export class WalletState {
   /** If it exists, its outputs are the first of the queue, or the queue is empty. */
   pending: SignedTransfer | undefined;
-  received: readonly Certificate[] = [];
+  received: readonly AnyCertificate[] = [];
   /** The unfinished payments, by number and in that order. */
   readonly queue = new Map<number, { key: string; output: Output }>();
+  /** Payments that follow the queue, and are stored only by the commit that signs them. */
+  readonly provisional = new Map<string, Output>();
+  /** Keys that may repeat a payment of another copy. */
+  readonly confirmedKeys = new Set<string>();
   private staged = new Map<string, string | undefined>();
   private committedHeader: string | undefined;
   private results: [key: string, result: Result][] = [];
@@ -125,6 +142,7 @@ export class WalletState {
       isLastUndelivered: false,
       queueStart: 0,
       queueEnd: 0,
+      missingRanges: [],
     });
     const { header } = state;
     const stored = await state.readValue("header", header);
@@ -137,6 +155,9 @@ export class WalletState {
     // JSON holds each bigint as a string.
     const [nextSequence, provenBalance] = [stored.nextSequence, stored.provenBalance].map(BigInt);
     Object.assign(header, stored, { nextSequence, provenBalance });
+    header.missingRanges = header.missingRanges.map(
+      (range) => range.map(BigInt) as [bigint, bigint],
+    );
     const pending = await state.readValue("pending", "");
     state.pending = pending ? decode(hex.decode(pending), readSignedTransfer) : undefined;
     state.received = (await state.readValue<string[]>("received", [])).map(decodeCertificate);
@@ -158,33 +179,43 @@ export class WalletState {
   }
 
   /** Queues all payments whose keys are unused, or none. Returns the results that exist. */
-  async enqueuePayments(payments: readonly Payment[]): Promise<[key: string, result?: Result][]> {
-    const newOutputs = new Map<string, Output>();
+  async enqueuePayments(
+    payments: readonly Payment[],
+    isProvisional: boolean,
+  ): Promise<[key: string, result?: Result][]> {
+    const unstored = new Map<string, Output>();
     const results: [string, Result?][] = [];
-    for (const { key, ...credit } of payments) {
+    for (const payment of payments) {
+      const { key } = payment;
       checkKey(key);
-      const output = buildOutput(this.network, credit);
+      const output = buildOutput(this.network, payment);
       const entry = await this.readValue<StoredPayment | null>(`payment/${key}`, null);
-      if ((entry?.output ?? formatOutput(newOutputs.get(key) ?? output)) !== formatOutput(output)) {
+      const earlier = unstored.get(key) ?? this.provisional.get(key) ?? output;
+      if ((entry?.output ?? formatOutput(earlier)) !== formatOutput(output)) {
         throw new WalletError("key_conflict", `"${key}" has another recipient, amount or memo`);
       }
-      if (!entry && !isValidPublicKey(output.recipient)) {
-        const detail = `nobody or anybody can spend from ${credit.recipient}, in payment "${key}"`;
-        throw new WalletError("invalid_recipient", detail);
+      if (!entry) {
+        await this.checkNewPayment(payment, output);
+        unstored.set(key, earlier);
       }
-      if (!entry) newOutputs.set(key, output);
       results.push([key, entry ? await this.readResult(key, entry) : undefined]);
     }
-    if (newOutputs.size > 0 && this.header.needsRestore) throw buildNeedsRestore();
-    if (this.queue.size + newOutputs.size > MAX_QUEUED_PAYMENTS) {
+    const newCount = [...unstored.keys()].filter((key) => !this.provisional.has(key)).length;
+    if (this.countUnfinished() + newCount > MAX_QUEUED_PAYMENTS) {
       throw new WalletError("queue_full", `the limit is ${MAX_QUEUED_PAYMENTS} payments`);
     }
-    for (const [key, output] of newOutputs) {
-      this.stageValue(`queue/${this.header.queueEnd}`, key);
-      this.stagePayment(key, output, { status: "unfinished" });
-      this.queue.set(this.header.queueEnd++, { key, output });
-    }
+    if (isProvisional) for (const [key, output] of unstored) this.provisional.set(key, output);
+    else this.storePayments(unstored);
     return results;
+  }
+
+  /** Ends the payment with `error` and frees its key, unless it is stored. */
+  dropProvisional(key: string, error: WalletError): void {
+    if (this.provisional.delete(key)) this.results.push([key, error]);
+  }
+
+  countUnfinished(): number {
+    return this.queue.size + this.provisional.size;
   }
 
   /**
@@ -193,12 +224,16 @@ export class WalletState {
    */
   signFundedPayments(): void {
     if (this.pending) return;
-    const outputs = [];
+    const outputs: Output[] = [];
     let balance = this.header.provenBalance;
-    for (const { output } of this.queue.values()) {
+    const addOutput = (output: Output) => {
       balance -= output.amount;
-      if (balance < 0n || outputs.length === MAX_OUTPUTS) break;
-      outputs.push(output);
+      return balance >= 0n && outputs.length < MAX_OUTPUTS && outputs.push(output) > 0;
+    };
+    for (const { output } of this.queue.values()) if (!addOutput(output)) break;
+    for (const [key, output] of this.provisional) {
+      if (!addOutput(output)) break;
+      this.storePayments([[key, output]]);
     }
     if (outputs.length > 0) {
       const transfer = { sender: this.key.publicKey, sequence: this.header.nextSequence, outputs };
@@ -218,6 +253,7 @@ export class WalletState {
     header.provenBalance = balance > 0n ? balance : 0n;
     [header.nextSequence, header.isLastUndelivered] = [transfer.sequence + 1n, true];
     // The queue is empty if the transfer is another copy's.
+    if (this.queue.size === 0) this.stageForeignOutputs(transfer);
     let outputIndex = 0;
     for (const payment of this.queue.values()) {
       if (outputIndex === transfer.outputs.length) break;
@@ -232,16 +268,19 @@ export class WalletState {
 
   /**
    * Takes a proven balance while nothing is pending, and refuses the leading payments that exceed
-   * it. Payments from number `queueEnd` arrived during the proof and may rely on a later credit.
+   * it. `queueEnd` and `provisional` are from before the proof. A payment that arrived during it may
+   * rely on a later credit.
    */
-  recordBalance(balance: bigint, queueEnd: number): void {
+  recordBalance(balance: bigint, queueEnd: number, provisional: ReadonlyMap<string, Output>): void {
     if (balance > this.header.provenBalance) this.header.provenBalance = balance;
+    const { provenBalance } = this.header;
     for (const [number, payment] of this.queue) {
-      const amounts = [payment.output.amount, this.header.provenBalance] as const;
-      if (number >= queueEnd || amounts[0] <= amounts[1]) break;
-      const [needed, available] = [formatAmount(amounts[0]), formatAmount(amounts[1])];
-      const detail = `${needed} is needed and the balance is ${available}; nothing was signed`;
-      this.finishPayment(payment, undefined, new WalletError("insufficient_funds", detail));
+      if (number >= queueEnd || payment.output.amount <= provenBalance) return;
+      this.finishPayment(payment, undefined, buildInsufficientFunds(payment.output, provenBalance));
+    }
+    for (const [key, output] of this.provisional) {
+      if (provisional.get(key) !== output || output.amount <= provenBalance) return;
+      this.dropProvisional(key, buildInsufficientFunds(output, provenBalance));
     }
   }
 
@@ -249,7 +288,24 @@ export class WalletState {
   skipToSequence(sequence: bigint): void {
     this.markOutdated();
     this.setPending(undefined);
+    this.header.missingRanges.push([this.header.nextSequence, sequence]);
     [this.header.nextSequence, this.header.isLastUndelivered] = [sequence, false];
+  }
+
+  /** Takes the verified transfer of the first missing sequence. */
+  recordMissingTransfer(transfer: Transfer): void {
+    this.stageForeignOutputs(transfer);
+    const first = transfer.sequence + 1n;
+    this.header.missingRanges = this.header.missingRanges
+      .filter(([, end]) => end > first)
+      .map(([start, end]) => [start > first ? start : first, end]);
+  }
+
+  countMissingTransfers(): number {
+    return this.header.missingRanges.reduce(
+      (count, [start, end]) => count + Number(end - start),
+      0,
+    );
   }
 
   /** If another copy has signed for the next sequence, makes a locked transfer pending. */
@@ -260,38 +316,79 @@ export class WalletState {
     }
   }
 
-  /** Keeps the verified certificate of a payment to this account until it is acknowledged. */
-  receiveCertificate(certificate: Certificate): void {
-    const { transfer } = certificate;
-    if (!transfer.outputs.some((output) => equalBytes(output.recipient, this.key.publicKey))) {
+  /** Keeps the verified certificate of a payment to this account until it is applied. */
+  receiveCertificate(certificate: AnyCertificate): void {
+    const { publicKey } = this.key;
+    if (!listOutputs(certificate).some(([, output]) => equalBytes(output.recipient, publicKey))) {
       throw new WalletError("not_recipient", `no output is for ${this.header.address}`);
     }
-    if (this.received.some((other) => isSameSlot(other.transfer, transfer))) return;
-    if (this.received.length === MAX_RECEIVED_CERTIFICATES) {
+    const earlier = this.received.find((other) => isSameSlot(getSlot(other), getSlot(certificate)));
+    // Validators can apply a whole certificate even if they have no lock.
+    if (earlier && "transfer" in earlier) return;
+    if (!earlier && this.received.length === MAX_RECEIVED_CERTIFICATES) {
       throw new WalletError("queue_full", `${this.received.length} certificates are undelivered`);
     }
-    this.setReceived([...this.received, certificate]);
+    this.setReceived([...this.received.filter((other) => other !== earlier), certificate]);
   }
 
   countUndelivered(): number {
     return this.received.length + Number(this.header.isLastUndelivered);
   }
 
-  async readUndelivered(): Promise<readonly Certificate[]> {
+  async readUndelivered(): Promise<readonly AnyCertificate[]> {
     if (!this.header.isLastUndelivered) return this.received;
     const { certificate } = await this.readCertificate(this.header.nextSequence - 1n);
     return [...this.received, certificate];
   }
 
-  recordAcknowledgment({ transfer }: Certificate): void {
+  recordDelivery(slot: Slot): void {
     const lastSlot = { sender: this.key.publicKey, sequence: this.header.nextSequence - 1n };
-    if (isSameSlot(transfer, lastSlot)) this.header.isLastUndelivered = false;
-    this.setReceived(this.received.filter((other) => !isSameSlot(other.transfer, transfer)));
+    if (isSameSlot(slot, lastSlot)) this.header.isLastUndelivered = false;
+    this.setReceived(this.received.filter((other) => !isSameSlot(getSlot(other), slot)));
+  }
+
+  private async checkNewPayment({ key, recipient }: Payment, output: Output): Promise<void> {
+    if (!isValidPublicKey(output.recipient)) {
+      const detail = `nobody or anybody can spend from ${recipient}, in payment "${key}"`;
+      throw new WalletError("invalid_recipient", detail);
+    }
+    if (this.header.needsRestore) throw buildNeedsRestore();
+    if (this.confirmedKeys.has(key)) return;
+    if (await this.readValue(buildForeignKey(output), false)) {
+      throw new WalletError(
+        "possible_repeat",
+        `another copy of this wallet has paid the recipient, amount and memo of "${key}"; ` +
+          "to pay them again, call `confirmRepeats`",
+      );
+    }
+    const missingCount = this.countMissingTransfers();
+    if (missingCount > 0) {
+      throw new WalletError(
+        "possible_repeat",
+        `${missingCount} transfers of another copy are unknown, and may include "${key}"; ` +
+          "call `restore` with an indexer, `confirmRepeats` or `acceptMissingHistory`",
+      );
+    }
+  }
+
+  private storePayments(payments: Iterable<[key: string, output: Output]>): void {
+    for (const [key, output] of payments) {
+      this.provisional.delete(key);
+      this.stageValue(`queue/${this.header.queueEnd}`, key);
+      this.stagePayment(key, output, { status: "unfinished" });
+      this.queue.set(this.header.queueEnd++, { key, output });
+    }
+  }
+
+  private stageForeignOutputs({ outputs }: Transfer): void {
+    for (const output of outputs) this.stageValue(buildForeignKey(output), true);
   }
 
   /** Another copy has signed. It may have spent the balance and made the queued payments. */
   private markOutdated(): void {
     [this.header.needsRestore, this.header.provenBalance] = [true, 0n];
+    this.confirmedKeys.clear();
+    this.storePayments(this.provisional);
     for (const payment of this.queue.values()) {
       this.finishPayment(payment, { status: "indeterminate" }, buildIndeterminate(payment.key));
     }
@@ -320,7 +417,7 @@ export class WalletState {
   private async readCertificate(sequence: bigint): Promise<CertifiedTransfer> {
     if (this.lastRead?.certificate.transfer.sequence !== sequence) {
       const [transferId, file] = await this.readValue<[string, string]>(`certificate/${sequence}`);
-      this.lastRead = { transferId, certificate: decodeCertificate(file) };
+      this.lastRead = { transferId, certificate: decodeCertificate(file) as Certificate };
     }
     return this.lastRead;
   }
@@ -330,7 +427,7 @@ export class WalletState {
     this.stageValue("pending", signed && hex.encode(encodeSignedTransfer(signed)));
   }
 
-  private setReceived(certificates: readonly Certificate[]): void {
+  private setReceived(certificates: readonly AnyCertificate[]): void {
     this.received = certificates;
     this.stageValue("received", certificates.map(encodeCertificate));
   }
@@ -339,7 +436,7 @@ export class WalletState {
     this.stageValue(`payment/${key}`, status && { output: formatOutput(output), ...status });
   }
 
-  private stageValue(key: string, value: object | string | undefined): void {
+  private stageValue(key: string, value: unknown): void {
     this.staged.set(key, value === undefined ? undefined : formatJson(value));
   }
 
@@ -362,6 +459,16 @@ function buildIndeterminate(key: string): WalletError {
   );
 }
 
+function buildInsufficientFunds(output: Output, balance: bigint): WalletError {
+  const [needed, available] = [formatAmount(output.amount), formatAmount(balance)];
+  const detail = `${needed} is needed and the balance is ${available}; nothing was signed`;
+  return new WalletError("insufficient_funds", detail);
+}
+
+function buildForeignKey(output: Output): string {
+  return `foreign/${hex.encode(computeLeaf(output))}`;
+}
+
 function checkKey(key: string): void {
   // It throws for a lone surrogate, with which two keys would share one UTF-8 encoding.
   reportMalformed("idempotency key", () => encodeURIComponent(key));
@@ -369,7 +476,7 @@ function checkKey(key: string): void {
   checkInteger("idempotency key length", length, 1, MAX_KEY_BYTES);
 }
 
-function formatJson(value: object | string): string {
+function formatJson(value: unknown): string {
   return JSON.stringify(value, (_, item: unknown) =>
     typeof item === "bigint" ? String(item) : item,
   );
@@ -379,10 +486,10 @@ function formatOutput(output: Output): string {
   return hex.encode(encodeOutput(output));
 }
 
-function encodeCertificate(certificate: Certificate): string {
+function encodeCertificate(certificate: AnyCertificate): string {
   return hex.encode(encodeCertificateFile(certificate));
 }
 
-function decodeCertificate(fileHex: string): Certificate {
-  return decodeCertificateFile(hex.decode(fileHex)) as Certificate;
+function decodeCertificate(fileHex: string): AnyCertificate {
+  return decodeCertificateFile(hex.decode(fileHex));
 }

@@ -6,15 +6,22 @@
  * - A transfer is durable before it is sent, and stays pending until a certificate closes its slot.
  * - A transfer is signed only if a proven lower bound of the balance covers it, so the wallet never
  *   has a reason to replace it.
- * - After opening, the wallet signs nothing until a survey of a quorum of validators shows no
- *   transfer that it does not know. Such a transfer proves that this is an outdated copy, which signs
- *   nothing more until it is restored.
+ * - After opening, the wallet signs nothing until a quorum of validators has signed that its next
+ *   sequence is unlocked. A transfer that it does not know proves that this is an outdated copy, which
+ *   signs nothing more until it is restored.
  */
 
-import { type Certificate, verifyCertificate } from "./certificate.js";
-import { type Account, type Client, type SlotReport, SupersededError } from "./client.js";
+import { type AnyCertificate, getSlot, verifyCertificate } from "./certificate.js";
+import { type Client, SupersededError } from "./client.js";
 import type { SigningKey } from "./crypto.js";
-import { GatewayError, QuorumPayError, WalletError } from "./errors.js";
+import {
+  FormatError,
+  GatewayError,
+  QuorumPayError,
+  requireGatewayError,
+  WalletError,
+} from "./errors.js";
+import { type Account, type Gateway, selectHighest, type SlotReport } from "./gateway.js";
 import {
   buildNeedsRestore,
   type KeyOrigin,
@@ -33,6 +40,9 @@ const MAX_RETRY_DELAY_MS = 2000;
  * acknowledgment. So a wallet that pays again within this time delivers none itself.
  */
 const DELIVERY_DELAY_MS = 1000;
+/** The time that `restore` gives the indexers for each transfer, which they may not have stored yet. */
+const IMPORT_TIMEOUT_MS = 5000;
+const IMPORT_RETRY_DELAY_MS = IMPORT_TIMEOUT_MS / 25;
 
 /** A summary of a wallet's state. */
 export interface Progress {
@@ -40,15 +50,17 @@ export interface Progress {
   /** A lower bound of the balance, before the unfinished payments. */
   readonly provenBalance: bigint;
   readonly unfinishedCount: number;
-  /** Certificates that a quorum has not acknowledged yet. */
+  /** Certificates that a quorum has not applied yet. */
   readonly undeliveredCount: number;
   readonly needsRestore: boolean;
   /** Why the last attempt achieved nothing. The wallet retries. */
   readonly obstacle: GatewayError | undefined;
+  /** Transfers of another copy whose payments are unknown. `restore` fetches them from an indexer. */
+  readonly missingTransferCount: number;
 }
 
 export interface WaitOptions {
-  /** Ends only the caller's wait, with the code `timeout`. A queued payment is still made. */
+  /** The code `timeout` ends only the caller's wait: a stored payment is still made. */
   readonly timeoutMs?: number;
 }
 
@@ -80,16 +92,19 @@ export class Wallet {
   private action: Promise<void> | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private stopReason: WalletError | undefined;
-  private obstacle: GatewayError | undefined;
+  private retryReason: GatewayError | undefined;
   private restorePolicy: "all_validators" | "quorum" | undefined;
-  /** A survey is due while the number of the last request exceeds that of the last success. */
-  private requestedSurvey = 1;
-  private completedSurvey = 0;
-  /** While a transfer stays pending, submissions alternate with surveys, which find the cause. */
+  /** A state query is due while the number of the last request exceeds that of the last success. */
+  private requestedQuery = 1;
+  private completedQuery = 0;
+  /** While a transfer stays pending, submissions alternate with queries, which find the cause. */
   private isSubmissionDue = true;
   private retryDelayMs = MIN_RETRY_DELAY_MS;
   private retryTime = 0;
   private deliveryTime = 0;
+  /** While it is set, the wallet fetches its missing transfers. */
+  private importDeadline: number | undefined;
+  private importTime = 0;
 
   private constructor(
     private readonly client: Client,
@@ -123,30 +138,41 @@ export class Wallet {
     }
   }
 
-  /** Makes `payment` unless its key is used, and returns its receipt once it is final. */
-  async pay(payment: Payment, options: WaitOptions = {}): Promise<Receipt> {
-    return this.limitWait(Promise.race(await this.enqueue([payment])), options);
+  /**
+   * Makes `payment` unless its key is used, and returns its receipt once it is final. A new payment
+   * that is still unsigned after `timeoutMs` is dropped, with the code `not_sent`.
+   */
+  async pay(payment: Payment, { timeoutMs }: WaitOptions = {}): Promise<Receipt> {
+    const copy = { ...payment };
+    const receipts = await this.addPayments([copy], timeoutMs !== undefined);
+    return this.limitWait(Promise.race(receipts), { timeoutMs }).catch(async (error: unknown) => {
+      await this.updateState((state) => {
+        // Another call may have ended this payment, and a third may have reused its key.
+        const isCurrent = this.receipts.get(copy.key)?.promise === receipts[0];
+        const detail = `nothing was signed ${this.describeDelay(timeoutMs)}`;
+        if (isCurrent) state.dropProvisional(copy.key, new WalletError("not_sent", detail));
+      });
+      // The payment's result, if it has one now, takes precedence over the timeout.
+      return Promise.race([...receipts, Promise.reject(error as WalletError)]);
+    });
   }
 
-  /** Durably queues all of `payments` or none, and returns the promise of each one's receipt. */
+  /**
+   * Durably queues all of `payments` or none, and returns the promise of each one's receipt. They
+   * never expire.
+   */
   async enqueue(payments: readonly Payment[]): Promise<Promise<Receipt>[]> {
     // Reading a malformed argument may throw, which must not stop the wallet.
     const copies = payments.map((payment) => ({ ...payment }));
-    const receipts = await this.runExclusive(async () => {
-      const results = await this.state.enqueuePayments(copies);
-      return results.map(([key, result]) => this.trackReceipt(key, result));
-    });
-    // A separate task, so that concurrent calls share one commit.
-    await this.runExclusive(() => this.commitState());
-    return receipts;
+    return this.addPayments(copies, false);
   }
 
   /** Waits until no payment is unfinished and the proven balance is fresh. */
   async synchronize(options: WaitOptions = {}): Promise<Progress> {
-    await this.waitUntil(() => this.state.queue.size === 0, options);
-    const number = ++this.requestedSurvey;
+    await this.waitUntil(() => this.state.countUnfinished() === 0, options);
+    const number = ++this.requestedQuery;
     await this.waitUntil(
-      () => this.completedSurvey >= number || this.state.header.needsRestore,
+      () => this.completedQuery >= number || this.state.header.needsRestore,
       options,
     );
     const progress = await this.getProgress();
@@ -157,28 +183,41 @@ export class Wallet {
   /**
    * Finds the account's sequence, and completes a transfer that a validator has locked.
    *
-   * It needs a reply from every validator through every gateway. `acceptQuorum` is the user's
-   * confirmation to go on with fewer, which may miss a pending transfer.
+   * It needs a signed reply from every validator. `acceptQuorum` is the user's confirmation to go on
+   * with fewer, which may miss a pending transfer. Then it fetches what other copies paid from the
+   * indexers, and succeeds even if `missingTransferCount` stays above 0.
    */
   async restore(options: WaitOptions & { acceptQuorum?: boolean } = {}): Promise<Progress> {
     this.restorePolicy = options.acceptQuorum ? "quorum" : "all_validators";
-    await this.waitUntil(() => this.restorePolicy === undefined, options);
+    await this.waitUntil(() => !this.restorePolicy && !this.importDeadline, options);
     const progress = await this.getProgress();
     if (progress.needsRestore) {
-      const detail = "a validator or gateway did not answer, and may know a pending transfer";
+      const detail = "a validator did not answer, and may know a pending transfer";
       throw new WalletError("restore_unconfirmed", detail);
     }
     return progress;
   }
 
+  /** Exempts these idempotency keys from `possible_repeat`, until the wallet is closed. */
+  async confirmRepeats(keys: readonly string[]): Promise<void> {
+    if (typeof keys === "string") throw new FormatError("keys is one string, expected an array");
+    const copies = [...keys];
+    await this.updateState((state) => copies.forEach((key) => state.confirmedKeys.add(key)));
+  }
+
+  /** Forgets the missing transfers for good, at the risk of repeating their payments. */
+  async acceptMissingHistory(): Promise<void> {
+    await this.updateState((state) => (state.header.missingRanges = []));
+  }
+
   /** Stores the certificate of a payment to this account, and waits until it is delivered. */
-  async receiveCertificate(certificate: Certificate, options: WaitOptions = {}): Promise<void> {
+  async receiveCertificate(certificate: AnyCertificate, options: WaitOptions = {}): Promise<void> {
     verifyCertificate(this.client.network, certificate);
     await this.updateState((state) => state.receiveCertificate(certificate));
     await this.deliverCertificates(options);
   }
 
-  /** Waits until a quorum has acknowledged every certificate. Call it before exiting. */
+  /** Waits until a quorum has applied every certificate. Call it before exiting. */
   async deliverCertificates(options: WaitOptions = {}): Promise<void> {
     this.deliveryTime = 0;
     await this.waitUntil(() => this.state.countUndelivered() === 0, options);
@@ -188,10 +227,11 @@ export class Wallet {
     return this.updateState((state) => ({
       nextSequence: state.header.nextSequence,
       provenBalance: state.header.provenBalance,
-      unfinishedCount: state.queue.size,
+      unfinishedCount: state.countUnfinished(),
       undeliveredCount: state.countUndelivered(),
       needsRestore: state.header.needsRestore,
-      obstacle: this.obstacle,
+      obstacle: this.retryReason,
+      missingTransferCount: state.countMissingTransfers(),
     }));
   }
 
@@ -200,6 +240,19 @@ export class Wallet {
     this.stop(new WalletError("stopped", "the wallet is closed"));
     await Promise.all([this.action, this.lastTask]);
     await this.store.close();
+  }
+
+  private async addPayments(
+    payments: readonly Payment[],
+    isProvisional: boolean,
+  ): Promise<Promise<Receipt>[]> {
+    const receipts = await this.runExclusive(async () => {
+      const results = await this.state.enqueuePayments(payments, isProvisional);
+      return results.map(([key, result]) => this.trackReceipt(key, result));
+    });
+    // A separate task, so that concurrent calls share one commit.
+    await this.runExclusive(() => this.commitState());
+    return receipts;
   }
 
   /** Commits before any change is visible outside. */
@@ -271,10 +324,13 @@ export class Wallet {
     if (timeoutMs === undefined) return promise;
     const timeout = new Deferred<never>();
     const timer = setTimeout(() => {
-      const detail = `not finished after ${timeoutMs} ms; the last obstacle was ${String(this.obstacle)}`;
-      timeout.settle(new WalletError("timeout", detail));
+      timeout.settle(new WalletError("timeout", `not finished ${this.describeDelay(timeoutMs)}`));
     }, timeoutMs);
     return Promise.race([promise, timeout.promise]).finally(() => clearTimeout(timer));
+  }
+
+  private describeDelay(timeoutMs: number | undefined): string {
+    return `in ${String(timeoutMs)} ms: ${this.retryReason?.message ?? "no gateway has answered yet"}`;
   }
 
   /** Starts the action that is due, or sets the timer for the next, unless one is in flight. */
@@ -282,15 +338,18 @@ export class Wallet {
     if (this.action || this.stopReason) return;
     clearTimeout(this.timer);
     const [{ state }, now] = [this, performance.now()];
-    const needsSurvey = this.completedSurvey < this.requestedSurvey;
-    const hasWork = !state.header.needsRestore && (needsSurvey || state.queue.size > 0);
-    const deliveryTime = state.countUndelivered() > 0 ? this.deliveryTime : Infinity;
-    const dueTime = Math.min(
-      deliveryTime,
-      hasWork || this.restorePolicy ? this.retryTime : Infinity,
-    );
-    if (dueTime <= now) {
-      this.action = (deliveryTime <= now ? this.submitCertificates() : this.advanceQueue())
+    const needsQuery = this.completedQuery < this.requestedQuery;
+    const hasWork = !state.header.needsRestore && (needsQuery || state.countUnfinished() > 0);
+    const schedule: [dueTime: number, action: () => Promise<void>][] = [];
+    if (state.countUndelivered() > 0) {
+      schedule.push([this.deliveryTime, () => this.submitCertificates()]);
+    }
+    if (hasWork || this.restorePolicy) schedule.push([this.retryTime, () => this.advanceQueue()]);
+    if (this.importDeadline) schedule.push([this.importTime, () => this.importTransfer()]);
+    const dueTime = Math.min(...schedule.map(([time]) => time));
+    const action = schedule.find(([time]) => time <= now)?.[1];
+    if (action) {
+      this.action = action()
         .catch((error: unknown) => this.handleFailure(error))
         .finally(() => {
           this.action = undefined;
@@ -303,8 +362,7 @@ export class Wallet {
 
   private handleFailure(error: unknown): void {
     if (error instanceof GatewayError) {
-      this.client.switchGateway();
-      this.obstacle = error;
+      this.retryReason = error;
       this.retryTime = performance.now() + Math.max(this.retryDelayMs, error.retryAfterMs);
       this.retryDelayMs = Math.min(2 * this.retryDelayMs, MAX_RETRY_DELAY_MS);
     } else {
@@ -312,93 +370,120 @@ export class Wallet {
     }
   }
 
-  private clearObstacle(): void {
-    [this.obstacle, this.retryDelayMs] = [undefined, MIN_RETRY_DELAY_MS];
+  private clearRetryReason(): void {
+    [this.retryReason, this.retryDelayMs] = [undefined, MIN_RETRY_DELAY_MS];
   }
 
   private async advanceQueue(): Promise<void> {
     const signed = await this.updateState((state) => {
-      if (!state.pending && this.completedSurvey === this.requestedSurvey) {
+      if (!state.pending && this.completedQuery === this.requestedQuery) {
         state.signFundedPayments();
         this.isSubmissionDue = true;
       }
       return this.isSubmissionDue ? state.pending : undefined;
     });
     this.isSubmissionDue = !signed;
-    if (!signed) return this.surveyValidators();
+    if (!signed) return this.queryState();
     const certificate = await this.client.submitTransfer(signed).catch((error: unknown) => {
       if (error instanceof SupersededError) return error.certificate;
       throw error;
     });
     await this.updateState((state) => {
       state.recordCertificate(certificate);
-      this.clearObstacle();
+      this.clearRetryReason();
       if (state.received.length === 0) this.deliveryTime = performance.now() + DELIVERY_DELAY_MS;
     });
   }
 
-  private async surveyValidators(): Promise<void> {
-    const { client, address, requestedSurvey, restorePolicy } = this;
+  private async queryState(): Promise<void> {
+    const { client, key, requestedQuery, restorePolicy } = this;
     const { nextSequence, queueEnd } = this.state.header;
-    const accounts = await client.readSignedAccounts(address, nextSequence);
-    const reports = restorePolicy
-      ? await client.querySlotAtAllGateways(this.key, nextSequence)
-      : [await client.querySlot(this.key, nextSequence)];
-    const isStalled = await this.updateState((state) => {
-      const balance = this.applyFindings(accounts, reports);
-      if (balance !== undefined && !state.pending) {
-        state.recordBalance(balance, queueEnd);
-        this.completedSurvey = requestedSurvey;
-        this.clearObstacle();
-        if (restorePolicy === "quorum" || (restorePolicy && this.isComplete(reports))) {
-          state.header.needsRestore = false;
-        }
-        if (restorePolicy === this.restorePolicy) this.restorePolicy = undefined;
+    const provisional = new Map(this.state.provisional);
+    const balances: bigint[] = [];
+    const queryGateway = async (gateway: Gateway) => {
+      const accounts = await gateway.readSignedAccounts(key.publicKey, nextSequence);
+      const report = await gateway.querySlot(key, nextSequence);
+      const balance = await this.updateState(() => this.applyVerifiedState(accounts, report));
+      if (balance === undefined) return;
+      balances.push(balance);
+      const openCount = report.unlockedCount + report.gapCount;
+      if (restorePolicy && openCount < client.network.validatorKeys.length) {
+        throw new GatewayError("incomplete", `only ${openCount} validators have no lock`);
       }
-      return balance === undefined && state.header.nextSequence === nextSequence;
-    });
-    if (isStalled) {
-      const detail = `fewer than a quorum of validators are at sequence ${nextSequence}`;
-      throw new GatewayError("sequence_not_reached", detail);
+    };
+    let isRestored = restorePolicy !== undefined;
+    try {
+      await client.tryGateways(key.publicKey, queryGateway);
+    } catch (error) {
+      if (balances.length === 0 || !(error instanceof GatewayError)) throw error;
+      isRestored = restorePolicy === "quorum";
     }
+    await this.updateState((state) => {
+      if (state.pending || state.header.nextSequence !== nextSequence) return;
+      const balance = balances.reduce((left, right) => (left > right ? left : right));
+      state.recordBalance(balance, queueEnd, provisional);
+      this.completedQuery = requestedQuery;
+      this.clearRetryReason();
+      if (isRestored) {
+        state.header.needsRestore = false;
+        this.resetImportDeadline();
+      }
+      if (restorePolicy === this.restorePolicy) this.restorePolicy = undefined;
+    });
   }
 
-  /** Records what other copies did. Returns the proven balance if a quorum is at the slot. */
-  private applyFindings(accounts: Account[], reports: SlotReport[]): bigint | undefined {
+  /** Records what other copies did. Returns the proven balance, unless the slot is in use. */
+  private applyVerifiedState(accounts: Account[], report: SlotReport): bigint | undefined {
     const [{ state }, { maxFaulty, quorum }] = [this, this.client.network];
-    // At least one of the f + 1 highest values is an honest validator's.
-    const findProven = (values: bigint[]) => values.sort((a, b) => Number(b - a))[maxFaulty] ?? 0n;
     const sequence = state.header.nextSequence;
-    const provenSequence = findProven(accounts.map((account) => account.nextSequence));
+    // At least one of the f + 1 highest values is an honest validator's.
+    const provenSequence = selectHighest(accounts, "nextSequence", maxFaulty);
     // The pending transfer may have used one sequence, and its resubmission will tell.
     if (provenSequence > sequence + (state.pending ? 1n : 0n)) {
       state.skipToSequence(provenSequence);
       return undefined;
     }
-    state.adoptLockedTransfers(reports.flatMap((report) => report.transfers));
+    state.adoptLockedTransfers(report.transfers);
+    if (state.pending) return undefined;
     const current = accounts.filter((account) => account.nextSequence === sequence);
-    const isOpen = reports.some(
-      (each) => each.replyCount - each.appliedCount - each.gapCount >= quorum,
-    );
-    const hasQuorum = isOpen && current.length >= quorum;
-    return hasQuorum ? findProven(current.map((account) => account.balance)) : undefined;
+    if (Math.min(current.length, report.unlockedCount) < quorum) {
+      const detail = `fewer than a quorum of validators are unlocked at sequence ${sequence}`;
+      throw new GatewayError("sequence_not_reached", detail);
+    }
+    return selectHighest(current, "balance", maxFaulty);
   }
 
-  private isComplete(reports: SlotReport[]): boolean {
-    const validatorCount = this.client.network.validatorKeys.length;
-    const complete = reports.filter(
-      (each) => each.replyCount - each.appliedCount === validatorCount,
-    );
-    return complete.length === this.client.gatewayUrls.length;
+  private resetImportDeadline(): void {
+    const hasWork =
+      this.state.countMissingTransfers() > 0 && this.client.network.indexerUrls.length > 0;
+    this.importDeadline = hasWork ? performance.now() + IMPORT_TIMEOUT_MS : undefined;
   }
 
+  private async importTransfer(): Promise<void> {
+    const range = this.state.header.missingRanges[0];
+    const result =
+      range && (await this.client.fetchCertificate(this.key, range[0]).catch(requireGatewayError));
+    await this.updateState((state) => {
+      if (result instanceof GatewayError) {
+        const now = performance.now();
+        [this.retryReason, this.importTime] = [result, now + IMPORT_RETRY_DELAY_MS];
+        if (this.importDeadline && now > this.importDeadline) this.importDeadline = undefined;
+      } else {
+        if (result) state.recordMissingTransfer(result.transfer);
+        this.retryReason = undefined;
+        this.resetImportDeadline();
+      }
+    });
+  }
+
+  /** A failure delays neither the other certificates nor the queue. */
   private async submitCertificates(): Promise<void> {
     for (const certificate of await this.updateState((state) => state.readUndelivered())) {
-      await this.client.submitCertificate(certificate).catch((error: unknown) => {
-        this.deliveryTime = performance.now() + DELIVERY_DELAY_MS;
-        throw error;
+      const error = await this.client.submitCertificate(certificate).catch(requireGatewayError);
+      await this.updateState((state) => {
+        if (!error) state.recordDelivery(getSlot(certificate));
+        else [this.retryReason, this.deliveryTime] = [error, performance.now() + DELIVERY_DELAY_MS];
       });
-      await this.updateState((state) => state.recordAcknowledgment(certificate));
     }
   }
 }

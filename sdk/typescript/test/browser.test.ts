@@ -19,38 +19,45 @@ const candidates = (process.env.PATH ?? "").split(delimiter).map((each) => `${ea
 const executablePath = candidates.find((path) => existsSync(path));
 const skip = executablePath === undefined && "chromium is not on the PATH";
 
-test("page pays once, and only one tab holds the wallet", { skip }, async (context) => {
-  const devnet = await startDevnet();
-  const { outputFiles } = await build({
-    entryPoints: [fileURLToPath(new URL("page.js", import.meta.url))],
-    bundle: true,
-    globalName: "bundle",
-    write: false,
-  });
-  const url = await startServer(context, (_, response) => response.end("<!doctype html>"));
-  const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
-  context.after(() => browser.close());
-  const profile = await browser.newContext();
-  const openPage = async () => {
-    const page = await profile.newPage();
-    await page.goto(url);
-    await page.addScriptTag({ content: outputFiles[0]?.text });
-    return page;
-  };
-  const seed = [...(await devnet.createFundedKey(1000n)).exportSeed()];
-  const recipient = devnet.createAddress();
-  const values: Parameters<typeof script.payOrder> = [
-    readFileSync(devnet.networkPath, "utf8"),
-    seed,
-    recipient,
-  ];
-  const payOrder = (page: Page) => page.evaluate((each) => bundle.payOrder(...each), values);
+test(
+  "page with a wrong clock pays once, and only one tab holds the wallet",
+  { skip },
+  async (context) => {
+    const devnet = await startDevnet();
+    const { outputFiles } = await build({
+      entryPoints: [fileURLToPath(new URL("page.js", import.meta.url))],
+      bundle: true,
+      globalName: "bundle",
+      write: false,
+    });
+    const url = await startServer(context, (_, response) => response.end("<!doctype html>"));
+    const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
+    context.after(() => browser.close());
+    const profile = await browser.newContext();
+    const openPage = async () => {
+      const page = await profile.newPage();
+      await page.clock.setFixedTime(Date.now() + 31 * 60_000);
+      await page.goto(url);
+      await page.addScriptTag({ content: outputFiles[0]?.text });
+      return page;
+    };
+    const seed = [...(await devnet.createFundedKey(1000n)).exportSeed()];
+    const recipient = devnet.createAddress();
+    const values: Parameters<typeof script.payOrder> = [
+      readFileSync(devnet.networkPath, "utf8"),
+      seed,
+      recipient,
+    ];
+    const payOrder = (page: Page) => page.evaluate((each) => bundle.payOrder(...each), values);
 
-  const [first, second] = [await openPage(), await openPage()];
-  const transferId = await payOrder(first);
-  await assert.rejects(payOrder(second), /in_use/);
-  await first.close();
-  await waitUntil(() => second.evaluate(async () => !(await navigator.locks.query()).held?.length));
-  assert.equal(await payOrder(second), transferId);
-  await devnet.waitForCredits(recipient, 100n, 1n);
-});
+    const [first, second] = [await openPage(), await openPage()];
+    const transferId = await payOrder(first);
+    await assert.rejects(payOrder(second), /in_use/);
+    await first.close();
+    await waitUntil(() =>
+      second.evaluate(async () => !(await navigator.locks.query()).held?.length),
+    );
+    assert.equal(await payOrder(second), transferId);
+    await devnet.waitForCredits(recipient, 100n, 1n);
+  },
+);

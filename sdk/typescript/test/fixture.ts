@@ -1,5 +1,6 @@
 /** The devnet of one test file, and each test's funded wallet. */
 
+import assert from "node:assert/strict";
 import { mkdtempSync } from "node:fs";
 import type { TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -16,15 +17,34 @@ export const devnet = await startDevnet();
 export const { network } = devnet;
 export const [firstUrl = "", secondUrl = ""] = network.gatewayUrls;
 
+interface WalletOptions {
+  name?: string;
+  urls?: string[];
+  isImported?: boolean;
+  client?: qp.Client;
+}
+
+export function createClient(gatewayUrls: string[], timeoutMs?: number): qp.Client {
+  return new qp.Client(network, { gatewayUrls, timeoutMs });
+}
+
 /** Returns a funded key, a payment to a new address, and a proxy through which wallets connect. */
 export async function createFixture(context: TestContext) {
   const key = await devnet.createFundedKey(BALANCE);
   const payment = { key: "order", recipient: devnet.createAddress(), amount: 100n };
-  const proxy = await Proxy.start(context, firstUrl);
+  const proxies = [await Proxy.start(context, firstUrl), await Proxy.start(context, firstUrl)];
+  // The account prefers `proxy`, and the second URL stays honest.
+  const rankedUrls = createClient(proxies.map(({ url }) => url)).rankGateways(key.publicKey);
+  const proxy = proxies.find(({ url }) => url === rankedUrls[0]);
+  assert(proxy);
   const directory = mkdtempSync(`${devnet.directory}/test-`);
-  async function openWallet({ name = "wallet", urls = [proxy.url], isImported = false } = {}) {
+  async function openWallet({
+    name = "wallet",
+    urls = rankedUrls.slice(0, 1),
+    isImported = false,
+    client = createClient(urls),
+  }: WalletOptions = {}) {
     const store = await FileStore.open(`${directory}/${name}`);
-    const client = new qp.Client(network, { gatewayUrls: urls });
     const wallet = await qp.Wallet.open(client, key, store, {
       origin: isImported ? "imported" : "generated",
     });
@@ -36,7 +56,7 @@ export async function createFixture(context: TestContext) {
     fileURLToPath(new URL("payer.js", import.meta.url)),
     ...[devnet.networkPath, proxy.url, seed, `${directory}/wallet`, payment.recipient],
   ];
-  return { key, payment, proxy, directory, openWallet, payerArguments };
+  return { key, payment, proxy, urls: rankedUrls, directory, openWallet, payerArguments };
 }
 
 export function signPayment(key: qp.SigningKey, credit: qp.Credit): qp.SignedTransfer {

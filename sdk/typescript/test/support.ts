@@ -9,6 +9,7 @@ import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
+import { pipeline } from "node:stream/promises";
 import { after, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual, promisify } from "node:util";
@@ -57,7 +58,13 @@ export async function startDevnet() {
     await exit;
     rmSync(directory, { recursive: true });
   });
-  await Promise.race([once(createInterface(child.stdout), "line"), exit]);
+  const [line] = (await Promise.race([once(createInterface(child.stdout), "line"), exit])) as [
+    string,
+  ];
+  const { processes } = JSON.parse(line) as { processes: { name: string; pid: number }[] };
+  const signalProcesses = (pattern: RegExp, signal: NodeJS.Signals) => {
+    for (const { name, pid } of processes) if (pattern.test(name)) process.kill(pid, signal);
+  };
   const networkPath = `${directory}/network.toml`;
   const network = qp.Network.parse(readFileSync(networkPath, "utf8"));
   const client = new qp.Client(network);
@@ -88,6 +95,7 @@ export async function startDevnet() {
     client,
     createAddress,
     createFundedKey,
+    signalProcesses,
     waitForCredits,
   };
 }
@@ -110,6 +118,10 @@ export class Proxy {
   droppedPath: string | undefined;
   isDroppedForwarded = false;
   changeResponse = (body: string) => body;
+  /** Answers each request without the gateway. */
+  fixedReply: { status: number; body: string } | undefined;
+  headers: Record<string, string> = { "quorumpay-protocol": "3" };
+  bytesPerMs = Infinity;
   readonly paths: string[] = [];
   readonly submissions: string[] = [];
 
@@ -118,25 +130,41 @@ export class Proxy {
     proxy.url = await startServer(context, (request, response) => {
       text(request)
         .then((body) => proxy.forwardRequest(gatewayUrl, request, body))
-        .then(
-          (reply) =>
-            reply ? response.writeHead(reply.status).end(reply.body) : response.destroy(),
-          () => response.destroy(),
-        );
+        .then((reply) =>
+          reply
+            ? pipeline(
+                proxy.throttleBody(reply.body),
+                response.writeHead(reply.status, proxy.headers),
+              )
+            : Promise.reject(new Error("dropped")),
+        )
+        .catch(() => response.destroy());
     });
     return proxy;
   }
 
+  private async *throttleBody(body: string): AsyncGenerator<string> {
+    const intervalMs = 10;
+    for (let offset = 0; offset < body.length; offset += intervalMs * this.bytesPerMs) {
+      if (offset > 0) await sleep(intervalMs);
+      yield body.slice(offset, offset + intervalMs * this.bytesPerMs);
+    }
+  }
+
   private async forwardRequest(gatewayUrl: string, request: IncomingMessage, body: string) {
-    const [path, { authorization }] = [request.url ?? "", request.headers];
-    const get = authorization ? { headers: { authorization } } : {};
+    await sleep(body.length / this.bytesPerMs);
+    const { url: path = "", method } = request;
+    const options = {
+      method,
+      headers: request.headers as Record<string, string>,
+      body: body || null,
+    };
     const isDropped = this.droppedPath !== undefined && path.includes(this.droppedPath);
-    const post = { method: "POST", headers: { "content-type": "application/json" }, body };
-    const isForwarded = !isDropped || this.isDroppedForwarded;
-    const response = isForwarded ? await fetch(gatewayUrl + path, body ? post : get) : undefined;
+    const isForwarded = !this.fixedReply && (!isDropped || this.isDroppedForwarded);
+    const response = isForwarded ? await fetch(gatewayUrl + path, options) : undefined;
     this.paths.push(path);
     if (path === "/v1/transfers") this.submissions.push(body);
-    if (isDropped || !response) return undefined;
+    if (isDropped || !response) return this.fixedReply;
     return { status: response.status, body: this.changeResponse(await response.text()) };
   }
 }

@@ -6,9 +6,9 @@ import { test } from "node:test";
 
 import { hex } from "@scure/base";
 
-import { verifySignedAccounts } from "../src/client.js";
 import { decode } from "../src/codec.js";
 import { isValidPublicKey, verifySignature } from "../src/crypto.js";
+import { verifySignedAccounts, verifySlotStates } from "../src/gateway.js";
 import * as qp from "../src/index.js";
 import { Field } from "../src/json.js";
 import {
@@ -192,6 +192,21 @@ test("signed read counts once and only if valid", () => {
     const replies = new Field(Array(2).fill(each.getMember("json").value), "replies");
     const expected = each.getMember("is_valid").value ? [account] : [];
     assert.deepEqual(verifySignedAccounts(network, address, nonce, replies), expected);
+  }
+});
+
+test("slot state counts once and only if valid", () => {
+  const vectors = loadVectors("slots");
+  const sender = network.parseAddress(getText(vectors, "address"));
+  const slot = { sender, sequence: vectors.getMember("sequence").getU64() };
+  for (const each of listCases("slots", "states")) {
+    const json = each.getMember("json");
+    const replies = new Field([json.value, json.value], "states");
+    const expected = each.getMember("is_valid").value ? [getText(json, "state")] : [];
+    assert.deepEqual(
+      verifySlotStates(network, slot, getBytes(vectors, "nonce"), replies),
+      expected,
+    );
   }
 });
 

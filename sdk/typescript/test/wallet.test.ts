@@ -3,12 +3,11 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { cpSync } from "node:fs";
+import { cpSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import * as qp from "../src/index.js";
 import { FileStore } from "../src/node.js";
-import { formatSignedTransferJson } from "../src/transfer.js";
 import { BALANCE, createFixture, devnet, network, secondUrl, signPayment } from "./fixture.js";
 import { MemoryStore, WAIT, waitUntil } from "./support.js";
 
@@ -38,7 +37,7 @@ test("payments behind a pending transfer leave as one", async (context) => {
   const { payment, proxy, openWallet } = await createFixture(context);
   proxy.droppedPath = "/transfers";
   const wallet = await openWallet();
-  await assert.rejects(wallet.pay(payment, { timeoutMs: 10 }), { code: "timeout" });
+  assert.equal((await wallet.enqueue([payment])).length, 1);
   await waitUntil(() => proxy.submissions.length >= 2);
   const indexes = [...Array(20).keys()];
   const receipts = indexes.map((index) =>
@@ -128,8 +127,7 @@ test("transfer is not sent unless it is durable", async (context) => {
 });
 
 test("false replies cause a failover", async (context) => {
-  const { payment, proxy, openWallet } = await createFixture(context);
-  const urls = [proxy.url, secondUrl];
+  const { payment, proxy, urls, openWallet } = await createFixture(context);
   proxy.changeResponse = (body) => body.replaceAll('"0.001000"', '"5"');
   const first = await openWallet({ urls });
   await assert.rejects(first.pay({ ...payment, amount: BALANCE + 1n }, WAIT), {
@@ -155,7 +153,7 @@ test("outdated copy signs nothing until it is restored", async (context) => {
   const { payment, proxy, directory, openWallet } = await createFixture(context);
   proxy.droppedPath = "/";
   const first = await openWallet();
-  await assert.rejects(first.pay(payment, { timeoutMs: 10 }), { code: "timeout" });
+  assert.equal((await first.enqueue([payment])).length, 1);
   await first.close();
   cpSync(`${directory}/wallet`, `${directory}/backup`, { recursive: true });
   proxy.droppedPath = undefined;
@@ -164,7 +162,7 @@ test("outdated copy signs nothing until it is restored", async (context) => {
   await assert.rejects(wallet.pay(payment, WAIT), { code: "indeterminate" });
   await assert.rejects(wallet.pay({ ...payment, key: "next" }), { code: "needs_restore" });
   assert.equal((await wallet.restore(WAIT)).nextSequence, 1n);
-  await wallet.pay({ ...payment, key: "next" }, WAIT);
+  await wallet.pay({ ...payment, key: "next", memo: "next" }, WAIT);
   await devnet.waitForCredits(payment.recipient, 200n, 2n);
 });
 
@@ -191,26 +189,16 @@ test("transfer with an unknown outcome is indeterminate", async (context) => {
   await assert.rejects(Promise.all(receipts), { code: "indeterminate" });
 });
 
-test("restore completes a lock that one gateway shows", async (context) => {
-  const { key, payment, proxy, openWallet } = await createFixture(context);
-  const locked = JSON.stringify(formatSignedTransferJson(network, signPayment(key, payment)));
-  proxy.changeResponse = (body) =>
-    proxy.paths.at(-1)?.endsWith("/slots/0") ? body.replace("[]", `[${locked}]`) : body;
-  const wallet = await openWallet({ urls: [secondUrl, proxy.url], isImported: true });
-  const { nextSequence, provenBalance } = await wallet.restore(WAIT);
-  assert.deepEqual([nextSequence, provenBalance], [1n, 900n]);
-});
-
 test("restore without all validators needs confirmation", async (context) => {
   const { payment, proxy, openWallet } = await createFixture(context);
-  proxy.changeResponse = (body) => body.replace('"reply_count":4', '"reply_count":3');
+  proxy.changeResponse = (body) => body.replace('"validator":3,"state"', '"validator":2,"state"');
   const wallet = await openWallet({ isImported: true });
   await assert.rejects(wallet.restore(WAIT), { code: "restore_unconfirmed" });
   await assert.rejects(wallet.pay(payment), { code: "needs_restore" });
   assert.equal((await wallet.restore({ acceptQuorum: true, ...WAIT })).provenBalance, BALANCE);
 });
 
-test("received certificate is resubmitted after a restart", async (context) => {
+test("received certificate is kept across a restart", async (context) => {
   const { payment, proxy, openWallet } = await createFixture(context);
   proxy.droppedPath = "/";
   const first = await openWallet();
@@ -221,10 +209,10 @@ test("received certificate is resubmitted after a restart", async (context) => {
     code: "timeout",
   });
   await first.close();
-  [proxy.droppedPath, proxy.paths.length] = [undefined, 0];
   const wallet = await openWallet();
+  assert.equal((await wallet.getProgress()).undeliveredCount, 1);
+  proxy.droppedPath = undefined;
   await waitUntil(async () => (await wallet.getProgress()).undeliveredCount === 0);
-  assert(proxy.paths.includes("/v1/certificates"));
   assert.equal((await wallet.synchronize(WAIT)).provenBalance, BALANCE + 100n);
   const receipt = await wallet.pay(payment, WAIT);
   await assert.rejects(wallet.receiveCertificate(receipt.certificate), { code: "not_recipient" });
@@ -280,3 +268,71 @@ test("payment certificate does not confirm another output", async (context) => {
   }
   assert.equal(leaves.size, 4);
 });
+
+test("unsigned payment ends at its timeout", async (context) => {
+  const { payment, proxy, openWallet } = await createFixture(context);
+  proxy.droppedPath = "/";
+  const first = await openWallet();
+  await waitUntil(async () => (await first.getProgress()).obstacle !== undefined);
+  await assert.rejects(first.pay({ ...payment, amount: 500n }, { timeoutMs: 10 }), {
+    code: "not_sent",
+    message: /unreachable/,
+  });
+  assert.equal((await first.getProgress()).unfinishedCount, 0);
+  await first.close();
+  proxy.droppedPath = undefined;
+  const wallet = await openWallet();
+  await wallet.pay({ ...payment, amount: 3n }, WAIT);
+  assert.equal((await wallet.synchronize(WAIT)).provenBalance, BALANCE - 3n);
+});
+
+test("only signed and enqueued payments outlive their calls", async (context) => {
+  const { payment, proxy, openWallet } = await createFixture(context);
+  const enqueued = { ...payment, key: "enqueued", amount: 20n };
+  const unsigned = { ...payment, key: "unsigned", amount: 3n };
+  proxy.droppedPath = "/transfers";
+  const first = await openWallet();
+  const startCall = (each: qp.Payment) =>
+    assert.rejects(first.pay(each, WAIT), { code: "stopped" });
+  const calls = [startCall(payment)];
+  await waitUntil(() => proxy.submissions.length > 0);
+  calls.push(startCall(enqueued), startCall(unsigned));
+  await assert.rejects(first.enqueue([{ ...unsigned, amount: 4n }]), { code: "key_conflict" });
+  assert.equal((await first.enqueue([enqueued])).length, 1);
+  for (const each of [payment, enqueued]) {
+    await assert.rejects(first.pay(each, { timeoutMs: 0 }), { code: "timeout" });
+  }
+  await Promise.all([first.close(), ...calls]);
+  proxy.droppedPath = undefined;
+  assert.equal((await (await openWallet()).synchronize(WAIT)).provenBalance, BALANCE - 120n);
+});
+
+for (const hasIndexer of [true, false]) {
+  test(`restored backup repeats nothing unconfirmed, ${hasIndexer ? "with" : "without"} an indexer`, async (context) => {
+    const { payment, openWallet } = await createFixture(context);
+    const payments = [1n, 2n, 3n].map((amount) => ({ ...payment, key: String(amount), amount }));
+    const original = await openWallet();
+    for (const each of payments) await original.pay(each, WAIT);
+    await original.deliverCertificates(WAIT);
+    const text = readFileSync(devnet.networkPath, "utf8").replace(/^indexers.*/m, "");
+    const client = hasIndexer ? devnet.client : new qp.Client(qp.Network.parse(text));
+    const backup = await openWallet({ name: "backup", client });
+    const expectedCount = hasIndexer ? 0 : 3;
+    await waitUntil(
+      async () => (await backup.restore(WAIT)).missingTransferCount === expectedCount,
+    );
+    await backup.close();
+    const wallet = await openWallet({ name: "backup", client });
+    for (const each of payments) {
+      await assert.rejects(wallet.enqueue([payment, each]), { code: "possible_repeat" });
+    }
+    await wallet.confirmRepeats(["1"]);
+    await Promise.all(await wallet.enqueue(payments.slice(0, 1)));
+    if (!hasIndexer) {
+      await assert.rejects(wallet.pay(payment), { code: "possible_repeat" });
+      await wallet.acceptMissingHistory();
+    }
+    await wallet.pay(payment, WAIT);
+    assert.equal((await wallet.synchronize(WAIT)).provenBalance, BALANCE - 107n);
+  });
+}

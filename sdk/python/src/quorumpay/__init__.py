@@ -9,9 +9,10 @@ from .certificate import (
     decode_certificate_file,
     verify_payment,
 )
-from .client import Account, Client, SlotReport, SupersededError
+from .client import Client, SupersededError
 from .crypto import SigningKey
 from .errors import FormatError, GatewayError, QuorumPayError, VerificationError, WalletError
+from .gateway import Account, SlotReport
 from .network import Network
 from .state import Payment, Receipt
 from .store import SqliteStore, Store

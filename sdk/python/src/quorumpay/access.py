@@ -24,10 +24,14 @@ def sign_query(
     if sequence is not None:
         scope = _SLOT_SCOPE + encode_integer(check_integer("sequence", sequence, 0, MAX_U64), 8)
     if expires_at is None:
-        expires_at = int(time.time()) + _QUERY_LIFETIME_S
+        expires_at = compute_expiry(time.time())
     expiry = encode_integer(check_integer("expires_at", expires_at, 0, MAX_U64), 8)
     digest = compute_hash(Domain.ACCOUNT_QUERY, network.id, key.public_key, scope, expiry)
     return f"QuorumPay {expires_at}.{key.sign_digest(digest).hex()}"
+
+
+def compute_expiry(unix_time: float) -> int:
+    return int(unix_time) + _QUERY_LIFETIME_S
 
 
 def build_transfer_proof(signed: SignedTransfer) -> str:

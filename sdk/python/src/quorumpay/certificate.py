@@ -54,6 +54,12 @@ class PaymentCertificate:
     output_path: tuple[bytes, ...]
     proof: FinalityProof
 
+    def get_slot(self) -> tuple[bytes, int]:
+        return self.header.sender, self.header.sequence
+
+    def get_outputs(self) -> dict[int, Output]:
+        return {self.output_index: self.output}
+
     def encode_file(self) -> bytes:
         return (
             _FILE_HEADER
@@ -102,6 +108,12 @@ class Certificate:
             "votes": base64.b64encode(encode_votes(self.proof.votes)).decode(),
         }
 
+    def get_slot(self) -> tuple[bytes, int]:
+        return self.transfer.get_slot()
+
+    def get_outputs(self) -> dict[int, Output]:
+        return dict(enumerate(self.transfer.outputs))
+
     def encode_file(self) -> bytes:
         return _FILE_HEADER + _TRANSFER_VARIANT + self.transfer.encode() + self.proof.encode()
 
@@ -125,6 +137,9 @@ class Certificate:
         ]
 
 
+AnyCertificate = Certificate | PaymentCertificate
+
+
 @dataclass(frozen=True)
 class VerifiedPayment:
     """A final payment. Record `(transfer_id, output_index)` to credit it only once."""
@@ -134,14 +149,14 @@ class VerifiedPayment:
     sender: str
 
 
-def decode_certificate_file(contents: bytes) -> Certificate | PaymentCertificate:
+def decode_certificate_file(contents: bytes) -> AnyCertificate:
     """Decodes a certificate file, without verifying it."""
     return decode(contents, _read_file)
 
 
 def verify_payment(
     network: Network,
-    certificate: Certificate | PaymentCertificate,
+    certificate: AnyCertificate,
     *,
     recipient: str,
     amount: int,
@@ -154,10 +169,7 @@ def verify_payment(
     select one. It needs no connection.
     """
     expected = Output(network.parse_address(recipient), amount, memo)
-    if isinstance(certificate, Certificate):
-        sender, outputs = certificate.transfer.sender, dict(enumerate(certificate.transfer.outputs))
-    else:
-        sender, outputs = certificate.header.sender, {certificate.output_index: certificate.output}
+    (sender, _), outputs = certificate.get_slot(), certificate.get_outputs()
     indexes = [
         index
         for index, output in outputs.items()
@@ -172,7 +184,7 @@ def verify_payment(
     return VerifiedPayment(certificate.verify(network), indexes[0], network.format_address(sender))
 
 
-def _read_file(reader: Reader) -> Certificate | PaymentCertificate:
+def _read_file(reader: Reader) -> AnyCertificate:
     file_header, variant = reader.read_bytes(len(_FILE_HEADER)), reader.read_bytes(1)
     if file_header not in (_FILE_HEADER, _VERSION_1_FILE_HEADER):
         raise FormatError(f"{file_header!r} does not start a certificate file of version 1 or 2")

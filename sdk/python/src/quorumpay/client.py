@@ -1,30 +1,32 @@
-"""Requests to gateways, with failover. Whatever can be verified in a reply is verified."""
+"""Requests to gateways and indexers, with failover. No result rests on a server's word."""
 
-import json
-import secrets
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
-from contextlib import suppress
-from dataclasses import dataclass
-from typing import Any, Generic, Self, TypeVar
+from typing import Self, TypeVar
 
 import httpx
 
-from .access import sign_query
-from .amount import parse_amount
-from .certificate import Certificate
-from .codec import MAX_U64, check_bytes, check_integer, encode_list, encode_varint
-from .crypto import Domain, SigningKey, compute_hash
-from .errors import FormatError, GatewayError, QuorumPayError, VerificationError, report_malformed
-from .network import MAX_VALIDATORS, Network
+from .access import compute_expiry, sign_query
+from .certificate import AnyCertificate, Certificate
+from .crypto import SigningKey
+from .errors import FormatError, GatewayError, QuorumPayError
+from .gateway import Account, Gateway, SlotReport, verify_slot_certificate
+from .network import Network
+from .ranking import compute_gateway_score
 from .transfer import SignedTransfer
+from .transport import Transport
 
+_PROTOCOL_VERSION = "3"
 # A gateway answers within 2 s.
 _DEFAULT_TIMEOUT_S = 5.0
 # A slot report with two of the largest transfers takes 2.3 MB.
 _MAX_RESPONSE_BYTES = 4 << 20
-# The pause after a `Retry-After` header. It is fixed, so that a gateway cannot stall the client.
-_RETRY_AFTER_S = 1.0
+# The statements of 256 validators take 80 KB. A longer response earns a longer timeout, so a
+# gateway may exceed its request by more only after the others have failed.
+_USUAL_RESPONSE_BYTES = 96 << 10
+# A gateway that has failed goes last for this time, so that few calls wait for its timeout.
+_DEMOTION_S = 6 * _DEFAULT_TIMEOUT_S
 
 T = TypeVar("T")
 
@@ -37,35 +39,6 @@ class SupersededError(QuorumPayError):
         self.certificate = certificate
 
 
-@dataclass(frozen=True)
-class Account:
-    """An account's balance in base units, its next sequence, and its number of credits."""
-
-    balance: int
-    next_sequence: int
-    credit_count: int
-
-
-@dataclass(frozen=True)
-class SlotReport:
-    """One sequence of an account at the validators. The counts are the gateway's word."""
-
-    reply_count: int
-    applied_count: int
-    gap_count: int
-    # The locked transfers, whose signatures are verified.
-    transfers: tuple[SignedTransfer, ...]
-
-
-@dataclass(frozen=True)
-class _Request(Generic[T]):
-    path: str
-    parse: Callable[[Any], T]
-    # Makes the request a POST.
-    body: object = None
-    headers: dict[str, str] | None = None
-
-
 class Client:
     """Each call tries the gateways in turn, and raises `GatewayError` if none has a result."""
 
@@ -76,15 +49,21 @@ class Client:
         *,
         timeout_s: float = _DEFAULT_TIMEOUT_S,
     ) -> None:
-        """`gateway_urls` defaults to those of the network file. `timeout_s` is for one request."""
+        """`gateway_urls` defaults to those of the network file.
+
+        `timeout_s` is for one request, and grows by the time that its bytes take at 64 kbit/s.
+        """
         self.network = network
         urls = network.gateway_urls if gateway_urls is None else gateway_urls
         if not urls:
             raise FormatError("no gateway: pass `gateway_urls`, or add `http_url` to the network")
-        self.gateway_urls = [url.rstrip("/") for url in urls]
-        self._first_index = 0 if gateway_urls else secrets.randbelow(len(urls))
+        self._identities = {
+            url.rstrip("/"): network.gateway_identities.get(url, url.encode()) for url in urls
+        }
+        self.gateway_urls = list(self._identities)
+        self._demotion_end_times: dict[str, float] = {}
         self._timeout_s = timeout_s
-        self._http = httpx.Client(timeout=timeout_s, headers={"accept-encoding": "identity"})
+        self._http = httpx.Client(headers={"accept-encoding": "identity"})
 
     def __enter__(self) -> Self:
         return self
@@ -95,146 +74,75 @@ class Client:
     def close(self) -> None:
         self._http.close()
 
-    def switch_gateway(self) -> None:
-        """Makes further calls start with the next gateway."""
-        self._first_index = (self._first_index + 1) % len(self.gateway_urls)
+    def rank_gateways(self, public_key: bytes) -> list[str]:
+        """Returns the URLs in the order that the account of `public_key` prefers."""
+        return sorted(
+            self.gateway_urls,
+            key=lambda url: -compute_gateway_score(self._identities[url], public_key),
+        )
 
     def submit_transfer(self, signed: SignedTransfer) -> Certificate:
         """Returns the transfer's verified certificate. Submitting it again is always safe."""
-
-        def parse(body: Any) -> Certificate:
-            certificate = Certificate.from_json(self.network, body["certificate"])
-            if certificate.transfer.get_slot() != signed.transfer.get_slot():
-                raise VerificationError("the certificate is for another slot")
-            certificate.verify(self.network)
-            return certificate
-
-        request = _Request("transfers", parse, signed.to_json(self.network))
-        certificate = self._send_with_failover(request)
+        sender = signed.transfer.sender
+        certificate = self.try_gateways(sender, lambda gateway: gateway.submit_transfer(signed))
         if certificate.transfer != signed.transfer:
             raise SupersededError(certificate)
         return certificate
 
-    def submit_certificate(self, certificate: Certificate) -> None:
-        """Returns when a gateway reports that a quorum of validators has stored the certificate."""
-        body = certificate.to_json(self.network)
-        self._send_with_failover(_Request("certificates", lambda _: None, body))
+    def submit_certificate(self, certificate: AnyCertificate) -> None:
+        """Returns when a quorum of validators has signed that the transfer is applied."""
+        certificate.verify(self.network)
+        sender, _ = certificate.get_slot()
+        self.try_gateways(sender, lambda gateway: gateway.deliver_certificate(certificate))
 
     def read_account(self, address: str, min_sequence: int = 0) -> Account:
-        """Returns a quorum read. It is the gateway's word: for display, never for signing."""
-        path = f"{self._build_account_path(address)}?min_sequence={min_sequence}"
-        return self._send_with_failover(_Request(path, _parse_account))
+        """Returns the medians of a quorum's fresh statements: for display, never for signing."""
+        key = self.network.parse_address(address)
+        return self.try_gateways(key, lambda gateway: gateway.read_account(key, min_sequence))
 
     def read_signed_accounts(self, address: str, sequence: int) -> list[Account]:
-        """Returns the fresh, verified statements of more than f distinct validators."""
-        nonce = secrets.token_bytes(16)
-
-        def parse(body: Any) -> list[Account]:
-            accounts = verify_signed_accounts(self.network, address, nonce, body["replies"])
-            if len(accounts) <= self.network.max_faulty:
-                raise VerificationError(f"only {len(accounts)} replies have a valid signature")
-            return accounts
-
-        path = f"{self._build_account_path(address)}/signed?sequence={sequence}&nonce={nonce.hex()}"
-        return self._send_with_failover(_Request(path, parse))
+        """Returns the fresh, verified statements of at least a quorum of validators."""
+        key = self.network.parse_address(address)
+        return self.try_gateways(key, lambda gateway: gateway.read_signed_accounts(key, sequence))
 
     def query_slot(self, key: SigningKey, sequence: int) -> SlotReport:
-        """Asks every validator about one sequence of the account of `key`, through one gateway."""
-        return self._send_with_failover(self._build_slot_query(key, sequence))
+        """Asks every validator about one sequence of the account of `key`."""
+        return self.try_gateways(key.public_key, lambda gateway: gateway.query_slot(key, sequence))
 
-    def query_slot_at_all_gateways(self, key: SigningKey, sequence: int) -> list[SlotReport]:
-        """Returns the report of each gateway that has one, so that none alone can hide a lock."""
-        request, reports = self._build_slot_query(key, sequence), []
-        for url in self.gateway_urls:
-            with suppress(GatewayError):
-                reports.append(self._send_request(url, request))
-        return reports
-
-    def _build_account_path(self, address: str) -> str:
-        self.network.parse_address(address)
-        return f"accounts/{address}"
-
-    def _build_slot_query(self, key: SigningKey, sequence: int) -> _Request[SlotReport]:
+    def fetch_certificate(self, key: SigningKey, sequence: int) -> Certificate:
+        """Returns the verified certificate of one of the account's transfers, from an indexer."""
         network, slot = self.network, (key.public_key, sequence)
-
-        def parse(body: Any) -> SlotReport:
-            check_integer("transfer count", len(body["transfers"]), 0, 2)
-            transfers = tuple(SignedTransfer.from_json(network, item) for item in body["transfers"])
-            for signed in transfers:
-                if signed.transfer.get_slot() != slot or not signed.has_valid_signature(network):
-                    raise VerificationError("a locked transfer is forged or for another slot")
-            reply_count, applied_count, gap_count = (
-                check_integer(name, body[name], 0, len(network.validator_keys))
-                for name in ("reply_count", "applied_count", "gap_count")
-            )
-            return SlotReport(reply_count, applied_count, gap_count, transfers)
-
-        path = f"accounts/{network.format_address(key.public_key)}/slots/{sequence}"
-        headers = {"authorization": sign_query(network, key, sequence=sequence)}
-        return _Request(path, parse, headers=headers)
-
-    def _send_with_failover(self, request: _Request[T]) -> T:
-        errors = []
-        first_index, count = self._first_index, len(self.gateway_urls)
-        for index in range(first_index, first_index + count):
+        last_error = GatewayError("unreachable", "the network file lists no indexer")
+        for url in network.indexer_urls:
+            transport = Transport(self._http, url.rstrip("/"), self._timeout_s, _MAX_RESPONSE_BYTES)
             try:
-                result = self._send_request(self.gateway_urls[index % count], request)
+                return transport.send_request(
+                    f"accounts/{network.format_address(key.public_key)}/transfers/{sequence}",
+                    lambda body: verify_slot_certificate(network, slot, body),
+                    authorize=lambda now: sign_query(network, key, expires_at=compute_expiry(now)),
+                )
             except GatewayError as error:
-                errors.append(error)
+                last_error = error
+        raise last_error
+
+    def try_gateways(self, public_key: bytes, operation: Callable[[Gateway], T]) -> T:
+        """Runs an account's `operation` on one gateway at a time, until it has a result."""
+        now, errors, urls = time.monotonic(), [], self.rank_gateways(public_key)
+        urls.sort(key=lambda url: self._demotion_end_times.get(url, now) > now)
+        attempts = deque((url, _USUAL_RESPONSE_BYTES) for url in urls)
+        while attempts:
+            url, limit = attempts.popleft()
+            transport = Transport(self._http, url, self._timeout_s, limit, _PROTOCOL_VERSION)
+            try:
+                result = operation(Gateway(self.network, transport))
+            except GatewayError as error:
+                self._demotion_end_times[url] = time.monotonic() + _DEMOTION_S
+                if error.code == "reply_too_large" and limit < _MAX_RESPONSE_BYTES:
+                    attempts.append((url, _MAX_RESPONSE_BYTES))
+                else:
+                    errors.append(error)
             else:
-                self._first_index = index % count
+                self._demotion_end_times.pop(url, None)
                 return result
         # A gateway's own answer says more than a failed connection.
         raise min(errors, key=lambda error: error.code == "unreachable")
-
-    def _send_request(self, url: str, request: _Request[T]) -> T:
-        try:
-            response, content = self._exchange_bytes(url, request)
-            with report_malformed("response"):
-                value: Any = json.loads(content) if content else None
-                if response.is_success or value["code"] == "superseded":
-                    return request.parse(value)
-                retry_after_s = _RETRY_AFTER_S if "retry-after" in response.headers else 0
-                raise GatewayError(str(value["code"]), repr(value["detail"]), retry_after_s)
-        except httpx.HTTPError as error:
-            raise GatewayError("unreachable", f"{url}: {error!r}") from error
-        except (FormatError, VerificationError) as error:
-            raise GatewayError("invalid_reply", f"{url}: {error}") from error
-
-    def _exchange_bytes(self, url: str, request: _Request[T]) -> tuple[httpx.Response, bytearray]:
-        deadline, content = time.monotonic() + self._timeout_s, bytearray()
-        method, url = "GET" if request.body is None else "POST", f"{url}/v1/{request.path}"
-        with self._http.stream(method, url, json=request.body, headers=request.headers) as response:
-            for chunk in response.iter_raw():
-                content += chunk
-                check_integer("response length", len(content), 0, _MAX_RESPONSE_BYTES)
-                if time.monotonic() > deadline:
-                    raise httpx.ReadTimeout(f"the response took over {self._timeout_s} s")
-        return response, content
-
-
-def verify_signed_accounts(
-    network: Network, address: str, nonce: bytes, replies: Sequence[Any]
-) -> list[Account]:
-    """Returns the account in each validly signed reply, counting each validator once."""
-    check_integer("reply count", len(replies), 0, MAX_VALIDATORS)
-    context = compute_hash(
-        Domain.READ_REQUEST, nonce, encode_list([network.parse_address(address)])
-    )
-    accounts = {}
-    for reply in replies:
-        account, signer = _parse_account(reply["account"]), reply["validator"]
-        fields = account.balance, account.next_sequence, account.credit_count
-        body = encode_list([b"".join(map(encode_varint, fields))])
-        signature = check_bytes("signature", bytes.fromhex(reply["signature"]), 64)
-        if network.verify_statement(Domain.READ_REPLY, context, signer, body, signature):
-            accounts[signer] = account
-    return list(accounts.values())
-
-
-def _parse_account(value: Any) -> Account:
-    return Account(
-        parse_amount(value["balance"]),
-        check_integer("next_sequence", int(value["next_sequence"]), 0, MAX_U64),
-        check_integer("credit_count", int(value["credit_count"]), 0, MAX_U64),
-    )

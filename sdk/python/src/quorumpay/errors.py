@@ -13,6 +13,8 @@ WalletErrorCode = Literal[
     "key_conflict",
     "needs_restore",
     "not_recipient",
+    "not_sent",
+    "possible_repeat",
     "queue_full",
     "restore_unconfirmed",
     "stopped",
@@ -47,7 +49,8 @@ class VerificationError(QuorumPayError):
 class GatewayError(QuorumPayError):
     """A request without a result. A transfer that it carried stays valid and may become final.
 
-    `code` is the code of the gateway's problem document, `unreachable` or `invalid_reply`.
+    `code` is the code of the gateway's problem document, or the client's own, such as `unreachable`
+    or `invalid_reply`.
     """
 
     def __init__(self, code: str, detail: str, retry_after_s: float = 0) -> None:

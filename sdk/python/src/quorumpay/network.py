@@ -34,7 +34,7 @@ _ADDRESS_PATTERN = re.compile(f"([a-z]{{1,30}})1([{CHARSET}]{{6,88}})")
 
 
 class Network:
-    """A committee of validators, and the URLs of its gateways."""
+    """A committee of validators, and the URLs of its gateways and indexers."""
 
     def __init__(self, description: Mapping[str, Any]) -> None:
         """Takes a parsed network file. For the body of `/v1/network`, also compare `id`."""
@@ -57,8 +57,14 @@ class Network:
             )
             epoch = encode_integer(int(description["epoch"]), 8)
             self.committee_id = compute_hash(Domain.COMMITTEE, self.id, epoch, keys)
-            gateways = description.get("gateways", [])
-            self.gateway_urls = [str(item["http_url"]) for item in gateways if "http_url" in item]
+            # The input of rendezvous hashing for each URL.
+            self.gateway_identities = {
+                str(item["http_url"]): _parse_gateway_identity(item)
+                for item in description.get("gateways", [])
+                if "http_url" in item
+            }
+            self.gateway_urls = list(self.gateway_identities)
+            self.indexer_urls = [str(url) for url in description.get("indexers", [])]
         self.max_faulty = (len(self.validator_keys) - 1) // 3
         self.quorum = len(self.validator_keys) - self.max_faulty
 
@@ -106,6 +112,13 @@ class Network:
             return False
         digest = compute_hash(domain, self.committee_id, context, bytes([signer]), body)
         return verify_signature(self.validator_keys[signer], digest, signature)
+
+
+def _parse_gateway_identity(gateway: Any) -> bytes:
+    # The body of `/v1/network` has only URLs.
+    if "endpoint" not in gateway:
+        return str(gateway["http_url"]).encode()
+    return bytes.fromhex(gateway["public_key"]) + str(gateway["endpoint"]).encode()
 
 
 def _parse_validator_keys(validators: Any) -> list[bytes]:

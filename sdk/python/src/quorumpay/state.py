@@ -8,18 +8,19 @@ Changes are staged until `WalletState.commit`. The store holds JSON under these 
     queue/<number>     the idempotency key of an unfinished payment, numbered by arrival
     payment/<key>      a payment's output and status
     certificate/<n>    the transfer id and the certificate file of sequence n
+    foreign/<hash>     present for each output that another copy of the wallet has paid
 """
 
 import json
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import asdict, dataclass, replace
 from functools import lru_cache
-from itertools import islice
+from itertools import chain, islice
 from typing import Any, Literal
 
 from .amount import format_amount
-from .certificate import Certificate, decode_certificate_file
+from .certificate import AnyCertificate, Certificate, decode_certificate_file
 from .checksums import VerifiedStore
 from .codec import check_integer, decode
 from .crypto import SigningKey
@@ -80,6 +81,8 @@ class Header:
     is_last_undelivered: bool = False
     queue_start: int = 0
     queue_end: int = 0
+    # The start and end of each range of sequences that another copy used for unknown transfers.
+    missing_ranges: Sequence[Sequence[int]] = ()
 
 
 class WalletState:
@@ -102,6 +105,10 @@ class WalletState:
         # If it exists, its outputs are the first of the queue, or the queue is empty.
         self.pending = decode(bytes.fromhex(pending), SignedTransfer.read) if pending else None
         self.received = [_decode_certificate(text) for text in self._read_value("received") or []]
+        # Payments that follow the queue, and are stored only by the commit that signs them.
+        self.provisional: dict[str, Output] = {}
+        # Keys that may repeat a payment of another copy.
+        self.confirmed_keys: set[str] = set()
         self.queue: deque[tuple[str, Output]] = deque()
         for number in range(self.header.queue_start, self.header.queue_end):
             payment_key = self._read_value(f"queue/{number}")
@@ -118,32 +125,37 @@ class WalletState:
         self._committed_header = replace(self.header)
         return results
 
-    def enqueue_payments(self, payments: Sequence[Payment]) -> list[Result | None]:
+    def enqueue_payments(
+        self, payments: Sequence[Payment], *, is_provisional: bool
+    ) -> list[Result | None]:
         """Queues all payments whose keys are unused, or none. Returns the results that exist."""
-        new_outputs: dict[str, Output] = {}
+        unstored: dict[str, Output] = {}
         results = []
         for payment in payments:
             key, output = _parse_payment(self._network, payment)
-            entry = self._read_value(f"payment/{key}")
-            earlier = (
-                entry["output"] if entry else new_outputs.setdefault(key, output).encode().hex()
-            )
+            if entry := self._read_value(f"payment/{key}"):
+                earlier = entry["output"]
+            else:
+                self._check_new_payment(payment, output)
+                earlier = unstored.setdefault(key, self.provisional.get(key, output)).encode().hex()
             if earlier != output.encode().hex():
                 raise WalletError("key_conflict", f"{key!r} has another recipient, amount or memo")
-            if not entry and not is_valid_public_key(output.recipient):
-                detail = f"nobody or anybody can spend from {payment.recipient}, in payment {key!r}"
-                raise WalletError("invalid_recipient", detail)
             results.append(self._read_result(key, entry) if entry else None)
-        if new_outputs and self.header.needs_restore:
-            raise WalletError("needs_restore", "the wallet is an outdated copy or an imported key")
-        if len(self.queue) + len(new_outputs) > _MAX_QUEUED_PAYMENTS:
+        new_count = sum(key not in self.provisional for key in unstored)
+        if self.count_unfinished() + new_count > _MAX_QUEUED_PAYMENTS:
             raise WalletError("queue_full", f"the limit is {_MAX_QUEUED_PAYMENTS} payments")
-        for key, output in new_outputs.items():
-            self._stage_value(f"queue/{self.header.queue_end}", key)
-            self._stage_payment(key, output, {"status": "unfinished"})
-            self.queue.append((key, output))
-            self.header.queue_end += 1
+        self.provisional |= unstored
+        if not is_provisional:
+            self._store_provisional(list(unstored))
         return results
+
+    def drop_provisional(self, key: str, error: WalletError) -> None:
+        """Ends the payment with `error` and frees its key, unless it is stored."""
+        if self.provisional.pop(key, None):
+            self._results.append((key, error))
+
+    def count_unfinished(self) -> int:
+        return len(self.queue) + len(self.provisional)
 
     def sign_funded_payments(self) -> None:
         """Signs the longest prefix of the queue that the proven balance covers, unless it is empty.
@@ -152,11 +164,13 @@ class WalletState:
         """
         assert self.pending is None
         balance, outputs = self.header.proven_balance, []
-        for _, output in islice(self.queue, MAX_OUTPUTS):
+        for _, output in islice(chain(self.queue, self.provisional.items()), MAX_OUTPUTS):
             if (balance := balance - output.amount) < 0:
                 break
             outputs.append(output)
         if outputs:
+            provisional_count = max(len(outputs) - len(self.queue), 0)
+            self._store_provisional(list(islice(self.provisional, provisional_count)))
             transfer = Transfer.build_randomized(
                 self._key.public_key, self.header.next_sequence, outputs
             )
@@ -174,27 +188,47 @@ class WalletState:
         header.next_sequence, header.is_last_undelivered = transfer.sequence + 1, True
         header.proven_balance = max(header.proven_balance - transfer.compute_total(), 0)
         # The queue is empty if the transfer is another copy's.
+        if not self.queue:
+            self._stage_foreign_outputs(transfer)
         for index in range(min(len(transfer.outputs), len(self.queue))):
             status = {"status": "final", "sequence": transfer.sequence, "output_index": index}
             self._finish_payment(status, Receipt(transfer_id, index, certificate))
 
-    def record_balance(self, balance: int, queue_end: int) -> None:
+    def record_balance(
+        self, balance: int, queue_end: int, provisional: Mapping[str, Output]
+    ) -> None:
         """Takes a proven balance, and refuses the leading payments that exceed it.
 
-        Payments from number `queue_end` arrived during the proof and may rely on a later credit.
+        `queue_end` and `provisional` are from before the proof. A payment that arrived during it
+        may rely on a later credit.
         """
         assert self.pending is None
         balance = self.header.proven_balance = max(balance, self.header.proven_balance)
         while self.header.queue_start < queue_end and self.queue[0][1].amount > balance:
-            needed, available = format_amount(self.queue[0][1].amount), format_amount(balance)
-            detail = f"{needed} is needed and the balance is {available}; nothing was signed"
-            self._finish_payment(None, WalletError("insufficient_funds", detail))
+            self._finish_payment(None, _build_insufficient_funds(self.queue[0][1], balance))
+        for key, output in list(self.provisional.items()):
+            if self.queue or output.amount <= balance or provisional.get(key) is not output:
+                break
+            self.drop_provisional(key, _build_insufficient_funds(output, balance))
 
     def skip_to_sequence(self, sequence: int) -> None:
         """Takes the proof that another copy has used the sequences before `sequence`."""
         self._mark_outdated()
         self._set_pending(None)
-        self.header.next_sequence, self.header.is_last_undelivered = sequence, False
+        header = self.header
+        header.missing_ranges = [*header.missing_ranges, (header.next_sequence, sequence)]
+        header.next_sequence, header.is_last_undelivered = sequence, False
+
+    def record_missing_transfer(self, transfer: Transfer) -> None:
+        """Takes the verified transfer of the first missing sequence."""
+        self._stage_foreign_outputs(transfer)
+        first = transfer.sequence + 1
+        self.header.missing_ranges = [
+            (max(start, first), end) for start, end in self.header.missing_ranges if end > first
+        ]
+
+    def count_missing_transfers(self) -> int:
+        return sum(end - start for start, end in self.header.missing_ranges)
 
     def adopt_locked_transfers(self, transfers: Sequence[SignedTransfer]) -> None:
         """If another copy has signed for the next sequence, makes a locked transfer pending."""
@@ -203,33 +237,71 @@ class WalletState:
             self._mark_outdated()
             self._set_pending(transfers[0])
 
-    def receive_certificate(self, certificate: Certificate) -> None:
-        """Keeps the verified certificate of a payment to this account until it is acknowledged."""
-        if all(output.recipient != self._key.public_key for output in certificate.transfer.outputs):
+    def receive_certificate(self, certificate: AnyCertificate) -> None:
+        """Keeps the verified certificate of a payment to this account until it is applied."""
+        outputs = certificate.get_outputs().values()
+        if all(output.recipient != self._key.public_key for output in outputs):
             raise WalletError("not_recipient", f"no output is for {self.header.address}")
-        if all(other.transfer != certificate.transfer for other in self.received):
-            if len(self.received) == _MAX_RECEIVED_CERTIFICATES:
-                raise WalletError(
-                    "queue_full", f"{len(self.received)} certificates are undelivered"
-                )
-            self._set_received([*self.received, certificate])
+        by_slot = {other.get_slot(): other for other in self.received}
+        # Validators can apply a whole certificate even if they have no lock.
+        if not isinstance(by_slot.get(certificate.get_slot()), Certificate):
+            by_slot[certificate.get_slot()] = certificate
+        if len(by_slot) > _MAX_RECEIVED_CERTIFICATES:
+            raise WalletError("queue_full", f"{len(self.received)} certificates are undelivered")
+        self._set_received(list(by_slot.values()))
 
     def count_undelivered(self) -> int:
         return len(self.received) + self.header.is_last_undelivered
 
-    def read_undelivered(self) -> list[Certificate]:
+    def read_undelivered(self) -> list[AnyCertificate]:
         if not self.header.is_last_undelivered:
             return self.received
         return [*self.received, self._read_certificate(self.header.next_sequence - 1)[1]]
 
-    def record_acknowledgment(self, certificate: Certificate) -> None:
-        if certificate.transfer.get_slot() == (self._key.public_key, self.header.next_sequence - 1):
+    def record_delivery(self, slot: tuple[bytes, int]) -> None:
+        if slot == (self._key.public_key, self.header.next_sequence - 1):
             self.header.is_last_undelivered = False
-        self._set_received([other for other in self.received if other is not certificate])
+        self._set_received([other for other in self.received if other.get_slot() != slot])
+
+    def _check_new_payment(self, payment: Payment, output: Output) -> None:
+        key = payment.key
+        if not is_valid_public_key(output.recipient):
+            detail = f"nobody or anybody can spend from {payment.recipient}, in payment {key!r}"
+            raise WalletError("invalid_recipient", detail)
+        if self.header.needs_restore:
+            raise WalletError("needs_restore", "the wallet is an outdated copy or an imported key")
+        if key in self.confirmed_keys:
+            return
+        if self._read_value(_build_foreign_key(output)):
+            raise WalletError(
+                "possible_repeat",
+                f"another copy of this wallet has paid the recipient, amount and memo of {key!r}; "
+                "to pay them again, call `confirm_repeats`",
+            )
+        if missing_count := self.count_missing_transfers():
+            raise WalletError(
+                "possible_repeat",
+                f"{missing_count} transfers of another copy are unknown, and may include {key!r}; "
+                "call `restore` with an indexer, `confirm_repeats` or `accept_missing_history`",
+            )
+
+    def _store_provisional(self, keys: Sequence[str]) -> None:
+        for key in keys:
+            output = self.provisional.pop(key)
+            self._stage_value(f"queue/{self.header.queue_end}", key)
+            self._stage_payment(key, output, {"status": "unfinished"})
+            self.queue.append((key, output))
+            self.header.queue_end += 1
+
+    def _stage_foreign_outputs(self, transfer: Transfer) -> None:
+        for output in transfer.outputs:
+            self._stage_value(_build_foreign_key(output), True)
 
     def _mark_outdated(self) -> None:
         """Another copy has signed. It may have spent the balance and made the queued payments."""
         self.header.needs_restore, self.header.proven_balance = True, 0
+        self.confirmed_keys.clear()
+        self._store_provisional(list(self.provisional))
         while self.queue:
             self._finish_payment(
                 {"status": "indeterminate"}, _build_indeterminate(self.queue[0][0])
@@ -251,13 +323,15 @@ class WalletState:
 
     def _load_certificate(self, sequence: int) -> tuple[bytes, Certificate]:
         transfer_id, file = self._read_value(f"certificate/{sequence}")
-        return bytes.fromhex(transfer_id), _decode_certificate(file)
+        certificate = _decode_certificate(file)
+        assert isinstance(certificate, Certificate)
+        return bytes.fromhex(transfer_id), certificate
 
     def _set_pending(self, signed: SignedTransfer | None) -> None:
         self.pending = signed
         self._stage_value("pending", signed.encode().hex() if signed else None)
 
-    def _set_received(self, certificates: list[Certificate]) -> None:
+    def _set_received(self, certificates: list[AnyCertificate]) -> None:
         self.received = certificates
         self._stage_value("received", [item.encode_file().hex() for item in certificates])
 
@@ -284,10 +358,18 @@ def _parse_payment(network: Network, payment: Payment) -> tuple[str, Output]:
     return payment.key, Output(recipient, payment.amount, payment.memo)
 
 
-def _decode_certificate(file_hex: str) -> Certificate:
-    certificate = decode_certificate_file(bytes.fromhex(file_hex))
-    assert isinstance(certificate, Certificate)
-    return certificate
+def _decode_certificate(file_hex: str) -> AnyCertificate:
+    return decode_certificate_file(bytes.fromhex(file_hex))
+
+
+def _build_foreign_key(output: Output) -> str:
+    return "foreign/" + output.compute_leaf(salt=b"").hex()
+
+
+def _build_insufficient_funds(output: Output, balance: int) -> WalletError:
+    needed, available = format_amount(output.amount), format_amount(balance)
+    detail = f"{needed} is needed and the balance is {available}; nothing was signed"
+    return WalletError("insufficient_funds", detail)
 
 
 def _build_indeterminate(key: str) -> WalletError:

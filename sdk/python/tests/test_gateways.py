@@ -1,0 +1,140 @@
+"""Gateways that lie, fail or are slow."""
+
+import signal
+import time
+from dataclasses import replace
+
+import pytest
+from conftest import BALANCE, TIMEOUT_S, expect_error, sign_payment, wait_until
+
+import quorumpay as qp
+
+
+@pytest.fixture
+def locked_transfer(devnet, key, payment, proxy):
+    """Another copy's transfer, which validators have locked and nobody completes."""
+    signed, client = sign_payment(devnet, key, payment), qp.Client(devnet.network, [proxy.url])
+    try:
+        devnet.signal_processes(("relay", "validator-2", "validator-3"), signal.SIGSTOP)
+        with pytest.raises(qp.GatewayError):
+            qp.Client(devnet.network, devnet.network.gateway_urls[1:]).submit_transfer(signed)
+        devnet.signal_processes("gateway-1", signal.SIGSTOP)
+        devnet.signal_processes("validator", signal.SIGCONT)
+        wait_until(lambda: client.query_slot(key, 0).unlocked_count < devnet.network.quorum)
+        yield signed
+    finally:
+        devnet.signal_processes("", signal.SIGCONT)
+
+
+@pytest.mark.usefixtures("locked_transfer")
+def test_hidden_lock_causes_no_conflicting_signature(open_wallet, payment, proxy, urls):
+    def hide_transfers(body):
+        return body | {"transfers": []}
+
+    def change_states(body):
+        states = [state | {"state": "unlocked"} for state in body["states"]]
+        return hide_transfers(body) | {"states": states}
+
+    other = replace(payment, key="other", amount=7)
+    for change in (change_states, hide_transfers):
+        proxy.change_replies("/slots/", change)
+        with open_wallet(urls=[proxy.url]) as wallet:
+            wallet.enqueue([other])
+            wait_until(lambda: wallet.get_progress().obstacle)
+    assert proxy.submissions == []
+    with open_wallet(urls=urls) as wallet:
+        with expect_error("indeterminate"):
+            wallet.pay(other, TIMEOUT_S)
+        progress = wallet.restore(timeout_s=TIMEOUT_S)
+        assert (progress.next_sequence, progress.proven_balance) == (1, 900)
+        with expect_error("possible_repeat"):
+            wallet.pay(payment)
+
+
+def test_forged_or_replayed_balance_is_not_reported(devnet, key, proxy, urls):
+    def inflate_balances(body):
+        for reply in body["replies"]:
+            reply["account"]["balance"] = "1000000"
+        return body
+
+    address, bodies = devnet.network.format_address(key.public_key), []
+    client = qp.Client(devnet.network, [proxy.url])
+    proxy.change_replies("/signed", lambda body: bodies.append(body) or body)
+    assert client.read_account(address).balance == BALANCE
+    for change in (
+        inflate_balances,
+        lambda _: bodies[0],
+        lambda body: {"replies": body["replies"][:2] * 2},
+    ):
+        proxy.change_replies("/signed", change)
+        with pytest.raises(qp.GatewayError, match="invalid_reply"):
+            client.read_account(address)
+        assert qp.Client(devnet.network, urls).read_account(address).balance == BALANCE
+
+
+@pytest.mark.parametrize("is_whole", [True, False])
+def test_false_acknowledgment_deletes_no_certificate(
+    devnet, key, open_wallet, payment, proxy, urls, is_whole
+):
+    own_payment = replace(payment, recipient=devnet.network.format_address(key.public_key))
+    signed = sign_payment(devnet, devnet.create_funded_key(BALANCE), own_payment)
+    certificate = devnet.client.submit_transfer(signed)
+    proxy.intercept = lambda *_: {"replies": []}
+    with open_wallet(urls=[proxy.url]) as wallet:
+        with expect_error("timeout"):
+            wallet.receive_certificate(
+                certificate if is_whole else certificate.extract_payments()[0], timeout_s=0.3
+            )
+        assert wallet.get_progress().undelivered_count == 1
+    with open_wallet(urls=urls) as wallet:
+        wallet.deliver_certificates(TIMEOUT_S)
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE + 100
+
+
+@pytest.mark.parametrize("code", ["insufficient_funds", "outcome_unknown", "superseded"])
+def test_unsigned_refusal_causes_a_failover(open_wallet, payment, proxy, urls, code):
+    with open_wallet(urls=urls) as wallet:
+        wallet.synchronize(TIMEOUT_S)
+        proxy.status, proxy.intercept = 409, lambda *_: {"code": code, "detail": ""}
+        assert wallet.pay(payment, TIMEOUT_S).certificate.transfer.sequence == 0
+    assert proxy.submissions
+
+
+def test_transfer_completes_on_a_link_slower_than_the_timeout(devnet, open_wallet, payment, proxy):
+    # 50 KB take 1.5 s in each direction.
+    payments = [replace(payment, key=str(index), amount=1) for index in range(400)]
+    proxy.bytes_per_s = 32_000
+    with open_wallet(client=qp.Client(devnet.network, [proxy.url], timeout_s=1)) as wallet:
+        indexes = [future.result(TIMEOUT_S).output_index for future in wallet.enqueue(payments)]
+    assert indexes == list(range(400))
+
+
+@pytest.mark.parametrize(("bytes_per_s", "length"), [(500, 90_000), (50_000, 4_000_000)])
+def test_endless_reply_causes_a_failover(
+    devnet, open_wallet, payment, proxy, urls, bytes_per_s, length
+):
+    assert length / bytes_per_s > TIMEOUT_S
+    proxy.bytes_per_s, proxy.intercept = bytes_per_s, lambda *_: b" " * length
+    with open_wallet(client=qp.Client(devnet.network, urls, timeout_s=1)) as wallet:
+        assert wallet.pay(payment, TIMEOUT_S).output_index == 0
+
+
+def test_large_reply_is_read_if_no_gateway_has_a_smaller_one(devnet, payment, proxy):
+    proxy.change_replies("/signed", lambda body: body | {"padding": " " * 200_000})
+    assert qp.Client(devnet.network, [proxy.url]).read_account(payment.recipient).balance == 0
+
+
+@pytest.mark.parametrize("offset_s", [-31 * 60, 31 * 60])
+def test_wallet_with_a_wrong_clock_pays(monkeypatch, open_wallet, payment, offset_s):
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + offset_s)
+    with open_wallet() as wallet:
+        assert wallet.pay(payment, TIMEOUT_S).output_index == 0
+
+
+def test_error_names_the_status_or_the_version(devnet, payment, proxy):
+    client, proxy.protocol_version = qp.Client(devnet.network, [proxy.url]), None
+    with pytest.raises(qp.GatewayError, match=r"^unsupported_version: .* 2 or older"):
+        client.read_account(payment.recipient)
+    proxy.status, proxy.intercept = 502, lambda *_: b"<html>Bad Gateway</html>"
+    with pytest.raises(qp.GatewayError, match="HTTP status 502"):
+        client.read_account(payment.recipient)

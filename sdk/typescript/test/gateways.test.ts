@@ -1,0 +1,153 @@
+/** Gateways that lie, fail or are slow. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import * as qp from "../src/index.js";
+import {
+  BALANCE,
+  createClient,
+  createFixture,
+  devnet,
+  firstUrl,
+  network,
+  secondUrl,
+  signPayment,
+} from "./fixture.js";
+import { WAIT, waitUntil } from "./support.js";
+
+test("hidden lock causes no conflicting signature", async (context) => {
+  const { key, payment, proxy, urls, openWallet } = await createFixture(context);
+  // Validators lock another copy's transfer, and nobody completes it.
+  context.after(() => devnet.signalProcesses(/./, "SIGCONT"));
+  devnet.signalProcesses(/relay|validator-[23]/, "SIGSTOP");
+  await assert.rejects(createClient([secondUrl]).submitTransfer(signPayment(key, payment)));
+  devnet.signalProcesses(/gateway-1/, "SIGSTOP");
+  devnet.signalProcesses(/validator/, "SIGCONT");
+  const client = createClient([firstUrl]);
+  await waitUntil(async () => (await client.querySlot(key, 0n)).unlockedCount < network.quorum);
+
+  const hideTransfers = (body: string) =>
+    JSON.stringify({ ...JSON.parse(body || "{}"), transfers: [] });
+  const changeStates = (body: string) => hideTransfers(body).replaceAll('"locked"', '"unlocked"');
+  const other = { ...payment, key: "other", amount: 7n };
+  for (const change of [changeStates, hideTransfers]) {
+    proxy.changeResponse = change;
+    const wallet = await openWallet();
+    assert.equal((await wallet.enqueue([other])).length, 1);
+    await waitUntil(async () => (await wallet.getProgress()).obstacle !== undefined);
+    await wallet.close();
+  }
+  assert.deepEqual(proxy.submissions, []);
+  const wallet = await openWallet({ urls });
+  await assert.rejects(wallet.pay(other, WAIT), { code: "indeterminate" });
+  const { nextSequence, provenBalance } = await wallet.restore(WAIT);
+  assert.deepEqual([nextSequence, provenBalance], [1n, 900n]);
+  await assert.rejects(wallet.pay(payment), { code: "possible_repeat" });
+});
+
+test("forged or replayed balance is not reported", async (context) => {
+  const { key, proxy, urls } = await createFixture(context);
+  const [address, client] = [network.formatAddress(key.publicKey), createClient([proxy.url])];
+  let firstBody = "";
+  proxy.changeResponse = (body) => (firstBody = body);
+  assert.equal((await client.readAccount(address)).balance, BALANCE);
+  for (const change of [
+    (body: string) => body.replaceAll('"0.001000"', '"1000000"'),
+    (body: string) => body.replace(/"validator":[23]/g, '"validator":0'),
+    () => firstBody,
+  ]) {
+    proxy.changeResponse = change;
+    await assert.rejects(client.readAccount(address), { code: "invalid_reply" });
+    assert.equal((await createClient(urls).readAccount(address)).balance, BALANCE);
+  }
+});
+
+test("false acknowledgment deletes no certificate", async (context) => {
+  for (const isWhole of [true, false]) {
+    const { proxy, urls, openWallet } = await createFixture(context);
+    proxy.fixedReply = { status: 200, body: '{"replies":[]}' };
+    const first = await openWallet();
+    const credit = { recipient: first.address, amount: 100n };
+    const signed = signPayment(await devnet.createFundedKey(BALANCE), credit);
+    const whole = await devnet.client.submitTransfer(signed);
+    const certificate = isWhole ? whole : qp.extractPayments(whole)[0];
+    assert(certificate);
+    await assert.rejects(first.receiveCertificate(certificate, { timeoutMs: 300 }), {
+      code: "timeout",
+    });
+    assert.equal((await first.getProgress()).undeliveredCount, 1);
+    await first.close();
+    const wallet = await openWallet({ urls });
+    await wallet.deliverCertificates(WAIT);
+    assert.equal((await wallet.synchronize(WAIT)).provenBalance, BALANCE + 100n);
+  }
+});
+
+test("unsigned refusal causes a failover", async (context) => {
+  for (const code of ["insufficient_funds", "outcome_unknown", "superseded"]) {
+    const { payment, proxy, urls, openWallet } = await createFixture(context);
+    const wallet = await openWallet({ urls });
+    await wallet.synchronize(WAIT);
+    proxy.fixedReply = { status: 409, body: JSON.stringify({ code, detail: "" }) };
+    assert.equal((await wallet.pay(payment, WAIT)).certificate.transfer.sequence, 0n);
+    assert(proxy.submissions.length > 0);
+  }
+});
+
+test(
+  "transfer completes on a link slower than the timeout",
+  { timeout: WAIT.timeoutMs },
+  async (context) => {
+    const { payment, proxy, openWallet } = await createFixture(context);
+    // 50 KB take 1.5 s in each direction.
+    const indexes = [...Array(400).keys()];
+    proxy.bytesPerMs = 32;
+    const wallet = await openWallet({ client: createClient([proxy.url], 1000) });
+    const payments = indexes.map((index) => ({ ...payment, key: `${index}`, amount: 1n }));
+    const receipts = await Promise.all(await wallet.enqueue(payments));
+    assert.deepEqual(
+      receipts.map((receipt) => receipt.outputIndex),
+      indexes,
+    );
+  },
+);
+
+test("endless reply causes a failover", async (context) => {
+  for (const [bytesPerMs, length] of [
+    [0.5, 90_000],
+    [50, 4_000_000],
+  ] as const) {
+    assert(length / bytesPerMs > WAIT.timeoutMs);
+    const { payment, proxy, urls, openWallet } = await createFixture(context);
+    Object.assign(proxy, { bytesPerMs, fixedReply: { status: 200, body: " ".repeat(length) } });
+    const wallet = await openWallet({ client: createClient(urls, 1000) });
+    assert.equal((await wallet.pay(payment, WAIT)).outputIndex, 0);
+  }
+});
+
+test("large reply is read if no gateway has a smaller one", async (context) => {
+  const { payment, proxy } = await createFixture(context);
+  proxy.changeResponse = (body) => body.padEnd(200_000);
+  assert.equal((await createClient([proxy.url]).readAccount(payment.recipient)).balance, 0n);
+});
+
+for (const offsetMinutes of [-31, 31]) {
+  test(`wallet pays with a clock offset of ${offsetMinutes} minutes`, async (context) => {
+    const { payment, openWallet } = await createFixture(context);
+    context.mock.method(Date, "now", () => new Date().getTime() + offsetMinutes * 60_000);
+    const wallet = await openWallet({ urls: [firstUrl] });
+    assert.equal((await wallet.pay(payment, WAIT)).outputIndex, 0);
+  });
+}
+
+test("error names the status or the version", async (context) => {
+  const { payment, proxy } = await createFixture(context);
+  const readAccount = () => createClient([proxy.url]).readAccount(payment.recipient);
+  proxy.headers = {};
+  await assert.rejects(readAccount(), { code: "unsupported_version", message: /2 or older/ });
+  for (const body of ["<html>Bad Gateway</html>", ""]) {
+    proxy.fixedReply = { status: 502, body };
+    await assert.rejects(readAccount(), /HTTP status 502/);
+  }
+});
