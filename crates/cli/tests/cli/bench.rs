@@ -79,6 +79,7 @@ fn every_traffic_kind_passes_the_audit_and_the_checker() {
         payment_sources.map(count_offered).iter().sum::<u64>()
     );
     assert_eq!(report["honest_unfinished"], 0);
+    assert!(report["validator"]["vote_amplification"].as_f64() > Some(0.5));
     // A quorum of three gets each transfer's signature.
     assert!(report["gateway"]["network_bytes_per_transfer"].as_f64() > Some(3.0 * 64.0));
 
