@@ -82,3 +82,31 @@ once per millisecond, so the generator's CPU per transfer means little at a low 
 Nearly every key of the generator signs once, so it calls AWS-LC's C function with a public key from the genesis file. The product
 used the same unsafe call, and now uses `aws-lc-rs`. In three runs that alternated the two, on a busy machine, the median signature took
 11.7, 13.3 and 13.1 µs through the wrapper, and 11.5, 13.1 and 12.8 µs without it. A validator signs once per batch.
+
+## Default clients for honest senders
+
+Shed payments waited in one retry queue with the attackers' resends, under a budget of a quarter of the rate, so the generator
+turned shedding into seconds of latency. Whether a replay missed the gateway's cache depended on the load host's core count:
+1% with one connection per thread, 45% with two. Honest senders now use the default client, each dishonest source has its own
+threads, connections and budget, and `miss_ratio` is a key. Workers hand settled transfers over with `try_lock`, so they never wait.
+
+- A default client hides `overloaded`, so it got an observer. Sending a sample through a second client was rejected: that is no longer the default behavior.
+- It also resends `pending` for 10 s, which would multiply a sequence-gap attack. Attackers turn that off.
+- Up to 7% of gaps stayed unfinished. The guess that gateways answered with another reason was wrong: no reply reached the generator,
+  because the client ignored `pending` from a gateway that it had left after 500 ms of silence.
+- Gaps are at least 2^32 ahead, so they can share honest senders' accounts and still never become valid.
+
+**Cost.** A default client reaches every gateway, so each thread would verify the votes of every batch. A thread therefore owns senders that
+rank the same gateways first, which costs a table lookup for every arrival in every thread. With 10 validators, 4 gateways, a million accounts
+and 70,000 transfers/s, in the dev profile on 32 saturated cores, alternating runs took 27.0, 25.0 and 20.2 us per transfer with that assignment,
+and 31.7, 21.2 and 19.5 us with an arbitrary one: no measurable gain. It stays because verification grows with the quorum and the gateway count,
+by calculation about eightfold for 40 validators and 8 gateways. That case is not measured.
+
+In a profile of that workload, signing was 28% of the samples, vote verification about 4%, the owner lookup 3.6% and the account table 3.9%.
+No other function of the generator reached 3%, so there was no easy saving.
+
+## Funding outside the genesis
+
+The address table stays the full genesis file, so hosts reuse one file with and without `genesis_accounts`, and a short genesis is written
+beside it. The funding transfers are of kind 0 and follow from the workload, so a resumed funding signs the same bytes. A whole run that funds
+a million accounts on four validators took 7.5 s. One sender has one transfer in flight, so 40 million accounts take 9,766 round trips; that is not measured.
