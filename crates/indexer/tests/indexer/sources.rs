@@ -1,6 +1,7 @@
 //! Sources that overlap, omit, stall, lie, or lose their archive.
 
-use quorumpay_protocol::{EncodedRecord, Record};
+use quorumpay_protocol::{EncodedRecord, Network, Record};
+use quorumpay_testkit::SlowLink;
 
 use crate::support::{Fixture, MERCHANT, wait_until};
 
@@ -79,4 +80,20 @@ async fn archive_that_is_rebuilt_between_a_list_and_its_fetch_is_listed_again() 
     fixture.archives[0].lock().entries.clear();
     fixture.publish_entries(0, [entry]).await;
     assert_eq!(fixture.read_feed(None).await.0, [2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn record_that_outlasts_the_request_timeout_is_fetched_once() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    let entry = fixture.certify_payments(1..=1000);
+    let link = SlowLink::new(entry.1.0.len() as u32 / 6);
+    let mut file = fixture.keys.network.get_file().clone();
+    for validator in &mut file.validators {
+        validator.endpoint = link.start_proxy(validator.endpoint.parse().unwrap()).to_string();
+    }
+    fixture.keys.network = Network::new(file).unwrap().into();
+    fixture.restart_indexer();
+    fixture.publish_entries(0, [entry]).await;
+    assert_eq!(fixture.archives[0].lock().fetched_count, 1);
 }

@@ -3,6 +3,7 @@
 mod admission;
 mod catch_up;
 mod certificates;
+mod clock;
 mod counterexamples;
 mod double_signing;
 mod format;
