@@ -1,5 +1,7 @@
 # A client's failover
 
+[The gateway router](gateway-router.md) replaced the avoidance and the latency balancing below.
+
 Figures are from [separate machines](separate-machines.md): 40 validators, 6 gateways, 200,000 transfers/s. Each is one run.
 
 ## Problem
