@@ -12,7 +12,7 @@ use super::{
 fn find_full_names(text: &str) -> BTreeSet<String> {
     let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
     let is_metric = |word: &&str| {
-        ROLES.iter().any(|role| word.starts_with(&format!("quorumpay_{role}_")))
+        ROLES.iter().chain(&["network"]).any(|role| word.starts_with(&format!("quorumpay_{role}_")))
             && !word.ends_with('_')
     };
     words.filter(is_metric).map(|word| word.trim_end_matches("_bucket").into()).collect()
@@ -48,6 +48,7 @@ async fn every_named_metric_is_exported_and_every_exported_one_is_documented() {
     documented.extend(find_table_names("docs/operations.md", "relay"));
     documented.extend(find_table_names("docs/gateway.md", "gateway"));
     documented.extend(find_full_names(&read_repository_file("docs/indexer.md")));
+    documented.extend(find_full_names(&read_repository_file("docs/operations.md")));
     let undocumented = exported.difference(&documented);
     // docs/http-api.md has the gateway's HTTP metrics.
     let undocumented = Vec::from_iter(undocumented.filter(|name| !name.contains("_http_")));
