@@ -44,7 +44,7 @@ pub use crate::{
     local::{
         change_log::{ArchiveEntry, ChangeLog, Changes, LockArchiveCursor},
         incarnations::IncarnationTable,
-        locks::{LockReader, RecentLock, SlotLocation, TransferLocation},
+        locks::{LockReader, MAX_RECENT_LOCK_AGE, RecentLock, SlotLocation, TransferLocation},
     },
     replicated::{AccountStore, ResolvedAccounts},
     table::get_loader_count,

@@ -53,7 +53,7 @@ pub enum Request {
     ListRecords { start: ArchivePosition, limit: u16 },
     /// Reads the records at these positions. Answered by [`Response::Records`].
     FetchRecords(#[borsh(deserialize_with = "read_list")] Vec<ArchivePosition>),
-    /// Lists the slots that have been locked for over a second and have no equivocation proof, in
+    /// Lists the slots that have been locked for over 5 s and have no equivocation proof, in
     /// the order in which they were locked, from a cursor that starts at 0. Answered by
     /// [`Response::Locks`].
     ListLocks { cursor: LockPosition },

@@ -26,7 +26,7 @@ mod node;
 mod server;
 mod slow_link;
 
-pub use quorumpay_validator::{ClientId, RequestSource, Role};
+pub use quorumpay_validator::{ClientId, MAX_RECENT_LOCK_AGE, RequestSource, Role};
 
 pub use crate::{
     cluster::{Cluster, build_vote_request},

@@ -36,7 +36,7 @@ pub use client::connect;
 pub use error::{SendError, TransportError};
 pub use links::{LinkEvent, LinkEvents, Links, Peer};
 pub use listener::{AcceptedConnection, Listener};
-pub use options::{ConnectionOptions, ListenerOptions};
+pub use options::{ConnectionOptions, ListenerOptions, PoolSelector};
 pub use pool::{
     Buffer, ConnectionPool, DEFAULT_MAX_BUFFERED_BYTES, Lease, Meter, PoolLimits, identify_source,
 };

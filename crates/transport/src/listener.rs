@@ -24,8 +24,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ConnectionOptions, ConnectionPool, FrameReceiver, FrameSender, ListenerOptions, PoolLimits,
-    PublicKey, TransportError, accept_socket, bind_socket, connection::start_connection,
-    frame::KEEPALIVE, tls, tls_session::Admission,
+    PoolSelector, PublicKey, TransportError, accept_socket, bind_socket,
+    connection::start_connection, frame::KEEPALIVE, tls, tls_session::Admission,
 };
 
 /// A handshake counts as stalled at this age: one intercontinental round trip, with headroom.
@@ -76,6 +76,7 @@ impl Listener {
             options: options.connection,
             pool: pool.clone(),
             reserved_permits: options.listed_keys.iter().map(create_reservation).collect(),
+            pool_selector: options.pool_selector,
             runtimes: options.runtimes,
             connections: connection_sender,
         });
@@ -118,6 +119,7 @@ struct Acceptor {
     tls: TlsAcceptor,
     options: ConnectionOptions,
     pool: Arc<ConnectionPool>,
+    pool_selector: Option<Arc<dyn PoolSelector>>,
     reserved_permits: HashMap<PublicKey, Arc<Semaphore>>,
     runtimes: HashMap<PublicKey, Handle>,
     connections: mpsc::Sender<AcceptedConnection>,
@@ -140,7 +142,10 @@ impl Acceptor {
                 }
             };
             // Without listed keys the handshake cannot succeed now, and refused clients keep retrying.
-            if self.reserved_permits.is_empty() && !self.pool.can_admit(peer_address.ip()) {
+            if self.reserved_permits.is_empty()
+                && self.pool_selector.is_none()
+                && !self.pool.can_admit(peer_address.ip())
+            {
                 continue;
             }
             while handshakes.try_join_next().is_some() {}
@@ -197,9 +202,20 @@ impl Acceptor {
         peer_address: SocketAddr,
     ) -> Option<Admission> {
         let reserved_permits = peer_key.and_then(|key| self.reserved_permits.get(&key));
-        match reserved_permits.and_then(|permits| permits.clone().try_acquire_owned().ok()) {
-            Some(permit) => Some(Admission::Listed { _permit: permit }),
-            None => self.pool.admit_connection(peer_address.ip()).await.map(Admission::Pooled),
+        if let Some(permit) =
+            reserved_permits.and_then(|permits| permits.clone().try_acquire_owned().ok())
+        {
+            return Some(Admission::Listed { _permit: permit });
         }
+        let pools = match self.pool_selector.as_ref().zip(peer_key) {
+            Some((selector, key)) => selector.list_pools(&key, &self.pool),
+            None => vec![self.pool.clone()],
+        };
+        for pool in pools {
+            if let Some(lease) = pool.admit_connection(peer_address.ip()).await {
+                return Some(Admission::Pooled(lease));
+            }
+        }
+        None
     }
 }

@@ -1,10 +1,10 @@
 //! Limits and timeouts.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, fmt, sync::Arc, time::Duration};
 
 use tokio::runtime::Handle;
 
-use crate::{DEFAULT_MAX_BUFFERED_BYTES, PublicKey};
+use crate::{ConnectionPool, DEFAULT_MAX_BUFFERED_BYTES, PublicKey};
 
 /// The settings of one end of a connection.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +50,19 @@ impl ConnectionOptions {
     }
 }
 
+/// Gives unlisted clients that have proved a key other pools than the listener's own.
+pub trait PoolSelector: Send + Sync {
+    /// Returns the pools in which to try to admit a client with `key`, in order.
+    fn list_pools(&self, key: &PublicKey, public: &Arc<ConnectionPool>)
+    -> Vec<Arc<ConnectionPool>>;
+}
+
+impl fmt::Debug for dyn PoolSelector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("PoolSelector")
+    }
+}
+
 /// The settings of a [`Listener`](crate::Listener).
 #[derive(Clone, Debug)]
 pub struct ListenerOptions {
@@ -64,6 +77,8 @@ pub struct ListenerOptions {
     pub listed_keys: Vec<PublicKey>,
     /// The runtimes that serve the connections of these clients, in place of the listener's own.
     pub runtimes: HashMap<PublicKey, Handle>,
+    /// Without one, every unlisted client is in the listener's own pool.
+    pub pool_selector: Option<Arc<dyn PoolSelector>>,
     /// The number of connections reserved for each listed key.
     pub connections_per_listed_key: usize,
     /// The limit on concurrent handshakes. At the limit, a stalled one is evicted.
@@ -80,6 +95,7 @@ impl ListenerOptions {
             max_buffered_bytes: DEFAULT_MAX_BUFFERED_BYTES,
             listed_keys: Vec::new(),
             runtimes: HashMap::new(),
+            pool_selector: None,
             // Covers replicas that share a key, and half-open connections that await their timeout.
             connections_per_listed_key: 64,
             // At most 64 KiB of handshake messages each: 256 MiB.

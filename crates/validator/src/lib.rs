@@ -24,6 +24,7 @@ pub use machine::{
     RequestSource, Role, RoutedResponse, Settings, TrafficClass, Validator,
 };
 pub use maintenance::{Maintenance, SnapshotRequest};
+pub use quorumpay_ledger::MAX_RECENT_LOCK_AGE;
 pub use server::{DuplicateInstanceError, run};
 pub use standby::Standby;
 pub use store::{Committed, LedgerStore, LossPolicy, ValidatorComponents};

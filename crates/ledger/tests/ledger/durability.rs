@@ -80,7 +80,8 @@ fn snapshot_taken_during_changes_equals_the_log_up_to_its_start() {
             }
             probes.shuffle(&mut rng);
             vote_on(&mut ledger, &probes[..20]);
-            ledger.archive_old_locks(Duration::from_secs(rng.random_range(0..2)));
+            ledger
+                .archive_old_locks(quorumpay_ledger::MAX_RECENT_LOCK_AGE * rng.random_range(0..2));
             ledger.apply_record(&certify_batch(&network, &[transfer]), RecordSource::Live);
             log.push(ledger.take_changes().log);
         }

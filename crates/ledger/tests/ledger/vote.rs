@@ -48,7 +48,7 @@ fn lock_admits_only_its_transfer_in_memory_and_on_disk() {
             [1, 2].map(|recipient| network.sign_transfer(0, 0, &[(recipient, 5)]));
         assert_eq!(vote_on(&mut ledger, std::slice::from_ref(&first)), [None]);
         if is_archived {
-            ledger.archive_old_locks(Duration::from_secs(2));
+            ledger.archive_old_locks(Duration::MAX);
             assert_eq!(ledger.get_log().get_changes().locks.len(), 1);
         }
         let slot = *first.transfer.get_slot();

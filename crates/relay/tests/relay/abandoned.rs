@@ -6,7 +6,10 @@ use quorumpay_protocol::{
     SignedTransfer,
     message::{Rejection, Request, Response, SlotStatus},
 };
-use quorumpay_testkit::byzantine::{ReadMutation, ResponseMutator};
+use quorumpay_testkit::{
+    MAX_RECENT_LOCK_AGE,
+    byzantine::{ReadMutation, ResponseMutator},
+};
 
 use crate::cluster::Cluster;
 
@@ -14,6 +17,13 @@ const SECOND: Duration = Duration::from_secs(1);
 
 fn sign_transfers(cluster: &Cluster, senders: Range<usize>, amount: u64) -> Vec<SignedTransfer> {
     senders.map(|sender| cluster.test.sign_transfer(sender, 0, &[(0, amount)])).collect()
+}
+
+/// Runs until a second before the validators list their locks, and requires that no relay has queried one.
+#[track_caller]
+fn age_locks(cluster: &mut Cluster) {
+    cluster.run_for(MAX_RECENT_LOCK_AGE - SECOND);
+    assert_eq!(cluster.sum_statistics(|statistics| statistics.queried_slot_count), 0);
 }
 
 #[track_caller]
@@ -29,6 +39,7 @@ fn wait_until_proven(cluster: &mut Cluster, timeout: Duration, proof_count: u64)
 fn transfer_locked_at_a_quorum_is_completed_by_one_relay() {
     let mut cluster = Cluster::start(10);
     cluster.lock_transfers(0..10, &sign_transfers(&cluster, 0..50, 1));
+    age_locks(&mut cluster);
     cluster.wait_until_applied(3 * SECOND, 0..10, 50);
     cluster.run_for(15 * SECOND);
     assert_eq!(cluster.sum_statistics(|statistics| statistics.queried_slot_count), 50);
@@ -39,6 +50,7 @@ fn transfer_locked_at_a_quorum_is_completed_by_one_relay() {
 fn transfer_locked_at_one_validator_is_completed() {
     let mut cluster = Cluster::start(10);
     cluster.lock_transfers(4..5, &sign_transfers(&cluster, 0..50, 1));
+    age_locks(&mut cluster);
     cluster.wait_until_applied(10 * SECOND, 0..10, 50);
 }
 
@@ -50,6 +62,7 @@ fn fallbacks_replace_relays_that_are_down_or_silent() {
         cluster.stop_relay(index);
         cluster.nodes[index].interceptor = Some(Box::new(|_, _| None));
     }
+    age_locks(&mut cluster);
     cluster.wait_until_applied(8 * SECOND, 0..7, 50);
 }
 
@@ -73,6 +86,7 @@ fn equivocation_is_proven_by_one_relay_and_never_offered() {
     let mut cluster = Cluster::start(10);
     cluster.lock_transfers(0..5, &sign_transfers(&cluster, 0..200, 1));
     cluster.lock_transfers(5..10, &sign_transfers(&cluster, 0..200, 2));
+    age_locks(&mut cluster);
     wait_until_proven(&mut cluster, 3 * SECOND, 200);
     assert_eq!(cluster.sum_statistics(|statistics| statistics.queried_slot_count), 200);
 }
@@ -82,6 +96,7 @@ fn conflicting_lock_at_one_validator_prevents_completion() {
     let mut cluster = Cluster::start(10);
     cluster.lock_transfers(0..8, &sign_transfers(&cluster, 0..20, 1));
     cluster.lock_transfers(9..10, &sign_transfers(&cluster, 0..20, 2));
+    age_locks(&mut cluster);
     wait_until_proven(&mut cluster, 6 * SECOND, 20);
 }
 
@@ -89,6 +104,7 @@ fn conflicting_lock_at_one_validator_prevents_completion() {
 fn late_second_transfer_is_awaited() {
     let mut cluster = Cluster::start(10);
     cluster.lock_transfers(0..5, &sign_transfers(&cluster, 0..20, 1));
+    age_locks(&mut cluster);
     cluster.run_for(3 * SECOND);
     cluster.lock_transfers(5..10, &sign_transfers(&cluster, 0..20, 2));
     wait_until_proven(&mut cluster, 4 * SECOND, 20);
@@ -105,6 +121,7 @@ fn truncated_replies_are_continued() {
     }
     cluster.lock_transfers(0..2, &sign_transfers(&cluster, 0..40, 1));
     cluster.lock_transfers(2..4, &sign_transfers(&cluster, 0..40, 2));
+    age_locks(&mut cluster);
     wait_until_proven(&mut cluster, 4 * SECOND, 40);
 }
 
@@ -121,6 +138,7 @@ fn liars_cannot_prevent_completion() {
         cluster.stop_relay(index);
         cluster.set_mutation(index, ReadMutation::ReplaceSlots(lie));
     }
+    age_locks(&mut cluster);
     cluster.wait_until_applied(8 * SECOND, 0..7, 1);
     assert_eq!(cluster.sum_statistics(|statistics| statistics.proof_count), 0);
     assert_eq!(cluster.get_slot_status(0, transfers[0].transfer.get_slot()), SlotStatus::Applied);

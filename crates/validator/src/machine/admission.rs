@@ -1,7 +1,8 @@
-//! Admission control. Each class of work has a budget of unanswered requests, which its
-//! connections divide fairly. A request beyond that is refused at once, before it costs anything.
+//! Admission control. A listed gateway has a window for each class of request. All other requests
+//! share the budget of their traffic class: first among clients, and then among each client's
+//! connections. A request beyond its share is refused at once, before it costs anything.
 
-use std::time::Duration;
+use std::{collections::hash_map::Entry, hash::Hash, time::Duration};
 
 use foldhash::HashMap;
 use quorumpay_protocol::{
@@ -10,72 +11,120 @@ use quorumpay_protocol::{
 };
 
 use super::{
-    client::{ConnectionId, Role, TrafficClass},
+    client::{ClientId, ConnectionId, RequestSource, Role, TrafficClass},
     policy::{RequestPolicy, get_request_policy},
 };
 
 /// The cost of public queries that a connection may always have open: those of a wallet that opens.
 /// Connections are limited, so these are too.
 const RESERVED_QUERY_COST: usize = 4 * BASE_REQUEST_COST;
+/// 4,000 single transfers: about 100 ms of one worker.
+const PUBLIC_BUDGET: usize = 8 << 20;
+/// A pipeline of 36 full record lists for one connection, or of two for each of 40 validators.
+const RELAY_BUDGET: usize = 96 << 20;
+/// The full windows that the connections of one gateway key may hold together. A gateway that
+/// reconnects starts with an empty window, while the validator still has its earlier requests.
+const WINDOWS_PER_GATEWAY: usize = 4;
 /// How long a connection is refused after it has sent an invalid signature.
 const PENALTY_DURATION: Duration = Duration::from_secs(1);
 
-impl TrafficClass {
-    /// Returns the bound on the cost of unanswered requests, which is about their frame bytes.
-    fn get_budget(self) -> usize {
-        match self {
-            // 460,000 transfers: at the highest rate, twice the queueing delay at which gateways shed.
-            // Rejections must not come first, because a gateway answers them by asking more validators.
-            Self::Gateway => 64 << 20,
-            // 4,000 single transfers: about 100 ms of one worker.
-            Self::Public | Self::PublicQuery => 8 << 20,
-            // A pipeline of full record lists for each worker, or for each lagging peer.
-            Self::Relay | Self::Query => 64 << 20,
-        }
-    }
-}
-
 /// What admission needs to know about a request.
 pub(crate) struct RequestCost {
-    role: Role,
     request_class: RequestClass,
     policy: RequestPolicy,
     cost: usize,
 }
 
 impl RequestCost {
-    pub fn new(role: Role, request: &Request, frame_bytes: usize) -> Self {
+    pub fn new(request: &Request, frame_bytes: usize) -> Self {
         Self {
-            role,
-            policy: get_request_policy(request),
             request_class: request.get_class(),
+            policy: get_request_policy(request),
             cost: compute_request_cost(request, frame_bytes),
         }
     }
+}
+
+/// What a request is charged to.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Budget {
+    GatewayWindow(RequestClass),
+    Public,
+    PublicQuery,
+    OwnRelay,
+    DelegateQuery,
 }
 
 /// An admitted request. It holds its share of the budget until it is answered.
 #[must_use]
 pub(crate) struct AdmissionPermit {
     pub connection: ConnectionId,
+    pub role: Role,
+    pub client: ClientId,
     pub request_id: u64,
     pub class: TrafficClass,
-    /// The window that a listed gateway's request is charged to, in place of the budget of `class`.
-    window: Option<RequestClass>,
     pub policy: RequestPolicy,
     pub cost: usize,
+    /// When the request entered its present stage.
+    pub stage_started_at: Duration,
+    budget: Budget,
 }
 
-#[derive(Default)]
+/// The unanswered cost of a budget, a client or a connection.
+#[derive(Clone, Copy, Default)]
 struct Usage {
-    total: usize,
-    by_connection: HashMap<ConnectionId, usize>,
+    cost: usize,
+    /// The budget's clients, or the client's connections, that have unanswered requests.
+    member_count: usize,
+}
+
+impl Usage {
+    /// Returns the member count, including the member with the usage `member`.
+    fn count_members_with(self, member: Self) -> usize {
+        self.member_count + usize::from(member.cost == 0)
+    }
+}
+
+/// The usages that are not zero.
+struct UsageTable<K>(HashMap<K, Usage>);
+
+impl<K> Default for UsageTable<K> {
+    fn default() -> Self {
+        Self(HashMap::default())
+    }
+}
+
+impl<K: Eq + Hash> UsageTable<K> {
+    fn get_usage(&self, key: &K) -> Usage {
+        self.0.get(key).copied().unwrap_or_default()
+    }
+
+    /// Returns whether `key` is new.
+    fn add_cost(&mut self, key: K, cost: usize, is_new_member: bool) -> bool {
+        let usage = self.0.entry(key).or_default();
+        usage.cost += cost;
+        usage.member_count += usize::from(is_new_member);
+        usage.cost == cost
+    }
+
+    /// Returns whether `key` is removed.
+    fn remove_cost(&mut self, key: K, cost: usize, is_member_removed: bool) -> bool {
+        let Entry::Occupied(mut entry) = self.0.entry(key) else {
+            unreachable!("a permit is released only once")
+        };
+        let usage = entry.get_mut();
+        usage.cost -= cost;
+        usage.member_count -= usize::from(is_member_removed);
+        (usage.cost == 0).then(|| entry.remove()).is_some()
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Admission {
-    usage: [Usage; TrafficClass::COUNT],
-    windows: [Usage; RequestClass::COUNT],
+    budgets: UsageTable<Budget>,
+    clients: UsageTable<(Budget, ClientId)>,
+    connections: UsageTable<(Budget, ClientId, ConnectionId)>,
+    connection_totals: UsageTable<ConnectionId>,
     penalties: HashMap<ConnectionId, Duration>,
 }
 
@@ -83,48 +132,52 @@ impl Admission {
     pub fn acquire_permit(
         &mut self,
         now: Duration,
-        connection: ConnectionId,
+        source: RequestSource,
         request_id: u64,
-        RequestCost { role, request_class, policy, cost }: RequestCost,
+        RequestCost { request_class, policy, cost }: RequestCost,
     ) -> Result<AdmissionPermit, Rejection> {
+        let RequestSource { connection, role, client } = source;
         let class = policy.select_class(role)?;
-        if self.penalties.get(&connection).is_some_and(|end| now < *end) {
-            return Err(Rejection::Overloaded);
-        }
-        let window = (role == Role::Gateway).then_some(request_class);
-        let (usage, budget) = (self.get_usage(class, window), class.get_budget());
-        let own_cost = usage.by_connection.get(&connection).copied().unwrap_or(0);
-        // Above half of the budget, the busy connections leave one share for a new connection.
-        let fair_share = budget / (usage.by_connection.len() + 1);
-        let is_fair = own_cost == 0 || usage.total < budget / 2 || own_cost + cost <= fair_share;
-        let has_room = match (window, class) {
-            (Some(window), _) => own_cost < window.get_gateway_window(),
-            (_, TrafficClass::PublicQuery) if own_cost + cost <= RESERVED_QUERY_COST => true,
-            _ => usage.total < budget && is_fair,
+        let budget = match class {
+            TrafficClass::Gateway | TrafficClass::GatewayQuery => {
+                Budget::GatewayWindow(request_class)
+            }
+            TrafficClass::Public => Budget::Public,
+            TrafficClass::PublicQuery => Budget::PublicQuery,
+            TrafficClass::Relay => Budget::OwnRelay,
+            TrafficClass::Query => Budget::DelegateQuery,
         };
-        if !has_room {
+        let is_penalized = self.penalties.get(&connection).is_some_and(|end| now < *end);
+        if is_penalized || !self.has_capacity(budget, source, cost) {
             return Err(Rejection::Overloaded);
         }
-        usage.total += cost;
-        usage.by_connection.insert(connection, own_cost + cost);
-        Ok(AdmissionPermit { connection, request_id, class, window, policy, cost })
+        let is_new_connection =
+            self.connections.add_cost((budget, client, connection), cost, false);
+        let is_new_client = self.clients.add_cost((budget, client), cost, is_new_connection);
+        self.budgets.add_cost(budget, cost, is_new_client);
+        self.connection_totals.add_cost(connection, cost, false);
+        Ok(AdmissionPermit {
+            connection,
+            role,
+            client,
+            request_id,
+            class,
+            policy,
+            cost,
+            stage_started_at: now,
+            budget,
+        })
     }
 
-    fn get_usage(&mut self, class: TrafficClass, window: Option<RequestClass>) -> &mut Usage {
-        match window {
-            Some(window) => &mut self.windows[window as usize],
-            None => &mut self.usage[class as usize],
-        }
-    }
-
-    pub fn release_permit(&mut self, permit: AdmissionPermit) {
-        let usage = self.get_usage(permit.class, permit.window);
-        usage.total -= permit.cost;
-        let own_cost = usage.by_connection.get_mut(&permit.connection).expect("it has a permit");
-        *own_cost -= permit.cost;
-        if *own_cost == 0 {
-            usage.by_connection.remove(&permit.connection);
-        }
+    pub fn release_permit(
+        &mut self,
+        AdmissionPermit { budget, client, connection, cost, .. }: AdmissionPermit,
+    ) {
+        let is_connection_idle =
+            self.connections.remove_cost((budget, client, connection), cost, false);
+        let is_client_idle = self.clients.remove_cost((budget, client), cost, is_connection_idle);
+        self.budgets.remove_cost(budget, cost, is_client_idle);
+        self.connection_totals.remove_cost(connection, cost, false);
     }
 
     pub fn penalize_connection(&mut self, now: Duration, connection: ConnectionId) {
@@ -135,12 +188,38 @@ impl Admission {
         self.penalties.retain(|_, end| now < *end);
     }
 
-    pub fn has_permits(&self, class: TrafficClass, connection: ConnectionId) -> bool {
-        let usages = [&self.usage[class as usize], &self.windows[RequestClass::Query as usize]];
-        usages.iter().any(|usage| usage.by_connection.contains_key(&connection))
+    pub fn has_permits(&self, connection: ConnectionId) -> bool {
+        self.connection_totals.0.contains_key(&connection)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.usage.iter().chain(&self.windows).all(|usage| usage.total == 0)
+        self.budgets.0.is_empty()
+    }
+
+    fn has_capacity(&self, budget: Budget, source: RequestSource, cost: usize) -> bool {
+        let total = self.budgets.get_usage(&budget);
+        let client = self.clients.get_usage(&(budget, source.client));
+        let connection = self.connections.get_usage(&(budget, source.client, source.connection));
+        let is_within_share = |limit: usize| {
+            // The clients leave one share for a new client, and its connections a quarter for a new one.
+            let client_share = limit / (total.count_members_with(client) + 1);
+            let connection_share = client_share / 4 * 3 / client.count_members_with(connection);
+            // Shares apply once all together hold what a single connection may.
+            total.cost < limit / 8 * 3
+                || (client.cost < client_share && connection.cost < connection_share)
+        };
+        let has_public_capacity = || total.cost < PUBLIC_BUDGET && is_within_share(PUBLIC_BUDGET);
+        match budget {
+            Budget::GatewayWindow(class) => {
+                let window = class.get_gateway_window();
+                connection.cost < window && client.cost < WINDOWS_PER_GATEWAY * window
+            }
+            Budget::Public => has_public_capacity(),
+            Budget::PublicQuery => {
+                connection.cost + cost <= RESERVED_QUERY_COST || has_public_capacity()
+            }
+            // The committee bounds the sum of the shares, so no validator is refused for another's use.
+            Budget::OwnRelay | Budget::DelegateQuery => is_within_share(RELAY_BUDGET),
+        }
     }
 }

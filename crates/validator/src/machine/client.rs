@@ -19,6 +19,16 @@ pub enum Role {
     Public,
 }
 
+impl Role {
+    /// Returns whether the role may read every slot and the archives, without a proof from the sender.
+    pub(crate) fn can_read_history(self) -> bool {
+        match self {
+            Self::Gateway | Self::Relay | Self::Delegate => true,
+            Self::Public => false,
+        }
+    }
+}
+
 /// The party that answers for a connection. Opening more connections does not enlarge its shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ClientId {
@@ -58,14 +68,22 @@ pub enum TrafficClass {
     Public,
     /// Everything from the validator's own relay.
     Relay,
-    /// Lookups, archive reads, reports and audits for listed gateways and delegates.
+    /// Lookups for listed gateways, whose payments wait for them.
+    GatewayQuery,
+    /// Lookups, archive reads, reports and audits for delegates.
     Query,
     /// Lookups, attestations and equivocation proofs for anyone else.
     PublicQuery,
 }
 
 impl TrafficClass {
-    pub const COUNT: usize = 5;
-    pub const ALL: [Self; Self::COUNT] =
-        [Self::Gateway, Self::Public, Self::Relay, Self::Query, Self::PublicQuery];
+    pub const COUNT: usize = 6;
+    pub const ALL: [Self; Self::COUNT] = [
+        Self::Gateway,
+        Self::Public,
+        Self::Relay,
+        Self::GatewayQuery,
+        Self::Query,
+        Self::PublicQuery,
+    ];
 }

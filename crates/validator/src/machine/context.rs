@@ -8,12 +8,13 @@ use rand_chacha::ChaCha20Rng;
 
 use super::{
     admission::{Admission, AdmissionPermit, RequestCost},
-    client::ConnectionId,
+    client::{ConnectionId, RequestSource},
     durable::{CommitToken, ImmediateResponse},
     effect::{Action, RoutedResponse},
     group_commit::GroupCommit,
     job::Job,
     signer::Signer,
+    stage_times::StageTimes,
 };
 
 pub(crate) struct Context {
@@ -38,26 +39,32 @@ impl Context {
 pub(crate) struct Outbox {
     pub admission: Admission,
     pub group_commit: GroupCommit,
+    pub stage_times: StageTimes,
     ready_actions: VecDeque<Action>,
 }
 
 impl Outbox {
     pub fn new(group_commit: GroupCommit) -> Self {
-        Self { admission: Admission::default(), group_commit, ready_actions: VecDeque::new() }
+        Self {
+            admission: Admission::default(),
+            group_commit,
+            stage_times: StageTimes::default(),
+            ready_actions: VecDeque::new(),
+        }
     }
 
     /// Returns a permit for the request, or rejects it.
     pub fn admit_request(
         &mut self,
         now: Duration,
-        connection: ConnectionId,
+        source: RequestSource,
         id: u64,
         cost: RequestCost,
     ) -> Option<AdmissionPermit> {
-        let result = self.admission.acquire_permit(now, connection, id, cost);
+        let result = self.admission.acquire_permit(now, source, id, cost);
         if let Err(rejection) = result {
             self.ready_actions.push_back(build_reply(
-                connection,
+                source.connection,
                 id,
                 Response::Rejected(rejection),
             ));

@@ -38,7 +38,7 @@ impl IncomingRequest {
         Envelope { id, body }: Envelope<Request>,
         frame_bytes: usize,
     ) -> Self {
-        let cost = RequestCost::new(client.role, &body, frame_bytes);
+        let cost = RequestCost::new(&body, frame_bytes);
         let is_listed = client.role == Role::Gateway;
         let body = match body {
             Request::Certify(certificate) if is_listed => {

@@ -7,7 +7,7 @@ use quorumpay_protocol::{
 
 use super::{
     admission::AdmissionPermit,
-    client::{ConnectionId, TrafficClass},
+    client::{ClientId, TrafficClass},
     durable::{CommitBarrier, CommitToken, ImmediateResponse},
     scheduler::Task,
     work::{
@@ -49,8 +49,8 @@ pub(crate) enum JobResult {
     /// The ids in the validator's own archive.
     ArchivedIds(Vec<RecordId>),
     Resume(Task),
-    /// The result of a job of the archive server, its connection, and the bytes that it has read.
-    Query(Box<JobResult>, ConnectionId, usize),
+    /// The result of a job of the archive server, its client, and the bytes that it has read.
+    Query(Box<JobResult>, ClientId, usize),
     /// Votes whose locks are durable at the barrier.
     SignedVotes(CommitBarrier, Vec<(UnsignedVote, VoteReply)>),
     Immediate(AdmissionPermit, ImmediateResponse),

@@ -10,7 +10,7 @@
 //! | --- | --- |
 //! | `client`, `signer`, `durable` | roles and traffic classes; the key; what may leave without a commit |
 //! | `settings`, `policy` | parameters; who may send each request, and when it is served |
-//! | `admission` | the budgets of unanswered requests |
+//! | `admission`, then `stage_times` | the budgets of unanswered requests; their latency histograms |
 //! | `work` | hashing, verification and archive reads, for any thread |
 //! | `incoming`, `scheduler` | requests before admission; admitted tasks |
 //! | `job`, then `effect` | the inputs and outputs of the host |
@@ -31,6 +31,7 @@ mod policy;
 mod scheduler;
 mod settings;
 mod signer;
+mod stage_times;
 mod validator;
 mod work;
 
@@ -46,6 +47,7 @@ pub(crate) use self::{
     components::{attestations::AttestationRound, double_signing::EvidenceStore},
     effect::WatermarkUpdate,
     signer::Signer,
+    stage_times::Stage,
     validator::StoredComponents,
     work::archives::Archives,
 };

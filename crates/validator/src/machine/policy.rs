@@ -119,36 +119,41 @@ pub(crate) struct Availability {
     pub is_disk_full: bool,
 }
 
+impl Availability {
+    /// Returns whether the validator can take locks and apply certificates.
+    pub fn can_write(self) -> bool {
+        self.phase == Phase::Active && !self.is_disk_full
+    }
+}
+
 impl RequestPolicy {
     /// Returns the class in which a client with `role` is served, if it may send the request.
     pub fn select_class(self, role: Role) -> Result<TrafficClass, Rejection> {
         let is_permitted = match self.access {
             Access::Anyone => true,
-            Access::Delegates => role != Role::Public,
+            Access::Delegates => role.can_read_history(),
             Access::OwnRelay => role == Role::Relay,
         };
         if !is_permitted {
             return Err(Rejection::Unauthorized);
         }
-        Ok(match (self.kind, role) {
-            (_, Role::Relay) => TrafficClass::Relay,
-            (RequestKind::Payment | RequestKind::Certificate, Role::Gateway) => {
-                TrafficClass::Gateway
-            }
-            (RequestKind::Payment | RequestKind::Certificate | RequestKind::Status, _) => {
-                TrafficClass::Public
-            }
-            (RequestKind::Query, Role::Gateway | Role::Delegate) => TrafficClass::Query,
-            (RequestKind::Query, Role::Public) => TrafficClass::PublicQuery,
+        use RequestKind::*;
+        Ok(match (role, self.kind) {
+            (Role::Relay, Payment | Certificate | Status | Query) => TrafficClass::Relay,
+            (Role::Gateway, Payment | Certificate) => TrafficClass::Gateway,
+            (Role::Gateway, Status | Query) => TrafficClass::GatewayQuery,
+            (Role::Delegate | Role::Public, Payment | Certificate | Status) => TrafficClass::Public,
+            (Role::Delegate, Query) => TrafficClass::Query,
+            (Role::Public, Query) => TrafficClass::PublicQuery,
         })
     }
 
     pub fn check_availability(self, availability: Availability) -> Result<(), Rejection> {
         let Availability { phase, is_catching_up, is_disk_full } = availability;
-        if self.required_state == RequiredState::Current && is_catching_up {
-            Err(Rejection::CatchingUp)
-        } else if self.required_state >= RequiredState::Active && phase != Phase::Active {
+        if self.required_state >= RequiredState::Active && phase != Phase::Active {
             Err(Rejection::NotActive)
+        } else if self.required_state == RequiredState::Current && is_catching_up {
+            Err(Rejection::CatchingUp)
         } else if self.ledger_use == LedgerUse::Writes && is_disk_full {
             Err(Rejection::DiskFull)
         } else {

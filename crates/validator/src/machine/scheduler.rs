@@ -1,5 +1,6 @@
 //! One queue of tasks for each class, served by weighted fair queuing: a busy class gets at least
 //! its weight's share of the state machine's time, and an idle class leaves its share to the others.
+//! Housekeeping competes like a class, so it never starves one.
 
 use std::{collections::VecDeque, vec};
 
@@ -19,6 +20,16 @@ use super::{
 
 /// The cost of one step of a task that handles one record per step, in the unit of a permit's cost.
 const RECORD_STEP_COST: usize = 64 << 10;
+
+/// The virtual time of one housekeeping step: the batches of 2,000 transfers from listed gateways, which
+/// take about eight times as long.
+const HOUSEKEEPING_DURATION: u64 = 2000 * 146;
+
+#[expect(clippy::large_enum_variant, reason = "nearly every step is a task")]
+pub(crate) enum Step {
+    Task(Task),
+    Housekeeping,
+}
 
 /// A new request, or the continuation of one after a job.
 pub(crate) enum Task {
@@ -69,7 +80,7 @@ impl Task {
 fn get_stride(class: TrafficClass) -> u64 {
     match class {
         TrafficClass::Gateway => 1,
-        TrafficClass::Public | TrafficClass::Relay => 8,
+        TrafficClass::Public | TrafficClass::Relay | TrafficClass::GatewayQuery => 8,
         TrafficClass::Query | TrafficClass::PublicQuery => 16,
     }
 }
@@ -79,6 +90,7 @@ pub(crate) struct Scheduler {
     queues: [VecDeque<Task>; TrafficClass::COUNT],
     /// For each class, the virtual time at which its next step starts.
     start_times: [u64; TrafficClass::COUNT],
+    housekeeping_start_time: u64,
     virtual_time: u64,
     next_serial: u64,
 }
@@ -112,16 +124,28 @@ impl Scheduler {
         self.queues[class as usize].front().is_some_and(Task::is_ready)
     }
 
-    pub fn pop_ready(&mut self) -> Option<Task> {
-        let get_start =
-            |class: TrafficClass| self.start_times[class as usize].max(self.virtual_time);
+    pub fn select_step(&mut self, is_housekeeping_due: bool) -> Option<Step> {
         let ready = TrafficClass::ALL.into_iter().filter(|class| self.has_ready_task(*class));
-        let class = ready.min_by_key(|class| get_start(*class))?;
-        self.virtual_time = get_start(class);
+        let next = ready
+            .map(|class| (self.start_times[class as usize].max(self.virtual_time), class))
+            .min_by_key(|(start_time, _)| *start_time);
+        let housekeeping_start = self.housekeeping_start_time.max(self.virtual_time);
+        if is_housekeeping_due && next.is_none_or(|(start_time, _)| housekeeping_start < start_time)
+        {
+            self.virtual_time = housekeeping_start;
+            self.housekeeping_start_time = housekeeping_start + HOUSEKEEPING_DURATION;
+            return Some(Step::Housekeeping);
+        }
+        let Some((start_time, class)) = next else {
+            // Time that no other class needed is no debt, or a gateway's batch would delay its next one.
+            self.virtual_time = self.start_times.into_iter().fold(housekeeping_start, u64::max);
+            return None;
+        };
         let task = self.queues[class as usize].pop_front()?;
-        let duration = task.get_step_cost() as u64 * get_stride(class);
-        self.start_times[class as usize] = self.virtual_time + duration;
-        Some(task)
+        self.virtual_time = start_time;
+        self.start_times[class as usize] =
+            start_time + task.get_step_cost() as u64 * get_stride(class);
+        Some(Step::Task(task))
     }
 
     /// Queues a [`Task::Apply`], and returns its serial number for [`Self::fill_records`].

@@ -43,9 +43,10 @@ impl Settings {
         match class {
             TrafficClass::Gateway => self.worker_count,
             TrafficClass::Relay => self.worker_count.max(1),
-            TrafficClass::Public | TrafficClass::Query | TrafficClass::PublicQuery => {
-                self.worker_count.div_ceil(4).max(1)
-            }
+            TrafficClass::Public
+            | TrafficClass::GatewayQuery
+            | TrafficClass::Query
+            | TrafficClass::PublicQuery => self.worker_count.div_ceil(4).max(1),
         }
     }
 }

@@ -33,16 +33,17 @@ use super::{
     incoming::{IncomingBody, IncomingRequest},
     job::{Completion, JobResult},
     policy::{Availability, RequestKind},
-    scheduler::{Scheduler, Task},
+    scheduler::{Scheduler, Step, Task},
     settings::Settings,
     signer::Signer,
     work::{archives::Archives, batches::VoteRequest, certificates::PendingCertificate},
 };
 
-/// How often old locks move to disk and expired batches are dropped.
+/// How often old locks move to disk, and penalties expire.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
-/// The interval while old locks remain, which leaves time for requests between two slices of them.
-const BACKLOG_HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(10);
+/// The interval while old locks remain: ten times the duration of a step, because an idle state machine
+/// may share its core with the workers.
+const BACKLOG_HOUSEKEEPING_INTERVAL: Duration = Duration::from_micros(2500);
 
 /// What a validator takes from its disks, besides the ledger.
 pub(crate) struct StoredComponents {
@@ -104,6 +105,7 @@ impl Validator {
             Event::Disconnected(connection) => self.drop_queries(connection),
             Event::Completed(Completion(class, result)) => self.handle_result(class, result),
             Event::Committed => {
+                self.context.outbox.stage_times.finish_commit(now);
                 let group_commit = &mut self.context.outbox.group_commit;
                 group_commit.finish_commit();
                 self.archive_server.release_committed_queries(group_commit);
@@ -127,12 +129,11 @@ impl Validator {
         if self.archive_server.dispatch_queries(&mut self.context.outbox) {
             return true;
         }
-        if now >= self.housekeeping_time {
-            self.run_housekeeping();
-            return true;
+        match self.scheduler.select_step(now >= self.housekeeping_time) {
+            Some(Step::Task(task)) => self.run_task(task),
+            Some(Step::Housekeeping) => self.run_housekeeping(),
+            None => return false,
         }
-        let Some(task) = self.scheduler.pop_ready() else { return false };
-        self.run_task(task);
         true
     }
 
@@ -143,6 +144,7 @@ impl Validator {
         }
         self.get_commit_time().filter(|time| *time <= now)?;
         let Context { ledger, rng, outbox, .. } = &mut self.context;
+        outbox.stage_times.start_commit();
         let watermark = self.recovery.get_watermark_update();
         let commit =
             outbox.group_commit.start_commit(now, ledger, self.is_disk_full, watermark, rng);
@@ -207,7 +209,7 @@ impl Validator {
     fn get_availability(&self) -> Availability {
         Availability {
             phase: self.recovery.get_phase(&self.context.ledger),
-            is_catching_up: self.certificate_pipeline.is_catching_up(self.context.now),
+            is_catching_up: self.certificate_pipeline.sync_state.is_catching_up(self.context.now),
             is_disk_full: self.is_disk_full,
         }
     }
@@ -219,9 +221,11 @@ impl Validator {
     }
 
     fn admit_request(&mut self, IncomingRequest { client, id, cost, body }: IncomingRequest) {
+        if self.get_availability().can_write() {
+            self.certificate_pipeline.sync_state.record_request(self.context.now, client.role);
+        }
         let Self { context, scheduler, .. } = self;
-        let Some(permit) = context.outbox.admit_request(context.now, client.connection, id, cost)
-        else {
+        let Some(permit) = context.outbox.admit_request(context.now, client, id, cost) else {
             return;
         };
         match body {
@@ -306,7 +310,13 @@ impl Validator {
             Request::QuerySignedSlot { query, nonce } => {
                 query_signed_slot(context, server, permit, query, nonce)
             }
-            Request::GetCertificate(query) => find_certificate(context, server, permit, query),
+            Request::GetCertificate(query) => find_certificate(
+                context,
+                server,
+                &mut self.certificate_pipeline.covers,
+                permit,
+                query,
+            ),
             Request::SubmitProofs(proofs) => submit_proofs(context, server, permit, proofs),
             Request::ListRecords { start, limit } => list_records(server, permit, start, limit),
             Request::FetchRecords(positions) => {
@@ -404,11 +414,17 @@ impl Validator {
     /// Drops the queries of a closed connection. Its batches and certificates still take effect.
     fn drop_queries(&mut self, connection: ConnectionId) {
         let admission = &mut self.context.outbox.admission;
+        if !admission.has_permits(connection) {
+            return;
+        }
         let mut permits = self.archive_server.remove_connection(connection);
-        for class in [TrafficClass::Relay, TrafficClass::Query, TrafficClass::PublicQuery] {
-            if admission.has_permits(class, connection) {
-                permits.extend(self.scheduler.remove_requests(class, connection));
-            }
+        for class in [
+            TrafficClass::Relay,
+            TrafficClass::GatewayQuery,
+            TrafficClass::Query,
+            TrafficClass::PublicQuery,
+        ] {
+            permits.extend(self.scheduler.remove_requests(class, connection));
         }
         permits.into_iter().for_each(|permit| admission.release_permit(permit));
     }
@@ -417,10 +433,13 @@ impl Validator {
         let now = self.context.now;
         self.context.outbox.admission.expire_penalties(now);
         self.report_server.expire_cutoffs(now);
-        self.vote_pipelines.iter_mut().for_each(|pipeline| pipeline.expire_batches(now));
-        let has_backlog = !self.is_disk_full && self.context.ledger.archive_old_locks(now);
-        self.housekeeping_time =
-            now + if has_backlog { BACKLOG_HOUSEKEEPING_INTERVAL } else { HOUSEKEEPING_INTERVAL };
+        let ledger = &mut self.context.ledger;
+        let has_backlog = !self.is_disk_full && ledger.archive_old_locks(now);
+        self.housekeeping_time = match has_backlog {
+            true if ledger.get_locks().exceeds_memory_bound() => now,
+            true => now + BACKLOG_HOUSEKEEPING_INTERVAL,
+            false => now + HOUSEKEEPING_INTERVAL,
+        };
     }
 }
 

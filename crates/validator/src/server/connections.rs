@@ -1,12 +1,12 @@
 //! Accepts connections, decodes their requests, and routes replies back.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
 use quorumpay_protocol::{
     Network, SigningKey, codec,
     limits::MAX_FRAME_BYTES,
-    message::{Envelope, Request, VALIDATOR_PROTOCOL},
+    message::{Envelope, Request, Response, VALIDATOR_PROTOCOL},
 };
 use quorumpay_service::{count_client_descriptors, raise_open_file_limit, read_unix_time};
 use quorumpay_transport::{
@@ -16,7 +16,8 @@ use quorumpay_transport::{
 use tokio::runtime::Handle;
 
 use super::{
-    input::{Inbox, Input},
+    delegate_pools::DelegatePools,
+    input::{Inbox, Inboxes, Input, ReceiptTimer},
     monitoring,
     senders::Senders,
     session::Session,
@@ -44,7 +45,7 @@ impl Connections {
         self: &Arc<Self>,
         config: &Config,
         key: &SigningKey,
-        inbox: &Inbox,
+        inboxes: &Inboxes,
         gateway_runtime: &Handle,
     ) -> Result<()> {
         let mut options =
@@ -56,7 +57,12 @@ impl Connections {
         options.runtimes = gateway_keys.map(|key| (key.0, gateway_runtime.clone())).collect();
         let open_file_limit =
             raise_open_file_limit().context("cannot raise the open file limit")?;
-        let options = options.fit_descriptors(count_client_descriptors(open_file_limit));
+        let descriptor_count = count_client_descriptors(open_file_limit);
+        let pools =
+            Arc::new(DelegatePools::new(self.network.get_committee().get_size(), descriptor_count));
+        options.pool_selector = Some(pools.clone());
+        let options =
+            options.fit_descriptors(descriptor_count.saturating_sub(pools.get_descriptor_count()));
         tracing::info!(open_file_limit, options.max_connections, "set the connection limit");
         let mut listener =
             Listener::bind(config.listen, key, options).context("configuration key `listen`")?;
@@ -80,12 +86,12 @@ impl Connections {
                 };
             let client = RequestSource { connection, role, client };
             self.senders.insert_sender(client, sender);
+            let session = Session::new(client, peer_key, pools.clone());
+            let inbox = if role == Role::Public { &inboxes.unlisted } else { &inboxes.main };
             let (connections, inbox) = (self.clone(), inbox.clone());
             let runtime = if role == Role::Gateway { gateway_runtime } else { &Handle::current() };
             runtime.spawn(async move {
-                let Err(reason) = connections
-                    .read_requests(Session::new(client, peer_key), &mut receiver, &inbox)
-                    .await;
+                let Err(reason) = connections.read_requests(session, &mut receiver, &inbox).await;
                 tracing::debug!(%peer_address, ?role, %reason, "closed a connection");
                 connections.senders.remove_sender(connection);
                 inbox.send(Input::Event(Event::Disconnected(connection))).await.ok();
@@ -101,23 +107,37 @@ impl Connections {
         inbox: &Inbox,
     ) -> Result<std::convert::Infallible> {
         let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
-        let requested_transfers =
-            monitoring::get_requested_transfer_counter(session.get_configured_role());
+        let RequestSource { connection, role, .. } = session.get_configured_source();
+        let requested_transfers = monitoring::get_requested_transfer_counter(role);
         loop {
             let frame = receiver.receive().await?;
+            let received_at = Instant::now();
             received_bytes.increment(frame.len() as u64);
             let request: Envelope<Request> = codec::decode(&frame)?;
             if let Some(batch) = request.body.get_batch() {
                 requested_transfers.increment(batch.transfers.len() as u64);
             }
-            let client = session.identify_client(
+            let source = match session.identify_client(
                 self.network.get_committee(),
                 read_unix_time(),
                 &request.body,
-            );
-            let event =
-                Event::Request(IncomingRequest::new(&self.network, client, request, frame.len()));
-            inbox.send(Input::Event(event)).await.ok().context("the validator has stopped")?;
+            ) {
+                Ok(source) => source,
+                Err(rejection) => {
+                    let response = Envelope { id: request.id, body: Response::Rejected(rejection) };
+                    self.send_reply(&RoutedResponse { connection, response });
+                    continue;
+                }
+            };
+            let timer = monitoring::find_receipt_histogram(request.body.get_class())
+                .filter(|_| role == Role::Gateway)
+                .map(|histogram| ReceiptTimer { received_at, histogram });
+            let request = IncomingRequest::new(&self.network, source, request, frame.len());
+            inbox
+                .send(Input::Request(request, timer))
+                .await
+                .ok()
+                .context("the validator has stopped")?;
         }
     }
 

@@ -12,6 +12,7 @@
 //! wake-ups for each batch and keeps it in the cache.
 
 mod connections;
+mod delegate_pools;
 mod duplicate;
 mod input;
 mod monitoring;
@@ -85,11 +86,11 @@ pub fn run(config: &Config) -> Result<()> {
     let state = state_runtime.spawn(state.run());
     let serve = async {
         tokio::select! {
-            result = connections.serve(config, &settings.key, threads.get_inbox(), gateway_runtime.handle()) => result?,
+            result = connections.serve(config, &settings.key, threads.get_inboxes(), gateway_runtime.handle()) => result?,
             () = shutdown => {}
         }
         // The connections stay open for the replies to admitted requests.
-        threads.get_inbox().send(Input::Stop).await.ok();
+        threads.get_inboxes().main.send(Input::Stop).await.ok();
         anyhow::Ok(())
     };
     let run_state = async {

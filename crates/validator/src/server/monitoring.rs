@@ -2,14 +2,15 @@
 
 use std::sync::LazyLock;
 
-use metrics::{Counter, counter, gauge};
+use metrics::{Counter, Histogram, counter, gauge};
 use quorumpay_protocol::{
+    cost::RequestClass,
     message::{ApplyResult, Rejection, Response, Status},
     recovery::Phase,
 };
 use quorumpay_service::Readiness;
 
-use crate::Role;
+use crate::{Role, machine::Stage};
 
 /// Exports the counters of rare events as 0. Prometheus computes no increase from a series' first
 /// sample, so an alert would otherwise miss the first event.
@@ -18,6 +19,7 @@ pub fn register_counters() {
         "quorumpay_validator_archive_read_errors_total",
         "quorumpay_validator_declined_requests_total",
         "quorumpay_validator_refused_transfers_total",
+        "quorumpay_validator_rehashed_transfers_total",
         "quorumpay_validator_snapshots_total",
         "quorumpay_validator_votes_total",
     ] {
@@ -52,6 +54,19 @@ fn get_rejection_counter(rejection: Rejection) -> Counter {
         Rejection::Unreadable => "unreadable",
     };
     counter!("quorumpay_validator_rejected_requests_total", "reason" => reason)
+}
+
+/// Returns the histogram of the first stage of a listed gateway's request of `class`.
+pub fn find_receipt_histogram(class: RequestClass) -> Option<&'static Histogram> {
+    static HISTOGRAMS: LazyLock<[Histogram; 2]> = LazyLock::new(|| {
+        [Stage::VoteReceipt, Stage::CertificateReceipt].map(Stage::register_histogram)
+    });
+    let [vote, certificate] = &*HISTOGRAMS;
+    match class {
+        RequestClass::Vote => Some(vote),
+        RequestClass::Certificate => Some(certificate),
+        RequestClass::Read | RequestClass::Query => None,
+    }
 }
 
 pub fn record_reply(response: &Response, frame_bytes: usize) {

@@ -1,47 +1,121 @@
 //! The role of one connection, which a delegation raises until it expires.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use quorumpay_protocol::{Committee, access::Delegation, message::Request};
+use quorumpay_protocol::{
+    Committee,
+    access::Delegation,
+    message::{Rejection, Request},
+};
 
+use super::delegate_pools::DelegatePools;
 use crate::{ClientId, RequestSource, Role};
+
+/// A delegation is verified before admission, so each connection has its own limit. At one of 40 µs in
+/// this interval, the 32,768 connections of a full pool take an eighth of a core.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(10);
+/// The verifications that may follow each other at once cost about as much as the TLS handshake.
+const VERIFICATION_BURST: u32 = 4;
 
 pub struct Session {
     /// With the role that the configuration gives to `peer_key`.
-    client: RequestSource,
+    source: RequestSource,
     peer_key: Option<[u8; 32]>,
+    pools: Arc<DelegatePools>,
     delegation: Option<Delegation>,
+    /// When the whole burst of verifications is available again.
+    refill_time: Duration,
 }
 
 impl Session {
-    pub fn new(client: RequestSource, peer_key: Option<[u8; 32]>) -> Self {
-        Self { client, peer_key, delegation: None }
+    pub fn new(
+        source: RequestSource,
+        peer_key: Option<[u8; 32]>,
+        pools: Arc<DelegatePools>,
+    ) -> Self {
+        Self { source, peer_key, pools, delegation: None, refill_time: Duration::ZERO }
     }
 
-    pub fn get_configured_role(&self) -> Role {
-        self.client.role
+    /// Returns the source without any delegation.
+    pub fn get_configured_source(&self) -> RequestSource {
+        self.source
     }
 
-    /// Returns the client as which `request` is served. Each `Authorize` replaces the delegation.
+    /// Returns the client as which `request` is served. Each `Authorize` within the rate limit replaces
+    /// the delegation.
     pub fn identify_client(
         &mut self,
         committee: &Committee,
         now: Duration,
         request: &Request,
-    ) -> RequestSource {
-        if let Request::Authorize(delegation) = request {
-            let is_valid = |key| delegation.check_access(committee, &key, now).is_ok();
-            self.delegation = self.peer_key.is_some_and(is_valid).then(|| delegation.clone());
+    ) -> Result<RequestSource, Rejection> {
+        if let Request::Authorize(delegation) = request
+            && self.delegation.as_ref() != Some(delegation)
+        {
+            self.replace_delegation(committee, now, delegation)?;
         }
-        match &self.delegation {
+        Ok(match &self.delegation {
             Some(delegation)
-                if self.client.role == Role::Public
+                if self.source.role == Role::Public
                     && now.as_secs() < delegation.body.expires_at =>
             {
                 let client = ClientId::Validator(delegation.signer);
-                RequestSource { role: Role::Delegate, client, ..self.client }
+                RequestSource { role: Role::Delegate, client, ..self.source }
             }
-            _ => self.client,
+            _ => self.source,
+        })
+    }
+
+    fn replace_delegation(
+        &mut self,
+        committee: &Committee,
+        now: Duration,
+        delegation: &Delegation,
+    ) -> Result<(), Rejection> {
+        // The upper bound matters after the system clock is set back.
+        let max_refill_time = now + VERIFICATION_INTERVAL * VERIFICATION_BURST;
+        self.refill_time = self.refill_time.clamp(now, max_refill_time);
+        if self.refill_time + VERIFICATION_INTERVAL > max_refill_time {
+            return Err(Rejection::Overloaded);
         }
+        self.refill_time += VERIFICATION_INTERVAL;
+        self.delegation = None;
+        if self.peer_key.is_some_and(|key| delegation.check_access(committee, &key, now).is_ok()) {
+            self.pools.register_delegation(delegation);
+            self.delegation = Some(delegation.clone());
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::{
+        Signed, ValidatorIndex, access::DelegationBody, testing::TestNetwork,
+    };
+
+    use super::*;
+
+    #[test]
+    fn authorize_flood_is_refused_unverified_and_keeps_the_delegation() {
+        let (test, public_key, signer) = (TestNetwork::new(4, &[1]), [7; 32], ValidatorIndex(2));
+        let (committee, body) =
+            (test.network.get_committee(), DelegationBody { public_key, expires_at: 100 });
+        let valid = Signed::sign(committee, signer, &test.validator_keys[2], &(), body);
+        let forged = Delegation { signature: [1; 64], ..valid.clone() };
+        let (source, pools) = (RequestSource::new(0, Role::Public), DelegatePools::new(4, 1000));
+        let mut session = Session::new(source, Some(public_key), pools.into());
+        let mut send_authorize = |now, delegation: &Delegation| {
+            let request = Request::Authorize(delegation.clone());
+            session.identify_client(committee, now, &request).map(|source| source.client)
+        };
+        for _ in 1..VERIFICATION_BURST {
+            assert_eq!(send_authorize(Duration::ZERO, &forged), Ok(source.client));
+        }
+        for _ in 0..100 {
+            assert_eq!(send_authorize(Duration::ZERO, &valid), Ok(ClientId::Validator(signer)));
+            assert_eq!(send_authorize(Duration::ZERO, &forged), Err(Rejection::Overloaded));
+        }
+        assert_eq!(send_authorize(VERIFICATION_INTERVAL, &forged), Ok(source.client));
     }
 }

@@ -6,14 +6,16 @@ use anyhow::{Context, Result};
 use quorumpay_protocol::Network;
 use quorumpay_service::{Clock, Readiness, lower_thread_priority, start_runtime};
 use quorumpay_storage::FileLock;
-use tokio::{
-    runtime::{Handle, Runtime},
-    sync::mpsc,
-};
+use tokio::runtime::{Handle, Runtime};
 
-use super::{connections::Connections, input::Input, monitoring, threads::BACKGROUND_NICENESS};
+use super::{
+    connections::Connections,
+    input::{Input, create_queues},
+    monitoring,
+    threads::BACKGROUND_NICENESS,
+};
 use crate::{
-    Config, Directory, Disks, Event, LedgerStore, LossPolicy, OpenError, Settings, Standby,
+    Config, Directory, Disks, LedgerStore, LossPolicy, OpenError, Settings, Standby,
     ValidatorComponents, check_config, directories::Directories,
 };
 
@@ -114,11 +116,11 @@ impl StartUp {
 
         let mut standby = Standby::new(self.network.clone(), subject, key.clone(), rand::random());
         let connections = Arc::new(Connections::new(self.network.clone()));
-        let (inbox, mut inputs) = mpsc::channel(1);
+        let (inboxes, mut inputs) = create_queues();
         let answer_requests = async {
             while needs_operator || !standby.has_quorum() {
-                // `inbox` outlives this loop, so the channel stays open.
-                let Some(Input::Event(Event::Request(request))) = inputs.recv().await else {
+                // `inboxes` outlives this loop, so the queues stay open.
+                let Some(Input::Request(request, _)) = inputs.receive_input().await else {
                     continue;
                 };
                 connections.send_reply(&standby.handle_request(Clock::new().now(), request));
@@ -128,7 +130,7 @@ impl StartUp {
         };
         let runtime = Handle::current();
         tokio::select! {
-            result = connections.serve(&self.config, key, &inbox, &runtime) => result,
+            result = connections.serve(&self.config, key, &inboxes, &runtime) => result,
             () = answer_requests => Ok(()),
         }
     }

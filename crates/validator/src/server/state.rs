@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use flume::Sender;
 use quorumpay_service::{Clock, Readiness, read_unix_time};
-use tokio::{sync::mpsc::Receiver, task::yield_now, time::timeout_at};
+use tokio::{task::yield_now, time::timeout_at};
 
-use super::{input::Input, monitoring, router::Router};
+use super::{
+    input::{Input, Inputs, ReceiptTimer},
+    monitoring,
+    router::Router,
+};
 use crate::{Action, Commit, Effect, Event, Validator};
 
-/// Inputs taken between two steps, so that a flood of requests cannot stop the work on them.
-const MAX_INPUTS_PER_STEP: usize = 256;
 /// How long the task runs before the connections on its thread, if there are any, get their turn.
 const TIME_SLICE: Duration = Duration::from_micros(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -24,7 +26,7 @@ pub enum StopReason {
 
 pub struct StateTask {
     pub validator: Validator,
-    pub inputs: Receiver<Input>,
+    pub inputs: Inputs,
     pub commits: Sender<Commit>,
     pub chunks: Sender<Option<Vec<u8>>>,
     pub router: Router,
@@ -42,7 +44,7 @@ impl StateTask {
             let mut first = None;
             if !has_work && self.inputs.is_empty() {
                 let deadline = clock.to_instant(self.validator.get_next_timeout());
-                first = timeout_at(deadline, self.inputs.recv()).await.ok().flatten();
+                first = timeout_at(deadline, self.inputs.receive_input()).await.ok().flatten();
                 slice_end = clock.now() + TIME_SLICE;
             } else if clock.now() >= slice_end {
                 yield_now().await;
@@ -50,10 +52,15 @@ impl StateTask {
             }
             let now = clock.now();
             self.validator.set_unix_time(read_unix_time());
-            let queued = std::iter::from_fn(|| self.inputs.try_recv().ok());
-            for input in first.into_iter().chain(queued).take(MAX_INPUTS_PER_STEP) {
+            for input in first.into_iter().chain(self.inputs.take_queued()) {
                 match input {
-                    Input::Event(Event::Request(_)) if stop_deadline.is_some() => {}
+                    Input::Request(..) if stop_deadline.is_some() => {}
+                    Input::Request(request, timer) => {
+                        if let Some(ReceiptTimer { received_at, histogram }) = timer {
+                            histogram.record(received_at.elapsed());
+                        }
+                        self.validator.handle_event(now, Event::Request(request));
+                    }
                     Input::Event(event) => self.validator.handle_event(now, event),
                     Input::ContinueSnapshot => {
                         self.chunks.send(self.validator.continue_snapshot()).ok();

@@ -9,11 +9,10 @@ use std::{
 use anyhow::Result;
 use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use quorumpay_service::{Readiness, lower_thread_priority};
-use tokio::sync::mpsc;
 
 use super::{
     connections::Connections,
-    input::{Inbox, Input},
+    input::{Inbox, Inboxes, Input, create_queues},
     router::Router,
     state::StateTask,
 };
@@ -25,9 +24,6 @@ use crate::{
 /// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
 /// busy, and yield it to the traffic of listed gateways.
 pub const BACKGROUND_NICENESS: i32 = 5;
-/// Connections wait while this many inputs are queued. The state machine takes them between any two
-/// steps, and refuses the requests that exceed its budgets.
-const INBOX_CAPACITY: usize = 4096;
 /// The time between two checks of free space and of archive write-back.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause between two steps of a snapshot or of preparing a segment.
@@ -39,7 +35,7 @@ const SNAPSHOT_BYTES_PER_SECOND: f64 = 32e6;
 const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_millis(12);
 
 pub struct Threads {
-    inbox: Inbox,
+    inboxes: Inboxes,
     handles: Vec<JoinHandle<()>>,
 }
 
@@ -51,8 +47,8 @@ impl Threads {
         connections: Arc<Connections>,
         readiness: Readiness,
     ) -> Result<(Self, StateTask)> {
-        let (inbox, inputs) = mpsc::channel(INBOX_CAPACITY);
-        let mut threads = Self { inbox, handles: Vec::new() };
+        let (inboxes, inputs) = create_queues();
+        let mut threads = Self { inboxes, handles: Vec::new() };
         let mut router = Router { connections, pools: Vec::new() };
         for class in TrafficClass::ALL {
             let ((pool, jobs), worker_count) = (unbounded(), settings.get_worker_count(class));
@@ -81,7 +77,7 @@ impl Threads {
         name: &str,
         body: impl FnOnce(&Inbox) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let inbox = self.inbox.clone();
+        let inbox = self.inboxes.main.clone();
         self.handles.push(thread::Builder::new().name(name.into()).spawn(move || {
             if let Err(error) = body(&inbox) {
                 tracing::error!("aborting: {error:#}");
@@ -91,8 +87,8 @@ impl Threads {
         Ok(())
     }
 
-    pub fn get_inbox(&self) -> &Inbox {
-        &self.inbox
+    pub fn get_inboxes(&self) -> &Inboxes {
+        &self.inboxes
     }
 
     /// Waits for every thread to end, once the state machine's task has.
@@ -139,7 +135,7 @@ fn run_worker(class: TrafficClass, jobs: &Receiver<Job>, inbox: &Inbox) -> Resul
 fn get_niceness(class: TrafficClass) -> i32 {
     match class {
         TrafficClass::Gateway => 0,
-        TrafficClass::Public => 5,
+        TrafficClass::Public | TrafficClass::GatewayQuery => 5,
         TrafficClass::Relay | TrafficClass::Query | TrafficClass::PublicQuery => 10,
     }
 }

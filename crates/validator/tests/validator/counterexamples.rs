@@ -310,16 +310,17 @@ fn restart_does_not_end_a_recovery() {
 #[test]
 fn report_omits_locks_that_follow_its_first_page() {
     let mut cluster = Cluster::start(4, 3);
+    cluster.shorten_request_interval();
     let [early, late, recent] = [0, 1, 2].map(|account| cluster.sign_transfer(account, 1));
     cluster.collect_votes(&[2], &early);
     cluster.wipe_and_announce(0, &[1]);
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
     cluster.collect_votes(&[2], &late);
+    cluster.now += quorumpay_validator::MAX_RECENT_LOCK_AGE;
     cluster.collect_votes(&[2], &recent);
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
 
     // The next attempt has another challenge, and so a later cutoff.
-    cluster.shorten_request_interval();
     cluster.wipe_and_announce(0, &[1]);
     let expected = [early, late, recent];
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, expected);
@@ -363,6 +364,7 @@ fn reporter_that_recovers_without_a_restart_lists_the_locks_that_it_adopted() {
 #[test]
 fn another_client_cannot_move_the_cutoff_of_a_report() {
     let mut cluster = Cluster::start(4, 1);
+    cluster.shorten_request_interval();
     cluster.wipe_and_announce(0, &[1]);
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, []);
     cluster.collect_votes(&[2], &cluster.sign_transfer(0, 1));

@@ -58,6 +58,7 @@ fn run_with_slow_worker(
 fn lock_list_is_paged_by_bytes() {
     let mut cluster = Cluster::start(4, 150);
     let locks = Vec::from_iter((0..150).map(|account| lock_large_transfer(&mut cluster, account)));
+    cluster.now += quorumpay_validator::MAX_RECENT_LOCK_AGE;
     cluster.send_request(0, Request::GetStatus);
 
     let page_length = TARGET_LIST_BYTES.div_ceil(get_encoded_length(&locks[0]));

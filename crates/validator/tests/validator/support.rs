@@ -18,8 +18,7 @@ pub use quorumpay_testkit::build_vote_request;
 use quorumpay_testkit::{self as testkit, RequestSource, Role, byzantine::ResponseMutator};
 
 pub const BALANCE: u64 = 100;
-/// The time before each request. It exceeds the rate limit of announcements, and the age at which a
-/// lock moves to the lock archive.
+/// The time before each request. It exceeds the rate limit of announcements.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// Lets a whole recovery end within the lifetime of a report's cutoff.
 const SHORT_REQUEST_INTERVAL: Duration = Duration::from_millis(40);
@@ -113,6 +112,11 @@ impl Cluster {
         self.test.sign_transfer(account, 0, &[(account, amount)])
     }
 
+    /// Signs a transfer of 1 for the first slot of each of `accounts`.
+    pub fn sign_transfers(&self, accounts: std::ops::Range<usize>) -> Vec<SignedTransfer> {
+        accounts.map(|account| self.sign_transfer(account, 1)).collect()
+    }
+
     /// Signs two funded transfers for the first slot of account 0.
     pub fn sign_equivocation(&self) -> [SignedTransfer; 2] {
         [1, 2].map(|amount| self.sign_transfer(0, amount))
@@ -127,10 +131,14 @@ impl Cluster {
         Some(vote)
     }
 
-    /// Requires each of `voters` to accept `transfer`.
+    /// Requires each of `voters` to accept `transfer`. Unless the request interval is shortened, their
+    /// locks then move to the lock archive.
     pub fn collect_votes(&mut self, voters: &[usize], transfer: &SignedTransfer) {
         for voter in voters {
             assert!(self.request_vote(*voter, transfer).is_some(), "validator {voter} refused");
+        }
+        if self.request_interval == REQUEST_INTERVAL {
+            self.honest.now += testkit::MAX_RECENT_LOCK_AGE;
         }
     }
 
@@ -354,4 +362,11 @@ impl Cluster {
         self.wipe_node(subject);
         self.recover_node(subject, reporters)
     }
+}
+
+/// Runs `action`, and returns the metrics that it records, in the Prometheus text format.
+pub fn capture_metrics(action: impl FnOnce()) -> String {
+    let recorder = metrics_exporter_prometheus::PrometheusBuilder::new().build_recorder();
+    metrics::with_local_recorder(&recorder, action);
+    recorder.handle().render()
 }

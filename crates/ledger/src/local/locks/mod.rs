@@ -6,11 +6,13 @@
 //! disk, and memory keeps the transfer id and the archive position.
 
 mod reader;
+mod recent;
 mod slot;
 mod table;
 
 pub use self::{
     reader::{LockReader, SlotLocation},
+    recent::MAX_RECENT_LOCK_AGE,
     slot::{ArchivedSlot, RecentLock, TransferLocation},
     table::LockTable,
 };

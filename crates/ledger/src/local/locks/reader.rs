@@ -41,6 +41,11 @@ impl LockReader<'_> {
         states.into_iter().map(|state| state.unwrap_or(Some(AccountState::default()))).collect()
     }
 
+    /// Returns whether recent locks keep so much memory that they are archived early.
+    pub fn exceeds_memory_bound(&self) -> bool {
+        self.locks.recent.exceeds_memory_bound()
+    }
+
     pub fn locate_slots(&self, slots: &[Slot]) -> Vec<SlotLocation> {
         let senders = self.find_senders(slots);
         slots.iter().zip(senders).map(|(slot, sender)| self.locate_slot(slot, sender)).collect()

@@ -3,9 +3,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_protocol::{NetworkId, SignedTransfer, compact::AccountIndex, compute_transfer_ids};
-use slab::Slab;
 
-use super::slot::{ArchivedSlot, RecentLock};
+use super::{
+    recent::RecentLocks,
+    slot::{ArchivedSlot, RecentLock},
+};
 use crate::{
     format::{ConflictKind, LogEntry},
     local::change_log::ChangeLog,
@@ -14,16 +16,13 @@ use crate::{
     table::{Annotations, Flag},
 };
 
-/// Several wide-area round trips, after which the batch's memory should be freed.
-const MAX_RECENT_AGE: Duration = Duration::from_secs(1);
-/// Locks archived in one call: about a millisecond of work.
-const MAX_ARCHIVED_PER_CALL: usize = 2048;
+/// The outputs of the locks that one call archives: about a quarter of a millisecond of work.
+const MAX_ARCHIVED_OUTPUTS: usize = 512;
 
 /// Its methods take the accounts, because the annotations of their rows are this table's index.
 pub struct LockTable {
     network_id: NetworkId,
-    /// Freed keys are reused first, so the live entries stay in the CPU cache.
-    recent: Slab<RecentLock>,
+    pub(super) recent: RecentLocks,
     archived: BTreeMap<AccountIndex, ArchivedSlot>,
     /// For a snapshot in progress: the earlier value of each archived slot that has changed.
     snapshot_copies: BTreeMap<AccountIndex, ArchivedSlot>,
@@ -36,7 +35,7 @@ impl LockTable {
     pub fn new(network_id: NetworkId) -> Self {
         Self {
             network_id,
-            recent: Slab::new(),
+            recent: RecentLocks::default(),
             archived: BTreeMap::new(),
             snapshot_copies: BTreeMap::new(),
             archived_lock_count: 0,
@@ -53,7 +52,7 @@ impl LockTable {
     }
 
     pub fn iter_recent_locks(&self) -> impl Iterator<Item = &RecentLock> {
-        self.recent.iter().map(|(_, lock)| lock)
+        self.recent.iter()
     }
 
     /// Iterates over the archived slots in account order, from `start`.
@@ -70,7 +69,7 @@ impl LockTable {
         accounts: &AccountStore,
         account: AccountIndex,
     ) -> Option<&RecentLock> {
-        accounts.get_annotations(account).get_recent_lock_key().map(|key| &self.recent[key])
+        accounts.get_annotations(account).get_recent_lock_key().map(|key| self.recent.get_lock(key))
     }
 
     #[inline]
@@ -102,7 +101,9 @@ impl LockTable {
             matches!(self.get_state(accounts, account), LockState::Unlocked),
             "the next slot of {account:?} is already locked"
         );
-        accounts.get_annotations_mut(account).set_recent_lock_key(Some(self.recent.insert(lock)));
+        accounts
+            .get_annotations_mut(account)
+            .set_recent_lock_key(Some(self.recent.insert_lock(lock)));
     }
 
     /// Removes the lock, proof and abstention of the slot of `account` that is being applied.
@@ -125,27 +126,25 @@ impl LockTable {
         }
     }
 
-    /// Archives the oldest locks that have reached [`MAX_RECENT_AGE`], and returns whether more
-    /// have. It needs no log entry: after a restart they are recent again.
+    /// Archives the oldest locks that are due, and returns whether more are.
+    /// It needs no log entry: after a restart they are recent again.
     pub fn archive_old_locks(
         &mut self,
         accounts: &mut AccountStore,
         log: &mut ChangeLog,
         now: Duration,
     ) -> bool {
-        let old = self.iter_recent_locks().filter(|lock| lock.locked_at + MAX_RECENT_AGE <= now);
-        let mut old: Vec<_> = old.map(|lock| (lock.locked_at, lock.account)).collect();
-        let has_more = old.len() > MAX_ARCHIVED_PER_CALL;
-        if has_more {
-            old.select_nth_unstable(MAX_ARCHIVED_PER_CALL);
-            old.truncate(MAX_ARCHIVED_PER_CALL);
-        }
-        old.sort_unstable();
-        for (_, account) in old {
+        let mut output_count = 0;
+        while let Some(lock) = self.recent.find_due_lock(now) {
+            if output_count >= MAX_ARCHIVED_OUTPUTS {
+                return true;
+            }
+            output_count += lock.get_transfer().transfer.get_outputs().len();
+            let account = lock.account;
             self.archive_recent_lock(accounts, log, account);
         }
         self.recent.shrink_to_fit();
-        has_more
+        false
     }
 
     /// Stores a proof from `transfers`: two that conflict, or one that conflicts with the lock. It
@@ -234,7 +233,7 @@ impl LockTable {
     fn take_recent_lock(&mut self, annotations: &mut Annotations) -> Option<RecentLock> {
         let key = annotations.get_recent_lock_key()?;
         annotations.set_recent_lock_key(None);
-        Some(self.recent.remove(key))
+        Some(self.recent.remove_lock(key))
     }
 
     fn archive_recent_lock(

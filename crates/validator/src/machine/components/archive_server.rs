@@ -10,7 +10,7 @@ use quorumpay_protocol::{
 use super::query_queue::QueryQueue;
 use crate::machine::{
     admission::AdmissionPermit,
-    client::{ConnectionId, TrafficClass},
+    client::{ClientId, ConnectionId, TrafficClass},
     context::{Context, Outbox},
     durable::{CommitBarrier, ImmediateResponse},
     group_commit::GroupCommit,
@@ -87,22 +87,17 @@ impl ArchiveServer {
         while let Some((permit, job)) = self.queues.iter_mut().find_map(QueryQueue::start_job) {
             let mut archives = MeteredArchives::new(self.archives.clone());
             outbox.start_job(Job::new(permit.class, move || {
-                let connection = permit.connection;
+                let client = permit.client;
                 let result = job(permit, &mut archives);
-                JobResult::Query(result.into(), connection, archives.get_read_bytes())
+                JobResult::Query(result.into(), client, archives.get_read_bytes())
             }));
             has_dispatched = true;
         }
         has_dispatched
     }
 
-    pub fn finish_query(
-        &mut self,
-        class: TrafficClass,
-        connection: ConnectionId,
-        read_bytes: usize,
-    ) {
-        self.queues[class as usize].finish_job(connection, read_bytes);
+    pub fn finish_query(&mut self, class: TrafficClass, client: ClientId, read_bytes: usize) {
+        self.queues[class as usize].finish_job(client, read_bytes);
     }
 
     /// Drops the queries of `connection` that no worker has, and returns their permits.

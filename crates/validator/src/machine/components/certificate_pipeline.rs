@@ -2,24 +2,29 @@
 
 use std::{mem, time::Duration};
 
-use quorumpay_ledger::{RecordConverter, RecordSource};
+use quorumpay_ledger::{Ledger, RecordConverter, RecordSource};
 use quorumpay_protocol::{
-    BatchCertificate, EncodedRecord, Network, RecordId,
+    BatchCertificate, BatchTree, EncodedRecord, IndexSet, Network, RecordId, Vote,
     compact::CompactRecord,
     get_certified_indexes,
     message::{ApplyResult, Rejection, Response},
 };
 
 use super::{
-    batch_cache::BatchCache, lag::LagDetector, recovery::Recovery, vote_pipeline::VotePipeline,
+    batch_cache::{BatchCache, CachedBatch},
+    cover_cache::CoverCache,
+    recovery::Recovery,
+    sync_state::SyncState,
+    vote_pipeline::VotePipeline,
 };
 use crate::machine::{
     admission::AdmissionPermit,
-    client::TrafficClass,
+    client::{ClientId, Role, TrafficClass},
     context::Context,
     job::{Job, JobResult},
     policy::Availability,
     scheduler::{ApplyTask, Scheduler, Task},
+    stage_times::Stage,
     work::certificates::{
         PendingCertificate, VerifiedRecord, verify_compact_records, verify_records,
     },
@@ -36,14 +41,11 @@ struct CertifyRequest {
 pub(crate) struct CertificatePipeline {
     /// By class, the certificates whose batch may still be in verification.
     early_certificates: [Vec<CertifyRequest>; TrafficClass::COUNT],
-    lag: LagDetector,
+    pub sync_state: SyncState,
+    pub covers: CoverCache,
 }
 
 impl CertificatePipeline {
-    pub fn is_catching_up(&self, now: Duration) -> bool {
-        self.lag.is_catching_up(now)
-    }
-
     /// Queues the records of a listed gateway, which its connection's thread has verified.
     pub fn queue_verified_records(
         &mut self,
@@ -56,7 +58,7 @@ impl CertificatePipeline {
         if let [Some(record)] = &records[..]
             && context.ledger.is_far_behind(record.hashed.record.transfers.iter())
         {
-            return self.send_results(context, permit, vec![ApplyResult::Declined]);
+            return send_results(context, permit, vec![ApplyResult::Declined]);
         }
         scheduler.push_records(permit, Some(records));
     }
@@ -73,19 +75,10 @@ impl CertificatePipeline {
             context.outbox.reject_request(context.now, task.permit, rejection);
             return None;
         }
-        let is_catch_up = task.permit.class == TrafficClass::Relay;
-        let source = if is_catch_up { RecordSource::CatchUp } else { RecordSource::Live };
         let records = task.records.as_mut().expect("only a verified task is ready");
         if let Some(record) = records.next() {
-            let result = match record {
-                None => ApplyResult::Invalid,
-                Some(VerifiedRecord { hashed, resolved_accounts: None }) => {
-                    context.ledger.apply_record(&hashed, source)
-                }
-                Some(VerifiedRecord { hashed, resolved_accounts: Some(accounts) }) => {
-                    context.ledger.apply_imported_record(&hashed, accounts)
-                }
-            };
+            let apply_record = |record| self.apply_record(context, task.permit.role, record);
+            let result = record.map_or(ApplyResult::Invalid, apply_record);
             if let Some(id) = result.get_applied_id() {
                 recovery.add_applied_id(id);
             }
@@ -95,7 +88,7 @@ impl CertificatePipeline {
         if records.len() > 0 {
             return Some(Task::Apply(task));
         }
-        self.send_results(context, task.permit, task.results);
+        send_results(context, task.permit, task.results);
         None
     }
 
@@ -135,60 +128,111 @@ impl CertificatePipeline {
         votes: &mut VotePipeline,
         request: CertifyRequest,
     ) {
-        let is_cached = votes.cache.get_batch(&request.pending.certificate.batch_id).is_some();
+        let client = request.permit.client;
+        let is_cached =
+            votes.cache.get_batch(client, &request.pending.certificate.batch_id).is_some();
         if !is_cached && votes.get_finished_serial() < request.serial {
             return self.early_certificates[request.permit.class as usize].push(request);
         }
         let CertifyRequest { permit, pending, .. } = request;
-        let apply_batch = |()| apply_cached_batch(context, recovery, &mut votes.cache, &pending);
+        let apply_batch =
+            |()| self.apply_cached_batch(context, recovery, &mut votes.cache, client, &pending);
         match permit.policy.check_availability(availability).and_then(apply_batch) {
-            Ok(result) => self.send_results(context, permit, vec![result]),
+            Ok(result) => send_results(context, permit, vec![result]),
             Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
         }
     }
 
-    fn send_results(
+    fn apply_cached_batch(
         &mut self,
         context: &mut Context,
-        permit: AdmissionPermit,
-        results: Vec<ApplyResult>,
-    ) {
-        self.lag.record_results(context.now, permit.class, &results);
-        context.outbox.queue_reply_after_commit(permit, Response::Applied(results));
+        recovery: &mut Recovery,
+        cache: &mut BatchCache,
+        client: ClientId,
+        pending: &PendingCertificate,
+    ) -> Result<ApplyResult, Rejection> {
+        let BatchCertificate { batch_id, votes } = &pending.certificate;
+        let cached = cache.get_batch(client, batch_id).ok_or(Rejection::UnknownBatch)?;
+        let (committee, leaf_count) =
+            (context.signer.network.get_committee(), cached.tree.get_leaf_count());
+        let certified = get_certified_indexes(committee, leaf_count, votes);
+        let transfers = &cached.hashed_batch.batch.transfers;
+        if context.ledger.is_far_behind(certified.iter().map(|index| &transfers[index].transfer)) {
+            return Ok(ApplyResult::Declined);
+        }
+        let is_valid = pending.verify_votes(committee).is_some_and(|minimum| minimum <= leaf_count);
+        let mut result = ApplyResult::Invalid;
+        if is_valid && !certified.is_empty() {
+            let CachedBatch { hashed_batch, resolved_accounts, tree } = cached;
+            (result, _) = self.apply_leaves(&mut context.ledger, tree, &certified, |ledger| {
+                ledger.apply_batch(hashed_batch, resolved_accounts, tree, &certified, votes)
+            });
+            if result != ApplyResult::Declined {
+                cache.record_certified(client, batch_id, &certified);
+            }
+        }
+        recovery.check_own_votes(context);
+        Ok(result)
+    }
+
+    fn apply_record(
+        &mut self,
+        context: &mut Context,
+        role: Role,
+        VerifiedRecord { hashed, resolved_accounts }: VerifiedRecord,
+    ) -> ApplyResult {
+        let source = match role {
+            Role::Relay => RecordSource::CatchUp,
+            Role::Gateway | Role::Delegate | Role::Public => RecordSource::Live,
+        };
+        let apply = |ledger: &mut Ledger| match resolved_accounts {
+            None => ledger.apply_record(&hashed, source),
+            Some(accounts) => ledger.apply_imported_record(&hashed, accounts),
+        };
+        let (result, applied_count) =
+            self.apply_leaves(&mut context.ledger, &hashed.tree, &hashed.record.indexes, apply);
+        if source == RecordSource::CatchUp {
+            let age =
+                context.get_unix_time().saturating_sub(find_median_time(&hashed.record.votes));
+            self.sync_state.record_catch_up(context.now, age, applied_count as u32);
+        }
+        result
+    }
+
+    /// Runs `apply` for the leaves of `tree` at `indexes`, and caches their covers if they have become
+    /// one record of the archive. Also returns the number of transfers that it applied.
+    fn apply_leaves(
+        &mut self,
+        ledger: &mut Ledger,
+        tree: &BatchTree,
+        indexes: &IndexSet,
+        apply: impl FnOnce(&mut Ledger) -> ApplyResult,
+    ) -> (ApplyResult, usize) {
+        let get_archive_end = |ledger: &Ledger| ledger.get_log().get_archive_cursor().position;
+        let (position, previous_count) =
+            (get_archive_end(ledger), ledger.get_counts().applied_transfers);
+        let result = apply(ledger);
+        let applied_count = (ledger.get_counts().applied_transfers - previous_count) as usize;
+        if matches!(result, ApplyResult::Applied(_))
+            && applied_count == indexes.len()
+            && get_archive_end(ledger) == position + 1
+        {
+            self.covers.insert_record(position, tree, indexes);
+        }
+        (result, applied_count)
     }
 }
 
-fn apply_cached_batch(
-    context: &mut Context,
-    recovery: &mut Recovery,
-    cache: &mut BatchCache,
-    pending: &PendingCertificate,
-) -> Result<ApplyResult, Rejection> {
-    let BatchCertificate { batch_id, votes } = &pending.certificate;
-    let cached = cache.get_batch(batch_id).ok_or(Rejection::UnknownBatch)?;
-    let (committee, leaf_count) =
-        (context.signer.network.get_committee(), cached.tree.get_leaf_count());
-    let certified = get_certified_indexes(committee, leaf_count, votes);
-    let transfers = &cached.hashed_batch.batch.transfers;
-    if context.ledger.is_far_behind(certified.iter().map(|index| &transfers[index].transfer)) {
-        return Ok(ApplyResult::Declined);
-    }
-    let is_valid = pending.verify_votes(committee).is_some_and(|minimum| minimum <= leaf_count);
-    let mut result = ApplyResult::Invalid;
-    if is_valid && !certified.is_empty() {
-        result = context.ledger.apply_batch(
-            &cached.hashed_batch,
-            &cached.resolved_accounts,
-            &cached.tree,
-            &certified,
-            votes,
-        );
-        if certified.len() == usize::from(leaf_count) && result != ApplyResult::Declined {
-            cache.remove_batch(batch_id);
-        }
-    }
-    recovery.check_own_votes(context);
-    Ok(result)
+/// Returns a time between two honest validators' clocks, for the `votes` of a verified record.
+fn find_median_time(votes: &[Vote]) -> Duration {
+    let mut timestamps: Vec<u64> = votes.iter().map(|vote| vote.body.timestamp_ms).collect();
+    Duration::from_millis(*timestamps.select_nth_unstable(votes.len() / 2).1)
+}
+
+fn send_results(context: &mut Context, mut permit: AdmissionPermit, results: Vec<ApplyResult>) {
+    context.outbox.stage_times.finish_stage(context.now, &mut permit, Stage::CertificateQueue);
+    context.outbox.stage_times.finish_stage_after_commit(&permit, Stage::CertificateCommit);
+    context.outbox.queue_reply_after_commit(permit, Response::Applied(results));
 }
 
 pub(crate) fn queue_records(

@@ -10,20 +10,20 @@ use quorumpay_protocol::{
 
 use super::archive_server::ArchiveServer;
 use crate::machine::{
-    admission::AdmissionPermit, client::TrafficClass, context::Context, job::JobResult,
-    scheduler::Task, work::proofs::verify_proofs,
+    admission::AdmissionPermit, client::Role, context::Context, job::JobResult, scheduler::Task,
+    work::proofs::verify_proofs,
 };
 
 /// Returns the part of a job that verifies a public client's proofs. The request policy has checked
 /// that each of its queries has one.
 pub(super) fn create_proof_check(
     context: &Context,
-    class: TrafficClass,
+    role: Role,
     queries: Vec<SlotQuery>,
 ) -> impl FnOnce() -> Result<(), AccessError> + use<> {
     let (network_id, now) = (*context.signer.network.get_id(), context.get_unix_time());
     move || {
-        if class != TrafficClass::PublicQuery {
+        if role.can_read_history() {
             return Ok(());
         }
         let proofs = queries.iter().filter_map(|query| Some((&query.slot, query.proof.as_ref()?)));
@@ -39,7 +39,7 @@ pub(crate) fn query_slots(
 ) {
     let slots: Vec<Slot> = queries.iter().map(|query| query.slot).collect();
     let locations = context.ledger.get_locks().locate_slots(&slots);
-    let check_proofs = create_proof_check(context, permit.class, queries);
+    let check_proofs = create_proof_check(context, permit.role, queries);
     server.queue_query_after_commit(context, permit, move |archives| {
         check_proofs()?;
         let (mut statuses, mut byte_count) = (Vec::new(), 0);
@@ -63,7 +63,7 @@ pub(crate) fn query_signed_slot(
     nonce: [u8; 16],
 ) {
     let location = context.ledger.get_locks().locate_slots(&[query.slot]).remove(0);
-    let check_proofs = create_proof_check(context, permit.class, vec![query]);
+    let check_proofs = create_proof_check(context, permit.role, vec![query]);
     let signer = context.signer.clone();
     server.queue_query_after_commit(context, permit, move |archives| {
         check_proofs()?;

@@ -9,7 +9,9 @@ use quorumpay_protocol::{
     message::Response,
 };
 
-use super::{archive_server::ArchiveServer, lock_queries::create_proof_check};
+use super::{
+    archive_server::ArchiveServer, cover_cache::CoverCache, lock_queries::create_proof_check,
+};
 use crate::machine::{
     admission::AdmissionPermit, context::Context, durable::ImmediateResponse, job::JobResult,
     work::archives::MeteredArchives,
@@ -91,23 +93,23 @@ pub(crate) fn fetch_records(
 pub(crate) fn find_certificate(
     context: &Context,
     server: &mut ArchiveServer,
+    covers: &mut CoverCache,
     permit: AdmissionPermit,
     query: SlotQuery,
 ) {
     let (accounts, network_id) = (context.ledger.get_accounts(), *context.signer.network.get_id());
-    let (position, converter) =
-        (accounts.find_last_record(&query.slot), RecordConverter::new(accounts));
-    let check_proof = create_proof_check(context, permit.class, vec![query]);
+    let lookup =
+        accounts.find_last_record(&query.slot).map(|position| covers.start_lookup(position));
+    let converter = RecordConverter::new(accounts);
+    let check_proof = create_proof_check(context, permit.role, vec![query]);
     server.queue_query_after_commit(context, permit, move |archives| {
         check_proof()?;
-        let Some(position) = position else { return Ok(Response::Certificate(None)) };
+        let Some(lookup) = lookup else { return Ok(Response::Certificate(None)) };
+        let position = lookup.position;
         let payload = archives.read_record(position)?;
         let payload = payload.ok_or_else(|| anyhow::anyhow!("record {position} is not written"))?;
         let record = converter.expand_record(&payload)?;
-        let index = record.transfers.iter().position(|transfer| *transfer.get_slot() == query.slot);
-        // The Merkle path needs the id of every transfer in the record.
-        let hashed = record.compute_hashes(&network_id).ok();
-        let certificate = index.and_then(|index| hashed?.extract_certificate(index));
+        let certificate = lookup.extract_certificate(&network_id, record, &query.slot);
         Ok(Response::Certificate(certificate.map(Box::new)))
     });
 }

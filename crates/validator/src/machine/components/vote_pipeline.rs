@@ -19,6 +19,7 @@ use crate::machine::{
     job::{Job, JobResult},
     policy::Availability,
     scheduler::Scheduler,
+    stage_times::Stage,
     work::batches::{StagedBatch, UnsignedVote, VerifiedBatch, VoteRequest, verify_batches},
 };
 
@@ -56,7 +57,7 @@ impl VotePipeline {
             next_serial: 0,
             running_jobs: BTreeSet::new(),
             next_dispatch_time: Duration::ZERO,
-            cache: BatchCache::default(),
+            cache: BatchCache::new(class),
         }
     }
 
@@ -88,7 +89,14 @@ impl VotePipeline {
 
     /// Hands the staged batches to a worker.
     pub fn dispatch_batches(&mut self, context: &mut Context) {
-        let (serial, staged) = (self.next_serial, mem::take(&mut self.staged));
+        let (serial, mut staged) = (self.next_serial, mem::take(&mut self.staged));
+        for batch in &mut staged {
+            context.outbox.stage_times.finish_stage(
+                context.now,
+                &mut batch.permit,
+                Stage::VoteQueue,
+            );
+        }
         self.next_serial += 1;
         self.staged_transfer_count = 0;
         self.running_jobs.insert(serial);
@@ -118,10 +126,6 @@ impl VotePipeline {
         self.running_jobs.remove(&serial);
     }
 
-    pub fn expire_batches(&mut self, now: Duration) {
-        self.cache.expire_batches(now);
-    }
-
     /// Returns the value of [`Self::get_finished_serial`] once every batch received so far has its vote.
     pub(super) fn get_received_serial(&self) -> u64 {
         self.next_serial + u64::from(!self.staged.is_empty())
@@ -139,7 +143,8 @@ impl VotePipeline {
         availability: Availability,
         verified: VerifiedBatch,
     ) -> Option<UnsignedVote> {
-        let VerifiedBatch { permit, hashed_batch, partial_indexes, precheck, tree } = verified;
+        let VerifiedBatch { mut permit, hashed_batch, partial_indexes, precheck, tree } = verified;
+        context.outbox.stage_times.finish_stage(context.now, &mut permit, Stage::VoteVerification);
         let tree = match tree
             .and_then(|tree| permit.policy.check_availability(availability).and(Ok(tree)))
         {
@@ -166,9 +171,10 @@ impl VotePipeline {
         };
         let (batch_id, announcements) = (tree.get_batch_id(), incarnations.get_announcements());
         if partial_indexes.is_none() {
+            let accepted_count = hashed_batch.ids.len() - reasons.len();
             let resolved_accounts = precheck.resolved_accounts;
-            let cached = CachedBatch { hashed_batch, resolved_accounts, tree, cost: permit.cost };
-            self.cache.insert_batch(context.now, cached);
+            let cached = CachedBatch { hashed_batch, resolved_accounts, tree };
+            self.cache.insert_batch(permit.client, cached, accepted_count);
         }
         Some(UnsignedVote { permit, batch_id, body, reasons, announcements })
     }
@@ -179,6 +185,10 @@ impl VotePipeline {
         if self.class == TrafficClass::Gateway {
             for vote in votes {
                 context.outbox.group_commit.expedite_commit(context.now);
+                context
+                    .outbox
+                    .stage_times
+                    .finish_stage_after_commit(&vote.permit, Stage::VoteCommit);
                 queue_vote(context, vote);
             }
         } else if !votes.is_empty() {
