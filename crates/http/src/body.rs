@@ -6,12 +6,14 @@ use axum::{Json, body::HttpBody, extract::Request, http::header::CONTENT_TYPE};
 use http_body_util::BodyExt;
 use quorumpay_transport::{Buffer, Meter};
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::problem::{Problem, ProblemCode};
 
 /// Twice the largest transfer: 4,096 outputs of up to 280 bytes of JSON each, with indentation.
 const MAX_BODY_BYTES: usize = 2 << 20;
+/// Each received byte extends the timeout by its duration at 64 kbit/s, as it does in the SDKs.
+const TIME_PER_BYTE: Duration = Duration::from_micros(125);
 
 pub struct BodyReader {
     timeout: Duration,
@@ -30,11 +32,7 @@ impl BodyReader {
             let detail = format!("Content-Type is {media_type:?}, expected \"application/json\"");
             return Err(Problem::new(ProblemCode::UnsupportedMediaType, detail));
         }
-        let bytes = timeout(self.timeout, self.read_bytes(request)).await;
-        let bytes = bytes.map_err(|_| {
-            let detail = format!("the body did not arrive within {:?}", self.timeout);
-            Problem::new(ProblemCode::RequestTimeout, detail)
-        })??;
+        let bytes = self.read_bytes(request).await?;
         let Json(value) = Json::from_bytes(&bytes)
             .map_err(|error| Problem::new(ProblemCode::InvalidRequest, error.body_text()))?;
         Ok(value)
@@ -44,13 +42,18 @@ impl BodyReader {
     async fn read_bytes(&self, request: Request) -> Result<Vec<u8>, Problem> {
         let (head, mut body) = request.into_parts();
         let meter: &Arc<Meter> = head.extensions.get().expect("the listener attaches a meter");
-        let mut bytes = Vec::new();
+        let (start_time, mut bytes) = (Instant::now(), Vec::new());
         loop {
             if body.size_hint().lower().saturating_add(bytes.len() as u64) > MAX_BODY_BYTES as u64 {
                 let detail = format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes");
                 return Err(Problem::new(ProblemCode::TooLarge, detail));
             }
-            let Some(frame) = body.frame().await else { return Ok(bytes) };
+            let limit = self.timeout + TIME_PER_BYTE * bytes.len() as u32;
+            let frame = timeout_at(start_time + limit, body.frame()).await.map_err(|_| {
+                let detail = format!("the body did not arrive within {limit:?}");
+                Problem::new(ProblemCode::RequestTimeout, detail)
+            })?;
+            let Some(frame) = frame else { return Ok(bytes) };
             let frame = frame.map_err(|error| Problem::new(ProblemCode::InvalidRequest, error))?;
             bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
             meter.update_bytes(Buffer::Receive, |_| bytes.capacity());

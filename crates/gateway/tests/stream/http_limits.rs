@@ -1,6 +1,9 @@
 //! What the HTTP API does with bad requests and greedy clients, and its TLS and CORS settings.
 
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::{
+    num::{NonZeroU32, NonZeroUsize},
+    time::Duration,
+};
 
 use quorumpay_gateway::http::{HttpConfig, TlsConfig, build_openapi_document};
 use reqwest::{Certificate, Client, Method};
@@ -8,7 +11,7 @@ use serde_json::json;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -92,6 +95,21 @@ async fn stalled_headers_and_bodies_time_out() {
     );
     assert_eq!((responses.0.as_str(), responses.1.as_str()), ("", ""));
     assert!(responses.2.contains("request_timeout"), "{}", responses.2);
+}
+
+#[tokio::test]
+async fn received_bytes_extend_the_timeout_of_a_body() {
+    let api = Api::start(|http| http.timeout_ms = NonZeroU32::new(1000));
+    let (padding, transfer) = (" ".repeat(1 << 20), api.build_transfer(0, 0, 1).to_string());
+    let length = padding.len() + transfer.len();
+    let head = format!("{POST_HEAD}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n");
+    let mut socket = TcpStream::connect(api.gateway.get_http_address().unwrap()).await.unwrap();
+    socket.write_all((head + &padding).as_bytes()).await.unwrap();
+    sleep(Duration::from_millis(1500)).await;
+    socket.write_all(transfer.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    timeout(TIMEOUT, socket.read_to_string(&mut response)).await.unwrap().unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
 }
 
 #[tokio::test]
