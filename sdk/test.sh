@@ -38,7 +38,7 @@ npm ci --ignore-scripts --no-audit --no-fund
 npm pack --silent --pack-destination "$work_directory"
 npm run --silent lint
 npm --silent test
-cp build/examples/pay-order.js "$work_directory/pay-order.mjs"
+cp examples/pay-order.mjs "$work_directory"
 
 echo "== Installed packages"
 cd "$work_directory"

@@ -118,8 +118,8 @@ export class Proxy {
   droppedPath: string | undefined;
   isDroppedForwarded = false;
   changeResponse = (body: string) => body;
-  /** Answers each request without the gateway. */
-  fixedReply: { status: number; body: string } | undefined;
+  /** Answers each request, or those whose path has the text `path`, without the gateway. */
+  fixedReply: { path?: string; status: number; body: string } | undefined;
   headers: Record<string, string> = { "quorumpay-protocol": "3" };
   bytesPerMs = Infinity;
   readonly paths: string[] = [];
@@ -160,11 +160,12 @@ export class Proxy {
       body: body || null,
     };
     const isDropped = this.droppedPath !== undefined && path.includes(this.droppedPath);
-    const isForwarded = !this.fixedReply && (!isDropped || this.isDroppedForwarded);
+    const fixedReply = path.includes(this.fixedReply?.path ?? "") ? this.fixedReply : undefined;
+    const isForwarded = !fixedReply && (!isDropped || this.isDroppedForwarded);
     const response = isForwarded ? await fetch(gatewayUrl + path, options) : undefined;
     this.paths.push(path);
     if (path === "/v1/transfers") this.submissions.push(body);
-    if (isDropped || !response) return this.fixedReply;
+    if (isDropped || !response) return fixedReply;
     return { status: response.status, body: this.changeResponse(await response.text()) };
   }
 }

@@ -12,7 +12,7 @@ fn guide_quotes_the_examples() {
     let examples = [
         ("rust", include_str!("../../../wallet/examples/pay_order.rs")),
         ("python", include_str!("../../../../sdk/python/examples/pay_order.py")),
-        ("ts", include_str!("../../../../sdk/typescript/examples/pay-order.ts")),
+        ("ts", include_str!("../../../../sdk/typescript/examples/pay-order.mjs")),
     ];
     for (language, source) in examples {
         let (excerpt, mut lines) = (extract_blocks(guide, language), source.lines());

@@ -1,4 +1,4 @@
-// Usage: pay-order NETWORK_FILE DIRECTORY [ORDER RECIPIENT AMOUNT]
+// Usage: node pay-order.mjs NETWORK_FILE DIRECTORY [ORDER RECIPIENT AMOUNT]
 //
 // Prints the address of the wallet in DIRECTORY. With an order, pays it and verifies the payment.
 
