@@ -7,7 +7,9 @@ use quorumpay_protocol::{
     message::{Request, Response, SlotStatus},
     recovery::Phase,
 };
-use quorumpay_testkit::byzantine::{IdListMutation, corrupt_signature};
+use quorumpay_testkit::byzantine::{
+    IdListMutation, ReportMutation, ResponseMutator, corrupt_signature,
+};
 
 use crate::cluster::Cluster;
 
@@ -115,6 +117,25 @@ fn recovery_without_catch_up_completes_despite_withheld_and_corrupt_records() {
     wipe_validator(&mut cluster, 0);
     wait_until_active(&mut cluster, 3 * SECOND, 0);
     assert_eq!(cluster.get_status(0).applied_count, 600);
+}
+
+#[test]
+fn recovery_completes_after_the_signer_of_a_false_page_is_repaired() {
+    let mut cluster = Cluster::start(4);
+    cluster.apply_records(0..4, &cluster.build_records(1, 0..10, 1));
+    let announcement =
+        ResponseMutator::for_validator(&cluster.test, 0).sign_statement(&(), Incarnation(1));
+    let announcements = vec![announcement];
+    cluster.set_mutation(
+        3,
+        ReportMutation::Replace { next: None, record_count: 1 << 40, announcements },
+    );
+    wipe_validator(&mut cluster, 0);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.get_status(0).phase, Phase::Recovering);
+
+    cluster.nodes[3].interceptor = None;
+    wait_until_active(&mut cluster, 12 * SECOND, 0);
 }
 
 #[test]

@@ -329,12 +329,13 @@ impl Recovery {
     }
 
     /// Discards each report whose signer has a later incarnation, which leaves the reports
-    /// pairwise compatible, and ends the recovery if a quorum is complete.
+    /// pairwise compatible, restarts stalled ones, and ends the recovery if a quorum is complete.
     fn review_reports(&mut self, context: &mut Context) {
         let Stage::Reporting { reports, .. } = &mut self.stage else { return };
         for (reporter, report) in reports.iter_mut() {
             report
                 .reset_if_superseded(context.ledger.get_incarnations().get_incarnation(*reporter));
+            report.restart_if_stalled(context.now);
         }
         let complete_count = reports.values().filter(|report| report.get_step().is_none()).count();
         if complete_count >= context.signer.network.get_committee().get_quorum() {

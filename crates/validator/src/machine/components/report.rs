@@ -4,7 +4,7 @@
 //! of the reporter's archive is applied here, and every reported lock is adopted. Adopting a validly
 //! signed lock early, or from a report that never completes, is as safe as voting for it.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_ledger::HashedBatch;
@@ -17,6 +17,9 @@ use crate::machine::{
     context::Context,
     work::pages::{VerifiedPage, build_view},
 };
+
+/// Three of the relay's request timeouts. A needless restart costs only the report's pages.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(9);
 
 pub(super) struct Report {
     /// The reporter's incarnation on the first page.
@@ -36,6 +39,8 @@ struct CatchUp {
     target: ArchiveCursor,
     locks: Vec<SignedTransfer>,
     missing: IndexSet,
+    /// When the page arrived, or `applied_prefix` last advanced.
+    progress_time: Duration,
 }
 
 impl Default for Report {
@@ -67,6 +72,16 @@ impl Report {
     pub fn reset_if_superseded(&mut self, latest: Incarnation) {
         if self.incarnation.is_some_and(|incarnation| incarnation < latest) {
             *self = Self::default();
+        }
+    }
+
+    /// Requests the pages again if the archive position of one seems unreachable: its signer may have
+    /// been faulty then, and be correct now. The next page's chain hash confirms `applied_prefix`.
+    pub fn restart_if_stalled(&mut self, now: Duration) {
+        if let Some(CatchUp { progress_time, .. }) = self.catch_up
+            && now.abs_diff(progress_time) >= CATCH_UP_TIMEOUT
+        {
+            *self = Self { applied_prefix: self.applied_prefix, ..Self::default() };
         }
     }
 
@@ -105,8 +120,12 @@ impl Report {
         let locks = context.ledger.adopt_locks(&locks, context.now);
         self.next_page = page.next;
         if page.next.is_none() || !locks.is_empty() {
-            self.catch_up =
-                Some(CatchUp { target: page.archive, locks, missing: IndexSet::default() });
+            self.catch_up = Some(CatchUp {
+                target: page.archive,
+                locks,
+                missing: IndexSet::default(),
+                progress_time: context.now,
+            });
             self.extend_chain(context, applied_ids, self.applied_prefix.position, &[]);
         }
     }
@@ -129,6 +148,9 @@ impl Report {
         let (prefix, rest) =
             ids.split_at(ids.iter().take_while(|id| applied_ids.contains(id)).count());
         prefix.iter().for_each(|id| self.applied_prefix.advance(id));
+        if !prefix.is_empty() {
+            catch_up.progress_time = context.now;
+        }
         catch_up.missing =
             (0..rest.len()).filter(|offset| !applied_ids.contains(&rest[*offset])).collect();
         if self.applied_prefix == catch_up.target {
