@@ -31,7 +31,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
-              summary: The validator is checking or recovering, and counts as faulty.
+              summary: The validator does not vote, and counts as faulty.
 
   - interval: 1m
     input_series:
@@ -46,7 +46,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
-              summary: The validator found an old or empty disk, or a second copy of itself.
+              summary: The validator found an old or empty disk, or a later signature of its own.
 
   - interval: 1m
     input_series:
@@ -286,3 +286,18 @@ tests:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
               summary: There is new evidence that a validator has voted twice or has run as two processes.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_duplicate{instance="bad"}
+        values: 0x4 1x20
+      - series: quorumpay_validator_duplicate{instance="good"}
+        values: 0x25
+    alert_rule_test:
+      - {alertname: QuorumPayDuplicateInstance, eval_time: 4m}
+      - alertname: QuorumPayDuplicateInstance
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: A second process has run with the validator's key, and neither votes until an operator acts.

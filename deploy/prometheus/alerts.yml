@@ -14,13 +14,19 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: The validator is checking or recovering, and counts as faulty.
+          summary: The validator does not vote, and counts as faulty.
 
       - alert: QuorumPayValidatorRecovered
         expr: delta(quorumpay_validator_incarnation[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: The validator found an old or empty disk, or a second copy of itself.
+          summary: The validator found an old or empty disk, or a later signature of its own.
+
+      - alert: QuorumPayDuplicateInstance
+        expr: quorumpay_validator_duplicate == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A second process has run with the validator's key, and neither votes until an operator acts.
 
       - alert: QuorumPayDoubleSigning
         expr: delta(quorumpay_validator_double_signing_evidence[1h]) > 0

@@ -45,8 +45,6 @@ pub enum ErrorKind {
     NotConfirmed = 11,
     /// The passphrase is missing or wrong.
     Passphrase = 12,
-    /// Another process with the validator's key was running.
-    DuplicateInstance = 13,
     /// The payment was not signed before the timeout, and will not be made.
     NotSent = 14,
 }
@@ -105,8 +103,6 @@ impl<E: Into<anyhow::Error>> From<E> for CommandError {
 fn infer_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
     if let Some(error) = error.downcast_ref() {
         Some(classify_wallet_error(error))
-    } else if error.is::<quorumpay_validator::DuplicateInstanceError>() {
-        Some(ErrorKind::DuplicateInstance)
     } else if error.is::<TransferError>()
         || error.is::<AddressError>()
         || error.is::<AmountError>()

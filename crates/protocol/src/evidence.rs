@@ -11,14 +11,10 @@ use crate::{
     TransferId, ValidatorIndex, Vote, codec::read_list, limits::MAX_BATCH_TRANSFERS,
 };
 
-/// Identifies one run of a validator process. It is never stored, and orders instances by their start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct InstanceId {
-    /// The instance's clock, in milliseconds since the Unix epoch.
-    pub started_at_ms: u64,
-    /// Random, so a signature that covers it was made after the instance started.
-    pub nonce: [u8; 16],
-}
+/// Identifies one run of a validator process. It is random, so a signature that covers it was made after
+/// the instance started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InstanceId(pub [u8; 24]);
 
 /// An instance's statement that it is running with the signer's key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -130,10 +126,10 @@ impl Evidence {
 /// The body of [`Request::DoubleSigning`](crate::message::Request::DoubleSigning).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DoubleSigningRequest {
-    /// Accepted from the validator's own relay only. Returns the validator's heartbeat, in answer to the
-    /// one that an exchange has returned, if any.
+    /// Returns the validator's heartbeat, in answer to the one that an exchange has returned, if any.
     SignHeartbeat(Option<Signed<Heartbeat>>),
-    /// Replaces the signer's latest heartbeat, and returns that if it is from another instance.
+    /// Replaces the signer's latest heartbeat, and returns that if it is from another instance. Only
+    /// the relays and delegates of the signer and of the receiving validator may send it.
     ExchangeHeartbeat(Signed<Heartbeat>),
     /// Stores valid evidence, unless the validator has evidence for the same [`Accusation`].
     SubmitEvidence(Evidence),

@@ -39,6 +39,8 @@ pub enum Phase {
     Active,
     /// Files are missing, outdated or unusable. It writes nothing until a quorum of others is active.
     Standby,
+    /// Another process has run with its key, and it waits for its operator.
+    Duplicate,
 }
 
 /// A signed status: the latest signatures of the challenge's subject that the signer holds.
@@ -116,6 +118,8 @@ pub enum RecoveryTask {
         #[borsh(deserialize_with = "read_validator_list")]
         steps: Vec<(ValidatorIndex, ReportStep)>,
     },
+    /// The validator is in [`Phase::Duplicate`], which no input ends.
+    Halted,
 }
 
 /// What one incomplete report needs next.

@@ -1,4 +1,8 @@
-//! Carries the own validator's heartbeats and its evidence of double signing to the other validators.
+//! Carries heartbeats, and the own validator's evidence of double signing, between validators.
+//!
+//! A signer's heartbeats meet at its f + 1 successors in the committee, of which one is correct. Each
+//! instance's relay takes them there. The successors' relays also fetch them from the signer's
+//! published endpoint, which finds an instance whose relay is down.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,14 +17,21 @@ use quorumpay_protocol::{
 
 use crate::context::{Context, RequestResult};
 
-/// With 40 validators, an idle relay sends three requests per second.
+/// With 40 validators, an idle relay sends two requests for each of 28 channels: 11 per second.
 const ROUND_INTERVAL: Duration = Duration::from_secs(5);
-/// The interval after a peer has shown a heartbeat of another instance. The handshake takes four rounds.
+/// The interval after an exchange has returned a heartbeat of another instance.
 const HANDSHAKE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The validator that signs a heartbeat and the one that receives it. One is the relay's own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Channel {
+    signer: ValidatorIndex,
+    receiver: ValidatorIndex,
+}
+
 pub(crate) enum RequestKind {
-    SignHeartbeat { peer: ValidatorIndex },
-    ExchangeHeartbeat,
+    SignHeartbeat(Channel),
+    ExchangeHeartbeat(Channel),
     ListEvidence,
     SubmitEvidence(Accusation),
 }
@@ -28,9 +39,8 @@ pub(crate) enum RequestKind {
 #[derive(Default)]
 pub(crate) struct DoubleSigningMonitor {
     round_time: Duration,
-    /// What each peer is sent next. It depends only on that peer's answers, so a faulty peer cannot
-    /// disturb the handshake through another.
-    heartbeats: BTreeMap<ValidatorIndex, Signed<Heartbeat>>,
+    /// The heartbeat that each channel last returned. A faulty peer disturbs only its own channels.
+    received: BTreeMap<Channel, Signed<Heartbeat>>,
     /// The evidence that each peer has stored or is being sent.
     submitted: BTreeSet<(ValidatorIndex, Accusation)>,
 }
@@ -43,12 +53,15 @@ impl DoubleSigningMonitor {
         self.round_time = context.timer.now + ROUND_INTERVAL;
         context.timer.poll_deadline(self.round_time);
         let (own, committee) = (context.own_validator, context.network.get_committee());
-        // The relays of both instances choose the same f + 1 peers, of which one is correct.
-        let successors = committee.iter_indexes().cycle().skip(usize::from(own) + 1);
-        for peer in successors.take(committee.get_max_faulty() + 1) {
-            match self.heartbeats.get(&peer).cloned() {
-                Some(heartbeat) => exchange_heartbeat(context, peer, heartbeat),
-                None => request_heartbeat(context, peer, None),
+        let others = committee.iter_indexes().cycle().skip(usize::from(own) + 1);
+        let others = Vec::from_iter(others.take_while(|index| *index != own));
+        let neighbors = others.iter().zip(others.iter().rev()).take(committee.get_max_faulty() + 1);
+        for (&successor, &predecessor) in neighbors {
+            for (signer, receiver) in [(own, successor), (predecessor, own)] {
+                let channel = Channel { signer, receiver };
+                let request =
+                    DoubleSigningRequest::SignHeartbeat(self.received.get(&channel).cloned());
+                send_request(context, signer, request, RequestKind::SignHeartbeat(channel));
             }
         }
         send_request(context, own, DoubleSigningRequest::ListEvidence, RequestKind::ListEvidence);
@@ -66,15 +79,24 @@ impl DoubleSigningMonitor {
         reply: RequestResult,
     ) {
         match (kind, reply.response) {
-            (RequestKind::SignHeartbeat { peer }, Some(Response::Heartbeat(Some(heartbeat)))) => {
-                let is_first = self.heartbeats.insert(peer, heartbeat.clone()).is_none();
-                if is_first {
-                    exchange_heartbeat(context, peer, heartbeat);
-                }
+            // A faulty predecessor could otherwise replay another signer's heartbeat through this relay.
+            (RequestKind::SignHeartbeat(channel), Some(Response::Heartbeat(Some(heartbeat))))
+                if heartbeat.signer == channel.signer =>
+            {
+                let request = DoubleSigningRequest::ExchangeHeartbeat(heartbeat);
+                send_request(
+                    context,
+                    channel.receiver,
+                    request,
+                    RequestKind::ExchangeHeartbeat(channel),
+                );
             }
-            (RequestKind::ExchangeHeartbeat, Some(Response::Heartbeat(received @ Some(_)))) => {
+            (
+                RequestKind::ExchangeHeartbeat(channel),
+                Some(Response::Heartbeat(Some(received))),
+            ) => {
                 self.round_time = self.round_time.min(context.timer.now + HANDSHAKE_INTERVAL);
-                request_heartbeat(context, reply.validator, received);
+                self.received.insert(channel, received);
             }
             (RequestKind::ListEvidence, Some(Response::Evidence(list))) => {
                 list.iter().for_each(|evidence| self.distribute_evidence(context, evidence));
@@ -101,24 +123,6 @@ impl DoubleSigningMonitor {
             }
         }
     }
-}
-
-fn exchange_heartbeat(
-    context: &mut Context<impl From<RequestKind>>,
-    peer: ValidatorIndex,
-    heartbeat: Signed<Heartbeat>,
-) {
-    let request = DoubleSigningRequest::ExchangeHeartbeat(heartbeat);
-    send_request(context, peer, request, RequestKind::ExchangeHeartbeat);
-}
-
-fn request_heartbeat(
-    context: &mut Context<impl From<RequestKind>>,
-    peer: ValidatorIndex,
-    received: Option<Signed<Heartbeat>>,
-) {
-    let request = DoubleSigningRequest::SignHeartbeat(received);
-    send_request(context, context.own_validator, request, RequestKind::SignHeartbeat { peer });
 }
 
 fn send_request(

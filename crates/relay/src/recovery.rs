@@ -129,7 +129,7 @@ impl RecoveryClient {
 
     fn find_step(&self, peer: ValidatorIndex) -> Option<Step> {
         match self.task.as_ref()? {
-            RecoveryTask::Idle => None,
+            RecoveryTask::Idle | RecoveryTask::Halted => None,
             RecoveryTask::Attest { missing, .. } => {
                 missing.contains(&peer).then_some(Step::Attestation)
             }

@@ -179,7 +179,9 @@ fn update_readiness(
             ))
         }
         _ if relay.is_validator_active() => readiness.set_ready(),
-        None => readiness.set_not_ready("the validator is starting or recovering"),
+        None => {
+            readiness.set_not_ready("the validator is starting or recovering, or has a duplicate")
+        }
         Some(error) => report_failure(format!(
             "the validator is down, or `validator` or `validator_endpoint` is wrong: {error}"
         )),

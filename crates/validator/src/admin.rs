@@ -6,7 +6,11 @@ use anyhow::{Context, Result, bail, ensure};
 use quorumpay_protocol::genesis::{GenesisError, read_genesis};
 use quorumpay_storage::{BackupSummary, Disk, FileLock, Log, OsDisk, StorageError};
 
-use crate::{Config, Disks, LedgerStore, OpenError, directories::Directories};
+use crate::{
+    Config, Disks, LedgerStore, OpenError,
+    directories::Directories,
+    machine::{DUPLICATE_MESSAGE, DuplicateMarker},
+};
 
 /// What the directories of a valid configuration hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -23,6 +27,7 @@ pub fn check_directories(config: &Config) -> Result<StoredState> {
     let directories = Directories::new(config)?;
     directories.list_existing()?;
     let disks = directories.get_disks();
+    ensure!(!DuplicateMarker::open(disks.watermark.clone())?.is_set(), DUPLICATE_MESSAGE);
     if let Err(StorageError::Missing(_)) = Log::check_header(&*disks.data)
         && let Err(StorageError::Missing(_)) = Log::read_watermark(&*disks.watermark)
     {
@@ -86,4 +91,14 @@ pub fn restore_backup(config: &Config, backup: &Path) -> Result<BackupSummary> {
     let (log_disks, archives) = (disks.get_log_disks(), disks.get_archives());
     quorumpay_storage::restore_backup(&OsDisk::open(backup)?, &log_disks, &archives)
         .with_context(|| format!("cannot restore the backup {}", backup.display()))
+}
+
+/// Removes the marker and the watermark of a stopped validator that has found a duplicate. Its next
+/// start is a recovery.
+pub fn clear_duplicate(config: &Config) -> Result<()> {
+    let directories = Directories::new(config)?;
+    let _locks = directories.lock_existing()?;
+    let marker = DuplicateMarker::open(directories.get_disks().watermark)?;
+    ensure!(marker.is_set(), "this validator has found no duplicate, so there is nothing to clear");
+    Ok(marker.clear_with_watermark()?)
 }

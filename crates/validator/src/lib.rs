@@ -15,7 +15,8 @@ mod standby;
 mod store;
 
 pub use admin::{
-    StoredState, check_config, check_directories, create_backup, initialize, restore_backup,
+    StoredState, check_config, check_directories, clear_duplicate, create_backup, initialize,
+    restore_backup,
 };
 pub use config::{Config, PublicKey, choose_worker_count};
 pub use disks::{Directory, Disks, OpenError};
@@ -25,6 +26,6 @@ pub use machine::{
 };
 pub use maintenance::{Maintenance, SnapshotRequest};
 pub use quorumpay_ledger::MAX_RECENT_LOCK_AGE;
-pub use server::{DuplicateInstanceError, run};
+pub use server::run;
 pub use standby::Standby;
 pub use store::{Committed, LedgerStore, LossPolicy, ValidatorComponents};

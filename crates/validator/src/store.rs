@@ -11,7 +11,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::{
     Action, Commit, Disks, Maintenance, OpenError, Settings, SnapshotRequest, Validator,
     disks::{LOCK_ARCHIVE, RECORD_ARCHIVE},
-    machine::{Archives, EvidenceStore, StoredComponents, WatermarkUpdate},
+    machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents, WatermarkUpdate},
 };
 
 /// What [`LedgerStore::open`] does if a file is missing, outdated or unusable.
@@ -126,6 +126,7 @@ impl LedgerStore {
         let stored = StoredComponents {
             archives,
             evidence: EvidenceStore::open(disks.data.clone())?,
+            marker: DuplicateMarker::open(disks.watermark.clone())?.into(),
             log_bytes,
             recorded_incarnation: store
                 .log

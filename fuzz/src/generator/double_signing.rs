@@ -36,10 +36,7 @@ impl Generator<'_> {
     }
 
     fn generate_instance(&mut self) -> InstanceId {
-        InstanceId {
-            started_at_ms: self.generate_integer(),
-            nonce: [self.choose_index(2) as u8; 16],
-        }
+        InstanceId([self.choose_index(2) as u8; 24])
     }
 
     fn generate_heartbeat(&mut self) -> Signed<Heartbeat> {

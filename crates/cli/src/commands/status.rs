@@ -61,6 +61,7 @@ fn format_table(status: &NetworkStatus) -> String {
                     Phase::Active if status.is_catching_up => "catching up",
                     Phase::Active => "active",
                     Phase::Standby => "standby",
+                    Phase::Duplicate => "duplicate",
                 };
                 let cells = format_cells([
                     status.applied_count,

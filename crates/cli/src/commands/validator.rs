@@ -20,7 +20,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Check that the configuration, the network file, the key and the genesis file belong together,
-    /// and that the directories hold the validator's files.
+    /// and that the directories hold the validator's current files.
     Check,
     /// Create the log of a validator whose key has never voted. Never run it after a disk loss.
     Init,
@@ -30,6 +30,9 @@ enum Command {
     Backup { destination: PathBuf },
     /// Replace the state of a stopped validator with a backup. Its next start is a recovery.
     Restore { backup: PathBuf },
+    /// Let a stopped validator that has found a second process with its key run again. Stop that
+    /// process for good first. The next start is a recovery.
+    ClearDuplicate,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -62,6 +65,11 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         }
         Command::Restore { backup } => {
             print_summary("Restored", quorumpay_validator::restore_backup(&config, &backup)?)
+        }
+        Command::ClearDuplicate => {
+            quorumpay_validator::clear_duplicate(&config)?;
+            let text = "Removed the marker and the watermark. The next start is a recovery.";
+            Ok(console.print_result(&json!({ "config": arguments.config }), text)?)
         }
     }
 }

@@ -33,8 +33,10 @@ const CHALLENGE: Challenge = Challenge { subject: SIGNER, nonce: [3; 16] };
 const QUERY: SlotProof = SlotProof::Query(AccountQuery { expires_at: 8, signature: [9; 64] });
 const DELEGATION: DelegationBody = DelegationBody { public_key: [6; 32], expires_at: 8 };
 const HEARTBEAT: Heartbeat = Heartbeat {
-    instance: InstanceId { started_at_ms: 1, nonce: [3; 16] },
-    observed: Some(InstanceId { started_at_ms: 2, nonce: [4; 16] }),
+    instance: InstanceId([1, 0, 0, 0, 0, 0, 0, 0, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3]),
+    observed: Some(InstanceId([
+        2, 0, 0, 0, 0, 0, 0, 0, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4,
+    ])),
 };
 const STATE: AccountState =
     AccountState { balance: Amount(300), next_sequence: Sequence(1), credit_count: 2 };

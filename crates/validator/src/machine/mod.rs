@@ -44,7 +44,10 @@ pub use self::{
     validator::Validator,
 };
 pub(crate) use self::{
-    components::{attestations::AttestationRound, double_signing::EvidenceStore},
+    components::{
+        attestations::AttestationRound,
+        double_signing::{DUPLICATE_MESSAGE, DuplicateMarker, EvidenceStore},
+    },
     effect::WatermarkUpdate,
     signer::Signer,
     stage_times::Stage,

@@ -92,8 +92,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
             }
         },
         Request::DoubleSigning(request) => match request {
-            DoubleSigningRequest::SignHeartbeat(_) => (OwnRelay, Query, AnyPhase, Reads),
-            DoubleSigningRequest::ExchangeHeartbeat(_) => (Delegates, Query, AnyPhase, Reads),
+            DoubleSigningRequest::SignHeartbeat(_) | DoubleSigningRequest::ExchangeHeartbeat(_) => {
+                (Delegates, Query, AnyPhase, Reads)
+            }
             DoubleSigningRequest::SubmitEvidence(_) | DoubleSigningRequest::ListEvidence => {
                 (Anyone, Query, AnyPhase, Reads)
             }

@@ -17,7 +17,7 @@ use super::{
     components::{
         archive_server::ArchiveServer,
         certificate_pipeline::{CertificatePipeline, queue_compact_records, queue_records},
-        double_signing::{DoubleSigningDetector, EvidenceStore},
+        double_signing::{DoubleSigningDetector, DuplicateMarker, EvidenceStore},
         lock_queries::{
             filter_locks, list_locks, query_signed_slot, query_slots, store_proofs, submit_proofs,
         },
@@ -49,6 +49,7 @@ const BACKLOG_HOUSEKEEPING_INTERVAL: Duration = Duration::from_micros(2500);
 pub(crate) struct StoredComponents {
     pub archives: Archives,
     pub evidence: EvidenceStore,
+    pub marker: Arc<DuplicateMarker>,
     /// The size of the log after the snapshot.
     pub log_bytes: u64,
     pub recorded_incarnation: Option<Incarnation>,
@@ -75,16 +76,23 @@ impl Validator {
         stored: StoredComponents,
         mut rng: ChaCha20Rng,
     ) -> Self {
-        let StoredComponents { archives, evidence, log_bytes, recorded_incarnation } = stored;
+        let StoredComponents { archives, evidence, marker, log_bytes, recorded_incarnation } =
+            stored;
         let network = ledger.get_network().clone();
         let signer = Arc::new(Signer { network, index, key: settings.key.clone() });
-        let double_signing = DoubleSigningDetector::new(signer.clone(), evidence, rng.random());
+        let double_signing =
+            DoubleSigningDetector::new(signer.clone(), evidence, marker.clone(), rng.random());
         let outbox =
             Outbox::new(GroupCommit::new(log_bytes, settings.snapshot_interval_bytes, &mut rng));
         let mut context =
             Context { now: Duration::ZERO, unix_time: None, ledger, signer, rng, outbox };
         Self {
-            recovery: Recovery::start(&mut context, archives.records.clone(), recorded_incarnation),
+            recovery: Recovery::start(
+                &mut context,
+                archives.records.clone(),
+                recorded_incarnation,
+                marker,
+            ),
             context,
             scheduler: Scheduler::default(),
             vote_pipelines: TrafficClass::ALL
@@ -194,11 +202,6 @@ impl Validator {
             lock_count: counts.locks,
             proof_count: counts.proofs,
         }
-    }
-
-    /// Returns whether the host must stop, because an earlier process with the same key is running.
-    pub fn is_duplicate(&self) -> bool {
-        self.double_signing.is_duplicate()
     }
 
     /// Returns whether every admitted request has been answered.
@@ -353,9 +356,9 @@ impl Validator {
                 context.outbox.queue_reply_after_commit(permit, Response::Delegation(delegation));
             }
             Request::DoubleSigning(request) => {
-                let (detector, now) = (self.double_signing.clone(), context.now);
+                let (detector, client) = (self.double_signing.clone(), permit.client);
                 server.queue_query_after_commit(context, permit, move |_| {
-                    Ok(detector.serve_request(now, request).unwrap_or_else(Response::Rejected))
+                    Ok(detector.serve_request(client, request).unwrap_or_else(Response::Rejected))
                 });
             }
             Request::GetStatus => {

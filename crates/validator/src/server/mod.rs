@@ -13,7 +13,6 @@
 
 mod connections;
 mod delegate_pools;
-mod duplicate;
 mod input;
 mod monitoring;
 mod router;
@@ -32,12 +31,10 @@ use quorumpay_service::{
 };
 use tokio::runtime::Builder;
 
-pub use self::duplicate::DuplicateInstanceError;
 use self::{
     connections::Connections,
     input::Input,
     start_up::StartUp,
-    state::StopReason,
     threads::{BACKGROUND_NICENESS, Threads},
 };
 use crate::Config;
@@ -54,7 +51,6 @@ pub fn run(config: &Config) -> Result<()> {
     let (network, key) = config.load_identity()?;
     let config = &config.add_network_gateways(&network);
     let settings = config.build_settings(&network, key);
-    duplicate::check_not_duplicate(config)?;
     let readiness = Readiness::new();
     let _admin = runtime.block_on(AdminServer::start(&config.admin, readiness.clone()))?;
     monitoring::register_counters();
@@ -93,12 +89,7 @@ pub fn run(config: &Config) -> Result<()> {
         threads.get_inboxes().main.send(Input::Stop).await.ok();
         anyhow::Ok(())
     };
-    let run_state = async {
-        match state.await.context("the state machine failed")? {
-            StopReason::Requested => Ok(()),
-            StopReason::Duplicate => Err(duplicate::record_duplicate(config).into()),
-        }
-    };
+    let run_state = async { state.await.context("the state machine failed") };
     runtime.block_on(async { tokio::try_join!(serve, run_state) })?;
     Ok(runtime.block_on(runtime.spawn_blocking(|| threads.join()))?)
 }

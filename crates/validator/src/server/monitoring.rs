@@ -10,7 +10,10 @@ use quorumpay_protocol::{
 };
 use quorumpay_service::Readiness;
 
-use crate::{Role, machine::Stage};
+use crate::{
+    Role,
+    machine::{DUPLICATE_MESSAGE, Stage},
+};
 
 /// Exports the counters of rare events as 0. Prometheus computes no increase from a series' first
 /// sample, so an alert would otherwise miss the first event.
@@ -95,6 +98,7 @@ pub fn record_reply(response: &Response, frame_bytes: usize) {
 
 pub fn record_status(status: &Status, readiness: &Readiness) {
     match status.phase {
+        Phase::Duplicate => readiness.set_not_ready(DUPLICATE_MESSAGE),
         _ if status.is_disk_full => {
             readiness.set_not_ready("a disk has less than `min_free_bytes` free")
         }
@@ -109,6 +113,7 @@ pub fn record_status(status: &Status, readiness: &Readiness) {
     gauge!("quorumpay_validator_active").set(u8::from(status.phase == Phase::Active));
     gauge!("quorumpay_validator_recovering").set(u8::from(status.phase == Phase::Recovering));
     gauge!("quorumpay_validator_catching_up").set(u8::from(status.is_catching_up));
+    gauge!("quorumpay_validator_duplicate").set(u8::from(status.phase == Phase::Duplicate));
     gauge!("quorumpay_validator_disk_full").set(u8::from(status.is_disk_full));
     gauge!("quorumpay_validator_incarnation").set(status.incarnation.0);
     gauge!("quorumpay_validator_accounts").set(status.account_count as f64);

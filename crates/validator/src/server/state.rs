@@ -19,11 +19,6 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// How long admitted requests may take to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub enum StopReason {
-    Requested,
-    Duplicate,
-}
-
 pub struct StateTask {
     pub validator: Validator,
     pub inputs: Inputs,
@@ -34,9 +29,8 @@ pub struct StateTask {
 }
 
 impl StateTask {
-    /// Runs until [`Input::Stop`], and then until the admitted requests are answered. A duplicate
-    /// instance stops at once.
-    pub async fn run(mut self) -> StopReason {
+    /// Runs until [`Input::Stop`], and then until the admitted requests are answered.
+    pub async fn run(mut self) {
         let clock = Clock::new();
         let (mut next_status, mut slice_end) = (Duration::ZERO, Duration::ZERO);
         let (mut stop_deadline, mut has_work) = (None, true);
@@ -70,14 +64,10 @@ impl StateTask {
             }
             has_work = self.validator.run_step(now) | self.run_effects(&clock);
             if now >= next_status {
-                if self.validator.is_duplicate() {
-                    return StopReason::Duplicate;
-                }
                 monitoring::record_status(&self.validator.get_status(), &self.readiness);
                 next_status = now + STATUS_INTERVAL;
             }
         }
-        StopReason::Requested
     }
 
     /// Carries out the effects that are due, and returns whether a job ran here. It then leaves the

@@ -4,7 +4,9 @@ use quorumpay_protocol::{
     BatchTree, IndexSet, Signed, SignedTransfer, ValidatorIndex, Vote, VoteBody,
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
     message::{Rejection, Request, Response},
+    recovery::{Phase, RecoveryTask},
 };
+use quorumpay_validator::{RequestSource, Role};
 
 use crate::support::Cluster;
 
@@ -35,8 +37,8 @@ impl Cluster {
         )
     }
 
-    fn is_duplicate(&mut self, index: usize) -> bool {
-        self.nodes[index].get_components().validator.is_duplicate()
+    fn is_duplicate(&self, index: usize) -> bool {
+        self.get_phase(index) == Phase::Duplicate
     }
 
     fn build_acceptance(&self, signed: &SignedTransfer, vote: Vote) -> Acceptance {
@@ -55,30 +57,69 @@ impl Cluster {
     }
 }
 
-#[test]
-fn later_of_two_instances_stops_and_the_earlier_keeps_the_evidence() {
-    let mut cluster = Cluster::start(4, 1);
+/// Gives node 1 the key of node 0, and returns a heartbeat of node 1 that observes node 0.
+fn start_duplicate(cluster: &mut Cluster) -> Signed<Heartbeat> {
     let original = cluster.sign_heartbeat(0, None);
     cluster.nodes[1].settings.key = cluster.nodes[0].settings.key.clone();
     cluster.restart_node(1);
-    let answer = cluster.sign_heartbeat(1, Some(&original));
-    let confirmation = cluster.sign_heartbeat(0, Some(&answer));
-    assert!(!cluster.is_duplicate(1));
-    cluster.sign_heartbeat(1, Some(&confirmation));
-    assert_eq!([0, 1].map(|index| cluster.is_duplicate(index)), [false, true]);
+    cluster.sign_heartbeat(1, Some(&original))
+}
 
-    // The handshake proves nothing about the next instances.
-    for index in [0, 1] {
-        cluster.restart_node(index);
-        for heartbeat in [&original, &answer, &confirmation] {
-            cluster.sign_heartbeat(index, Some(heartbeat));
+#[test]
+fn both_instances_stop_voting_and_stay_stopped_after_a_power_loss() {
+    let mut cluster = Cluster::start(4, 1);
+    let answer = start_duplicate(&mut cluster);
+    cluster.sign_heartbeat(0, Some(&answer));
+    assert_eq!([0, 1].map(|index| cluster.is_duplicate(index)), [true, false]);
+    let confirmation = cluster.sign_heartbeat(0, None);
+    cluster.sign_heartbeat(1, Some(&confirmation));
+
+    for has_restarted in [false, true] {
+        for index in [0, 1] {
+            assert!(cluster.is_duplicate(index), "{index}, {has_restarted}");
+            assert_eq!(cluster.get_task(index), RecoveryTask::Halted);
+            assert_eq!(cluster.request_vote(index, &cluster.sign_transfer(0, 1)), None);
+            cluster.restart_node(index);
         }
-        assert!(!cluster.is_duplicate(index));
     }
     assert_eq!(
         cluster.list_evidence(0),
         [Evidence::DuplicateInstance([answer, confirmation].into())]
     );
+}
+
+#[test]
+fn instance_that_restarts_with_its_marker_still_gives_the_other_its_proof() {
+    let mut cluster = Cluster::start(4, 1);
+    let answer = start_duplicate(&mut cluster);
+    cluster.sign_heartbeat(0, Some(&answer));
+    cluster.restart_node(0);
+    let proof = cluster.sign_heartbeat(0, Some(&answer));
+    cluster.sign_heartbeat(1, Some(&proof));
+    assert!(cluster.is_duplicate(1));
+}
+
+#[test]
+fn third_validator_cannot_overwrite_a_heartbeat_with_a_replayed_one() {
+    let mut cluster = Cluster::start(4, 1);
+    let [replayed, first, second] = [(); 3].map(|()| {
+        cluster.restart_node(0);
+        cluster.sign_heartbeat(0, None)
+    });
+    let rejected = Response::Rejected(Rejection::Unauthorized);
+    for (client, heartbeat, expected) in [
+        (RequestSource::new(2, Role::Relay), &first, Response::Heartbeat(None)),
+        (RequestSource::new(1, Role::Delegate), &replayed, rejected.clone()),
+        (RequestSource::new(3, Role::Gateway), &replayed, rejected),
+        (RequestSource::new(0, Role::Delegate), &second, Response::Heartbeat(Some(first.clone()))),
+    ] {
+        let request =
+            Request::DoubleSigning(DoubleSigningRequest::ExchangeHeartbeat(heartbeat.clone()));
+        assert_eq!(
+            cluster.exchange_requests(2, vec![(client, request)])[0].response.body,
+            expected
+        );
+    }
 }
 
 #[test]
@@ -93,7 +134,7 @@ fn replayed_or_forged_heartbeats_neither_stop_nor_accuse_a_validator() {
     for inject_fault in faults {
         inject_fault(&mut cluster);
         let own = cluster.sign_heartbeat(0, None);
-        let instance = InstanceId { started_at_ms: 0, nonce: [0; 16] };
+        let instance = InstanceId([0; 24]);
         let foreign = cluster.forge_statement(
             3,
             &(),

@@ -210,7 +210,7 @@ impl Cluster {
         match self.get_task(subject) {
             RecoveryTask::Attest { challenge, .. } => (challenge, Vec::new()),
             RecoveryTask::Report { challenge, announcements, .. } => (challenge, announcements),
-            RecoveryTask::Idle => panic!("validator {subject} is active"),
+            task => panic!("validator {subject} has the task {task:?}"),
         }
     }
 

@@ -202,12 +202,6 @@ impl Deployment {
         kill_process(Pid::from_child(&self.processes[&(host, role)].0), signal).unwrap();
     }
 
-    /// Waits until the process exits by itself, and returns its exit code.
-    pub async fn wait_for_exit(&mut self, host: usize, role: &'static str) -> i32 {
-        let mut process = self.processes.remove(&(host, role)).unwrap();
-        wait_until(async || process.0.try_wait().unwrap()).await.code().unwrap()
-    }
-
     pub fn start_host(&mut self, host: usize) {
         HOST_ROLES.into_iter().for_each(|role| self.start_process(host, role));
     }

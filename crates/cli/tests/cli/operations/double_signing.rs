@@ -14,7 +14,6 @@ use serde_json::{Value, json};
 use super::{
     deployment::{Deployment, HOST_COUNT, NETWORK, format_validator_command},
     payments::Payments,
-    read_repository_file,
 };
 use crate::{
     audit::run_tool,
@@ -22,12 +21,10 @@ use crate::{
     shell::EXECUTABLE,
 };
 
-#[tokio::test]
-async fn full_copy_of_a_validator_stops_and_is_named() {
-    const COPY: usize = HOST_COUNT;
-    let mut deployment = Deployment::install().start().await;
-    let payments = Payments::start(&deployment);
-    payments.wait_for_progress().await;
+const COPY: usize = HOST_COUNT;
+
+/// Copies host 0, and starts the original again.
+async fn install_copy(deployment: &mut Deployment) {
     deployment.stop_host(0).await;
     deployment.run_script("", &format!("cp -a --sparse=always host0 host{COPY}"));
     deployment.install_host(COPY);
@@ -40,19 +37,58 @@ async fn full_copy_of_a_validator_stops_and_is_named() {
     deployment.start_host(0);
     deployment.wait_for_voting_count(HOST_COUNT).await;
     assert_eq!(deployment.fetch_status()["double_signers"], json!([]));
+}
 
+async fn start_copy_and_wait_for_both_to_stop(deployment: &mut Deployment) {
     deployment.start_host(COPY);
-    let exit_code = deployment.wait_for_exit(COPY, "validator").await;
-    assert!(
-        deployment
-            .read_log(COPY, "validator")
-            .contains("another process with this validator's key")
-    );
-    let unit = read_repository_file("deploy/systemd/quorumpay-validator.service");
-    assert!(unit.contains(&format!("\nRestartPreventExitStatus={exit_code}\n")));
-    let message = deployment.shell.expect_error(exit_code, &format_validator_command(COPY, "run"));
-    assert!(message.contains("duplicate-instance"), "{message}");
+    for host in [0, COPY] {
+        deployment.wait_for_reason(host, "validator", "validator clear-duplicate").await;
+        deployment.wait_for_metric(host, "validator", "duplicate", |value| value == 1.0).await;
+    }
+    deployment.wait_for_reason(COPY, "relay", "duplicate").await;
+}
 
+#[tokio::test]
+async fn original_without_a_relay_stops_too_and_returns_only_through_a_recovery() {
+    let mut deployment = Deployment::install().start().await;
+    // The marker belongs beside the watermark, and not beside a symbolic link to the key.
+    deployment.run_script("host0", "ln -s var/lib/quorumpay-validator/keys/validator.key link");
+    install_copy(&mut deployment).await;
+    deployment.stop_process(0, "validator");
+    let link = deployment.shell.get_path("host0/link");
+    deployment.set_config_value(0, "validator", "key", link.to_str().unwrap());
+    let assert_error = |deployment: &Deployment, command, expected| {
+        let message = deployment.shell.expect_error(1, &format_validator_command(0, command));
+        assert!(message.contains(expected), "{message}");
+    };
+    assert_error(&deployment, "clear-duplicate", "nothing to clear");
+    deployment.start_process(0, "validator");
+    assert_eq!(deployment.fetch_incarnation(0).await, 0);
+
+    deployment.stop_process(0, "relay");
+    start_copy_and_wait_for_both_to_stop(&mut deployment).await;
+    deployment.kill_host(COPY);
+    deployment.stop_process(0, "validator");
+    deployment.run_script("host0", "test -e var/lib/quorumpay-validator/keys/duplicate-instance");
+    ["validator", "relay"].into_iter().for_each(|role| deployment.start_process(0, role));
+    deployment.wait_for_reason(0, "validator", "validator clear-duplicate").await;
+    assert_error(&deployment, "check", "validator clear-duplicate");
+    assert_error(&deployment, "clear-duplicate", "in use by another process");
+
+    deployment.stop_process(0, "validator");
+    deployment.run_validator_command(0, "clear-duplicate");
+    deployment.start_process(0, "validator");
+    assert_eq!(deployment.fetch_incarnation(0).await, 1000);
+}
+
+#[tokio::test]
+async fn validator_and_its_full_copy_stop_voting_and_are_named() {
+    let mut deployment = Deployment::install().start().await;
+    let payments = Payments::start(&deployment);
+    payments.wait_for_progress().await;
+    install_copy(&mut deployment).await;
+    start_copy_and_wait_for_both_to_stop(&mut deployment).await;
+    payments.wait_for_progress().await;
     deployment
         .wait_for_metric(1, "validator", "double_signing_evidence", |count| count == 1.0)
         .await;

@@ -14,7 +14,7 @@
 //! The watermark names the lost log until the recovery completes. If that log returns before then, it
 //! takes the first path, on which the announcements of the abandoned recovery are expected.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_ledger::Ledger;
@@ -25,7 +25,10 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::ArchiveReader;
 
-use super::{attestations::AttestationRound, incarnation_range::IncarnationRange, report::Report};
+use super::{
+    attestations::AttestationRound, double_signing::DuplicateMarker,
+    incarnation_range::IncarnationRange, report::Report,
+};
 use crate::machine::{
     admission::AdmissionPermit,
     client::TrafficClass,
@@ -61,6 +64,7 @@ pub(crate) struct Recovery {
     stage: Stage,
     range: IncarnationRange,
     has_been_active: bool,
+    duplicate_marker: Arc<DuplicateMarker>,
     /// Exists only during a recovery.
     applied: Option<AppliedRecordIds>,
     announcement_times: BTreeMap<ValidatorIndex, Duration>,
@@ -73,11 +77,13 @@ impl Recovery {
         context: &mut Context,
         record_archive: ArchiveReader,
         recorded_incarnation: Option<Incarnation>,
+        duplicate_marker: Arc<DuplicateMarker>,
     ) -> Self {
         let mut recovery = Self {
             stage: Stage::Active,
             range: IncarnationRange { recorded: recorded_incarnation },
             has_been_active: false,
+            duplicate_marker,
             applied: None,
             announcement_times: BTreeMap::new(),
             record_archive,
@@ -88,6 +94,7 @@ impl Recovery {
 
     pub fn get_phase(&self, ledger: &Ledger) -> Phase {
         match self.stage {
+            _ if self.duplicate_marker.is_set() => Phase::Duplicate,
             Stage::Active => Phase::Active,
             _ if ledger.get_incarnations().is_recovering() => Phase::Recovering,
             _ => Phase::Checking,
@@ -117,7 +124,7 @@ impl Recovery {
     /// Starts a recovery if an applied certificate holds a forgotten vote.
     pub fn check_own_votes(&mut self, context: &mut Context) {
         let latest = context.ledger.get_incarnations().get_latest_vote(context.signer.index);
-        if self.get_phase(&context.ledger) != Phase::Recovering
+        if !context.ledger.get_incarnations().is_recovering()
             && latest.is_some_and(|(_, vote)| is_forgotten(context, vote))
         {
             self.start_recovery(context);
@@ -367,6 +374,7 @@ impl Recovery {
         self.review_reports(context);
         let is_loaded = self.applied.as_ref().is_some_and(|applied| applied.is_loaded);
         let task = match &self.stage {
+            _ if self.duplicate_marker.is_set() => RecoveryTask::Halted,
             Stage::Active => RecoveryTask::Idle,
             Stage::Attesting(round) => round.build_task(context.signer.network.get_committee()),
             Stage::Reporting { challenge, reports } => RecoveryTask::Report {

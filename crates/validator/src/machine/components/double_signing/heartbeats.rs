@@ -1,23 +1,16 @@
 //! The handshake with which two processes that have one key find each other, through other validators.
 //!
 //! ```text
-//! earlier instance a                 later instance b
-//!                    ----- (a) ---->
-//!                    <-- (b saw a) -
-//! stores evidence    -- (a saw b) ->  stops
+//! instance a                      instance b
+//!                 ----- (a) ---->
+//!                 <-- (b saw a) -
+//! stops voting    -- (a saw b) -> stops voting
 //! ```
 //!
 //! An instance acts only on a heartbeat that covers its own random id. No process that had ended before
-//! it started can have signed that, so a replay proves nothing. The clocks only select which one stops.
+//! it started can have signed that, so a replay proves nothing.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use quorumpay_protocol::{
@@ -31,46 +24,38 @@ use crate::machine::signer::Signer;
 /// This process's side of the handshake.
 pub(super) struct Instance {
     signer: Arc<Signer>,
-    nonce: [u8; 16],
-    /// Its start time is that of the relay's first request.
-    id: OnceLock<InstanceId>,
-    is_duplicate: AtomicBool,
+    id: InstanceId,
+    /// The last instance that has observed this one. Every heartbeat then gives it the same proof.
+    proven_duplicate: Mutex<Option<InstanceId>>,
 }
 
 impl Instance {
-    pub fn new(signer: Arc<Signer>, nonce: [u8; 16]) -> Self {
-        Self { signer, nonce, id: OnceLock::new(), is_duplicate: AtomicBool::new(false) }
-    }
-
-    pub fn is_duplicate(&self) -> bool {
-        self.is_duplicate.load(Relaxed)
+    pub fn new(signer: Arc<Signer>, id: InstanceId) -> Self {
+        Self { signer, id, proven_duplicate: Mutex::default() }
     }
 
     /// Returns the next heartbeat for the peer that has returned `received`, and evidence if that proves
-    /// a second instance. The peer may lie, so an invalid heartbeat is ignored.
+    /// a second instance. The peer may be faulty, so an invalid heartbeat is ignored.
     pub fn answer_heartbeat(
         &self,
-        now: Duration,
         received: Option<Signed<Heartbeat>>,
     ) -> (Signed<Heartbeat>, Option<Evidence>) {
-        let create_id = || InstanceId { started_at_ms: now.as_millis() as u64, nonce: self.nonce };
-        let instance = *self.id.get_or_init(create_id);
-        let sign_heartbeat =
-            |observed| self.signer.sign_statement(&(), Heartbeat { instance, observed });
         let received = received.filter(|heartbeat| {
             heartbeat.signer == self.signer.index
-                && heartbeat.body.instance != instance
+                && heartbeat.body.instance != self.id
                 && heartbeat.verify(self.signer.network.get_committee(), &())
         });
-        let Some(received) = received else { return (sign_heartbeat(None), None) };
-        let other = received.body.instance;
-        if received.body.observed != Some(instance) {
-            // Only the later instance answers first, so the one that keeps running has the evidence.
-            return (sign_heartbeat((other < instance).then_some(other)), None);
+        let other = received.as_ref().map(|heartbeat| heartbeat.body.instance);
+        let proof = received.filter(|heartbeat| heartbeat.body.observed == Some(self.id));
+        let mut proven_duplicate = self.proven_duplicate.lock();
+        if proof.is_some() {
+            *proven_duplicate = other;
         }
-        self.is_duplicate.fetch_or(other < instance, Relaxed);
-        let answer = sign_heartbeat(Some(other));
-        (answer.clone(), Some(Evidence::DuplicateInstance(Box::new([received, answer]))))
+        let observed = proven_duplicate.or(other);
+        let answer = self.signer.sign_statement(&(), Heartbeat { instance: self.id, observed });
+        let evidence =
+            proof.map(|proof| Evidence::DuplicateInstance([proof, answer.clone()].into()));
+        (answer, evidence)
     }
 }
 

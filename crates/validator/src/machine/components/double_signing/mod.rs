@@ -4,63 +4,72 @@
 
 mod evidence_store;
 mod heartbeats;
+mod marker;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use quorumpay_protocol::{
-    Network,
-    evidence::DoubleSigningRequest,
+    evidence::{DoubleSigningRequest, InstanceId},
     message::{Rejection, Response},
 };
 
-pub(crate) use self::evidence_store::EvidenceStore;
 use self::heartbeats::{Instance, LatestHeartbeats};
-use crate::machine::signer::Signer;
+pub(crate) use self::{
+    evidence_store::EvidenceStore,
+    marker::{DUPLICATE_MESSAGE, DuplicateMarker},
+};
+use crate::machine::{client::ClientId, signer::Signer};
 
 pub(crate) struct DoubleSigningDetector {
-    network: Arc<Network>,
+    signer: Arc<Signer>,
     instance: Instance,
     heartbeats: LatestHeartbeats,
     evidence: EvidenceStore,
+    marker: Arc<DuplicateMarker>,
 }
 
 impl DoubleSigningDetector {
     /// `nonce` is random, and new for each call.
-    pub fn new(signer: Arc<Signer>, evidence: EvidenceStore, nonce: [u8; 16]) -> Self {
-        Self {
-            network: signer.network.clone(),
-            instance: Instance::new(signer, nonce),
-            heartbeats: LatestHeartbeats::default(),
-            evidence,
-        }
-    }
-
-    /// Returns whether an instance that started earlier is proven to run beside this one.
-    pub fn is_duplicate(&self) -> bool {
-        self.instance.is_duplicate()
+    pub fn new(
+        signer: Arc<Signer>,
+        evidence: EvidenceStore,
+        marker: Arc<DuplicateMarker>,
+        nonce: [u8; 24],
+    ) -> Self {
+        let instance = Instance::new(signer.clone(), InstanceId(nonce));
+        Self { signer, instance, heartbeats: LatestHeartbeats::default(), evidence, marker }
     }
 
     /// Verifies signatures, and may wait for the disk.
     pub fn serve_request(
         &self,
-        now: Duration,
+        client: ClientId,
         request: DoubleSigningRequest,
     ) -> Result<Response, Rejection> {
+        let network = &self.signer.network;
         match request {
             DoubleSigningRequest::SignHeartbeat(received) => {
-                let (heartbeat, evidence) = self.instance.answer_heartbeat(now, received);
+                let (heartbeat, evidence) = self.instance.answer_heartbeat(received);
+                // The other instance must get its answer even if these disks are full.
                 if let Some(evidence) = evidence {
-                    // The duplicate must get its answer even if this disk is full.
-                    self.evidence.insert_evidence(&self.network, evidence).ok();
+                    if let Err(error) = self.marker.set_durably() {
+                        tracing::error!(%error, "cannot store the marker of a duplicate instance");
+                    }
+                    self.evidence.insert_evidence(network, evidence).ok();
                 }
                 Ok(Response::Heartbeat(Some(heartbeat)))
             }
             DoubleSigningRequest::ExchangeHeartbeat(heartbeat) => {
-                let committee = self.network.get_committee();
+                // A third validator could overwrite each heartbeat with a replayed one.
+                if ![heartbeat.signer, self.signer.index].map(ClientId::Validator).contains(&client)
+                {
+                    return Err(Rejection::Unauthorized);
+                }
+                let committee = network.get_committee();
                 self.heartbeats.exchange_heartbeat(committee, heartbeat).map(Response::Heartbeat)
             }
             DoubleSigningRequest::SubmitEvidence(evidence) => {
-                self.evidence.insert_evidence(&self.network, evidence).map(|()| Response::Done)
+                self.evidence.insert_evidence(network, evidence).map(|()| Response::Done)
             }
             DoubleSigningRequest::ListEvidence => {
                 Ok(Response::Evidence(self.evidence.list_evidence()))
