@@ -63,3 +63,34 @@ Two votes count only in one incarnation. After a disk loss, an honest validator 
   vote on an uncertified transfer arrives after its batch has finished. A forged pair hides its signer for 1 s.
 - A driver submits evidence once. It is lost if no honest validator accepts that request.
 - Evidence is public. It shows the equivocating sender, the sequence and hashes of the outputs.
+
+## Second version: both instances stop
+
+The choice of one survivor was wrong in four ways, found by a review and by tests with real processes.
+
+- The survivor kept voting without the other's locks, so it remained one of the f faults until an operator acted.
+- A clock that was three minutes behind stopped the original.
+- After a failover, the published instance stopped and the unreachable one survived.
+- With a symbolic link as `key`, the marker was not beside the watermark, and it was never synced.
+
+| option | result |
+| --- | --- |
+| The survivor recovers automatically. | It still needs a choice of the survivor, and two hosts that a supervisor restarts would fence each other for ever. Not built. |
+| Prefer the instance to which gateways are connected. | Behind a load balancer or during a DNS change, both are. Not built. |
+| **Both stop voting, and an operator chooses.** | The pair already counts as one fault, so stopping both costs no fault tolerance. Chosen. |
+
+Neither exits, because the first to exit would take the other's proof with it. `clear-duplicate` removes the watermark before
+the marker, so no crash in between skips the recovery. The instance id kept its 24 bytes, so stored evidence still verifies.
+
+**Replays.** Any delegate could overwrite a signer's heartbeat, and one that did so every 10 ms hid a copy for 70 s. We
+considered one entry for each delegating validator, but no third validator has anything to add. The receiver now refuses them.
+
+**A stopped relay.** A copy ran undetected while the original's relay was down. A connection from the copy's relay to the
+published endpoint fails where that is unreachable from its host. So each successor's relay now fetches a heartbeat from the
+published endpoint, with the same code as for its own validator. One instance then has two writers at each receiver, and a
+cached heartbeat of one could overwrite the other's proof in every round. Relays therefore cache no signed heartbeat, and an
+instance that has its proof repeats it in each. By calculation, an idle relay with 40 validators sends 11 such requests per
+second instead of 3.
+
+**Limits.** If f + 1 operators each start a copy at once, none can recover. The simulator runs no second instance; it only
+shows that no fault stops a single one.

@@ -53,3 +53,8 @@ and that no recovery starts. The first 150 seeds passed, with 304 standbys ended
   once, they wait in standby until they return to that directory.
 - An old copy that lacks the watermark's segment waits in standby too. Its watermark stays intact as the evidence.
 - Faulty validators can attest that they are active and then withhold their reports.
+
+## Later
+
+Two of these choices were wrong: an old copy skipped the standby, and attestations never expired. Each halted a network
+for ever. [A log that returns](returning-log.md) built the second option, and removed the file that named the log.
