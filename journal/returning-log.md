@@ -48,8 +48,8 @@ development build with 3 threads on a loaded machine; the last row had one threa
 | 7 | 0 | 1 | 2 | 0 | 32,212,027 | 141 s |
 | 4 | 2 | 0 | 3 | 0 | 1,965,034 | 9 s |
 
-`cargo test` has the first three rows. A run with `--all-actions`, one misplacement and two switches did not finish in 400 s,
-so the monotonicity reduction is not checked for a replacement host.
+`cargo test` has the first three rows. With `--all-actions`, one misplacement has 21,534 states. Adding two switches did not
+finish in 400 s, so the monotonicity reduction is not checked for a replacement host.
 
 | `--without` | result at n = 4 |
 | --- | --- |

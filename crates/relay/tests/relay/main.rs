@@ -4,6 +4,7 @@
 mod abandoned;
 mod catch_up;
 mod cluster;
+mod double_signing;
 mod faulty_peers;
 mod recovery;
 mod server;

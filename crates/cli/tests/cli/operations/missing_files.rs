@@ -222,6 +222,25 @@ async fn misspelled_archive_directory_waits_for_the_operator_on_a_healthy_networ
         .run_script(&get_state_directory(0), "test ! -e misspelled && ! ls data | grep discarded");
 }
 
+#[tokio::test]
+async fn restore_at_f_plus_1_hosts_is_undone_with_the_discarded_files() {
+    let mut deployment = start_with_snapshots().await;
+    for host in HOSTS {
+        deployment.stop_process(host, "validator");
+        deployment.run_validator_command(host, &format!("backup backup{host}"));
+        deployment.run_validator_command(host, &format!("restore backup{host}"));
+    }
+    assert_standby(&mut deployment, "the log was restored from a backup").await;
+
+    let undo = "rm data/log.* data/snapshot.* archive/archive.* \
+        && for path in */discarded.1.*; do mv $path ${path/discarded.1./}; done";
+    for host in HOSTS {
+        deployment.run_script(&get_state_directory(host), undo);
+        deployment.start_process(host, "validator");
+    }
+    assert_eq!(deployment.fetch_incarnation(0).await, 0);
+}
+
 #[test]
 fn placeholder_keys_and_another_epoch_are_refused() {
     let deployment = Deployment::install();
