@@ -89,8 +89,8 @@ considered one entry for each delegating validator, but no third validator has a
 published endpoint fails where that is unreachable from its host. So each successor's relay now fetches a heartbeat from the
 published endpoint, with the same code as for its own validator. One instance then has two writers at each receiver, and a
 cached heartbeat of one could overwrite the other's proof in every round. Relays therefore cache no signed heartbeat, and an
-instance that has its proof repeats it in each. By calculation, an idle relay with 40 validators sends 11 such requests per
-second instead of 3.
+instance that has its proof repeats it in each. One signature for each receiver raised an idle relay with 10 validators to 304
+requests in 10 s, above the tested 300, so the successors now share one.
 
 **Limits.** If f + 1 operators each start a copy at once, none can recover. The simulator runs no second instance; it only
 shows that no fault stops a single one.

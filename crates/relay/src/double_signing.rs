@@ -17,21 +17,15 @@ use quorumpay_protocol::{
 
 use crate::context::{Context, RequestResult};
 
-/// With 40 validators, an idle relay sends two requests for each of 28 channels: 11 per second.
+/// With 40 validators, an idle relay sends 1 + 14 requests for its own heartbeat and 2 × 14 for its
+/// predecessors' in each round: 9 per second.
 const ROUND_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval after an exchange has returned a heartbeat of another instance.
 const HANDSHAKE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The validator that signs a heartbeat and the one that receives it. One is the relay's own.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Channel {
-    signer: ValidatorIndex,
-    receiver: ValidatorIndex,
-}
-
 pub(crate) enum RequestKind {
-    SignHeartbeat(Channel),
-    ExchangeHeartbeat(Channel),
+    SignHeartbeat { receivers: Vec<ValidatorIndex> },
+    ExchangeHeartbeat { signer: ValidatorIndex },
     ListEvidence,
     SubmitEvidence(Accusation),
 }
@@ -39,8 +33,9 @@ pub(crate) enum RequestKind {
 #[derive(Default)]
 pub(crate) struct DoubleSigningMonitor {
     round_time: Duration,
-    /// The heartbeat that each channel last returned. A faulty peer disturbs only its own channels.
-    received: BTreeMap<Channel, Signed<Heartbeat>>,
+    /// The heartbeat that an exchange last returned, by signer and receiver. So a faulty peer cannot
+    /// disturb the handshake through another.
+    received: BTreeMap<(ValidatorIndex, ValidatorIndex), Signed<Heartbeat>>,
     /// The evidence that each peer has stored or is being sent.
     submitted: BTreeSet<(ValidatorIndex, Accusation)>,
 }
@@ -55,16 +50,29 @@ impl DoubleSigningMonitor {
         let (own, committee) = (context.own_validator, context.network.get_committee());
         let others = committee.iter_indexes().cycle().skip(usize::from(own) + 1);
         let others = Vec::from_iter(others.take_while(|index| *index != own));
-        let neighbors = others.iter().zip(others.iter().rev()).take(committee.get_max_faulty() + 1);
-        for (&successor, &predecessor) in neighbors {
-            for (signer, receiver) in [(own, successor), (predecessor, own)] {
-                let channel = Channel { signer, receiver };
-                let request =
-                    DoubleSigningRequest::SignHeartbeat(self.received.get(&channel).cloned());
-                send_request(context, signer, request, RequestKind::SignHeartbeat(channel));
-            }
+        let neighbor_count = others.len().min(committee.get_max_faulty() + 1);
+        // Successors that have returned the same heartbeat, usually none, share one answer.
+        let get_received = |receiver| self.received.get(&(own, receiver));
+        for receivers in
+            others[..neighbor_count].chunk_by(|a, b| get_received(*a) == get_received(*b))
+        {
+            self.request_heartbeat(context, own, receivers);
+        }
+        for predecessor in others.iter().rev().take(neighbor_count) {
+            self.request_heartbeat(context, *predecessor, &[own]);
         }
         send_request(context, own, DoubleSigningRequest::ListEvidence, RequestKind::ListEvidence);
+    }
+
+    fn request_heartbeat(
+        &self,
+        context: &mut Context<impl From<RequestKind>>,
+        signer: ValidatorIndex,
+        receivers: &[ValidatorIndex],
+    ) {
+        let received = self.received.get(&(signer, receivers[0])).cloned();
+        let kind = RequestKind::SignHeartbeat { receivers: receivers.into() };
+        send_request(context, signer, DoubleSigningRequest::SignHeartbeat(received), kind);
     }
 
     /// Has all evidence sent again, because `peer` may have lost its disk.
@@ -80,23 +88,19 @@ impl DoubleSigningMonitor {
     ) {
         match (kind, reply.response) {
             // A faulty predecessor could otherwise replay another signer's heartbeat through this relay.
-            (RequestKind::SignHeartbeat(channel), Some(Response::Heartbeat(Some(heartbeat))))
-                if heartbeat.signer == channel.signer =>
-            {
-                let request = DoubleSigningRequest::ExchangeHeartbeat(heartbeat);
-                send_request(
-                    context,
-                    channel.receiver,
-                    request,
-                    RequestKind::ExchangeHeartbeat(channel),
-                );
-            }
             (
-                RequestKind::ExchangeHeartbeat(channel),
-                Some(Response::Heartbeat(Some(received))),
-            ) => {
+                RequestKind::SignHeartbeat { receivers },
+                Some(Response::Heartbeat(Some(heartbeat))),
+            ) if heartbeat.signer == reply.validator => {
+                for receiver in receivers {
+                    let request = DoubleSigningRequest::ExchangeHeartbeat(heartbeat.clone());
+                    let kind = RequestKind::ExchangeHeartbeat { signer: heartbeat.signer };
+                    send_request(context, receiver, request, kind);
+                }
+            }
+            (RequestKind::ExchangeHeartbeat { signer }, Some(Response::Heartbeat(Some(other)))) => {
                 self.round_time = self.round_time.min(context.timer.now + HANDSHAKE_INTERVAL);
-                self.received.insert(channel, received);
+                self.received.insert((signer, reply.validator), other);
             }
             (RequestKind::ListEvidence, Some(Response::Evidence(list))) => {
                 list.iter().for_each(|evidence| self.distribute_evidence(context, evidence));

@@ -92,6 +92,10 @@ async fn validator_and_its_full_copy_stop_voting_and_are_named() {
     deployment
         .wait_for_metric(1, "validator", "double_signing_evidence", |count| count == 1.0)
         .await;
+    deployment.kill_host(COPY);
+    deployment.stop_process(0, "validator");
+    deployment.run_validator_command(0, "clear-duplicate");
+    deployment.start_process(0, "validator");
     payments.finish(&deployment).await;
     (0..HOST_COUNT).for_each(|host| deployment.kill_host(host));
     (1..HOST_COUNT).for_each(|host| deployment.start_host(host));
