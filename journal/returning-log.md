@@ -94,9 +94,10 @@ advanced for 9 s now starts again. It keeps its position in the reporter's archi
 ## Simulator
 
 Any number of validators restart on empty directories or old copies, beside up to f real losses. A returning log must have every
-earlier lock and record, and start no recovery. SEEDS
-The two failures on the way were the simulator's: it never freed a full disk that was hidden, and its reference ledger
-gave one history two identities.
+earlier lock and record, and start no recovery.
+The three failures on the way were the simulator's. It never freed a full disk that was hidden, and its reference ledger
+gave one history two identities. It also chose a validator whose key the adversary held: that voted in the announced
+incarnation, and the returning log rightly started a recovery.
 
 ## Limits
 

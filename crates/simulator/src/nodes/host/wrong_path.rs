@@ -11,11 +11,12 @@ use super::{Crash, Host};
 use crate::{Counter, environment::Environment};
 
 impl Host {
-    /// Does nothing unless the validator is honest and active, with intact disks.
+    /// Does nothing unless the validator is active, with intact disks and an uncompromised key. The
+    /// adversary would vote in the announced incarnation, which rightly forces a recovery.
     pub fn set_wrong_path(&mut self, environment: &mut Environment) {
         let phase = self.get_validator().map(|validator| validator.get_status().phase);
         if phase == Some(Phase::Active)
-            && environment.scenario.is_honest(self.index)
+            && environment.scenario.uncompromised.contains(&self.index)
             && !self.is_impaired()
             && self.misplaced.is_none()
         {
