@@ -34,3 +34,5 @@ decrease. Expiry times now have their own input.
 
 Renewing a delegation on each refusal would need a rate limit against dishonest peers, and a peer may close the connection instead of
 refusing. Renewing every 10 s needs no such rule, and costs a validator four signature checks per second.
+
+With a real validator two days behind under `libfaketime`, its relay was not ready after 33 s, and ready 7.4 s after the correction (one run).
