@@ -198,7 +198,7 @@ export class Wallet {
     return progress;
   }
 
-  /** Exempts these idempotency keys from `possible_repeat`, until the wallet is closed. */
+  /** Exempts these idempotency keys from `possible_repeat`. The exemption is not stored. */
   async confirmRepeats(keys: readonly string[]): Promise<void> {
     if (typeof keys === "string") throw new FormatError("keys is one string, expected an array");
     const copies = [...keys];

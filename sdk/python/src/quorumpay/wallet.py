@@ -150,7 +150,7 @@ class Wallet:
         return progress
 
     def confirm_repeats(self, keys: Sequence[str]) -> None:
-        """Exempts these idempotency keys from `possible_repeat`, until the wallet is closed."""
+        """Exempts these idempotency keys from `possible_repeat`. The exemption is not stored."""
         if isinstance(keys, str):
             raise FormatError("keys is one str, expected a sequence of idempotency keys")
         confirmed_keys = set(keys)
