@@ -6,8 +6,8 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::future::{Fuse, FutureExt, join_all};
-use quorumpay_client::Client;
-use quorumpay_protocol::{Certificate, Network, SigningKey, Slot};
+use quorumpay_client::{Client, Failure};
+use quorumpay_protocol::{Certificate, Network, Signed, SigningKey, Slot, message::ReadReply};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::Instant,
@@ -177,13 +177,27 @@ async fn perform_action(
             ActionResult::QueryState(collect_replies(network, key, state_query).await)
         }
         Action::Deliver { certificates, nonce } => {
-            let client = &client;
-            let deliveries = certificates.into_iter().map(|certificate| async move {
-                let Slot { sender, sequence } = *certificate.transfer.get_slot();
-                client.submit_certificate(certificate).await?;
-                client.read_signed_accounts(sender, sequence + 1, nonce).await
-            });
+            let deliveries =
+                certificates.into_iter().map(|each| deliver_certificate(&client, each, nonce));
             ActionResult::Deliver(join_all(deliveries).await)
         }
     }
+}
+
+/// Returns signed reads of the certificate's sender. It uploads the certificate only if they show
+/// that a quorum lacks it: usually the gateway has delivered it, and a payroll's has 150 KB.
+async fn deliver_certificate(
+    client: &Client,
+    certificate: Certificate,
+    nonce: [u8; 16],
+) -> Result<Vec<Signed<ReadReply>>, Failure> {
+    let Slot { sender, sequence } = *certificate.transfer.get_slot();
+    let read_sender = || client.read_signed_accounts(sender, sequence + 1, nonce);
+    let mut replies = read_sender().await.unwrap_or_default();
+    replies.retain(|reply| reply.body.accounts[0].next_sequence > sequence);
+    if replies.len() >= client.get_network().get_committee().get_quorum() {
+        return Ok(replies);
+    }
+    client.submit_certificate(certificate).await?;
+    read_sender().await
 }

@@ -218,6 +218,10 @@ impl WalletNode {
                     "{:?} is certified as {certified:?}, and has the receipt {receipt:?}",
                     payment.key
                 );
+                if environment.scheduler.random.random() {
+                    // As a command does before it exits. The gateway's own delivery may be unfinished.
+                    self.machine.request_delivery();
+                }
                 Counter::WalletPayments
             }
             Err(WalletError::NotSent(_)) => {
