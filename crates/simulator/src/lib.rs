@@ -13,6 +13,7 @@
 //! | `scenario`, `traffic`, `faults` | what a seed draws |
 //! | `adversary` | Byzantine validators, and scripted attacks by senders and gateways |
 //! | `checker` | the invariants, computed without the ledger or the certificate rules |
+//! | [`overload`] | a second simulation, of routing and admission with costs |
 
 mod adversary;
 mod checker;
@@ -21,6 +22,7 @@ mod environment;
 mod faults;
 mod network;
 mod nodes;
+pub mod overload;
 mod scenario;
 mod simulation;
 mod traffic;

@@ -1,0 +1,113 @@
+//! What a run achieved, and the limits that it must meet.
+
+use std::{fmt, ops::Range, time::Duration};
+
+use super::{Scenario, scenario::WARM_UP, source::Payment};
+
+const GOODPUT_WINDOW: Duration = Duration::from_secs(2);
+/// The windows overlap, and start at multiples of this.
+const WINDOW_STEP: Duration = Duration::from_millis(250);
+const MIN_GOODPUT_RATIO: f64 = 0.9;
+const MAX_VOTE_AMPLIFICATION: f64 = 1.2;
+const MAX_RECOVERY_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Measurements {
+    /// The lowest share, in any 2 s, of what was possible: the capacity, or the offered load if that is
+    /// lower. Windows that overlap an outage are left out. The capacity excludes the slow validator's time for
+    /// applying what a liar has helped to certify without it.
+    pub goodput_ratio: f64,
+    /// At the honest validator where it is highest: requested votes per distinct transfer.
+    pub vote_amplification: f64,
+    /// From the end of an outage to the last arrival whose latency was not normal.
+    pub recovery_time: Duration,
+    /// For each second, the final payments and the highest latency of its arrivals.
+    pub timeline: Vec<(usize, Duration)>,
+}
+
+impl Measurements {
+    pub(super) fn compute(
+        scenario: &Scenario,
+        payments: &[Payment],
+        apply_periods: &[Range<Duration>],
+        vote_amplification: f64,
+    ) -> Self {
+        let (end, outage) = (scenario.get_duration(), scenario.get_outage());
+        let get_latency =
+            |payment: &Payment| payment.final_time.unwrap_or(end) - payment.arrival_time;
+        let get_arrivals = |start, end| {
+            let find_index = |time| payments.partition_point(|payment| payment.arrival_time < time);
+            &payments[find_index(start)..find_index(end)]
+        };
+        let find_max_latency =
+            |start, end| get_arrivals(start, end).iter().map(get_latency).max().unwrap_or_default();
+        let mut final_times =
+            Vec::from_iter(payments.iter().filter_map(|payment| payment.final_time));
+        final_times.sort_unstable();
+        let count_final = |start, end| {
+            final_times.partition_point(|time| *time < end)
+                - final_times.partition_point(|time| *time < start)
+        };
+
+        let starts = (0..)
+            .map(|step| WARM_UP + WINDOW_STEP * step)
+            .take_while(|start| *start + GOODPUT_WINDOW <= end);
+        let is_undisturbed = |start: &Duration| {
+            outage.as_ref().is_none_or(|outage| {
+                *start + GOODPUT_WINDOW <= outage.start || *start >= outage.end
+            })
+        };
+        let ratios = starts.filter(is_undisturbed).map(|start| {
+            // A payment cannot be final sooner than one round trip after its arrival.
+            let arrival_start = start - scenario.round_trip;
+            let offered_count =
+                get_arrivals(arrival_start, arrival_start + GOODPUT_WINDOW).len() as f64;
+            let get_overlap = |period: &Range<Duration>| {
+                period.end.min(start + GOODPUT_WINDOW).saturating_sub(period.start.max(start))
+            };
+            let voting_time = GOODPUT_WINDOW - apply_periods.iter().map(get_overlap).sum();
+            let possible_count =
+                offered_count.min(scenario.get_capacity() * voting_time.as_secs_f64());
+            count_final(start, start + GOODPUT_WINDOW) as f64 / possible_count
+        });
+
+        let recovery_time = outage.as_ref().and_then(|outage| {
+            let normal_latency = 2
+                * (find_max_latency(WARM_UP, outage.start - WINDOW_STEP * 2)
+                    + scenario.get_route_increase());
+            let last_late =
+                payments.iter().rfind(|payment| get_latency(payment) > normal_latency)?;
+            last_late.arrival_time.checked_sub(outage.end)
+        });
+        let seconds =
+            (0..end.as_secs()).map(|second| [second, second + 1].map(Duration::from_secs));
+        Self {
+            goodput_ratio: ratios.fold(f64::INFINITY, f64::min),
+            vote_amplification,
+            recovery_time: recovery_time.unwrap_or_default(),
+            timeline: seconds
+                .map(|[start, end]| (count_final(start, end), find_max_latency(start, end)))
+                .collect(),
+        }
+    }
+
+    pub fn is_within_limits(&self) -> bool {
+        self.goodput_ratio >= MIN_GOODPUT_RATIO
+            && self.vote_amplification <= MAX_VOTE_AMPLIFICATION
+            && self.recovery_time <= MAX_RECOVERY_TIME
+    }
+}
+
+impl fmt::Display for Measurements {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { goodput_ratio, vote_amplification, recovery_time, timeline } = self;
+        write!(
+            formatter,
+            "goodput {:.1}%, vote amplification {vote_amplification:.3}, recovery {recovery_time:.1?}; final payments/highest latency in ms, by second:",
+            100.0 * goodput_ratio
+        )?;
+        timeline
+            .iter()
+            .try_for_each(|(count, latency)| write!(formatter, " {count}/{}", latency.as_millis()))
+    }
+}

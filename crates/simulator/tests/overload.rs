@@ -1,0 +1,75 @@
+//! Flow control in virtual time, with exactly q honest validators of which one is slow.
+
+use std::time::Duration;
+
+use quorumpay_simulator::overload::{Behavior, Disturbance, Measurements, Scenario, run_scenario};
+use rayon::prelude::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn check_scenario(scenario: Scenario) -> Measurements {
+    let measurements = run_scenario(&scenario);
+    println!("{scenario:?}\n    {measurements}");
+    assert!(measurements.is_within_limits(), "{scenario:?}\n{measurements}");
+    measurements
+}
+
+#[test]
+fn needed_validator_sets_the_rate_under_overload_with_every_liar() {
+    Behavior::FAULTS
+        .par_iter()
+        .for_each(|behavior| _ = check_scenario(Scenario::new(&[*behavior], 2.0)));
+}
+
+#[test]
+fn goodput_holds_at_ten_times_the_capacity() {
+    check_scenario(Scenario::new(&[Behavior::RefuseEverything, Behavior::RandomVotes], 10.0));
+}
+
+#[test]
+fn latency_recovers_from_a_stall_with_every_liar() {
+    Behavior::FAULTS.par_iter().for_each(|behavior| {
+        let disturbance = Disturbance::Stall(3 * SECOND);
+        check_scenario(Scenario { disturbance, ..Scenario::new(&[*behavior], 0.7) });
+    });
+}
+
+#[test]
+fn replays_do_not_sustain_the_congestion_of_a_link() {
+    let disturbance = Disturbance::NarrowLinks(SECOND);
+    let scenario = Scenario {
+        disturbance,
+        has_mixed_traffic: true,
+        ..Scenario::new(&[Behavior::Down; 3], 0.7)
+    };
+    let recovery_time = check_scenario(scenario).recovery_time;
+    assert!((SECOND / 100..5 * SECOND).contains(&recovery_time), "{recovery_time:?}");
+}
+
+#[test]
+fn prompt_refusals_do_not_end_a_batch_that_waits_for_a_distant_validator() {
+    [160, 600].map(Duration::from_millis).par_iter().for_each(|increase| {
+        let scenario = Scenario::new(&[Behavior::RefuseEverything, Behavior::Down], 0.7);
+        let disturbance = Disturbance::LongerRoute(*increase);
+        let measurements =
+            check_scenario(Scenario { disturbance, has_mixed_traffic: true, ..scenario });
+        assert!(measurements.vote_amplification < 1.05 && measurements.recovery_time < 2 * SECOND);
+    });
+}
+
+#[test]
+fn gateways_avoid_a_rotating_set_of_slow_validators() {
+    let scenario = Scenario::new(&[Behavior::Honest; 4], 1.0);
+    let measurements =
+        check_scenario(Scenario { disturbance: Disturbance::RotatingSlowSet, ..scenario });
+    assert!(measurements.timeline[2..].iter().all(|(_, latency)| *latency < SECOND / 5));
+}
+
+#[test]
+fn window_follows_a_tenfold_step_and_equal_scenarios_give_equal_results() {
+    let scenario =
+        Scenario { disturbance: Disturbance::LoadStep, ..Scenario::new(&[Behavior::Mixed], 0.7) };
+    let (first, second) =
+        rayon::join(|| check_scenario(scenario.clone()), || run_scenario(&scenario));
+    assert_eq!(first, second);
+}
