@@ -16,7 +16,7 @@ use crate::{
     context::Context,
     delivery::DeliverySubscribers,
     operation::Verified,
-    peers::Peers,
+    peers::{Peers, ResponseKind},
     queries::Queries,
     reads::Reads,
     request::Component,
@@ -105,8 +105,15 @@ impl<T: Clone> Driver<T> {
     ) {
         let Self { context, transfers, .. } = self;
         context.timer.now = now;
-        context.peers.record_response(now, validator, id, &body);
-        match Component::from_request_id(id) {
+        let component = Component::from_request_id(id);
+        let is_obsolete = component == Component::Voting && !transfers.voting.is_awaiting(id);
+        context.peers.record_response(
+            now,
+            validator,
+            id,
+            ResponseKind::classify_response(&body, is_obsolete),
+        );
+        match component {
             Component::Voting => transfers.voting.handle_response(context, validator, id, body),
             Component::Delivery => {
                 transfers.deliveries.handle_response(context, validator, id, body)

@@ -30,6 +30,7 @@ mod operation;
 mod output;
 mod peers;
 mod queries;
+mod rate_window;
 mod reads;
 mod reply;
 mod request;
@@ -44,6 +45,7 @@ pub use config::{DriverConfig, SpareVotes};
 pub use driver::Driver;
 pub use operation::{Operation, VerifiedOperation, build_read_request, verify_operations};
 pub use output::{BatchStatistics, DriverOutput, RecordStatistics, RequestFrame};
+pub use rate_window::RateWindow;
 pub use reads::compute_medians;
 pub use reply::{
     CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,

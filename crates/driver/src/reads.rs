@@ -38,6 +38,7 @@ struct Read<T> {
 struct OpenBatch<T> {
     round: Round,
     request: EncodedRequest,
+    start_time: Duration,
     address_count: usize,
     /// The unanswered reads, each with its index in the request.
     reads: Vec<(usize, Read<T>)>,
@@ -60,6 +61,7 @@ impl<T: Clone> OpenBatch<T> {
         Self {
             round: Round::new(RequestClass::Read),
             request: context.encode_request(Component::Reads, request),
+            start_time: context.get_time(),
             address_count: reads.len(),
             reads: reads.into_iter().enumerate().collect(),
             replies: Vec::new(),
@@ -233,7 +235,10 @@ impl<T: Clone> Reads<T> {
                 }
             }
             polled_count = self.batches.len();
-            for reads in self.batcher.poll_batches(context) {
+            let open_batches = self.batches.iter().filter(|batch| batch.evaluated_count == 0);
+            for reads in
+                self.batcher.poll_batches(context, open_batches.map(|batch| batch.start_time))
+            {
                 self.retry_budget.deposit_cost(reads.len() / WORK_PER_RETRY);
                 self.batches.push(OpenBatch::start(context, reads));
             }

@@ -9,15 +9,11 @@ mod window;
 
 use std::time::Duration;
 
-use quorumpay_protocol::{
-    Committee, ValidatorIndex,
-    cost::RequestClass,
-    message::{ApplyResult, Rejection, Response},
-};
+use quorumpay_protocol::{Committee, ValidatorIndex, cost::RequestClass, message::Response};
 use quorumpay_sansio::{Budget, Timer};
 use status::StatusProbe;
 use window::Window;
-pub use window::{CERTIFICATE_BACKOFF, REQUEST_LIFETIME};
+pub use window::{CERTIFICATE_BACKOFF, REQUEST_LIFETIME, ResponseKind};
 
 use crate::{SpareVotes, ValidatorSet, request::EncodedRequest};
 
@@ -171,15 +167,12 @@ impl Peers {
         now: Duration,
         validator: ValidatorIndex,
         request_id: u64,
-        response: &Response,
+        kind: ResponseKind,
     ) {
-        let is_served = match response {
-            Response::Rejected(rejection) => *rejection == Rejection::UnknownBatch,
-            Response::Applied(results) => *results != [ApplyResult::Declined],
-            _ => true,
-        };
-        let mut windows = self.get_peer_mut(validator).windows.iter_mut();
-        if windows.any(|window| window.record_response(now, request_id, is_served)) {
+        let Peer { windows, status, .. } = self.get_peer_mut(validator);
+        let (mut windows, round_trip) =
+            (windows.iter_mut(), status.get_round_trip().unwrap_or_default());
+        if windows.any(|window| window.record_response(now, request_id, kind, round_trip)) {
             self.update_availability(now, validator);
         }
     }
@@ -356,16 +349,10 @@ impl Peers {
         self.get_peer(validator).windows[class as usize].estimate_latency(now)
     }
 
-    /// Returns the latency of the best quorum, and the part of it that is queueing.
-    pub fn estimate_quorum_latency(
-        &self,
-        now: Duration,
-        class: RequestClass,
-    ) -> (Duration, Duration) {
-        let Ranking { entries, quorum_latency, .. } = self.rank_validators(now, class);
-        let quorum = entries.iter().take(self.quorum).map(|(_, index)| *index).collect();
-        let round_trip = self.get_max_round_trip(quorum).unwrap_or(quorum_latency);
-        (quorum_latency, quorum_latency.saturating_sub(round_trip))
+    /// Returns the round trip to the farthest validator of the best quorum, if any is measured.
+    pub fn get_quorum_round_trip(&self, now: Duration, class: RequestClass) -> Option<Duration> {
+        let entries = self.rank_validators(now, class).entries.into_iter();
+        self.get_max_round_trip(entries.take(self.quorum).map(|(_, index)| index).collect())
     }
 
     fn rank_validators(&self, now: Duration, class: RequestClass) -> Ranking {

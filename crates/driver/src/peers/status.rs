@@ -30,6 +30,8 @@ pub struct StatusProbe {
     is_outstanding: bool,
     active_until: Duration,
     round_trip: Option<Duration>,
+    /// The request time and the round trip of the last response.
+    last_sample: Option<(Duration, Duration)>,
 }
 
 impl StatusProbe {
@@ -62,7 +64,12 @@ impl StatusProbe {
 
     pub fn handle_response(&mut self, now: Duration, response: &Response) {
         let Some(request_time) = self.request_time.filter(|_| self.is_outstanding) else { return };
-        (self.is_outstanding, self.round_trip) = (false, Some(now.saturating_sub(request_time)));
+        // One request may have waited behind a batch on the link, so a rise takes two in a row.
+        let sample = now.saturating_sub(request_time);
+        let previous = self.last_sample.replace((request_time, sample));
+        let previous = previous.filter(|(time, _)| request_time < *time + 2 * DELAYED_INTERVAL);
+        self.round_trip = Some(previous.map_or(sample, |(_, previous)| previous.min(sample)));
+        self.is_outstanding = false;
         let is_active = match response {
             Response::Status(status) => {
                 status.phase == Phase::Active && !status.is_disk_full && !status.is_catching_up

@@ -1,19 +1,23 @@
 //! The unanswered requests of one class at one validator.
 //!
-//! The window is the cost that the validator has served in about the last second. Requests beyond it
-//! wait in the driver, and are never sent if they are decided first. So a slow validator that is not
-//! needed skips work, one that is needed sets the rate, and neither has to reject anything.
+//! The window is the cost that the validator serves in a round trip and the queueing allowance. Requests
+//! beyond it wait in the driver, and are never sent if they are decided first. So a slow validator that is
+//! not needed skips work, one that is needed sets the rate, and neither has to reject anything.
 
 use std::{collections::VecDeque, time::Duration};
 
-use quorumpay_protocol::cost::RequestClass;
-use quorumpay_sansio::{Backoff, DecayingSum};
+use quorumpay_protocol::{
+    cost::RequestClass,
+    message::{ApplyResult, Rejection, Response},
+};
+use quorumpay_sansio::Backoff;
 
-/// Longer than any round trip plus the queueing that gateways allow, so that the window does not limit
-/// a validator that keeps up.
-const WINDOW_HORIZON: Duration = Duration::from_secs(1);
-/// 1,600 payments: 50 ms of one gateway's peak, for a validator that has not been asked recently.
-const MIN_WINDOW: usize = 256 << 10;
+use crate::rate_window::{QUEUEING_ALLOWANCE, RateWindow};
+
+/// For a validator that has not been asked recently: one batch at the peak, or 15 of the smallest.
+const MIN_BATCH_WINDOW: usize = 32 << 10;
+/// Lookups come in bursts, such as 120 from one batch after a gateway has failed.
+const MIN_QUERY_WINDOW: usize = 256 << 10;
 /// The pause after a rejection: from one batching delay, to the rate of probes.
 const REJECTION_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(5), Duration::from_millis(100));
@@ -31,6 +35,27 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(10);
 /// An older latency is replaced by the next sample, so that one probe restores a validator.
 const LATENCY_LIFETIME: Duration = Duration::from_millis(50);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ResponseKind {
+    Useful,
+    /// A vote on a batch that is already decided.
+    Obsolete,
+    Rejected,
+}
+
+impl ResponseKind {
+    pub fn classify_response(response: &Response, is_obsolete: bool) -> Self {
+        match response {
+            Response::Rejected(rejection) if *rejection != Rejection::UnknownBatch => {
+                Self::Rejected
+            }
+            Response::Applied(results) if *results == [ApplyResult::Declined] => Self::Rejected,
+            _ if is_obsolete => Self::Obsolete,
+            _ => Self::Useful,
+        }
+    }
+}
+
 struct OpenRequest {
     id: u64,
     cost: usize,
@@ -42,7 +67,8 @@ pub struct Window {
     /// Oldest first.
     requests: VecDeque<OpenRequest>,
     open_cost: usize,
-    served_cost: DecayingSum,
+    /// The window above its minimum.
+    earned_window: RateWindow,
     /// A moving average, and the time of its last sample.
     latency: Option<(Duration, Duration)>,
     last_request_time: Duration,
@@ -58,7 +84,7 @@ impl Window {
             class,
             requests: VecDeque::new(),
             open_cost: 0,
-            served_cost: DecayingSum::new(WINDOW_HORIZON),
+            earned_window: RateWindow::default(),
             latency: None,
             last_request_time: Duration::ZERO,
             failure_count: 0,
@@ -67,11 +93,15 @@ impl Window {
     }
 
     pub fn is_full(&self, now: Duration) -> bool {
-        // A certificate is not work that a validator can skip, so it gets as many as it admits.
-        let is_ahead = self.class != RequestClass::Certificate
-            && self.open_cost >= MIN_WINDOW
-            && self.open_cost >= MIN_WINDOW + self.served_cost.get_value(now) as usize;
-        is_ahead || self.open_cost >= self.class.get_gateway_window()
+        let max_window = self.class.get_gateway_window();
+        let min_window = match self.class {
+            // A certificate is not work that a validator can skip, so it gets as many as it admits.
+            RequestClass::Certificate => max_window,
+            RequestClass::Vote | RequestClass::Read => MIN_BATCH_WINDOW,
+            RequestClass::Query => MIN_QUERY_WINDOW,
+        };
+        self.open_cost >= min_window
+            && self.open_cost >= max_window.min(min_window + self.earned_window.get_size(now))
     }
 
     pub fn is_available(&self, now: Duration) -> bool {
@@ -118,17 +148,27 @@ impl Window {
     }
 
     /// Returns false if `id` is not an unanswered request of this window.
-    pub fn record_response(&mut self, now: Duration, id: u64, is_served: bool) -> bool {
+    pub fn record_response(
+        &mut self,
+        now: Duration,
+        id: u64,
+        kind: ResponseKind,
+        round_trip: Duration,
+    ) -> bool {
         let position = self.requests.iter().position(|request| request.id == id);
         let Some(request) = position.and_then(|position| self.requests.remove(position)) else {
             return false;
         };
         self.open_cost -= request.cost;
         self.remove_requests_until(request.send_time.checked_sub(MAX_REORDERING));
-        if is_served {
+        if kind != ResponseKind::Rejected {
+            let latency = now.saturating_sub(request.send_time);
+            // A validator with a queue of votes that nobody needs must not be sent more.
+            if kind == ResponseKind::Useful || latency < round_trip + QUEUEING_ALLOWANCE / 2 {
+                self.earned_window.record_completion(now, request.cost, round_trip);
+            }
             self.failure_count = 0;
-            self.served_cost.add_value(now, request.cost as f64);
-            self.record_latency(now, now.saturating_sub(request.send_time));
+            self.record_latency(now, latency);
         } else if now >= self.resume_time {
             let is_certificate = self.class == RequestClass::Certificate;
             let backoff = if is_certificate { CERTIFICATE_BACKOFF } else { REJECTION_BACKOFF };

@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// A record costs every validator q signature checks, and each liar could cause one. So a record that
-/// leaves more than one in this many of the open transfers waits for a backoff.
+/// leaves more than one in this many of the open transfers waits for the expected votes, and a backoff.
 const LEAVES_PER_REMAINDER: usize = 8;
 /// A request's signature and wake-ups cost a validator as much as this many transfers.
 const REQUEST_COST_IN_TRANSFERS: usize = 16;
@@ -62,7 +62,7 @@ pub struct OpenBatch {
     request: EncodedRequest,
     /// The unanswered partial requests.
     partial_requests: BTreeMap<ValidatorIndex, IndexSet>,
-    /// The validators that were sent the whole batch, until its first record.
+    /// The validators that were sent the whole batch.
     holders: ValidatorSet,
     /// For each open transfer with a refusal, as of the last evaluation.
     hints: BTreeMap<usize, Hints>,
@@ -117,10 +117,14 @@ impl OpenBatch {
     /// Returns true once: when nearly all transfers are decided, and no further vote is expected.
     pub fn poll_settled<T>(&mut self, context: &mut Context<T>) -> bool {
         let has_settled = !self.is_settled
-            && self.leaves.get_open_count() <= self.leaves.get_count() / LEAVES_PER_REMAINDER
+            && self.is_nearly_decided()
             && !self.round.poll_expected(&mut context.timer);
         self.is_settled |= has_settled;
         has_settled
+    }
+
+    pub fn is_nearly_decided(&self) -> bool {
+        self.leaves.get_open_count() <= self.leaves.get_count() / LEAVES_PER_REMAINDER
     }
 
     pub fn is_open(&self) -> bool {
@@ -181,7 +185,10 @@ impl OpenBatch {
                 open_count - indexes.len() <= open_count.div_ceil(LEAVES_PER_REMAINDER);
             if indexes.is_empty() {
                 self.needs_evaluation = false;
-            } else if is_nearly_all || self.record_timer.poll_retry(&mut context.timer) {
+            } else if is_nearly_all
+                || (!self.round.poll_expected(&mut context.timer)
+                    && self.record_timer.poll_retry(&mut context.timer))
+            {
                 // A forged vote is removed, and the others are evaluated again.
                 self.needs_evaluation = !self.certify_transfers(context, indexes, results);
             } else {
@@ -307,7 +314,7 @@ impl OpenBatch {
         self.hints.retain(|index, _| !indexes.contains(*index));
         self.record_timer.stop();
         let record = Arc::new(self.leaves.build_record(indexes, votes));
-        results.decisions.push(Decision::Certified(record, std::mem::take(&mut self.holders)));
+        results.decisions.push(Decision::Certified(record, self.holders));
         true
     }
 

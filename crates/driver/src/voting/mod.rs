@@ -84,6 +84,11 @@ impl Voting {
         self.batcher.get_next_batch_time()
     }
 
+    /// Returns whether a vote in response to `request_id` can still help.
+    pub fn is_awaiting(&self, request_id: u64) -> bool {
+        self.batches.get(&request_id).is_some_and(|batch| batch.leaves.get_open_count() > 0)
+    }
+
     /// Queues `candidate` for the next batch.
     pub fn push_transfer(&mut self, candidate: Candidate) {
         self.results.open_bytes.add_charge(candidate.charge);
@@ -161,7 +166,10 @@ impl Voting {
         self.double_votes.submit_evidence(context);
         let mut disputes = Vec::new();
         self.batches.values_mut().for_each(|batch| batch.request_votes(context, &mut disputes));
-        for candidates in self.batcher.poll_batches(context) {
+        let open_batches = self.batches.values().filter(|batch| !batch.is_nearly_decided());
+        for candidates in
+            self.batcher.poll_batches(context, open_batches.map(|batch| batch.start_time))
+        {
             let batch = OpenBatch::start(context, candidates, self.sends_coordinate_hints);
             context.timer.arm_timeout(batch.start_time + REQUEST_LIFETIME);
             self.batches.insert(batch.get_request_id(), batch.into());

@@ -83,7 +83,7 @@ fn batches_grow_when_validators_queue_but_not_with_distance() {
         simulation.run_load(100);
         simulation.set_round_trip(0..4, round_trip_ms);
         simulation.set_queueing_delay(0..4, queueing_delay_ms);
-        simulation.run_load(400);
+        simulation.run_load(1000);
         assert_eq!(simulation.batches.last().unwrap().transfer_count, expected_size);
     }
 }

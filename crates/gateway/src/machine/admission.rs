@@ -1,9 +1,7 @@
 //! How much work of each class may start. Costs are in bytes.
 //!
-//! Payments are admitted by Little's law: the open ones may cost the recent *certified* rate, times the
-//! base latency plus a queueing allowance. No reply count or latency rank enters, since liars control f
-//! of each. While the latency is below that sum, the window exceeds what is open and the rate can grow
-//! exponentially. Above it, the window shrinks, and a stall closes it.
+//! Payments have a [`RateWindow`] that only *certified* transfers enlarge. No reply count or latency rank
+//! enters it, since liars control f of each.
 //!
 //! Every other class has a budget per second, so no class can displace another.
 
@@ -11,23 +9,18 @@ use std::time::Duration;
 
 use quorumpay_client::{
     Operation,
-    driver::{Driver, RecordStatistics, TransferClass},
+    driver::{Driver, RateWindow, RecordStatistics, TransferClass},
 };
 use quorumpay_protocol::{codec, cost::BASE_REQUEST_COST};
-use quorumpay_sansio::{Budget, DecayingSum};
+use quorumpay_sansio::Budget;
 
 /// The encoded size of a payment with a short memo.
 pub const PAYMENT_BYTES: usize = 160;
-/// With f validators faulty, a payment waits for the slowest of q machines, whose pauses reach 100 ms
-/// without any queue. Twice that also covers a change to the longest route, until that is measured.
-const QUEUEING_ALLOWANCE: Duration = Duration::from_millis(200);
-/// A liar can inflate its round trip. With this limit, a payment still meets the driver's timeout.
-const MAX_BASE_LATENCY: Duration = Duration::from_secs(1);
-/// The certified rate is an average over about this time. It exceeds the allowance, so that a pause
-/// within the allowance does not close the window. At a latency of 50 ms, the rate grows tenfold in 0.4 s.
-const RATE_HORIZON: Duration = Duration::from_millis(500);
 /// The minimum windows of 48 gateways are 60 ms of the peak rate.
 const MIN_WINDOW: usize = 256 * PAYMENT_BYTES;
+/// Batches that complete together are replaced by one. Without this limit they would merge until one
+/// fills the window, and validators would idle for a round trip after each.
+const MIN_BATCHES_PER_WINDOW: usize = 4;
 /// Restricted clients together may waste 4,000 payments per second, and one for this many certified.
 const CERTIFIED_PER_RESTRICTED: usize = 8;
 const RESTRICTED_BYTES_PER_S: usize = 4000 * PAYMENT_BYTES;
@@ -92,7 +85,7 @@ impl Class {
 pub struct Admission {
     max_window: usize,
     /// The window above its minimum.
-    earned_window: DecayingSum,
+    earned_window: RateWindow,
     /// Indexed by [`Class`].
     budgets: [Option<Budget>; Class::ALL.len()],
 }
@@ -100,11 +93,11 @@ pub struct Admission {
 impl Admission {
     pub fn new(max_window: usize) -> Self {
         let budgets = Class::ALL.map(Class::create_budget);
-        Self { max_window, earned_window: DecayingSum::new(RATE_HORIZON), budgets }
+        Self { max_window, earned_window: RateWindow::default(), budgets }
     }
 
     pub fn get_window(&self, now: Duration) -> usize {
-        (MIN_WINDOW + self.earned_window.get_value(now) as usize).min(self.max_window)
+        (MIN_WINDOW + self.earned_window.get_size(now)).min(self.max_window)
     }
 
     /// Returns when `class` can admit work, or `None` if that takes a decision on open work.
@@ -127,7 +120,10 @@ impl Admission {
     /// Returns the cost that `class` can admit at its admission time.
     pub fn get_room<T: Clone>(&self, now: Duration, class: Class, driver: &Driver<T>) -> usize {
         let balance = self.budgets[class as usize].map(|budget| budget.get_balance(now));
-        balance.into_iter().chain(self.get_window_room(now, class, driver)).min().unwrap_or(0)
+        let batch_limit = self.get_window(now).div_ceil(MIN_BATCHES_PER_WINDOW);
+        let window_room =
+            self.get_window_room(now, class, driver).map(|room| room.min(batch_limit));
+        balance.into_iter().chain(window_room).min().unwrap_or(0)
     }
 
     pub fn withdraw_cost(&mut self, now: Duration, class: Class, cost: usize) {
@@ -146,21 +142,22 @@ impl Admission {
     }
 
     pub fn record_certified(&mut self, now: Duration, record: &RecordStatistics) {
-        let target_latency = record.base_latency.min(MAX_BASE_LATENCY) + QUEUEING_ALLOWANCE;
-        let weight = target_latency.div_duration_f64(RATE_HORIZON);
-        self.earned_window.add_value(now, record.byte_count as f64 * weight);
+        self.earned_window.record_completion(now, record.byte_count, record.base_latency);
         self.deposit_restricted(record.byte_count / CERTIFIED_PER_RESTRICTED);
     }
 
-    /// Each class of transfers may fill the window, so restricted ones never take the room of others.
+    /// Restricted clients have a window of their own, so they never take the room of others.
     fn get_window_room<T: Clone>(
         &self,
         now: Duration,
         class: Class,
         driver: &Driver<T>,
     ) -> Option<usize> {
-        matches!(class, Class::Payment | Class::Restricted).then(|| {
-            self.get_window(now).saturating_sub(driver.get_open_bytes(class.get_transfer_class()))
-        })
+        let window = match class {
+            Class::Payment => self.get_window(now),
+            Class::Restricted => self.get_window(now).div_ceil(CERTIFIED_PER_RESTRICTED),
+            Class::Certificate | Class::Read | Class::Query => return None,
+        };
+        Some(window.saturating_sub(driver.get_open_bytes(class.get_transfer_class())))
     }
 }
