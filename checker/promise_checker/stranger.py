@@ -22,7 +22,7 @@ FIRST_POSITION = encode_list([bytes(8)])
 DELEGATE_REQUESTS = {
     "ListRecords": b"\x07" + bytes(8) + encode_integer(100, 2),
     "FetchRecords": b"\x08" + FIRST_POSITION,
-    "ListLocks": b"\x09" + bytes(8),
+    "ListLocks": b"\x09" + bytes(8 + 1),
     "Report": b"\x0c" + bytes(1 + 16) + encode_list([]) + bytes(4),
     "Audit": b"\x0f" + bytes(4 + 8) + b"\x01\x00",
     "FetchCompactRecords": b"\x11" + FIRST_POSITION,

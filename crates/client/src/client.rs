@@ -11,8 +11,8 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Certificate, Network, Sequence, Signed, SignedTransfer, Slot,
-    access::SlotProof, message::ReadReply,
+    AccountState, Address, Amount, Certificate, Network, PaymentCertificate, Sequence, Signed,
+    SignedTransfer, Slot, access::SlotProof, message::ReadReply,
 };
 use tokio::{
     sync::oneshot,
@@ -172,7 +172,19 @@ impl Client {
     /// Hands `certificate` to every validator, and waits until a quorum has stored it. A gateway can
     /// claim that falsely, so keep it until [`Self::read_account`] shows a later sequence of the payer.
     pub async fn submit_certificate(&self, certificate: Certificate) -> Result<(), Failure> {
-        match self.execute(Operation::SubmitCertificate(Box::new(certificate))).await {
+        self.execute_delivery(Operation::SubmitCertificate(Box::new(certificate))).await
+    }
+
+    /// Does what [`Self::submit_certificate`] does, with the certificate of one output.
+    pub async fn submit_payment_certificate(
+        &self,
+        payment: PaymentCertificate,
+    ) -> Result<(), Failure> {
+        self.execute_delivery(Operation::SubmitPayment(Box::new(payment))).await
+    }
+
+    async fn execute_delivery(&self, operation: Operation) -> Result<(), Failure> {
+        match self.execute(operation).await {
             Reply::Acknowledged => Ok(()),
             reply => Err(get_failure(&reply)),
         }

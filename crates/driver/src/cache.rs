@@ -20,7 +20,7 @@ const FINGERPRINT_BITS: u32 = 12;
 /// Its record number is 0, which no record has.
 const EMPTY_ENTRY: u64 = 1;
 /// The votes of a record take the memory of about this many outputs.
-const VOTES_WEIGHT: usize = 16;
+pub const VOTES_WEIGHT: usize = 16;
 
 /// Returns the memory that `record` retains, in outputs.
 pub fn get_record_weight(record: &HashedRecord) -> usize {

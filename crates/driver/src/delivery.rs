@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    BatchCertificate, HashedRecord, ValidatorIndex,
+    BatchCertificate, HashedRecord, PaymentCertificate, ValidatorIndex,
     cost::RequestClass,
     message::{ApplyResult, Request, Response},
 };
@@ -15,7 +15,7 @@ use quorumpay_sansio::Budget;
 
 use crate::{
     CertifiedTransfer, Failure, Reply, ValidatorSet,
-    cache::get_record_weight,
+    cache::{VOTES_WEIGHT, get_record_weight},
     context::Context,
     peers::CERTIFICATE_BACKOFF,
     request::{Component, EncodedRequest},
@@ -60,9 +60,38 @@ impl<T> DeliverySubscribers<T> {
     }
 }
 
+enum Payload {
+    Record(Arc<HashedRecord>),
+    /// A validator that lacks the transfer declines it until its relay has fetched the record.
+    Payment(Box<PaymentCertificate>),
+}
+
+impl Payload {
+    fn build_request(&self) -> Request {
+        match self {
+            Self::Record(hashed) => Request::Apply(vec![hashed.record.encode()]),
+            Self::Payment(payment) => Request::ApplyPayment(payment.clone()),
+        }
+    }
+
+    fn get_class(&self) -> RequestClass {
+        match self {
+            Self::Record(_) => RequestClass::Certificate,
+            Self::Payment(_) => RequestClass::Query,
+        }
+    }
+
+    fn get_weight(&self) -> usize {
+        match self {
+            Self::Record(hashed) => get_record_weight(hashed),
+            Self::Payment(_) => VOTES_WEIGHT,
+        }
+    }
+}
+
 struct Delivery<T> {
     id: u64,
-    record: Arc<HashedRecord>,
+    payload: Payload,
     weight: usize,
     apply_request: Option<EncodedRequest>,
     subscribers: DeliverySubscribers<T>,
@@ -81,18 +110,19 @@ struct Delivery<T> {
 
 impl<T> Delivery<T> {
     fn send_record(&mut self, context: &mut Context<T>) {
-        let validators = self.unsent & context.peers.get_available(RequestClass::Certificate);
+        let validators = self.unsent & context.peers.get_available(self.payload.get_class());
         let (holders, others) = (validators & self.holders, validators - self.holders);
-        if !holders.is_empty() {
-            let (batch_id, votes) =
-                (self.record.tree.get_batch_id(), self.record.record.votes.clone());
+        if let Payload::Record(hashed) = &self.payload
+            && !holders.is_empty()
+        {
+            let (batch_id, votes) = (hashed.tree.get_batch_id(), hashed.record.votes.clone());
             let certify = Request::Certify(BatchCertificate { batch_id, votes });
             context.send_request(holders, &EncodedRequest::new(self.id, certify));
         }
         if !others.is_empty() {
-            let request = self.apply_request.get_or_insert_with(|| {
-                EncodedRequest::new(self.id, Request::Apply(vec![self.record.record.encode()]))
-            });
+            let request = self
+                .apply_request
+                .get_or_insert_with(|| EncodedRequest::new(self.id, self.payload.build_request()));
             context.send_request(others, request);
         }
         (self.unsent, self.holders) = (self.unsent - validators, self.holders - validators);
@@ -151,7 +181,7 @@ impl<T> Deliveries<T> {
         subscribers: DeliverySubscribers<T>,
     ) {
         let everyone = context.network.get_committee().iter_indexes().collect();
-        self.start_delivery(context, record, everyone, holders, subscribers);
+        self.start_delivery(context, Payload::Record(record), everyone, holders, subscribers);
     }
 
     /// Delivers a record that was fetched from a validator to those that are known to lack it.
@@ -165,7 +195,13 @@ impl<T> Deliveries<T> {
         {
             let (holders, subscribers) =
                 (ValidatorSet::default(), DeliverySubscribers::new(Vec::new()));
-            self.start_delivery(context, record.clone(), recipients, holders, subscribers);
+            self.start_delivery(
+                context,
+                Payload::Record(record.clone()),
+                recipients,
+                holders,
+                subscribers,
+            );
         }
     }
 
@@ -183,6 +219,27 @@ impl<T> Deliveries<T> {
             .and_then(|record| record.compute_hashes(context.network.get_id()))
             .expect("a certificate from a verified record is well formed");
         self.deliver_record(context, Arc::new(record), ValidatorSet::default(), subscribers);
+    }
+
+    /// Does what [`Self::deliver_certificate`] does, for a verified certificate of one output.
+    pub fn deliver_payment(
+        &mut self,
+        context: &mut Context<T>,
+        payment: Box<PaymentCertificate>,
+        tag: T,
+    ) {
+        if !self.client_certificate_budget.try_withdraw_cost(context.get_time(), 1) {
+            return context.send_reply(tag, Reply::Failed(Failure::Overloaded));
+        }
+        let everyone = context.network.get_committee().iter_indexes().collect();
+        let subscribers = DeliverySubscribers { spendable: Vec::new(), acknowledged: Some(tag) };
+        self.start_delivery(
+            context,
+            Payload::Payment(payment),
+            everyone,
+            ValidatorSet::default(),
+            subscribers,
+        );
     }
 
     pub fn handle_response(
@@ -276,7 +333,7 @@ impl<T> Deliveries<T> {
     fn start_delivery(
         &mut self,
         context: &mut Context<T>,
-        record: Arc<HashedRecord>,
+        payload: Payload,
         recipients: ValidatorSet,
         holders: ValidatorSet,
         subscribers: DeliverySubscribers<T>,
@@ -285,8 +342,8 @@ impl<T> Deliveries<T> {
         let now = context.get_time();
         let mut delivery = Box::new(Delivery {
             id: context.allocate_id(Component::Delivery),
-            weight: get_record_weight(&record),
-            record,
+            weight: payload.get_weight(),
+            payload,
             apply_request: None,
             subscribers,
             start_time: now,

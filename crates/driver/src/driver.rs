@@ -88,6 +88,9 @@ impl<T: Clone> Driver<T> {
                     answers,
                 );
             }
+            Verified::SubmitPayment(payment) => {
+                self.transfers.deliveries.deliver_payment(context, payment, tag)
+            }
             Verified::SubmitCertificate(certified) => {
                 let subscribers =
                     DeliverySubscribers { spendable: Vec::new(), acknowledged: Some(tag) };

@@ -52,3 +52,4 @@ pub use reply::{
 };
 pub use validator_set::ValidatorSet;
 pub use verifier::{Verifier, remove_forged_reads};
+pub use voting::views::Announcements;

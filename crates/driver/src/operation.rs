@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, Certificate, CoordinateHint, MISSING_HINT, Network, SenderSignatures, Sequence,
-    SignedTransfer, Slot, TransferId,
+    Address, Certificate, CoordinateHint, MISSING_HINT, Network, PaymentCertificate,
+    SenderSignatures, Sequence, SignedTransfer, Slot, TransferId,
     access::{SlotProof, SlotQuery},
     compute_transfer_ids,
     message::ReadRequest,
@@ -33,6 +33,8 @@ pub enum Operation {
     QuerySlot { slot: Slot, proof: SlotProof, nonce: [u8; 16] },
     /// Hands a certificate to every validator. Answered by [`Reply::Acknowledged`].
     SubmitCertificate(Box<Certificate>),
+    /// The same for the certificate of one output. Validators find the transfer among their locks.
+    SubmitPayment(Box<PaymentCertificate>),
 }
 
 impl Operation {
@@ -43,6 +45,7 @@ impl Operation {
             Self::Read { address, .. } | Self::ReadSigned { address, .. } => address,
             Self::QuerySlot { slot, .. } => &slot.sender,
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
+            Self::SubmitPayment(payment) => &payment.header.slot.sender,
         }
     }
 
@@ -90,6 +93,7 @@ pub(crate) enum Verified {
         nonce: [u8; 16],
     },
     SubmitCertificate(CertifiedTransfer),
+    SubmitPayment(Box<PaymentCertificate>),
 }
 
 /// Verifies all sender signatures in one batch. Returns the valid operations in order, and the
@@ -130,6 +134,10 @@ pub fn verify_operations<T>(
                     nonce,
                 })
                 .map_err(|error| Reply::Failed(Failure::InvalidProof(error))),
+            Operation::SubmitPayment(payment) => match payment.verify(network) {
+                Ok(_) => Ok(Verified::SubmitPayment(payment)),
+                Err(_) => Err(Reply::Failed(Failure::InvalidCertificate)),
+            },
             Operation::SubmitCertificate(certificate) => {
                 CertifiedTransfer::verify(network, &certificate)
                     .map(Verified::SubmitCertificate)

@@ -102,10 +102,15 @@ impl Verifier {
                         _ => false,
                     }
             }
-            (Operation::SubmitCertificate(_), Reply::Acknowledged) => true,
-            (operation, Reply::Failed(Failure::InvalidCertificate)) => {
-                matches!(operation, Operation::SubmitCertificate(c) if c.verify(network).is_err())
-            }
+            (
+                Operation::SubmitCertificate(_) | Operation::SubmitPayment(_),
+                Reply::Acknowledged,
+            ) => true,
+            (operation, Reply::Failed(Failure::InvalidCertificate)) => match operation {
+                Operation::SubmitCertificate(certificate) => certificate.verify(network).is_err(),
+                Operation::SubmitPayment(payment) => payment.verify(network).is_err(),
+                _ => false,
+            },
             (_, reply) => matches!(reply, Reply::Failed(_)),
         };
         is_valid.then_some(reply)

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::HashBatch;
 
 use crate::{
-    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, Salt, Transfer,
+    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, RecordId, Salt, Transfer,
     TransferHeader, TransferId, TransferKind, VoteList,
     codec::{self, DecodeError, read_list},
     limits::MAX_BATCH_TRANSFERS,
@@ -31,9 +31,20 @@ impl FinalityProof {
         }
     }
 
-    fn verify(&self, network: &Network, id: TransferId) -> Result<TransferId, CertificateError> {
+    /// Returns the id of the record that holds only the transfer `id`. It does not verify the votes.
+    pub fn compute_record_id(&self, id: TransferId) -> Result<RecordId, CertificateError> {
+        let (indexes, tree) = self.build_tree(id)?;
+        Ok(tree.get_batch_id().compute_record_id(&indexes))
+    }
+
+    fn build_tree(&self, id: TransferId) -> Result<(IndexSet, BatchTree), CertificateError> {
         let indexes = self.get_indexes()?;
         let tree = BatchTree::build_partial(self.leaf_count, &indexes, &[id], &self.path)?;
+        Ok((indexes, tree))
+    }
+
+    fn verify(&self, network: &Network, id: TransferId) -> Result<TransferId, CertificateError> {
+        let (indexes, tree) = self.build_tree(id)?;
         tree.verify_certified(network.get_committee(), &indexes, &self.votes)?;
         Ok(id)
     }

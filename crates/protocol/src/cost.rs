@@ -48,6 +48,7 @@ impl Request {
             | Self::GetCertificate(_)
             | Self::QuerySignedSlot { .. }
             | Self::SubmitProofs(_)
+            | Self::ApplyPayment(_)
             | Self::ListRecords { .. }
             | Self::FetchRecords(_)
             | Self::FetchCompactRecords(_)
@@ -84,7 +85,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
             (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES)
         }
         Request::QuerySlots(slots) => slots.len() * SLOT_STATUS_BYTES,
-        Request::QuerySignedSlot { .. } => SLOT_STATUS_BYTES,
+        Request::QuerySignedSlot { .. } | Request::ApplyPayment(_) => SLOT_STATUS_BYTES,
         Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
         Request::Audit { .. } | Request::ListLocks { .. } => RECORD_BYTES,
         Request::Report { .. } | Request::Recover(RecoveryInput::Page(_)) => 4 * RECORD_BYTES,

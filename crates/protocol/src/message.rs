@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountState, Address, Amount, Announcement, ArchivePosition, Batch, BatchCertificate,
     Certificate, Domain, EncodedRecord, EquivocationProof, Hash, HintedBatch, Incarnation,
-    IndexSet, LockPosition, PartialBatch, RecordId, Signed, SignedTransfer, Slot, Statement, Vote,
+    IndexSet, LockPosition, PartialBatch, PaymentCertificate, RecordId, Signed, SignedTransfer,
+    Slot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
@@ -56,7 +57,11 @@ pub enum Request {
     /// Lists the slots that have been locked for over 5 s and have no equivocation proof, in
     /// the order in which they were locked, from a cursor that starts at 0. Answered by
     /// [`Response::Locks`].
-    ListLocks { cursor: LockPosition },
+    ListLocks {
+        cursor: LockPosition,
+        /// Also lists the locked slots that have a proof.
+        includes_proven: bool,
+    },
     /// Records announcements in the view. Answered by [`Response::Done`].
     Announce(#[borsh(deserialize_with = "read_validator_list")] Vec<Announcement>),
     /// Answered by [`Response::Attestation`].
@@ -95,6 +100,9 @@ pub enum Request {
     /// [`Request::QuerySlots`] for a wallet that receives the response through a gateway. Answered by
     /// [`Response::SignedSlot`].
     QuerySignedSlot { query: SlotQuery, nonce: [u8; 16] },
+    /// Applies the certified transfer if the validator holds it as a lock or in an equivocation proof, and
+    /// otherwise declines. Answered by [`Response::Applied`] with one result.
+    ApplyPayment(Box<PaymentCertificate>),
 }
 
 impl Request {

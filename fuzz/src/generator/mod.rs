@@ -15,8 +15,8 @@ use arbitrary::Unstructured;
 use quorumpay_protocol::{
     Address, Amount, Announcement, ArchivePosition, Batch, BatchId, BatchTree, Certificate,
     ChainHash, EquivocationProof, Incarnation, IndexSet, LogPosition, Memo, Output, PartialBatch,
-    Record, RecordId, Sequence, Signed, SignedTransfer, Slot, Statement, Transfer, ValidatorIndex,
-    Vote, VoteBody, VoteList,
+    PaymentCertificate, Record, RecordId, Sequence, Signed, SignedTransfer, Slot, Statement,
+    Transfer, ValidatorIndex, Vote, VoteBody, VoteList,
     compact::{AccountIndex, CompactRecord},
     limits::{MAX_BATCH_TRANSFERS, MAX_MEMO_BYTES, MAX_OUTPUTS},
     recovery::{ArchiveCursor, Challenge},
@@ -257,6 +257,10 @@ impl<'a> Generator<'a> {
             certificate.proof.index = self.generate_integer() as u16;
         }
         certificate.into()
+    }
+
+    fn generate_payment(&mut self, slot: Slot) -> Box<PaymentCertificate> {
+        self.generate_certificate(slot).extract_payment(0).expect("a transfer has an output").into()
     }
 
     fn generate_record_id(&mut self) -> RecordId {

@@ -41,6 +41,10 @@ impl Generator<'_> {
                 let (batch_id, votes) = (tree.get_batch_id(), self.generate_votes(&tree));
                 Request::Certify(BatchCertificate { batch_id, votes })
             }
+            5 if self.choose_rarely(2) => {
+                let slot = self.generate_slot();
+                Request::ApplyPayment(self.generate_payment(slot))
+            }
             5..8 => Request::Apply(self.generate_list(|this| this.generate_record().encode())),
             8 => {
                 let addresses = self.generate_long_list(Self::generate_address);
@@ -60,7 +64,10 @@ impl Generator<'_> {
                 limit: self.generate_integer() as u16,
             },
             13 => Request::FetchRecords(self.generate_long_list(Self::generate_position)),
-            14 => Request::ListLocks { cursor: LockPosition(self.generate_integer()) },
+            14 => Request::ListLocks {
+                cursor: LockPosition(self.generate_integer()),
+                includes_proven: self.choose_rarely(2),
+            },
             15 => Request::Announce(self.generate_list(Self::generate_announcement)),
             16 => Request::Attest(self.generate_challenge()),
             17 => Request::Report {
@@ -104,6 +111,7 @@ impl Generator<'_> {
             6 => {
                 Operation::QuerySlot { slot, proof: self.generate_slot_proof(slot), nonce: [0; 16] }
             }
+            _ if self.choose_rarely(2) => Operation::SubmitPayment(self.generate_payment(slot)),
             _ => Operation::SubmitCertificate(self.generate_certificate(slot)),
         }
     }

@@ -32,7 +32,10 @@ impl Generator<'_> {
                 Some(tree) => self.generate_vote_reply(signer, &tree, &partial.indexes),
                 None => self.generate_rejection(),
             },
-            Request::Certify(_) | Request::Apply(_) | Request::ApplyCompact(_) => {
+            Request::Certify(_)
+            | Request::Apply(_)
+            | Request::ApplyCompact(_)
+            | Request::ApplyPayment(_) => {
                 Response::Applied(self.generate_long_list(Self::generate_apply_result))
             }
             Request::Read(read) => {

@@ -27,7 +27,7 @@ fn list_private_requests(slot: Slot) -> [Request; 8] {
         Request::ListRecords { start: ArchivePosition::ZERO, limit: 1 },
         Request::FetchRecords(vec![ArchivePosition::ZERO]),
         Request::FetchCompactRecords(vec![ArchivePosition::ZERO]),
-        Request::ListLocks { cursor: LockPosition::ZERO },
+        Request::ListLocks { cursor: LockPosition::ZERO, includes_proven: false },
         Request::Report { challenge, announcements: Vec::new(), start: 0 },
         Request::Audit { start: 0, seed: 0, bucket: Some(slot.sender.0[0]) },
         Request::QuerySlots(vec![slot.into()]),
@@ -98,7 +98,7 @@ async fn delegation_serves_only_its_key_and_expires_on_an_open_connection() {
     .await;
     wait_until(async || {
         let response = connection
-            .send_request(Request::ListLocks { cursor: LockPosition::ZERO })
+            .send_request(Request::ListLocks { cursor: LockPosition::ZERO, includes_proven: false })
             .await
             .unwrap();
         (response == UNAUTHORIZED).then_some(())
@@ -189,7 +189,7 @@ async fn wallet_and_catch_up_complete_during_floods_of_queries_for_the_largest_l
     };
     let scenario = async {
         tokio::select! {
-            () = flood_validator(&test, Some(&credential), Request::ListLocks { cursor: LockPosition::ZERO }) => {}
+            () = flood_validator(&test, Some(&credential), Request::ListLocks { cursor: LockPosition::ZERO, includes_proven: false }) => {}
             () = flood_validator(&test, None, own_lock) => {}
             () = honest_clients => {}
         }

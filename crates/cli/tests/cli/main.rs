@@ -21,4 +21,5 @@ mod untrusted_input;
 mod validator;
 mod wallet;
 mod wallet_backend;
+mod withheld_outputs;
 mod workloads;

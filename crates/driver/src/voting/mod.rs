@@ -5,7 +5,7 @@ mod double_votes;
 mod hints;
 mod leaves;
 mod tally;
-mod views;
+pub mod views;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

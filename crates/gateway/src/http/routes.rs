@@ -18,6 +18,7 @@ fn list_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(transfers::submit_transfer))
         .routes(routes!(transfers::submit_transfers))
         .routes(routes!(transfers::submit_certificate))
+        .routes(routes!(transfers::submit_payment_certificate))
         .routes(routes!(transfers::get_votes))
         .routes(routes!(reads::read_account))
         .routes(routes!(reads::read_signed_account))

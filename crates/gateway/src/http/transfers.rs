@@ -24,8 +24,8 @@ use super::{
     api::Api,
     client::{GatewayContext, execute_operation},
     schema::{
-        BulkRequest, BulkResponse, Bytes32, Certificate, PendingCode, RefusalCode, SignedTransfer,
-        TransferResult, VoteEncoding, VotesResponse,
+        BulkRequest, BulkResponse, Bytes32, Certificate, PaymentCertificate, PendingCode,
+        RefusalCode, SignedTransfer, TransferResult, VoteEncoding, VotesResponse,
     },
 };
 
@@ -130,8 +130,35 @@ pub async fn submit_certificate(
     let certificate: Certificate = api.bodies.read_json(request).await?;
     let operation =
         Operation::SubmitCertificate(certificate.parse(client.handle.get_network())?.into());
+    execute_delivery(&client, operation).await
+}
+
+/// Submit the certificate of one output
+///
+/// Validators find the whole transfer among their locks, so the output is credited even if the payer
+/// hides the others.
+#[utoipa::path(
+    post,
+    path = "/v1/certificates/payment",
+    request_body = PaymentCertificate,
+    responses((status = NO_CONTENT, description = "A quorum has stored the transfer durably")),
+)]
+pub async fn submit_payment_certificate(
+    State(api): State<Arc<Api>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
+    request: Request,
+) -> Result<StatusCode, Problem> {
+    client.charge_operations(1)?;
+    let payment: PaymentCertificate = api.bodies.read_json(request).await?;
+    execute_delivery(&client, Operation::SubmitPayment(payment.parse()?.into())).await
+}
+
+async fn execute_delivery(
+    client: &GatewayContext,
+    operation: Operation,
+) -> Result<StatusCode, Problem> {
     let extract = |reply| matches!(reply, Reply::Acknowledged).then_some(StatusCode::NO_CONTENT);
-    execute_operation(&client, operation, extract).await
+    execute_operation(client, operation, extract).await
 }
 
 /// Fetch a batch's votes

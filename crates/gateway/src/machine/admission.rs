@@ -59,7 +59,9 @@ impl Class {
             Operation::ReadSigned { .. } | Operation::QuerySlot { .. } => {
                 (Self::Query, BASE_REQUEST_COST)
             }
-            Operation::SubmitCertificate(_) => (Self::Certificate, BASE_REQUEST_COST),
+            Operation::SubmitCertificate(_) | Operation::SubmitPayment(_) => {
+                (Self::Certificate, BASE_REQUEST_COST)
+            }
         };
         let class =
             if is_restricted && class != Self::Certificate { Self::Restricted } else { class };

@@ -49,6 +49,14 @@ async fn check_every_operation(cluster: &Cluster, client: &Client) {
     let payroll = test.sign_transfer(0, 1, &(1..500).map(|n| (n, 1)).collect::<Vec<_>>());
     assert!(matches!(client.submit(payroll).await, Outcome::Final(_)));
     assert_eq!(client.submit(rival).await, Outcome::Pending(PendingReason::OutcomeUnknown));
+
+    let hidden = test.sign_transfer(1, 0, &[(600, 1), (601, 2)]);
+    cluster.lock_transfer(&hidden).await;
+    let mut output = test.certify_transfer(&hidden).extract_payment(1).unwrap();
+    assert_eq!(client.submit_payment_certificate(output.clone()).await, Ok(()));
+    assert_eq!(client.prove_balance(TestNetwork::derive_address(601), 0).await, Ok(Amount(2)));
+    output.output.amount = Amount(3);
+    assert_eq!(client.submit_payment_certificate(output).await, Err(Failure::InvalidCertificate));
 }
 
 #[tokio::test]

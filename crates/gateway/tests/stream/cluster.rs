@@ -3,11 +3,14 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use quorumpay_client::{
-    Client, ClientConfig, Route,
+    Client, ClientConfig, Route, ValidatorConnection,
     stream::{CLIENT_OPTIONS, GATEWAY_OPTIONS},
 };
 use quorumpay_gateway::{Config, Gateway};
-use quorumpay_protocol::{GatewayEntry, Network, SigningKey, testing::TestNetwork};
+use quorumpay_protocol::{
+    Batch, GatewayEntry, Network, SignedTransfer, SigningKey, message::Request,
+    testing::TestNetwork,
+};
 use quorumpay_service::Readiness;
 use quorumpay_testkit::{Role, ServedCluster};
 use quorumpay_transport::{
@@ -43,6 +46,16 @@ impl Cluster {
         let test = TestNetwork::new(4, &[INITIAL_BALANCE; ACCOUNT_COUNT]);
         let ServedCluster { test, servers, .. } = ServedCluster::start(test, Role::Gateway);
         Self { test, validators: servers }
+    }
+
+    /// Locks the slot of `signed` at every running validator.
+    pub async fn lock_transfer(&self, signed: &SignedTransfer) {
+        let network = &self.test.network;
+        for validator in network.get_committee().iter_indexes().take(self.validators.len()) {
+            let connection = ValidatorConnection::connect(network, validator, None).await.unwrap();
+            let batch = Batch { transfers: vec![signed.clone()] };
+            connection.send_request(Request::Vote(batch.into())).await.unwrap();
+        }
     }
 
     pub fn start_gateway(&self) -> Gateway {

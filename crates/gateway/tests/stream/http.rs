@@ -1,15 +1,14 @@
 //! The results of the HTTP API.
 
 use expect_test::expect_file;
-use quorumpay_client::ValidatorConnection;
 use quorumpay_gateway::{
     Gateway,
     http::{HttpConfig, build_openapi_document, schema},
 };
 use quorumpay_protocol::{
-    Batch, Sequence, SignedTransfer,
+    Sequence, SignedTransfer,
     access::{AccountQuery, QueryScope},
-    message::Request,
+    codec,
     testing::TestNetwork,
 };
 use quorumpay_service::Clock;
@@ -176,13 +175,8 @@ async fn transfer_that_is_not_final_is_a_problem_with_its_result() {
 #[tokio::test]
 async fn equivocation_is_refused_with_the_locked_transfer() {
     let api = Api::start(|_| {});
-    let network = &api.cluster.test.network;
     let locked = api.cluster.test.sign_transfer(0, 0, &[(9, 1)]);
-    for validator in network.get_committee().iter_indexes() {
-        let connection = ValidatorConnection::connect(network, validator, None).await.unwrap();
-        let batch = Batch { transfers: vec![locked.clone()] };
-        connection.send_request(Request::Vote(batch.into())).await.unwrap();
-    }
+    api.cluster.lock_transfer(&locked).await;
     let (_, slot) = api.query_first_slot(0).await;
     assert_eq!(slot["transfers"], json!([api.encode_transfer(&locked)]));
     let (status, problem) = api.post_json("transfers", &api.build_transfer(0, 0, 2)).await;
@@ -229,4 +223,48 @@ async fn submitted_certificate_is_applied_unless_it_is_invalid() {
     assert_eq!((status, &problem["code"]), (422, &json!("invalid_certificate")));
     assert_eq!(api.post_json("certificates", &certificate).await.0, 204);
     assert_eq!(api.get_json(&api.build_account_path(1)).await.1["balance"], "0.010400");
+}
+
+#[tokio::test]
+async fn certificate_of_one_output_applies_a_locked_transfer() {
+    let api = Api::start(|_| {});
+    let hidden = api.cluster.test.sign_transfer(0, 0, &[(8, 1), (9, 2)]);
+    api.cluster.lock_transfer(&hidden).await;
+    let mut payment = api.cluster.test.certify_transfer(&hidden).extract_payment(1).unwrap();
+    for expected in [204, 422] {
+        let body = json!(schema::PaymentCertificate::new(payment.clone()));
+        assert_eq!(api.post_json("certificates/payment", &body).await.0, expected);
+        payment.output.amount.0 += 1;
+    }
+    assert_eq!(api.get_json(&format!("{}?min_sequence=1", api.build_account_path(0))).await.0, 200);
+    let (status, problem) =
+        api.post_json("certificates/payment", &json!({ "certificate_file": "AAAA" })).await;
+    assert_eq!(
+        (status, &problem["detail"]),
+        (400, &json!("certificate_file: malformed encoding: not a certificate file"))
+    );
+}
+
+#[tokio::test]
+async fn protocol_header_selects_the_form_of_the_votes_or_gets_an_error() {
+    let api = Api::start(|_| {});
+    let signed = api.cluster.test.sign_kind_0_transfer(0, 0, &[(9, 1)]);
+    let certificate = api.cluster.test.certify_beside_refusal(&signed);
+    let (network, votes) = (&api.cluster.test.network, &certificate.proof.votes);
+    let expanded =
+        schema::Certificate::with_encoding(network, &certificate, schema::VoteEncoding::Expanded);
+    assert_eq!(api.post_json("certificates", &json!(expanded)).await.0, 204);
+
+    let build_request =
+        || api.client.post(api.build_url("transfers")).json(&api.encode_transfer(&signed));
+    for (request, expected) in [
+        (build_request(), votes.encode_expanded()),
+        (build_request().header("QuorumPay-Protocol", "3"), codec::encode(votes)),
+    ] {
+        let (_, body) = send_until_answered(request).await;
+        assert_eq!(body["certificate"]["votes"], json!(schema::Votes::new(&expected)));
+    }
+    let response = build_request().header("QuorumPay-Protocol", "4").send().await.unwrap();
+    assert_eq!(response.headers()["QuorumPay-Protocol"], "3");
+    assert_eq!(response.json::<Value>().await.unwrap()["code"], "unsupported_version");
 }

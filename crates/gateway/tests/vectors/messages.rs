@@ -90,7 +90,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::SubmitProofs(vec![EquivocationProof([signed.clone(), signed.clone()])]),
         Request::ListRecords { start: ArchivePosition(1), limit: 2 },
         Request::FetchRecords([1, 2].map(ArchivePosition).into()),
-        Request::ListLocks { cursor: LockPosition(1) },
+        Request::ListLocks { cursor: LockPosition(1), includes_proven: false },
         Request::Announce(announcements.clone()),
         Request::Attest(CHALLENGE),
         Request::Report { challenge: CHALLENGE, announcements, start: 1 },
@@ -120,6 +120,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
             batch: Batch { transfers: vec![signed.clone()] }.into(),
         }),
         Request::QuerySignedSlot { query: SlotQuery { slot, proof: Some(QUERY) }, nonce: [3; 16] },
+        Request::ApplyPayment(certificate.extract_payment(0).unwrap().into()),
     ]
 }
 
@@ -253,6 +254,7 @@ fn message_vectors_are_unchanged() {
         Operation::ReadSigned { address: slot.sender, sequence: Sequence(1), nonce: [3; 16] },
         Operation::QuerySlot { slot, proof: QUERY, nonce: [3; 16] },
         Operation::SubmitCertificate(certificate.clone().into()),
+        Operation::SubmitPayment(certificate.extract_payment(0).unwrap().into()),
     ];
     let finals = GatewayMessage::Final(FinalTransfers {
         tags: vec![ID],

@@ -15,8 +15,8 @@ pub use reads::{
 };
 use serde::{Deserialize, Serialize};
 pub use transfers::{
-    BulkRequest, BulkResponse, Certificate, Nonce, Output, PendingCode, RefusalCode, Seed,
-    SignedTransfer, Transfer, TransferResult, VotesResponse,
+    BulkRequest, BulkResponse, Certificate, Nonce, Output, PaymentCertificate, PendingCode,
+    RefusalCode, Seed, SignedTransfer, Transfer, TransferResult, VotesResponse,
 };
 use utoipa::ToSchema;
 

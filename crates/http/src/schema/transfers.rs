@@ -2,8 +2,11 @@
 
 use std::fmt::Display;
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_driver::{Outcome, PendingReason, Refusal};
-use quorumpay_protocol::{self as protocol, FinalityProof, Memo, Network, Randomness, Slot};
+use quorumpay_protocol::{
+    self as protocol, CertificateFile, FinalityProof, Memo, Network, Randomness, Slot,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -161,6 +164,36 @@ impl Certificate {
             votes: votes.decode().map_err(|error| FieldError::new("votes", error))?,
         };
         Ok(protocol::Certificate { transfer: self.transfer.parse(network)?, proof })
+    }
+}
+
+/// The certificate of one output.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentCertificate {
+    /// The certificate file, in base64.
+    #[schema(format = Byte)]
+    pub certificate_file: String,
+}
+
+impl PaymentCertificate {
+    pub fn new(payment: protocol::PaymentCertificate) -> Self {
+        Self {
+            certificate_file: BASE64_STANDARD.encode(CertificateFile::Payment(payment).encode()),
+        }
+    }
+
+    /// Converts the certificate without verifying it.
+    pub fn parse(&self) -> Result<protocol::PaymentCertificate, FieldError> {
+        let add_field = |error: &dyn Display| FieldError::new("certificate_file", error);
+        let bytes =
+            BASE64_STANDARD.decode(&self.certificate_file).map_err(|error| add_field(&error))?;
+        match CertificateFile::decode(&bytes).map_err(|error| add_field(&error))? {
+            CertificateFile::Payment(payment) => Ok(payment),
+            CertificateFile::Transfer(_) => {
+                Err(add_field(&"certifies a whole transfer; use /v1/certificates"))
+            }
+        }
     }
 }
 

@@ -2,25 +2,27 @@
 //! and with a proof if it has equivocated.
 //!
 //! A transfer is offered for votes only after a quorum has shown no conflicting one, so a relay
-//! never helps either half of an equivocation.
+//! never helps either half of an equivocation. [`collection`] completes a half that has a quorum already.
 
+mod collection;
 mod query;
 mod schedule;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, VecDeque, btree_map::Entry},
     time::Duration,
 };
 
 use quorumpay_driver::{Driver, DriverConfig, Operation, Outcome, verify_operations};
 use quorumpay_protocol::{
-    EquivocationProof, SignedTransfer, Slot, ValidatorIndex, codec,
+    EquivocationProof, SignedTransfer, Slot, codec,
     limits::{MAX_BATCH_OUTPUTS, TARGET_LIST_BYTES},
     message::{Request, Response},
 };
-use rand::{Rng, seq::IteratorRandom};
+use rand::Rng;
 
 use self::{
+    collection::{Collection, QuorumLock},
     query::Query,
     schedule::{DueSlot, ListKind, Schedule},
 };
@@ -32,8 +34,6 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(250);
 /// equivocations with a third of the relays down. Each slot costs every validator a read, and an
 /// overloaded network has far more old locks than that, most of which their gateways will finish.
 const MAX_NETWORK_QUERY_SLOTS: usize = 3200;
-/// The sample is one in this many validators. Five of 40 miss an even split 3 times in 100.
-const VALIDATORS_PER_SAMPLE: usize = 8;
 /// Enough for queries that all wait for a silent peer.
 const MAX_QUERIES: usize = 4;
 /// The due slots fill at most this many queries, or four seconds. A slot beyond that waits for its
@@ -45,8 +45,15 @@ const MAX_COMPLETING_OUTPUTS: usize = 4 * MAX_BATCH_OUTPUTS;
 pub(crate) enum RequestKind {
     ListLocks(ListKind),
     QueryOwn(Vec<DueSlot>),
-    QueryPeer { query_id: u64, offset: usize },
-    SubmitProofs,
+    QueryPeer {
+        query_id: u64,
+        offset: usize,
+    },
+    CollectVote {
+        query_id: u64,
+    },
+    /// Proofs, or the record of a collection.
+    Submit,
 }
 
 pub(crate) struct StaleLockResolver {
@@ -59,6 +66,8 @@ pub(crate) struct StaleLockResolver {
     /// `None` while the own validator is being queried.
     query_time: Option<Duration>,
     queries: BTreeMap<u64, Query>,
+    /// By the id of the query that found their transfers. Each ends within one request timeout.
+    collections: BTreeMap<u64, Collection>,
     next_query_id: u64,
 }
 
@@ -73,6 +82,7 @@ impl StaleLockResolver {
             due_slots: VecDeque::new(),
             query_time: Some(Duration::ZERO),
             queries: BTreeMap::new(),
+            collections: BTreeMap::new(),
             next_query_id: 0,
         }
     }
@@ -83,6 +93,7 @@ impl StaleLockResolver {
         self.query_time = Some(context.timer.now);
         self.due_slots.clear();
         self.queries.clear();
+        self.collections.clear();
     }
 
     /// Finds and queries old locks. It needs an active own validator.
@@ -96,14 +107,11 @@ impl StaleLockResolver {
             query.get_end_time(committee).is_some_and(|time| context.timer.poll_deadline(time))
         };
         let finished: Vec<_> = self.queries.extract_if(.., is_finished).collect();
-        for (_, mut query) in finished {
+        for (query_id, mut query) in finished {
             submit_proofs(context, query.take_proofs());
-            if query.is_sample() {
-                let peers: Vec<_> = context.iter_peers().collect();
-                self.send_query(context, query.widen(peers.len(), context.timer.now), peers);
-            } else {
-                self.complete_transfers(context, query.into_abandoned(committee));
-            }
+            let locks = query.list_quorum_locks(committee, context.own_validator);
+            self.start_collection(context, query_id, locks);
+            self.complete_transfers(context, query.into_abandoned(committee));
         }
         if !self.due_slots.is_empty()
             && self.queries.len() < MAX_QUERIES
@@ -166,14 +174,17 @@ impl StaleLockResolver {
             RequestKind::QueryPeer { query_id, offset } => {
                 return self.handle_peer_statuses(context, query_id, offset, reply);
             }
+            RequestKind::CollectVote { query_id } => {
+                return self.handle_vote(context, query_id, reply);
+            }
             // A validator that missed a proof still lists the slot to its own relay.
-            RequestKind::SubmitProofs => return,
+            RequestKind::Submit => return,
         };
         self.due_slots.extend(due);
         self.due_slots.truncate(MAX_DUE_QUERIES * get_max_query_slots(context));
     }
 
-    /// Queries a sample of the peers about the slots that the own validator has answered for, and returns the
+    /// Queries the peers about the slots that the own validator has answered for, and returns the
     /// other slots.
     fn start_query(
         &mut self,
@@ -184,34 +195,57 @@ impl StaleLockResolver {
         self.query_time = Some(context.timer.now + QUERY_INTERVAL);
         let Some(Response::Slots(statuses)) = response else { return due };
         let unanswered = due.split_off(statuses.len().min(due.len()));
-        let size = context.network.get_committee().get_size().div_ceil(VALIDATORS_PER_SAMPLE);
-        let connected: Vec<_> =
-            context.iter_peers().filter(|peer| context.is_connected(*peer)).collect();
-        let sample = connected.into_iter().choose_multiple(&mut context.random, size);
-        let query = Query::new(&due, statuses, sample.len(), context.timer.now);
+        let query = Query::new(&due, statuses, context.iter_peers().count(), context.timer.now);
         context.statistics.queried_slot_count += query.get_slots(0).len() as u64;
-        self.send_query(context, query, sample);
+        self.send_query(context, query);
         unanswered
     }
 
-    fn send_query(
-        &mut self,
-        context: &mut Context<impl From<RequestKind>>,
-        query: Query,
-        peers: Vec<ValidatorIndex>,
-    ) {
+    fn send_query(&mut self, context: &mut Context<impl From<RequestKind>>, query: Query) {
         let slots = query.get_slots(0);
         if !slots.is_empty() {
             let (query_id, request) = (self.next_query_id, build_slot_request(slots));
             self.next_query_id += 1;
             self.queries.insert(query_id, query);
-            for peer in peers {
+            for peer in context.iter_peers() {
                 context.send_request(
                     peer,
                     &request,
                     RequestKind::QueryPeer { query_id, offset: 0 },
                 );
             }
+        }
+    }
+
+    fn start_collection(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        query_id: u64,
+        locks: Vec<QuorumLock>,
+    ) {
+        if !locks.is_empty() {
+            let (collection, requests) = Collection::start(&context.network, locks);
+            self.collections.insert(query_id, collection);
+            for (holder, request) in requests {
+                context.send_request(holder, &request, RequestKind::CollectVote { query_id });
+            }
+        }
+    }
+
+    /// Hands the record of a finished collection to the own validator. The others fetch it from there.
+    fn handle_vote(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        query_id: u64,
+        reply: RequestResult,
+    ) {
+        let committee = context.network.get_committee();
+        if let Entry::Occupied(mut entry) = self.collections.entry(query_id)
+            && entry.get_mut().add_response(committee, reply.validator, reply.response)
+            && let Some(record) = entry.remove().into_record(committee)
+        {
+            context.statistics.completed_transfer_count += record.transfers.len() as u64;
+            context.send_own_request(&Request::Apply(vec![record.encode()]), RequestKind::Submit);
         }
     }
 
@@ -228,7 +262,8 @@ impl StaleLockResolver {
             _ => return query.finish_peer(false),
         };
         let end = offset + statuses.len();
-        let result = query.record_statuses(context.network.get_id(), offset, statuses);
+        let result =
+            query.record_statuses(context.network.get_id(), reply.validator, offset, statuses);
         if query.has_full_proof_list() {
             submit_proofs(context, query.take_proofs());
         }
@@ -261,7 +296,7 @@ fn submit_proofs(context: &mut Context<impl From<RequestKind>>, proofs: Vec<Equi
         }
         let request = Request::SubmitProofs(list);
         for validator in context.network.get_committee().iter_indexes() {
-            context.send_request(validator, &request, RequestKind::SubmitProofs);
+            context.send_request(validator, &request, RequestKind::Submit);
         }
     }
 }

@@ -1,40 +1,39 @@
 //! Reads a batch of slots at the peers, and decides between completion and proof.
 //!
-//! A sample of the peers proves most equivocations. Only the other slots are then read at every peer.
-//!
 //! The own validator is trusted for the transfer that it has locked. A peer's answer is unsigned,
 //! so only a conflicting transfer with a valid signature, or the same claim from f + 1 validators,
 //! can prevent a completion.
 
 use std::{mem, time::Duration};
 
+use quorumpay_driver::ValidatorSet;
 use quorumpay_protocol::{
-    Committee, EquivocationProof, NetworkId, SignedTransfer, Slot, SlotEvidence, codec,
-    limits::TARGET_LIST_BYTES, message::SlotStatus,
+    Committee, EquivocationProof, NetworkId, SignedTransfer, Slot, SlotEvidence, ValidatorIndex,
+    codec, limits::TARGET_LIST_BYTES, message::SlotStatus,
 };
 
-use super::schedule::DueSlot;
+use super::{collection::QuorumLock, schedule::DueSlot};
 
 /// How long a query waits for the validators beyond a quorum: over three wide-area round trips.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// How long a query waits for its sample: one wide-area round trip.
-const SAMPLE_TIMEOUT: Duration = Duration::from_millis(200);
-
 struct StaleLock {
     /// The peers' statuses. Its first transfer is the own validator's lock.
     evidence: SlotEvidence,
+    /// For each transfer of `evidence`, the validators that report it as their lock.
+    holders: [ValidatorSet; 2],
     needs_quorum_of_locks: bool,
-    /// Whether an equivocation proof has been built.
+    /// Whether an equivocation proof exists.
     is_proven: bool,
 }
 
 impl StaleLock {
-    fn new(lock: SignedTransfer, needs_quorum_of_locks: bool) -> Self {
-        Self {
-            evidence: SlotEvidence::from_transfer(lock),
-            needs_quorum_of_locks,
-            is_proven: false,
+    /// Attributes to `validator` the lock that `evidence` has counted since the last call.
+    fn update_holders(&mut self, validator: ValidatorIndex) {
+        for (reported, holders) in self.evidence.transfers.iter().zip(&mut self.holders) {
+            if reported.lock_count > holders.len() {
+                holders.insert(validator);
+            }
         }
     }
 }
@@ -44,7 +43,6 @@ pub(super) struct InvalidTransfer;
 
 pub(super) struct Query {
     slots: Vec<StaleLock>,
-    is_sample: bool,
     start_time: Duration,
     /// Validators that have answered for every slot, the own one included.
     answered_count: usize,
@@ -55,7 +53,7 @@ pub(super) struct Query {
 }
 
 impl Query {
-    /// Starts the sample, with the slots that the own validator's `statuses` show as locked without a proof.
+    /// Starts a query for the slots that the own validator's `statuses` show as locked.
     pub(super) fn new(
         due: &[DueSlot],
         statuses: Vec<SlotStatus>,
@@ -63,37 +61,22 @@ impl Query {
         now: Duration,
     ) -> Self {
         let slots = due.iter().zip(statuses).filter_map(|(due, status)| match status {
-            SlotStatus::Open { lock: Some(lock), proof: None } => {
-                Some(StaleLock::new(*lock, due.needs_quorum_of_locks))
-            }
+            SlotStatus::Open { lock: Some(lock), proof } => Some(StaleLock {
+                evidence: SlotEvidence::from_transfer(*lock),
+                holders: Default::default(),
+                needs_quorum_of_locks: due.needs_quorum_of_locks,
+                is_proven: proof.is_some(),
+            }),
             _ => None,
         });
-        Self::start(slots.collect(), true, peer_count, now)
-    }
-
-    fn start(slots: Vec<StaleLock>, is_sample: bool, peer_count: usize, now: Duration) -> Self {
         Self {
-            slots,
-            is_sample,
+            slots: slots.collect(),
             start_time: now,
             answered_count: 1,
             awaited_count: peer_count,
             proofs: Vec::new(),
             proof_bytes: 0,
         }
-    }
-
-    pub(super) fn is_sample(&self) -> bool {
-        self.is_sample
-    }
-
-    /// Starts over at all `peer_count` peers, with the slots that the sample has not proven.
-    pub(super) fn widen(self, peer_count: usize, now: Duration) -> Self {
-        let unproven = self.slots.into_iter().filter(|lock| !lock.is_proven);
-        let slots = unproven.map(|mut lock| {
-            StaleLock::new(lock.evidence.transfers.remove(0).signed, lock.needs_quorum_of_locks)
-        });
-        Self::start(slots.collect(), false, peer_count, now)
     }
 
     pub(super) fn get_slots(&self, offset: usize) -> Vec<Slot> {
@@ -104,11 +87,13 @@ impl Query {
     pub(super) fn record_statuses(
         &mut self,
         network_id: &NetworkId,
+        peer: ValidatorIndex,
         offset: usize,
         statuses: Vec<SlotStatus>,
     ) -> Result<(), InvalidTransfer> {
         let evidences = self.slots.iter_mut().skip(offset).map(|lock| &mut lock.evidence);
         let is_valid = SlotEvidence::add_statuses(network_id, evidences.zip(statuses));
+        self.slots.iter_mut().for_each(|lock| lock.update_holders(peer));
         for lock in self.slots.iter_mut().filter(|lock| !lock.is_proven) {
             let Some(conflict) = lock.evidence.get_conflict() else { continue };
             let proof =
@@ -127,11 +112,8 @@ impl Query {
 
     /// Returns when the query ends if nothing more arrives, or `None` if it needs more replies.
     pub(super) fn get_end_time(&self, committee: &Committee) -> Option<Duration> {
-        if self.awaited_count == 0 || self.slots.iter().all(|lock| lock.is_proven) {
+        if self.awaited_count == 0 {
             return Some(self.start_time);
-        }
-        if self.is_sample {
-            return Some(self.start_time + SAMPLE_TIMEOUT);
         }
         (self.answered_count >= committee.get_quorum()).then(|| self.start_time + STRAGGLER_TIMEOUT)
     }
@@ -144,6 +126,25 @@ impl Query {
     pub(super) fn take_proofs(&mut self) -> Vec<EquivocationProof> {
         self.proof_bytes = 0;
         mem::take(&mut self.proofs)
+    }
+
+    /// Returns the transfers of proven equivocations that a quorum reports as its lock.
+    pub(super) fn list_quorum_locks(
+        &self,
+        committee: &Committee,
+        own_validator: ValidatorIndex,
+    ) -> Vec<QuorumLock> {
+        let locks = self.slots.iter().filter(|lock| lock.is_proven).filter_map(|lock| {
+            let mut holders = lock.holders;
+            holders[0].insert(own_validator);
+            let index =
+                holders.iter().position(|holders| holders.len() >= committee.get_quorum())?;
+            Some(QuorumLock {
+                signed: lock.evidence.transfers[index].signed.clone(),
+                holders: holders[index],
+            })
+        });
+        locks.collect()
     }
 
     /// Returns the transfers to complete. One that f + 1 validators have applied is left to

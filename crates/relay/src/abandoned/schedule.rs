@@ -4,6 +4,7 @@
 //! the slots for which this relay's rank is below `2^r`. So one relay acts first, and a lock that a
 //! single validator holds is reached within `log2(n)` rounds. Before each later round the page is
 //! listed again from its cursor, which drops the slots that were applied or proven meanwhile.
+//! A slot that had a proof from the start gets the first round only.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -85,7 +86,8 @@ impl Schedule {
         if self.pages.front().is_some_and(|(time, _)| timer.poll_deadline(*time)) {
             let (_, page) = self.pages.pop_front()?;
             self.relisting_count += 1;
-            return Some((Request::ListLocks { cursor: page.cursor }, ListKind::NextRound(page)));
+            let request = Request::ListLocks { cursor: page.cursor, includes_proven: false };
+            return Some((request, ListKind::NextRound(page)));
         }
         if self.pages.len() + self.relisting_count >= MAX_PAGES {
             return None;
@@ -93,7 +95,8 @@ impl Schedule {
         for (scan, is_rescan) in self.scans.iter_mut().zip([false, true]) {
             if scan.list_time.is_some_and(|time| timer.poll_deadline(time)) {
                 scan.list_time = None;
-                let request = Request::ListLocks { cursor: scan.cursor };
+                let request =
+                    Request::ListLocks { cursor: scan.cursor, includes_proven: !is_rescan };
                 return Some((request, ListKind::Scan { is_rescan }));
             }
         }

@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use quorumpay_protocol::{
-    SignedTransfer,
+    EquivocationProof, SignedTransfer,
     message::{Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_testkit::{
@@ -32,7 +32,7 @@ fn wait_until_proven(cluster: &mut Cluster, timeout: Duration, proof_count: u64)
         (0..cluster.nodes.len()).all(|index| cluster.get_status(index).proof_count == proof_count)
     });
     cluster.run_for(15 * SECOND);
-    assert!(!cluster.requests.iter().any(|sent| matches!(sent.request, Request::Vote(_))));
+    assert!(!cluster.requests.iter().any(|sent| sent.request.get_batch().is_some()));
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn slot_is_retried_after_a_long_loss_of_quorum() {
         cluster.stop_relay(index);
     }
     cluster.run_for(30 * SECOND);
-    assert!(!cluster.requests.iter().any(|sent| matches!(sent.request, Request::Vote(_))));
+    assert!(!cluster.requests.iter().any(|sent| sent.request.get_batch().is_some()));
     cluster.nodes[2].interceptor = None;
     cluster.wait_until_applied(20 * SECOND, 0..3, 5);
 }
@@ -92,9 +92,9 @@ fn equivocation_is_proven_by_one_relay_and_never_offered() {
 }
 
 #[test]
-fn conflicting_lock_at_one_validator_prevents_completion() {
+fn conflicting_lock_at_one_validator_prevents_completion_below_a_quorum_of_locks() {
     let mut cluster = Cluster::start(10);
-    cluster.lock_transfers(0..8, &sign_transfers(&cluster, 0..20, 1));
+    cluster.lock_transfers(0..6, &sign_transfers(&cluster, 0..20, 1));
     cluster.lock_transfers(9..10, &sign_transfers(&cluster, 0..20, 2));
     age_locks(&mut cluster);
     wait_until_proven(&mut cluster, 6 * SECOND, 20);
@@ -142,4 +142,41 @@ fn liars_cannot_prevent_completion() {
     cluster.wait_until_applied(8 * SECOND, 0..7, 1);
     assert_eq!(cluster.sum_statistics(|statistics| statistics.proof_count), 0);
     assert_eq!(cluster.get_slot_status(0, transfers[0].transfer.get_slot()), SlotStatus::Applied);
+}
+
+#[test]
+fn transfer_locked_at_a_quorum_is_completed_despite_a_conflict() {
+    for is_proven in [false, true] {
+        let mut cluster = Cluster::start(10);
+        let [paid, conflicts] = [1, 2].map(|amount| sign_transfers(&cluster, 0..30, amount));
+        cluster.lock_transfers(0..7, &paid);
+        cluster.lock_transfers(7..10, &conflicts);
+        let proofs = paid.into_iter().zip(conflicts).map(|pair| EquivocationProof(pair.into()));
+        let request = Request::SubmitProofs(proofs.filter(|_| is_proven).collect());
+        cluster.run_for(SECOND / 10);
+        (0..10).for_each(|index| cluster.submit_request(index, request.clone()));
+        cluster.wait_until_applied(8 * SECOND, 0..10, 30);
+        assert_eq!(cluster.sum_statistics(|statistics| statistics.queried_slot_count), 30);
+    }
+}
+
+#[test]
+fn false_lock_reports_add_no_lock_to_an_equivocation_and_cause_one_attempt() {
+    let mut cluster = Cluster::start(10);
+    let transfers = sign_transfers(&cluster, 0..1, 1);
+    cluster.lock_transfers(0..5, &transfers);
+    cluster.lock_transfers(7..10, &sign_transfers(&cluster, 0..1, 2));
+    for index in 8..10 {
+        cluster.stop_relay(index);
+        let status = SlotStatus::Open { lock: Some(transfers[0].clone().into()), proof: None };
+        cluster.set_mutation(index, ReadMutation::ReplaceSlots(status));
+    }
+    cluster.run_for(40 * SECOND);
+    let request_count =
+        cluster.requests.iter().filter(|sent| sent.request.get_batch().is_some()).count();
+    assert_eq!(request_count, 7);
+    for index in 5..7 {
+        let status = cluster.get_status(index);
+        assert_eq!((status.lock_count, status.applied_count, status.proof_count), (0, 0, 1));
+    }
 }

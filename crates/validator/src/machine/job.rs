@@ -46,6 +46,8 @@ pub(crate) enum JobResult {
     Batches(u64, Vec<VerifiedBatch>),
     /// The records of the task with this serial number. An invalid one is `None`.
     Records(u64, Vec<Option<VerifiedRecord>>),
+    /// The record for an `ApplyPayment` request.
+    FoundRecord(AdmissionPermit, Box<VerifiedRecord>),
     /// The ids in the validator's own archive.
     ArchivedIds(Vec<RecordId>),
     Resume(Task),

@@ -72,7 +72,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
             (get_slot_access(&[*query]), Query, Active, Reads)
         }
         Request::GetCertificate(query) => (get_slot_access(&[*query]), Query, AnyPhase, Reads),
-        Request::SubmitProofs(_) | Request::Announce(_) => (Anyone, Query, AnyPhase, Writes),
+        Request::SubmitProofs(_) | Request::ApplyPayment(_) | Request::Announce(_) => {
+            (Anyone, Query, AnyPhase, Writes)
+        }
         Request::Attest(_) => (Anyone, Query, AnyPhase, Reads),
         Request::Report { .. } => (Delegates, Query, Active, Writes),
         Request::ListRecords { .. }

@@ -37,7 +37,12 @@ pub(crate) enum Task {
     Certify(AdmissionPermit, PendingCertificate),
     Apply(ApplyTask),
     /// The slots of consecutive entries of the lock archive, and the number of the first.
-    FilterLocks(AdmissionPermit, LockPosition, Vec<Slot>),
+    FilterLocks {
+        permit: AdmissionPermit,
+        start: LockPosition,
+        slots: Vec<Slot>,
+        includes_proven: bool,
+    },
     /// For each proof, its verified transfers other than the slot's lock.
     StoreProofs(AdmissionPermit, Vec<Vec<SignedTransfer>>),
     AdoptPage(AdmissionPermit, Option<VerifiedPage>),
@@ -58,7 +63,7 @@ impl Task {
             Self::Request(permit, _)
             | Self::Certify(permit, _)
             | Self::Apply(ApplyTask { permit, .. })
-            | Self::FilterLocks(permit, ..)
+            | Self::FilterLocks { permit, .. }
             | Self::StoreProofs(permit, _)
             | Self::AdoptPage(permit, _) => permit,
         }

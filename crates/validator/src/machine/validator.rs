@@ -21,6 +21,7 @@ use super::{
         lock_queries::{
             filter_locks, list_locks, query_signed_slot, query_slots, store_proofs, submit_proofs,
         },
+        payment_certificates::apply_payment,
         record_queries::{RecordFormat, fetch_records, find_certificate, list_records},
         recovery::Recovery,
         report_server::{ReportServer, record_request_view},
@@ -274,8 +275,8 @@ impl Validator {
                     self.scheduler.push_front(rest);
                 }
             }
-            Task::FilterLocks(permit, start, slots) => {
-                filter_locks(context, &self.archive_server, permit, start, &slots)
+            Task::FilterLocks { permit, start, slots, includes_proven } => {
+                filter_locks(context, &self.archive_server, permit, start, &slots, includes_proven)
             }
             Task::StoreProofs(permit, proofs) => store_proofs(context, permit, proofs),
             Task::AdoptPage(permit, page) => recovery.adopt_page(context, permit, page),
@@ -302,6 +303,7 @@ impl Validator {
             Request::ApplyCompact(records) => {
                 queue_compact_records(context, scheduler, permit, records)
             }
+            Request::ApplyPayment(payment) => apply_payment(context, server, permit, *payment),
             Request::Read(request) => {
                 let accounts = context.ledger.get_locks().read_public_accounts(&request.addresses);
                 let reply = accounts.map(|accounts| {
@@ -328,7 +330,9 @@ impl Validator {
             Request::FetchCompactRecords(positions) => {
                 fetch_records(&context.ledger, server, permit, positions, RecordFormat::Compact)
             }
-            Request::ListLocks { cursor } => list_locks(context, server, permit, cursor),
+            Request::ListLocks { cursor, includes_proven } => {
+                list_locks(context, server, permit, cursor, includes_proven)
+            }
             Request::Announce(announcements) => {
                 let result = recovery.record_announcements(context, announcements);
                 send_result(context, permit, result.map(|()| Response::Done));
@@ -392,6 +396,9 @@ impl Validator {
             }
             JobResult::Records(serial, records) => {
                 self.scheduler.fill_records(class, serial, records)
+            }
+            JobResult::FoundRecord(permit, record) => {
+                self.scheduler.push_records(permit, Some(vec![Some(*record)]));
             }
             JobResult::ArchivedIds(ids) => recovery.add_archived_ids(ids),
             JobResult::Resume(task) => self.scheduler.push_back(task),

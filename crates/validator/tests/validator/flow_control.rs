@@ -30,8 +30,10 @@ fn lock_is_listed_only_after_its_age_and_a_late_certificate_still_finds_its_batc
         cluster.now += delay;
         let node = cluster.get_node(0);
         node.poll_replies();
-        let response =
-            node.send_request(Role::Relay, Request::ListLocks { cursor: LockPosition::ZERO });
+        let response = node.send_request(
+            Role::Relay,
+            Request::ListLocks { cursor: LockPosition::ZERO, includes_proven: false },
+        );
         assert!(matches!(response, Response::Locks { slots, .. } if slots.len() == expected_count));
     }
     cluster.now += Duration::from_mins(10);

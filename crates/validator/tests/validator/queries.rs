@@ -63,8 +63,10 @@ fn lock_list_is_paged_by_bytes() {
 
     let page_length = TARGET_LIST_BYTES.div_ceil(get_encoded_length(&locks[0]));
     for (range, has_more) in [(0..page_length, true), (page_length..150, false)] {
-        let response = cluster
-            .send_request(0, Request::ListLocks { cursor: LockPosition(range.start as u64) });
+        let response = cluster.send_request(
+            0,
+            Request::ListLocks { cursor: LockPosition(range.start as u64), includes_proven: false },
+        );
         let cursor = range.end as u64;
         let slots = locks[range].iter().map(|lock| *lock.transfer.get_slot()).collect();
         assert_eq!(response, Response::Locks { slots, cursor: LockPosition(cursor), has_more });

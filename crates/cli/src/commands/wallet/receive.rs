@@ -2,37 +2,45 @@
 
 use std::path::PathBuf;
 
-use quorumpay_protocol::CertificateFile;
+use quorumpay_protocol::{CertificateFile, PaymentCertificate, Slot};
+use quorumpay_wallet::WalletError;
 use serde_json::json;
 
 use super::session::{Session, SessionArguments};
-use crate::{
-    commands::certificate::read_certificate_file,
-    console::Console,
-    error::{CommandError, CommandResult, ErrorKind},
-};
+use crate::{commands::certificate::read_certificate_file, console::Console, error::CommandResult};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The certificate of a transfer with an output for this wallet.
+    /// The certificate of an output for this wallet, or of a transfer that has one.
     file: PathBuf,
     #[command(flatten)]
     session: SessionArguments,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let CertificateFile::Transfer(certificate) = read_certificate_file(&arguments.file)? else {
-        return Err(CommandError::new(
-            ErrorKind::InvalidInput,
-            "the file certifies one output of a transfer, and validators apply only whole \
-             transfers; check it with `quorumpay certificate verify`",
-        ));
-    };
+    let file = read_certificate_file(&arguments.file)?;
     let session = Session::open(&arguments.session)?;
-    let transfer_id = certificate.transfer.compute_id(session.network.get_id());
-    session.run_wallet(session.open_machine()?, async |wallet| {
-        Ok(session.wait_for(wallet, wallet.receive_certificate(certificate)).await??)
-    })?;
+    let transfer_id = file.verify(&session.network).map_err(WalletError::from)?;
+    match file {
+        CertificateFile::Transfer(certificate) => {
+            session.run_wallet(session.open_machine()?, async |wallet| {
+                Ok(session.wait_for(wallet, wallet.receive_certificate(certificate)).await??)
+            })?
+        }
+        CertificateFile::Payment(payment) => submit_payment(&session, &payment)?,
+    }
     let text = format!("a quorum of validators has acknowledged transfer {transfer_id}");
     Ok(console.print_result(&json!({ "transfer_id": transfer_id }), text)?)
+}
+
+/// Resubmits `payment` until a quorum signs that the payer's sequence has passed its slot.
+fn submit_payment(session: &Session, payment: &PaymentCertificate) -> CommandResult {
+    if payment.output.recipient != session.directory.get_address() {
+        return Err(WalletError::NotRecipient.into());
+    }
+    let Slot { sender, sequence } = payment.header.slot;
+    session.retry_on_routes(async |client| {
+        client.submit_payment_certificate(payment.clone()).await?;
+        client.read_account(sender, sequence + 1).await.map(drop)
+    })
 }

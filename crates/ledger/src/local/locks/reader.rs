@@ -52,11 +52,16 @@ impl LockReader<'_> {
     }
 
     /// `slots` belong to consecutive entries of the lock archive, from the position `start`. Returns
-    /// those that are still locked on their entry and have no proof.
-    pub fn filter_pending_locks(&self, start: LockPosition, slots: &[Slot]) -> Vec<Slot> {
+    /// those that are still locked on their entry and, unless `includes_proven`, have no proof.
+    pub fn filter_pending_locks(
+        &self,
+        start: LockPosition,
+        slots: &[Slot],
+        includes_proven: bool,
+    ) -> Vec<Slot> {
         let entries = (0..).map(|offset| start + offset).zip(slots).zip(self.find_senders(slots));
         let pending = entries.filter_map(|((position, slot), sender)| {
-            let sender = sender.filter(|sender| !self.has_proof(*sender))?;
+            let sender = sender.filter(|sender| includes_proven || !self.has_proof(*sender))?;
             let archived = self.locks.get_archived_slot(self.accounts, sender)?;
             (archived.entry == Some(position)).then_some(*slot)
         });

@@ -12,19 +12,20 @@ use crate::machine::{
     admission::AdmissionPermit,
     client::{ClientId, ConnectionId, TrafficClass},
     context::{Context, Outbox},
-    durable::{CommitBarrier, ImmediateResponse},
+    durable::{CommitBarrier, CommitToken, ImmediateResponse},
     group_commit::GroupCommit,
     job::{Job, JobResult},
     work::archives::{Archives, MeteredArchives},
 };
 
 type QueryJob = Box<dyn FnOnce(AdmissionPermit, &mut MeteredArchives) -> JobResult + Send>;
-type ResponseReader = Box<dyn FnOnce(&mut MeteredArchives) -> anyhow::Result<Response> + Send>;
+/// Queues a query whose commit has finished.
+type QueryStarter = Box<dyn FnOnce(&mut ArchiveServer, AdmissionPermit, CommitToken) + Send>;
 
 pub(crate) struct ArchiveServer {
     archives: Archives,
     /// Queries that wait for a commit, in the order of their barriers.
-    uncommitted: VecDeque<(CommitBarrier, AdmissionPermit, ResponseReader)>,
+    uncommitted: VecDeque<(CommitBarrier, AdmissionPermit, QueryStarter)>,
     queues: [QueryQueue<QueryJob>; TrafficClass::COUNT],
 }
 
@@ -61,11 +62,25 @@ impl ArchiveServer {
         permit: AdmissionPermit,
         read: impl FnOnce(&mut MeteredArchives) -> anyhow::Result<Response> + Send + 'static,
     ) {
+        self.queue_step_after_commit(context, permit, read, JobResult::Committed);
+    }
+
+    /// Runs `read` like [`Self::queue_query_after_commit`], and continues the request with `resume`.
+    pub fn queue_step_after_commit<T>(
+        &mut self,
+        context: &Context,
+        permit: AdmissionPermit,
+        read: impl FnOnce(&mut MeteredArchives) -> anyhow::Result<T> + Send + 'static,
+        resume: impl FnOnce(AdmissionPermit, CommitToken, T) -> JobResult + Send + 'static,
+    ) {
+        let start_query: QueryStarter = Box::new(|server, permit, token| {
+            server.queue_query(permit, read, |permit, value| resume(permit, token, value));
+        });
         let group_commit = &context.outbox.group_commit;
         self.uncommitted.push_back((
             group_commit.create_barrier(&context.ledger),
             permit,
-            Box::new(read),
+            start_query,
         ));
         self.release_committed_queries(group_commit);
     }
@@ -73,11 +88,9 @@ impl ArchiveServer {
     pub fn release_committed_queries(&mut self, group_commit: &GroupCommit) {
         while let Some(token) =
             self.uncommitted.front().and_then(|(barrier, ..)| group_commit.pass_barrier(*barrier))
-            && let Some((_, permit, read)) = self.uncommitted.pop_front()
+            && let Some((_, permit, start_query)) = self.uncommitted.pop_front()
         {
-            self.queue_query(permit, read, |permit, response| {
-                JobResult::Committed(permit, token, response)
-            });
+            start_query(self, permit, token);
         }
     }
 

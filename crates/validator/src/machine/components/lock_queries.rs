@@ -78,6 +78,7 @@ pub(crate) fn list_locks(
     server: &mut ArchiveServer,
     permit: AdmissionPermit,
     cursor: LockPosition,
+    includes_proven: bool,
 ) {
     let end = server.get_archives().get_lock_archive_end();
     if cursor >= end {
@@ -88,7 +89,9 @@ pub(crate) fn list_locks(
     server.queue_query(
         permit,
         move |archives| archives.read_locked_slots(cursor),
-        move |permit, slots| JobResult::Resume(Task::FilterLocks(permit, cursor, slots)),
+        move |permit, slots| {
+            JobResult::Resume(Task::FilterLocks { permit, start: cursor, slots, includes_proven })
+        },
     );
 }
 
@@ -99,9 +102,10 @@ pub(crate) fn filter_locks(
     permit: AdmissionPermit,
     start: LockPosition,
     slots: &[Slot],
+    includes_proven: bool,
 ) {
     let cursor = start + slots.len() as u64;
-    let slots = context.ledger.get_locks().filter_pending_locks(start, slots);
+    let slots = context.ledger.get_locks().filter_pending_locks(start, slots, includes_proven);
     let has_more = cursor < server.get_archives().get_lock_archive_end();
     context.outbox.queue_reply_after_commit(permit, Response::Locks { slots, cursor, has_more });
 }

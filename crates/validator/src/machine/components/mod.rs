@@ -8,6 +8,7 @@ mod cover_cache;
 pub(super) mod double_signing;
 mod incarnation_range;
 pub(super) mod lock_queries;
+pub(super) mod payment_certificates;
 mod query_queue;
 pub(super) mod record_queries;
 pub(super) mod recovery;
