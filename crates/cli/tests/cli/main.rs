@@ -1,6 +1,7 @@
 //! Tests of the `quorumpay` binary, with real processes, sockets and files.
 
 mod access;
+mod admission;
 mod audit;
 mod bench;
 mod byzantine;

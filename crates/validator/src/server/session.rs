@@ -11,9 +11,9 @@ use quorumpay_protocol::{
 use super::delegate_pools::DelegatePools;
 use crate::{ClientId, RequestSource, Role};
 
-/// A delegation is verified before admission, so each connection has its own limit. At one of 40 µs in
-/// this interval, the 32,768 connections of a full pool take an eighth of a core.
-const VERIFICATION_INTERVAL: Duration = Duration::from_secs(10);
+/// A delegation is verified before admission, so each connection has its own limit. This is half of a
+/// relay's renewal interval. At 40 µs each, the 32,768 connections of a full pool take a quarter of a core.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(5);
 /// The verifications that may follow each other at once cost about as much as the TLS handshake.
 const VERIFICATION_BURST: u32 = 4;
 
