@@ -285,12 +285,12 @@ async fn more_than_f_lost_disks_stop_payments_until_one_original_disk_returns() 
     deployment.run_script(STATE_DIRECTORY, "rm -r data archive");
     deployment.start_host(0);
     deployment.wait_for_reason(0, "validator", "recovering").await;
-    deployment.shell.expect_error(6, &format!("{pay} --timeout 3"));
+    deployment.shell.expect_error(14, &format!("{pay} --timeout 3"));
     assert_eq!(deployment.fetch_status()["tolerated_failures"], -1);
 
     deployment.start_host(1);
     assert_eq!(deployment.fetch_incarnation(0).await, 1);
-    deployment.shell.run_command(&format!("wallet resume {wallet}"));
+    deployment.shell.run_command(&pay);
     let audit = || deployment.shell.run_command(&format!("audit {NETWORK} --timeout 120"));
     wait_until(async || (audit()["applied_count"] == 2).then_some(())).await;
 }
