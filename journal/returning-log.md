@@ -95,7 +95,13 @@ advanced for 9 s now starts again. It keeps its position in the reporter's archi
 
 Any number of validators restart on empty directories or old copies, beside up to f real losses. A returning log must have every
 earlier lock and record, and start no recovery.
-The three failures on the way were the simulator's. It never freed a full disk that was hidden, and its reference ledger
+It found two faults in the first implementation:
+
+- A retained log returned to archives that its own recovery had refilled, and had not synced. The start now syncs them.
+- A crash between an announcement's log frame and its watermark made the next attempt take it for another host's, and start a
+  new range. During a recovery, the watermark is now written first.
+
+Three other failures were the simulator's. It never freed a full disk that was hidden, and its reference ledger
 gave one history two identities. It also chose a validator whose key the adversary held: that voted in the announced
 incarnation, and the returning log rightly started a recovery.
 

@@ -52,7 +52,6 @@ impl Disks {
         candidates.extend(data.map(|data| (Self { data, ..self.clone() }, vec![log])));
         candidates
             .extend(archive.map(|archive| (Self { archive, ..self.clone() }, vec![archives])));
-        // Retained archives come first: equal entries that a recovery has appended may be unsynced.
         for (disks, files) in candidates {
             match disks.check_files() {
                 Err(OpenError::Incomplete { .. }) => {}
@@ -63,18 +62,23 @@ impl Disks {
     }
 
     /// Keeps what the watermark's log needs if the loss in `directory` proves to be a wrong path.
-    /// Returns false if there is no watermark, without which no log can return.
-    pub(crate) fn retain_files(&self, directory: Directory) -> Result<bool, StorageError> {
-        let Some(watermark) = self.read_watermark()? else { return Ok(false) };
+    pub(crate) fn retain_files(&self, directory: Directory) -> Result<(), StorageError> {
+        let Some(watermark) = self.read_watermark()? else { return Ok(()) };
         let [log, archives] = self.get_retained_files();
         if directory == Directory::Archive {
             log.link_files(watermark)?;
         }
         // After an earlier attempt, the present archives are that attempt's.
-        if archives.open_view(watermark)?.is_none() {
+        if !self.has_retained_archives()? {
             archives.link_files(watermark)?;
         }
-        Ok(true)
+        Ok(())
+    }
+
+    pub(crate) fn has_retained_archives(&self) -> Result<bool, StorageError> {
+        let Some(watermark) = self.read_watermark()? else { return Ok(false) };
+        let [_, archives] = self.get_retained_files();
+        Ok(archives.open_view(watermark)?.is_some())
     }
 
     pub(crate) fn remove_retained_files(&self) -> io::Result<()> {

@@ -94,19 +94,15 @@ impl LedgerStore {
             (load_genesis(), search.join().expect("no file contents panic the search"))
         });
         let genesis = genesis?;
-        let has_retained_files = match intact_files {
-            Ok(retained) => {
-                retained.iter().try_for_each(RetainedFiles::reinstate_files)?;
-                disks.remove_retained_files()?;
-                false
-            }
+        match intact_files {
+            Ok(retained) => retained.iter().try_for_each(RetainedFiles::reinstate_files)?,
             Err(OpenError::Incomplete { directory, .. }) if loss_policy == LossPolicy::Recover => {
                 disks.retain_files(directory)?
             }
             Err(error) => return Err(error),
-        };
+        }
         let (ledger, store, log_bytes) =
-            match Self::load(genesis, disks, has_retained_files, settings.log, rng.random()) {
+            match Self::load(genesis, disks, settings.log, rng.random()) {
                 Err(error @ OpenError::Incomplete { .. }) if loss_policy == LossPolicy::Recover => {
                     tracing::warn!(%error, "the stored state is unusable; recovering from genesis");
                     Self::reset(load_genesis()?, disks, settings.log, rng.random())?
@@ -141,7 +137,6 @@ impl LedgerStore {
     fn load(
         genesis: Ledger,
         disks: &Disks,
-        has_retained_files: bool,
         config: LogConfig,
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
@@ -158,8 +153,11 @@ impl LedgerStore {
         }
         // Opening an archive is the first modification, so both are checked before it.
         let ends = disks.check_archives(loader.get_log())?;
-        for (name, length) in ends.into_iter().filter(|_| has_retained_files) {
-            Archive::detach(disks.archive.clone(), name, length)?;
+        if disks.has_retained_archives()? {
+            // This also syncs entries of an abandoned recovery on which a returning log now depends.
+            for (name, length) in ends {
+                Archive::detach(disks.archive.clone(), name, length)?;
+            }
         }
         let [records, locks] =
             ends.map(|(name, length)| Archive::open(disks.archive.clone(), name, length));
@@ -178,8 +176,7 @@ impl LedgerStore {
         if let Integrity::Lost(reason) = integrity {
             tracing::warn!(%reason, "the log may lack votes that were sent; recovering");
             ledger.set_recovering(true);
-        } else if has_retained_files {
-            // Without a snapshot, the replay has rebuilt the missing archives.
+        } else {
             disks.remove_retained_files()?;
         }
         Ok((ledger, Self { disks: disks.clone(), log, records, locks }, log_bytes))

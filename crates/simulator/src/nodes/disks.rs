@@ -105,11 +105,16 @@ impl SimulatedDisks {
 
     /// Undoes [`Self::substitute_disks`] and returns true, unless the watermark has moved.
     pub fn return_disks(&mut self, misplaced: MisplacedDisks) -> bool {
-        let is_current = self.read_watermark() == misplaced.watermark;
+        let is_current = self.is_current(&misplaced);
         if is_current {
             (self.data, self.archive) = (misplaced.data, misplaced.archive);
         }
         is_current
+    }
+
+    /// Returns whether the watermark still names the log of `misplaced`.
+    pub fn is_current(&self, misplaced: &MisplacedDisks) -> bool {
+        self.read_watermark() == misplaced.watermark
     }
 
     fn read_watermark(&self) -> CommitPosition {

@@ -83,15 +83,19 @@ impl Archive {
 
     /// Replaces the two files that [`Self::open`] would modify by copies of their first
     /// `durable_count` entries, so that [`RetainedFiles`](crate::RetainedFiles) keeps the later ones.
+    /// The first `durable_count` entries are synced afterwards.
     pub fn detach(disk: Arc<dyn Disk>, name: &str, durable_count: u64) -> Result<()> {
         let names = ArchiveNames::new(name);
         if durable_count == 0 {
-            return Ok(crate::remove_if_present(&*disk, &names.index)?);
+            return Ok(crate::replace_file(&*disk, &names.index, &encode_envelope(MAGIC, &()))?);
         }
         let index = open_index(&*disk, &names, name, durable_count, OpenMode::Read)?;
         let reader = create_reader(disk, names, index, durable_count);
         let end = verify_last_entry(&reader)?.expect("`durable_count` is positive").get_end();
         let ArchiveState { disk, names, .. } = &*reader.0;
+        for file_number in 0..end.file_number {
+            disk.open_file(&names.get_data_name(file_number), OpenMode::Write)?.sync()?;
+        }
         for (name, length) in [
             (&names.index, get_record_offset(durable_count)),
             (&names.get_data_name(end.file_number), end.offset),

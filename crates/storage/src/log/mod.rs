@@ -155,16 +155,24 @@ impl Log {
         if std::mem::replace(&mut self.is_poisoned, true) {
             return Err(StorageError::Poisoned("log"));
         }
+        // A restarted recovery must not find an incarnation in its log that the watermark lacks.
+        if let Some(stored) = self.watermark.get_value().filter(|_| !self.is_complete) {
+            self.update_watermark(stored.position)?;
+        }
         let end = if payload.is_empty() { self.position } else { self.write_frame(payload)? };
-        let stored = self.watermark.get_value();
-        let position = if self.is_complete { Some(end) } else { stored.map(|old| old.position) };
-        let updated =
-            position.map(|position| Watermark { position, incarnation: self.incarnation });
-        if let Some(value) = updated.filter(|_| updated != stored) {
-            self.watermark.write_value(value)?;
+        if self.is_complete {
+            self.update_watermark(end)?;
         }
         (self.position, self.is_poisoned) = (end, false);
         Ok(outputs.mark_durable(end))
+    }
+
+    fn update_watermark(&mut self, position: CommitPosition) -> Result<()> {
+        let value = Watermark { position, incarnation: self.incarnation };
+        if self.watermark.get_value() != Some(value) {
+            self.watermark.write_value(value)?;
+        }
+        Ok(())
     }
 
     /// Writes and syncs the next frame, and returns the position after it.

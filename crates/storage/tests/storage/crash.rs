@@ -176,3 +176,22 @@ fn open_syncs_the_names_that_a_killed_process_left_unsynced() {
         assert_eq!(fixture.restart(), (make_payloads(0..2), Integrity::Intact));
     }
 }
+
+#[test]
+fn recovery_records_an_incarnation_in_the_watermark_before_its_log_has_it() {
+    for operation_count in 0.. {
+        let fixture = Fixture::new(operation_count);
+        fixture.create_log(2);
+        let mut log = Log::reset(&fixture.disks, CONFIG, fixture.draw_nonce()).unwrap();
+        log.set_incarnation(Some(1));
+        fixture.machine.lose_power_after(operation_count);
+        let result = commit_payload(&mut log, b"announcement");
+        fixture.machine.power_cycle();
+
+        let (log, payloads, _) = fixture.open_log().unwrap();
+        assert!(payloads.is_empty() || log.get_incarnation() == Some(1));
+        if result.is_ok() {
+            break;
+        }
+    }
+}

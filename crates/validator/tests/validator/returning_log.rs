@@ -177,6 +177,31 @@ fn recovery_on_one_wrong_directory_keeps_the_files_in_the_other() {
 }
 
 #[test]
+fn log_that_returns_to_the_archives_of_its_recovery_makes_them_durable() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.nodes[0].settings.snapshot_interval_bytes = 1;
+    cluster.restart_node(0);
+    let transfer = cluster.sign_transfer(0, 1);
+    cluster.collect_votes(&[1, 2], &transfer);
+    cluster.apply_certificate(0, &transfer);
+    let images = cluster.save_images(0);
+    cluster.nodes[0].settings.snapshot_interval_bytes = u64::MAX;
+    // A power loss drops only some unsynced writes.
+    for _ in 0..8 {
+        cluster.load_images(0, &images);
+        cluster.nodes[0].archive.wipe();
+        cluster.restart_node(0);
+        cluster.apply_certificate(0, &transfer);
+        cluster.nodes[0].stop();
+        cluster.nodes[0].start();
+        assert_eq!(cluster.get_phase(0), Phase::Checking);
+
+        cluster.restart_node(0);
+        assert_eq!(cluster.get_phase(0), Phase::Checking);
+    }
+}
+
+#[test]
 fn completed_recovery_removes_the_retained_files() {
     let mut cluster = start_with_every_file();
     let has_retained_files = |cluster: &Cluster| {

@@ -224,9 +224,12 @@ impl Host {
         };
         trace!(scheduler, "validator {} starts: {:?}", self.index, parts.validator.get_status());
         scheduler.coverage.add(Counter::SnapshotsLoaded, self.disks.has_snapshot().into());
-        if parts.validator.get_status().phase == Phase::Checking {
-            // The wrong directory is a complete copy.
-            self.misplaced = None;
+        if parts.validator.get_status().phase == Phase::Checking
+            && let Some((disks, disk_state)) = self.misplaced.take()
+            && self.disks.is_current(&disks)
+        {
+            // The wrong directory has everything that the watermark's log needs.
+            environment.checker.cancel_disk_loss(self.index, disk_state);
         }
         if scenario.is_honest(self.index) {
             environment.checker.check_restart(self.index, parts.validator.get_ledger())?;
