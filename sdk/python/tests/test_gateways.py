@@ -100,7 +100,7 @@ def test_forged_or_replayed_balance_is_not_reported(devnet, key, proxy, urls):
         assert qp.Client(devnet.network, urls).read_account(address).balance == BALANCE
 
 
-@pytest.mark.parametrize("is_whole", [True])
+@pytest.mark.parametrize("is_whole", [True, False])
 def test_false_acknowledgment_deletes_no_certificate(
     devnet, locked_transfer, payee_key, proxy, urls, tmp_path, is_whole
 ):

@@ -95,7 +95,7 @@ test("forged or replayed balance is not reported", async (context) => {
   }
 });
 
-for (const form of ["whole"]) {
+for (const form of ["whole", "payment"]) {
   test(`false acknowledgment deletes no ${form} certificate`, async (context) => {
     const { key, proxy, urls } = await createFixture(context);
     const [payeeKey, store] = [qp.SigningKey.generate(), new MemoryStore()];
