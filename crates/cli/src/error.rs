@@ -74,6 +74,11 @@ impl CommandError {
         self.kind
     }
 
+    /// Appends `note` to the message.
+    pub fn with_note(self, note: impl Display) -> Self {
+        Self { error: self.error.map(|error| anyhow::anyhow!("{error:#}. {note}")), ..self }
+    }
+
     /// Prints the error and returns its exit code.
     pub fn report(&self, console: Console) -> ExitCode {
         let code = self.kind as u8;

@@ -33,6 +33,7 @@ mod router;
 pub mod stream;
 mod validator_connection;
 mod validator_links;
+mod version;
 
 pub use client::{Client, IntoSequence};
 pub use config::{ClientConfig, Route};
@@ -48,3 +49,4 @@ pub use quorumpay_driver::{
 pub use router::{GatewayRanking, GatewayRouter, RouterAction, RouterEvent, RouterOutput};
 pub use validator_connection::{ConnectionError, VALIDATOR_OPTIONS, ValidatorConnection};
 pub use validator_links::ValidatorLinks;
+pub use version::{VersionMismatch, find_version_mismatch};

@@ -38,6 +38,13 @@ pub enum ConnectionError {
     DelegationRefused { expires_at: u64 },
 }
 
+impl ConnectionError {
+    /// Returns whether the validator speaks another protocol version.
+    pub fn is_version_mismatch(&self) -> bool {
+        matches!(self, Self::Transport(TransportError::ProtocolMismatch { .. }))
+    }
+}
+
 type ResponseSender = oneshot::Sender<Result<Response, ConnectionError>>;
 /// The unanswered requests, or why the connection ended.
 type OpenRequests = Mutex<Result<RequestTable<(), ResponseSender>, ConnectionError>>;

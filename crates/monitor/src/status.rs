@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use quorumpay_client::ValidatorConnection;
+use quorumpay_client::{ConnectionError, ValidatorConnection};
 use quorumpay_protocol::{
     Network, ValidatorIndex,
     message::{Rejection, Request, Response, Status},
@@ -81,6 +81,8 @@ pub struct ValidatorStatus {
     /// `None` if the validator did not answer; `error` then says why.
     pub status: Option<Status>,
     pub error: Option<String>,
+    /// The validator speaks another protocol version, in which it may be voting.
+    pub has_other_version: bool,
     /// Transfers behind [`NetworkStatus::applied_count`].
     pub lag: Option<u64>,
 }
@@ -104,6 +106,9 @@ pub async fn fetch_network_status(network: &Network) -> NetworkStatus {
         name: entry.name.clone(),
         endpoint: entry.endpoint.clone(),
         error: result.as_ref().err().map(|error| format!("{error:#}")),
+        has_other_version: result.as_ref().is_err_and(|error| {
+            error.downcast_ref().is_some_and(ConnectionError::is_version_mismatch)
+        }),
         lag: result.as_ref().ok().map(|status| applied_count.saturating_sub(status.applied_count)),
         status: result.ok(),
     });

@@ -30,7 +30,7 @@ impl RequestClass {
     /// the gateway's unanswered requests of this class, without that request, is below the window.
     pub const fn get_gateway_window(self) -> usize {
         match self {
-            // 57,000 transfers of 146 bytes: 200,000 per second over a round trip of 280 ms.
+            // 56,000 transfers of 150 bytes: 200,000 per second over a round trip of 280 ms.
             Self::Certificate | Self::Vote => 8 << 20,
             // 65,000 addresses, or 1,000 lookups.
             Self::Read | Self::Query => 2 << 20,

@@ -46,13 +46,16 @@ fn format_table(status: &NetworkStatus) -> String {
     let name_lengths = status.validators.iter().map(|validator| validator.name.chars().count());
     let width = name_lengths.max().unwrap_or(0).max("VALIDATOR".len());
     let format_row = |name: &str, state: &str, rest: &str| {
-        format!("{:width$}  {state:11}  {rest}\n", name.escape_debug().to_string())
+        format!("{:width$}  {state:12} {rest}\n", name.escape_debug().to_string())
     };
     let header = ["APPLIED", "LAG", "DEFERRED", "LOCKS", "PROOFS", "INCARNATION"];
     let mut table = format_row("VALIDATOR", "STATE", &format_cells(header));
-    for ValidatorStatus { name, status, error, lag, .. } in &status.validators {
+    for ValidatorStatus { name, status, error, has_other_version, lag, .. } in &status.validators {
         table += &match status {
-            None => format_row(name, "unreachable", error.as_deref().unwrap_or_default()),
+            None => {
+                let state = if *has_other_version { "incompatible" } else { "unreachable" };
+                format_row(name, state, error.as_deref().unwrap_or_default())
+            }
             Some(status) => {
                 let state = match status.phase {
                     _ if status.is_disk_full => "disk full",
@@ -85,7 +88,14 @@ fn format_cells(cells: [impl std::fmt::Display; 6]) -> String {
 /// Describes the distance from the quorum in one line.
 pub(super) fn summarize_status(status: &NetworkStatus) -> String {
     let NetworkStatus { voting_count, quorum, .. } = status;
+    let other_count = status.validators.iter().filter(|entry| entry.has_other_version).count();
     let margin = match status.tolerated_failures {
+        ..0 if other_count >= *quorum => format!(
+            "{other_count} speak another protocol version, so run `status` of their release"
+        ),
+        ..0 if other_count > 0 => {
+            format!("payments have stopped, and {other_count} speak another protocol version")
+        }
         ..0 => "payments have stopped".into(),
         0 => "the network cannot take another failure".into(),
         1 => "the network can take 1 more failure".into(),

@@ -20,6 +20,7 @@ mod payroll_runs;
 mod shell;
 mod untrusted_input;
 mod validator;
+mod versions;
 mod wallet;
 mod wallet_backend;
 mod withheld_outputs;

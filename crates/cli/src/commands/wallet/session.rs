@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, path::PathBuf, sync::Arc, time::Duration};
 
-use quorumpay_client::{Client, ClientConfig, Failure, Route};
+use quorumpay_client::{Client, ClientConfig, Failure, Route, find_version_mismatch};
 use quorumpay_protocol::{AccountState, Network};
 use quorumpay_wallet::{FileStore, RouteRotation, Wallet, WalletDirectory, WalletMachine};
 use tokio::runtime::Runtime;
@@ -70,12 +70,14 @@ impl Session {
         machine: WalletMachine<FileStore>,
         operation: impl AsyncFnOnce(&Wallet) -> CommandResult<T>,
     ) -> CommandResult<T> {
-        self.runtime.block_on(async {
-            let wallet = Wallet::start(machine, self.client.clone());
-            let result = operation(&wallet).await;
-            wallet.close().await;
-            result
-        })
+        self.runtime
+            .block_on(async {
+                let wallet = Wallet::start(machine, self.client.clone());
+                let result = operation(&wallet).await;
+                wallet.close().await;
+                result
+            })
+            .map_err(|error| self.explain_timeout(error))
     }
 
     /// Waits for an operation of `wallet`. On a timeout, the error says what the wallet still holds.
@@ -129,18 +131,31 @@ impl Session {
     ) -> CommandResult<T> {
         let deadline = std::time::Instant::now() + self.timeout;
         let mut routes = RouteRotation::new(self.client.clone(), &self.directory.get_address());
-        self.runtime.block_on(async {
-            loop {
-                match operation(routes.select_client()).await {
-                    Ok(value) => return Ok(value),
-                    Err(failure) if std::time::Instant::now() >= deadline => {
-                        return Err(self.report_unavailable(failure));
+        self.runtime
+            .block_on(async {
+                loop {
+                    match operation(routes.select_client()).await {
+                        Ok(value) => return Ok(value),
+                        Err(failure) if std::time::Instant::now() >= deadline => {
+                            return Err(self.report_unavailable(failure));
+                        }
+                        Err(_) => routes.advance_route(),
                     }
-                    Err(_) => routes.advance_route(),
+                    tokio::time::sleep(CLIENT_TIMEOUT / 10).await;
                 }
-                tokio::time::sleep(CLIENT_TIMEOUT / 10).await;
-            }
-        })
+            })
+            .map_err(|error| self.explain_timeout(error))
+    }
+
+    /// Adds to a timeout that servers speak another protocol version, if they do.
+    fn explain_timeout(&self, error: CommandError) -> CommandError {
+        use ErrorKind::{NotSent, Unavailable, Unfinished};
+        if matches!(error.get_kind(), NotSent | Unavailable | Unfinished)
+            && let Some(mismatch) = self.runtime.block_on(find_version_mismatch(&self.network))
+        {
+            return error.with_note(mismatch);
+        }
+        error
     }
 
     fn report_unavailable(&self, cause: impl Display) -> CommandError {
