@@ -112,3 +112,5 @@ incarnation, and the returning log rightly started a recovery.
   has ever recovered starts a new range.
 - A recovery continues a damaged log in place, so segments that are put back into that directory later do not help.
 - A returning log lacks the certificates that the abandoned recovery acknowledged, until its relay has fetched them again.
+  The simulator showed that this needs no operator if the recovery has rebuilt lost archives. It now requires of such a log
+  everything from before the loss instead. Refusing that return would also refuse archives that an operator moves back.

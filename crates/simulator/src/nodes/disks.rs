@@ -41,11 +41,10 @@ pub enum Damage {
     CorruptByte,
 }
 
-/// The disks that a wrong path hides, and the watermark at that time.
+/// The disks that a wrong path hides.
 pub struct MisplacedDisks {
     data: MemoryDisk,
     archive: MemoryDisk,
-    watermark: CommitPosition,
 }
 
 pub struct SimulatedDisks {
@@ -100,25 +99,15 @@ impl SimulatedDisks {
             // `DiskFault::FreeSpace` does not reach a hidden disk.
             hidden.set_capacity(None);
         }
-        MisplacedDisks { data, archive, watermark: self.read_watermark() }
+        MisplacedDisks { data, archive }
     }
 
-    /// Undoes [`Self::substitute_disks`] and returns true, unless the watermark has moved.
-    pub fn return_disks(&mut self, misplaced: MisplacedDisks) -> bool {
-        let is_current = self.is_current(&misplaced);
-        if is_current {
-            (self.data, self.archive) = (misplaced.data, misplaced.archive);
-        }
-        is_current
+    pub fn return_disks(&mut self, misplaced: MisplacedDisks) {
+        (self.data, self.archive) = (misplaced.data, misplaced.archive);
     }
 
-    /// Returns whether the watermark still names the log of `misplaced`.
-    pub fn is_current(&self, misplaced: &MisplacedDisks) -> bool {
-        self.read_watermark() == misplaced.watermark
-    }
-
-    fn read_watermark(&self) -> CommitPosition {
-        Log::read_watermark(&self.watermark).expect("the disk is powered and undamaged")
+    pub fn read_watermark(&self) -> Option<CommitPosition> {
+        Log::read_watermark(&self.watermark).ok()
     }
 
     pub fn is_mounted(&self) -> bool {
@@ -167,8 +156,8 @@ impl SimulatedDisks {
             DiskFault::SaveImages => self.save_images(),
             DiskFault::Unmount => {
                 // An empty archive directory is expected until the first commit.
-                let watermark = Log::read_watermark(&self.watermark);
-                let has_archive = watermark.is_ok_and(|position| position.get_commit_count() > 0);
+                let watermark = self.read_watermark();
+                let has_archive = watermark.is_some_and(|position| position.get_commit_count() > 0);
                 let candidates: &[usize] = if has_archive { &[0, 1, 2] } else { &[0, 2] };
                 self.unmounted = scheduler.random.draw_subset(candidates);
             }

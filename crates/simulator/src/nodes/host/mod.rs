@@ -21,6 +21,7 @@ use quorumpay_validator::{
 };
 use rand::Rng;
 
+use self::wrong_path::LostLog;
 use super::{
     Damage, DiskFault,
     disks::{MisplacedDisks, SimulatedDisks},
@@ -28,7 +29,7 @@ use super::{
 use crate::{
     Counter,
     adversary::tamper_with_response,
-    checker::{Checked, CommitPoint, DiskState, require},
+    checker::{Checked, CommitPoint, require},
     environment::{Clock, Draw, Environment, Event, Timer, trace},
     scenario::to_validator_index,
 };
@@ -81,7 +82,8 @@ pub struct Host {
     /// The incarnation in which the validator was last active.
     active_incarnation: Incarnation,
     /// What a wrong path hides, until that is corrected or the validator is active without it.
-    misplaced: Option<(MisplacedDisks, DiskState)>,
+    misplaced: Option<MisplacedDisks>,
+    lost_log: Option<LostLog>,
 }
 
 impl Host {
@@ -100,6 +102,7 @@ impl Host {
             highest_announced: Incarnation(0),
             active_incarnation: Incarnation(0),
             misplaced: None,
+            lost_log: None,
         };
         host.schedule_event(environment, Duration::ZERO, HostEvent::Start);
         host
@@ -182,10 +185,10 @@ impl Host {
     pub fn damage_disks(&mut self, environment: &mut Environment, damage: Damage) {
         let downtime = environment.scheduler.random.draw_ms(1..200);
         self.crash_process(environment, Crash::PowerLoss, downtime);
+        self.record_loss(environment);
         self.disks.inject_disk_fault(&mut environment.scheduler, damage);
         self.is_recovery_due = true;
         self.misplaced = None;
-        environment.checker.record_disk_loss(self.index);
     }
 
     fn start_process(&mut self, environment: &mut Environment, loss_policy: LossPolicy) -> Checked {
@@ -206,6 +209,7 @@ impl Host {
         let may_lack_files =
             !self.disks.is_mounted() || self.is_impaired() || self.misplaced.is_some();
         let contents = may_lack_files.then(|| self.disks.read_contents());
+        let watermark = self.disks.read_watermark();
         let parts = match LedgerStore::open(
             network,
             || Ok(genesis),
@@ -224,12 +228,13 @@ impl Host {
         };
         trace!(scheduler, "validator {} starts: {:?}", self.index, parts.validator.get_status());
         scheduler.coverage.add(Counter::SnapshotsLoaded, self.disks.has_snapshot().into());
-        if parts.validator.get_status().phase == Phase::Checking
-            && let Some((disks, disk_state)) = self.misplaced.take()
-            && self.disks.is_current(&disks)
-        {
-            // The wrong directory has everything that the watermark's log needs.
-            environment.checker.cancel_disk_loss(self.index, disk_state);
+        if parts.validator.get_status().phase == Phase::Checking {
+            self.misplaced = None;
+            if let Some(lost) =
+                self.lost_log.take().filter(|lost| Some(lost.watermark) == watermark)
+            {
+                environment.checker.cancel_disk_loss(self.index, lost.state);
+            }
         }
         if scenario.is_honest(self.index) {
             environment.checker.check_restart(self.index, parts.validator.get_ledger())?;
