@@ -25,6 +25,9 @@ A payment with a deadline stays in memory until the commit that signs it. Storin
 middle of the durable queue, and a wall clock to survive a restart. Withdrawing it only at the timeout would leave the 500 behind
 after Ctrl-C. Of several callers with one key, the earliest deadline wins, so nobody is told `timeout` for a payment that is dropped later.
 
+The first version answered a step's commands before it sent that step's results, so a dropped payment could be reported as `timeout`.
+With 2,000 concurrent callers the test failed in 36 of 40 runs, and in none of 150 after the order was reversed.
+
 ## Restores
 
 Idempotency keys are not on the ledger, so the wallet compares outputs. Confirming every payment after a restore would teach scripts

@@ -112,13 +112,14 @@ impl<S: Store> Worker<S> {
         let progress = effects.as_ref().map(|_| self.machine.get_progress());
         let _ = self.progress.send(progress.map_err(Clone::clone));
         let effects = effects?;
-        for (responder, answer) in answers {
-            let _ = responder.send(answer);
-        }
         for (key, result) in effects.results {
             for waiter in self.waiters.remove(&key).into_iter().flatten() {
                 let _ = waiter.send(result.clone());
             }
+        }
+        // Last, because `pay_with_timeout` takes an answer as proof that the step's results are sent.
+        for (responder, answer) in answers {
+            let _ = responder.send(answer);
         }
         Ok(effects.action)
     }

@@ -121,5 +121,15 @@ async fn timeout_says_whether_the_wallet_keeps_the_payment() {
     let pay = |key| wallet.pay_with_timeout(build_payment(key), Duration::from_millis(20));
     assert!(matches!(pay("signed").await, Err(WalletError::Timeout(_))));
     assert!(matches!(pay("unsigned").await, Err(WalletError::NotSent(_))));
+
+    // Callers resume while the worker is still in the step that ends their payments.
+    let wallet = Arc::new(wallet);
+    let callers = (0..2000).map(|index| {
+        let (wallet, payment) = (wallet.clone(), build_payment(&index.to_string()));
+        async move { wallet.pay_with_timeout(payment, Duration::from_millis(200)).await }
+    });
+    for result in tokio::task::JoinSet::from_iter(callers).join_all().await {
+        assert!(matches!(result, Err(WalletError::NotSent(_))), "{result:?}");
+    }
     assert_eq!(wallet.get_progress().unwrap().unfinished_count, 1);
 }
