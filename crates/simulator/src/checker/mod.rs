@@ -198,14 +198,11 @@ impl Checker {
             "validator {signer} voted with {view:?} after it reported {:?}",
             validator.reported_view
         );
-        if let Request::PartialVote(partial) = request {
-            let absent = indexes.build_complement(partial.leaf_count.into());
-            require!(
-                absent.iter().all(|index| vote.body.refused.contains(index)),
-                LedgerRules,
-                "validator {signer} accepted a leaf that its request did not hold"
-            );
-        }
+        require!(
+            has_accepted_leaves(request, vote),
+            LedgerRules,
+            "validator {signer} accepted a leaf that its request did not hold"
+        );
         let transfers = batch.transfers.iter().zip(batch.compute_ids(self.network.get_id()));
         for (_, (signed, id)) in
             indexes.iter().zip(transfers).filter(|(index, _)| !vote.body.refused.contains(*index))
@@ -376,6 +373,13 @@ impl Checker {
             });
         unsettled.map(|(slot, _)| *slot)
     }
+}
+
+/// Returns whether `request` holds every leaf of its batch that `vote` accepts.
+pub fn has_accepted_leaves(request: &Request, vote: &Vote) -> bool {
+    let Request::PartialVote(partial) = request else { return true };
+    let absent = partial.indexes.build_complement(partial.leaf_count.into());
+    absent.iter().all(|index| vote.body.refused.contains(index))
 }
 
 fn count_stored_transfers(ledger: &Ledger) -> u64 {

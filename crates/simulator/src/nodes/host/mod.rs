@@ -63,8 +63,9 @@ struct Process {
     was_recovering: bool,
     /// How many of the ledger's uncommitted records the checker has seen.
     checked_record_count: usize,
-    /// The votes, reads and reports that were requested, by connection and request id.
-    requests: HashMap<(ConnectionId, u64), Request>,
+    /// The votes, reads and reports that were requested, by connection and request id. A driver uses
+    /// one id for a batch and for the partial batches that follow it.
+    requests: HashMap<(ConnectionId, u64), Vec<Request>>,
 }
 
 pub struct Host {
@@ -270,7 +271,11 @@ impl Host {
                 | Request::Read(_)
                 | Request::Report { start: 0, .. }
         ) {
-            process.requests.insert((client.connection, request.id), request.body.clone());
+            process
+                .requests
+                .entry((client.connection, request.id))
+                .or_default()
+                .push(request.body.clone());
         }
         let frame_bytes = codec::get_encoded_length(&request);
         let network = process.parts.validator.get_ledger().get_network();

@@ -7,7 +7,12 @@ use quorumpay_protocol::{
 use quorumpay_validator::RoutedResponse;
 
 use super::Host;
-use crate::{Counter, checker::Checked, environment::Environment, nodes::Damage};
+use crate::{
+    Counter,
+    checker::{Checked, has_accepted_leaves},
+    environment::Environment,
+    nodes::Damage,
+};
 
 impl Host {
     /// Checks and counts a reply that leaves an honest validator.
@@ -19,7 +24,13 @@ impl Host {
         let Some(process) = &self.process else { return Ok(()) };
         let is_fault_period = environment.is_fault_period();
         let (checker, coverage) = (&mut environment.checker, &mut environment.scheduler.coverage);
-        let request = process.requests.get(&(reply.connection, reply.response.id));
+        let requests = process.requests.get(&(reply.connection, reply.response.id));
+        // The last request that the reply can answer, or else the last one.
+        let request =
+            requests.into_iter().flatten().max_by_key(|request| match &reply.response.body {
+                Response::Vote(reply) => has_accepted_leaves(request, &reply.vote),
+                _ => true,
+            });
         match (request, &reply.response.body) {
             (Some(request), Response::Vote(reply)) => checker.check_vote(request, &reply.vote)?,
             (Some(Request::Read(request)), Response::Read(reply)) => {
