@@ -233,6 +233,7 @@ impl Host {
             self.misplaced = None;
             if let Some(lost) =
                 self.lost_log.take().filter(|lost| Some(lost.watermark) == watermark)
+                && parts.validator.get_status().incarnation <= lost.incarnation
             {
                 environment.checker.cancel_disk_loss(self.index, lost.state);
             }
