@@ -350,7 +350,9 @@ def decode_receipts(network: Network, file: bytes) -> list[Receipt]:
     if variant == 0:
         seed = decoder.read_bytes(SEED_SIZE if is_salted else 0)
         outputs = {index: decode_output(decoder) for index in range(output_count)}
-        transfer_id = compute_transfer_id(network, Transfer(slot, tuple(outputs.values()), nonce, seed))
+        transfer_id = compute_transfer_id(
+            network, Transfer(slot, tuple(outputs.values()), nonce, seed)
+        )
     else:
         index, salt = decoder.read_integer(2), decoder.read_bytes(SALT_SIZE if is_salted else 0)
         output, path = decode_output(decoder), decoder.read_list(decoder.read_hash)

@@ -11,7 +11,16 @@ from nacl.signing import SigningKey
 from .client import Client
 from .cluster import wait_until
 from .encoding import UNITS_PER_COIN
-from .protocol import NONCE_SIZE, SEED_SIZE, Certificate, Output, SignedTransfer, Slot, Transfer, compute_transfer_id
+from .protocol import (
+    NONCE_SIZE,
+    SEED_SIZE,
+    Certificate,
+    Output,
+    SignedTransfer,
+    Slot,
+    Transfer,
+    compute_transfer_id,
+)
 from .record import Intent, Record
 
 # Each funded account gets this. An honest sender needs hours to spend it.

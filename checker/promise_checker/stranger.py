@@ -31,6 +31,7 @@ DELEGATE_REQUESTS = {
 QUERY_SLOTS_REQUEST, GET_CERTIFICATE_REQUEST, GATEWAY_QUERY_SLOT = b"\x04", b"\x05", b"\x03"
 REJECTED_RESPONSE, GATEWAY_FAILED_REPLY = 0, 6
 QUERY_PROOF, TRANSFER_PROOF = b"\x00", b"\x01"
+QUERY_NONCE = bytes(16)
 HISTORY_SCOPE = b"\x00"
 OWNER_QUERY = "the owner's query"
 
@@ -93,7 +94,7 @@ class Stranger:
 
     async def query_stream(self, gateway: int, slot: Slot, proofs: dict[str, bytes]) -> None:
         for name, proof in proofs.items():
-            operation = GATEWAY_QUERY_SLOT + slot.encode() + proof
+            operation = GATEWAY_QUERY_SLOT + slot.encode() + proof + QUERY_NONCE
             reply = await self.client.send_to_gateway(gateway, operation)
             if reply is None:
                 return

@@ -5,7 +5,14 @@ import json
 from pathlib import Path
 from random import Random
 
-from promise_checker.protocol import Network, Vote, are_compatible, decode_receipts, find_proof_error, list_compatible_sets
+from promise_checker.protocol import (
+    Network,
+    Vote,
+    are_compatible,
+    decode_receipts,
+    find_proof_error,
+    list_compatible_sets,
+)
 
 VECTORS = Path(__file__).parents[2] / "test-vectors"
 SIGNERS = range(5)
