@@ -101,8 +101,11 @@ struct Delivery<T> {
     /// Those that get it as soon as their window has room.
     unsent: ValidatorSet,
     outstanding: ValidatorSet,
-    /// Unsent validators that need only the votes.
+    /// Those that need only the votes, until they have answered or lost that request.
     holders: ValidatorSet,
+    /// Those that have rejected the whole record. They get it again at `rejection_retry_time`.
+    rejecters: ValidatorSet,
+    rejection_retry_time: Duration,
     deferred: ValidatorSet,
     resend_time: Duration,
     resend_count: u32,
@@ -125,8 +128,17 @@ impl<T> Delivery<T> {
                 .get_or_insert_with(|| EncodedRequest::new(self.id, self.payload.build_request()));
             context.send_request(others, request);
         }
-        (self.unsent, self.holders) = (self.unsent - validators, self.holders - validators);
+        self.unsent = self.unsent - validators;
         self.outstanding = self.outstanding | validators;
+    }
+
+    /// The record's age doubles between retries, which bounds them whatever a validator answers.
+    fn retry_rejecters(&mut self, now: Duration) {
+        if !self.rejecters.is_empty() && now >= self.rejection_retry_time {
+            let age = now.saturating_sub(self.start_time);
+            self.rejection_retry_time = now + age.min(CERTIFICATE_BACKOFF.get_delay(u32::MAX));
+            self.unsent = self.unsent | std::mem::take(&mut self.rejecters);
+        }
     }
 
     /// A validator that declines is far behind, so it is asked again only while a quorum needs it.
@@ -137,7 +149,7 @@ impl<T> Delivery<T> {
         };
         let is_recent = now < self.start_time + ACKNOWLEDGMENT_TIMEOUT;
         let unexpected = if is_recent { missing - self.outstanding } else { missing };
-        let validators = missing - self.outstanding - self.unsent;
+        let validators = missing - self.outstanding - self.unsent - self.rejecters;
         if unexpected.len() > max_faulty && now >= self.resend_time && !validators.is_empty() {
             self.resend_count += 1;
             self.resend_time = now + CERTIFICATE_BACKOFF.get_delay(self.resend_count);
@@ -253,7 +265,11 @@ impl<T> Deliveries<T> {
         if !delivery.outstanding.remove(validator) {
             return;
         }
+        let was_holder = delivery.holders.remove(validator);
         let Response::Applied(results) = response else {
+            if !was_holder {
+                return delivery.rejecters.insert(validator);
+            }
             delivery.unsent.insert(validator);
             return self.unsent.insert(validator);
         };
@@ -286,6 +302,7 @@ impl<T> Deliveries<T> {
         self.unsent.insert(validator);
         for delivery in self.deliveries.values_mut() {
             if delivery.outstanding.remove(validator) {
+                delivery.holders.remove(validator);
                 delivery.unsent.insert(validator);
             }
         }
@@ -313,6 +330,7 @@ impl<T> Deliveries<T> {
                 self.retained_weight -= delivery.weight;
                 return false;
             }
+            delivery.retry_rejecters(now);
             delivery.schedule_resend(now, max_faulty);
             self.unsent = self.unsent | delivery.unsent;
             true
@@ -351,6 +369,8 @@ impl<T> Deliveries<T> {
             unsent: recipients,
             outstanding: ValidatorSet::default(),
             holders,
+            rejecters: ValidatorSet::default(),
+            rejection_retry_time: now,
             deferred: ValidatorSet::default(),
             resend_time: now,
             resend_count: 0,

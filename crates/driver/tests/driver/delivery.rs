@@ -136,3 +136,13 @@ fn submitted_certificate_is_acknowledged_by_a_quorum_only() {
         assert_eq!(simulation.get_applied_counts()[3], 1);
     }
 }
+
+#[test]
+fn validator_that_answers_records_with_unknown_batch_gets_them_with_backoff() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_behavior(0..1, Behavior::Reject(Rejection::UnknownBatch));
+    simulation.submit_payment();
+    simulation.run_until_idle();
+    let record_count = simulation.count_requests(|request| matches!(request, Request::Apply(_)));
+    assert!(record_count < 8, "the record was sent {record_count} times");
+}
