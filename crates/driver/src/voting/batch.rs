@@ -334,7 +334,12 @@ impl OpenBatch {
         };
         let refusers = self.hints.values().fold(ValidatorSet::default(), |set, h| set | h.refusers);
         let idle = context.peers.get_available(RequestClass::Vote) - self.round.get_outstanding();
-        let candidates = (refusers & idle).iter().filter(is_worthwhile).collect();
+        let minor_refusers = refusers - refusers.iter().filter(is_worthwhile).collect();
+        // If these together block half of the batch, no other vote can reduce it to a remainder.
+        let blocked =
+            self.hints.values().filter(|hints| !(hints.refusers & minor_refusers).is_empty());
+        let is_blocked = blocked.count() > self.leaves.get_count() / 2;
+        let candidates = idle & if is_blocked { refusers } else { refusers - minor_refusers };
         let cost = REQUEST_COST_IN_TRANSFERS + open_count;
         let validators = context.peers.withdraw_retries(context.get_time(), candidates, cost);
         self.round.record_request(validators);

@@ -157,3 +157,22 @@ fn forged_announcement_excludes_nobody() {
     let votes = simulation.get_certificate(tag).proof.votes;
     assert_eq!(votes.iter().map(|vote| vote.signer.0).collect::<Vec<_>>(), [1, 2, 3]);
 }
+
+#[test]
+fn batch_completes_after_each_needed_validator_has_refused_another_third_of_it() {
+    let mut simulation = Simulation::new(4);
+    simulation.disconnect_validators(3..4);
+    let sign_transfers = |sequence| {
+        Vec::from_iter((0..60).map(|sender| simulation.sign_transfer(sender, sequence, &[(99, 1)])))
+    };
+    let [predecessors, transfers] = [0, 1].map(sign_transfers);
+    for (lagging, third) in predecessors.chunks(20).enumerate() {
+        simulation.apply_batch(0..lagging, third);
+        simulation.apply_batch(lagging + 1..3, third);
+    }
+    let tags = Vec::from_iter(transfers.iter().map(|each| simulation.submit_transfer(each)));
+    simulation.run_for(1);
+    simulation.apply_batch(0..3, &predecessors);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_final_latencies(0..tags.len()).last(), Some(&to_duration(2 + 4 + 2)));
+}
