@@ -75,6 +75,14 @@ impl Answers {
         true
     }
 
+    /// Counts the responses whose signature is known to be valid.
+    pub fn count_verified(&self) -> usize {
+        match self {
+            Self::SignedRead { replies, .. } => replies.verified.len(),
+            Self::Slot { states, .. } => states.verified.len(),
+        }
+    }
+
     /// Returns whether further replies would add nothing.
     pub fn is_complete(&self, network: &Network) -> bool {
         let committee = network.get_committee();

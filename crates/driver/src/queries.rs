@@ -39,7 +39,8 @@ impl<T> Query<T> {
             || (self.answered.len() >= context.get_quorum()
                 && (self.answers.is_complete(&context.network)
                     || (context.peers.get_connected() - self.answered).is_empty()
-                    || context.timer.poll_deadline(self.start_time + SLOW_REPLY_TIMEOUT)));
+                    || (self.answers.count_verified() >= context.get_quorum()
+                        && context.timer.poll_deadline(self.start_time + SLOW_REPLY_TIMEOUT))));
         if !has_ended {
             let missing_count = context.network.get_committee().get_size() - self.answered.len();
             let recipients = self.round.poll_recipients(context, missing_count);

@@ -3,9 +3,8 @@
 use quorumpay_driver::{Failure, Operation, Reply, SlotReport, Verifier};
 use quorumpay_protocol::{
     AccountState, Amount, Sequence,
-    access::SlotProof,
-    message::Request,
-    message::{Response, SlotState},
+    access::{AccessError, SlotProof},
+    message::{Rejection, Request, Response, SlotState},
     testing::TestNetwork,
 };
 use quorumpay_testkit::byzantine::ReadMutation;
@@ -133,11 +132,41 @@ fn signed_read_replaces_a_forged_signature_with_a_slow_reply() {
         }
         Some(response)
     }));
-    simulation.set_round_trip(3..4, 400);
+    // Longer than a query waits for a reply that its quorum does not need.
+    simulation.set_round_trip(3..4, 1200);
     let (address, sequence) = (TestNetwork::derive_address(0), Sequence::ZERO);
     let tag =
         simulation.submit_operation(Operation::ReadSigned { address, sequence, nonce: [7; 16] });
     simulation.run_until_idle();
     let Reply::SignedAccounts(replies) = simulation.get_reply(tag) else { panic!("no replies") };
     assert_eq!(replies.iter().map(|reply| reply.signer.0).collect::<Vec<_>>(), [1, 2, 3]);
+}
+
+/// Validators verify the proofs of an unlisted gateway again, and one may have expired by then.
+#[test]
+fn rejected_slot_proofs_do_not_delay_another_query() {
+    let mut simulation = Simulation::new(4);
+    let transfers =
+        Vec::from_iter((0..21).map(|sender| simulation.sign_transfer(sender, 0, &[(1, 1)])));
+    for node in &mut simulation.cluster.nodes {
+        node.interceptor = Some(Box::new(|request, response| match request {
+            Request::QuerySignedSlot { nonce: [0, ..], .. } => {
+                let error = AccessError::Expired { expires_at: 1, now: 1 };
+                Some(Response::Rejected(Rejection::InvalidProof(error)))
+            }
+            _ => Some(response),
+        }));
+    }
+    for (index, signed) in transfers.iter().enumerate() {
+        let (slot, proof) = (*signed.transfer.get_slot(), SlotProof::Transfer(signed.into()));
+        simulation.submit_operation(Operation::QuerySlot {
+            slot,
+            proof,
+            nonce: [u8::from(index == 20); 16],
+        });
+        simulation.run_for(1);
+    }
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_latency(20).as_millis(), 2);
+    assert!(matches!(simulation.get_reply(20), Reply::Slot(_)));
 }
