@@ -26,8 +26,11 @@ pub type Submitters<T> = SmallVec<[Submitter<T>; 1]>;
 /// What all submissions of one transfer id share.
 pub struct Attempt<T> {
     submitters: Submitters<T>,
-    /// Whether more than f validators have refused it. It then ends with its last submitter.
+    /// Whether more than f validators have refused it. It then ends with its last submitter, unless
+    /// `is_retrying`.
     is_refused: bool,
+    /// Whether it has entered another batch since its last refusal.
+    is_retrying: bool,
     /// The reply at a deadline.
     pub pending_reason: PendingReason,
     /// Whether a lookup of an unconfirmed hint is running.
@@ -40,6 +43,12 @@ pub struct Attempt<T> {
 impl<T> Attempt<T> {
     pub fn has_submitters(&self) -> bool {
         !self.submitters.is_empty()
+    }
+
+    /// Returns the transfer for its next batch, if it waits for one.
+    pub fn start_retry(&mut self) -> Option<Box<Candidate>> {
+        self.is_retrying |= self.waiting.is_some();
+        self.waiting.take()
     }
 }
 
@@ -73,6 +82,7 @@ impl<T: Clone> Attempts<T> {
                 entry.insert(Attempt {
                     submitters: SmallVec::from_buf([submitter]),
                     is_refused: false,
+                    is_retrying: false,
                     pending_reason: PendingReason::NoQuorum,
                     has_lookup: false,
                     retry_count: 0,
@@ -89,9 +99,9 @@ impl<T: Clone> Attempts<T> {
 
     /// Records that more than f validators have refused the transfer.
     pub fn record_refusal(&mut self, context: &mut Context<T>, id: &TransferId) {
-        if let Some(attempt) = self.attempts.get_mut(id)
-            && !std::mem::replace(&mut attempt.is_refused, true)
-        {
+        let Some(attempt) = self.attempts.get_mut(id) else { return };
+        attempt.is_retrying = false;
+        if !std::mem::replace(&mut attempt.is_refused, true) {
             let tags = attempt.submitters.iter().map(|submitter| submitter.tag.clone());
             context.output.unproductive.extend(tags);
         }
@@ -125,7 +135,8 @@ impl<T: Clone> Attempts<T> {
             let count = attempt.submitters.partition_point(|submitter| submitter.deadline <= now);
             let submitters = attempt.submitters.drain(..count);
             expired.extend(submitters.map(|submitter| (*id, submitter, attempt.pending_reason)));
-            let has_ended = attempt.is_refused && attempt.submitters.is_empty();
+            let has_ended =
+                attempt.is_refused && !attempt.is_retrying && attempt.submitters.is_empty();
             ended.extend(has_ended.then_some(*id));
             !has_ended
         });

@@ -12,7 +12,7 @@ use quorumpay_sansio::Budget;
 use crate::{
     CertifiedTransfer, DriverConfig, Outcome, PendingReason, Refusal, Reply, TransferClass,
     ValidatorSet,
-    attempts::{Attempts, Submitter},
+    attempts::{Attempt, Attempts, Submitter},
     cache::FinalCache,
     candidate::Candidate,
     context::Context,
@@ -285,7 +285,7 @@ impl<T: Clone> Transfers<T> {
 
     fn queue_due_retries(&mut self, now: Duration) {
         for id in self.retries.extract_if(..=now, |_, _| true).flat_map(|(_, ids)| ids) {
-            let waiting = self.attempts.get_attempt_mut(&id).and_then(|each| each.waiting.take());
+            let waiting = self.attempts.get_attempt_mut(&id).and_then(Attempt::start_retry);
             if let Some(candidate) = waiting {
                 self.voting.push_transfer(*candidate);
             }

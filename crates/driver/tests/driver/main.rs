@@ -1,6 +1,7 @@
 //! The quorum driver against scripted validators. Latencies are in virtual time, so they are exact.
 
 mod behavior;
+mod delay;
 mod delivery;
 mod double_votes;
 mod faults;

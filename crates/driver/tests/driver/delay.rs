@@ -1,0 +1,108 @@
+//! Delay never creates work: the requests for a load are the same however slow a needed validator is.
+
+use quorumpay_driver::{Outcome, PendingReason, Reply};
+use quorumpay_protocol::{
+    codec,
+    message::{RefusalReason, Request},
+};
+
+use crate::{
+    behavior::Behavior,
+    simulation::{Simulation, to_duration},
+};
+
+/// Validator 0 has `behavior`, so every quorum needs validator 3, which has `queueing_delay_ms`.
+fn create_starved_quorum(behavior: Behavior, queueing_delay_ms: u64) -> Simulation {
+    let mut simulation = Simulation::new(4);
+    simulation.set_behavior(0..1, behavior);
+    simulation.set_queueing_delay(3..4, queueing_delay_ms);
+    simulation
+}
+
+fn count_honest_votes(simulation: &Simulation) -> [usize; 3] {
+    [1, 2, 3].map(|validator| simulation.count_requested_votes(validator))
+}
+
+#[test]
+fn vote_after_the_deadline_answers_a_resubmission_without_a_second_request() {
+    let mut simulation = create_starved_quorum(Behavior::Silent, 3000);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
+    let first = simulation.submit_transfer(&transfer);
+    simulation.run_for(2500);
+    let pending = Reply::Outcome(Outcome::Pending(PendingReason::NoQuorum));
+    assert_eq!(simulation.get_reply(first), pending);
+    let resubmission = simulation.submit_transfer(&transfer);
+    simulation.run_until_idle();
+    assert_eq!(count_honest_votes(&simulation), [1; 3]);
+    assert_eq!(simulation.get_certificate(resubmission).transfer, transfer.transfer);
+    assert_eq!(simulation.get_latency(resubmission), to_duration(3002 - 2500));
+}
+
+#[test]
+fn votes_after_the_deadline_settle_transfers_that_have_no_submitter() {
+    let mut simulation = create_starved_quorum(Behavior::Silent, 3000);
+    simulation.run_load(100);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_applied_counts()[1..], [100; 3]);
+    assert_eq!(count_honest_votes(&simulation), [100; 3]);
+}
+
+#[test]
+fn prompt_refuser_beside_a_slow_validator_causes_no_second_request_to_honest_ones() {
+    let reasons = [RefusalReason::SequenceGap, RefusalReason::Applied, RefusalReason::Conflict];
+    let behaviors = reasons.map(Behavior::RefuseEverything).into_iter();
+    for behavior in behaviors.chain([Behavior::RefuseRandomly, Behavior::ForgeSignatures]) {
+        for delay_ms in [160, 800] {
+            let mut simulation = create_starved_quorum(behavior, delay_ms);
+            let tags = simulation.run_load(200);
+            simulation.run_until_idle();
+            let [first, second, slow] = count_honest_votes(&simulation);
+            assert_eq!([first, second], [200; 2], "{behavior:?}, delay_ms {delay_ms}");
+            // A transfer that is decided while it waits for the window is not sent.
+            assert!(slow <= 200, "{behavior:?}, delay_ms {delay_ms}: {slow} votes");
+            simulation.get_final_latencies(tags);
+        }
+    }
+}
+
+#[test]
+fn lookups_and_certificates_of_replays_do_not_grow_with_delay() {
+    let [prompt, delayed] = [0, 300].map(|delay_ms| {
+        let mut simulation = Simulation::new(10);
+        let replays = (3000..3400).map(|sender| simulation.sign_transfer(sender, 0, &[(1, 1)]));
+        let replays = Vec::from_iter(replays);
+        simulation.apply_batch(0..10, &replays);
+        simulation.run_load(50);
+        simulation.set_queueing_delay(0..10, delay_ms);
+        let tags = Vec::from_iter(replays.iter().map(|replay| {
+            let tags = (simulation.submit_transfer(replay), simulation.submit_payment());
+            simulation.run_for(1);
+            tags
+        }));
+        simulation.run_until_idle();
+        simulation.get_final_latencies(tags[0].0..tags[399].1 + 1);
+        let vote_bytes = tags.iter().map(|(_, payment)| {
+            codec::get_encoded_length(&simulation.get_certificate(*payment).proof.votes)
+        });
+        let lookup_count = simulation.count_requests(|r| matches!(r, Request::GetCertificate(_)));
+        (lookup_count, vote_bytes.max().unwrap())
+    });
+    assert_eq!((prompt.0, delayed.0), (400, 400));
+    // One copy of the refused set of a 40 ms batch, at 2 bytes per index.
+    assert!(delayed.1 <= prompt.1 + 2 * 40, "{} bytes of votes, against {}", delayed.1, prompt.1);
+}
+
+#[test]
+fn resubmission_joins_a_transfer_that_is_in_its_second_batch() {
+    let mut simulation = Simulation::new(4);
+    let [first, second] = [0, 1].map(|n| simulation.sign_transfer(0, n, &[(1, 1)]));
+    simulation.submit_transfer(&second);
+    simulation.run_for(1);
+    simulation.apply_transfer(0..4, &first);
+    simulation.set_queueing_delay(2..4, 3000);
+    simulation.run_for(2500);
+    let resubmission = simulation.submit_transfer(&second);
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_certificate(resubmission).transfer, second.transfer);
+    assert_eq!(simulation.count_requested_votes(3), 2);
+}
