@@ -47,10 +47,8 @@ fn transfer_that_splits_the_voters_is_retried_without_broadcasting_its_batch() {
     simulation.run_until_idle();
     assert_eq!(simulation.count_requests(|request| matches!(request, Request::Vote(_))), 30);
     assert!((30..40).all(|validator| simulation.count_requested_votes(validator) == 1));
-    assert_eq!(
-        (simulation.batches.len(), simulation.get_latency(neighbors[0])),
-        (1, to_duration(2))
-    );
+    assert_eq!(simulation.batches.len(), 1);
+    assert!(neighbors.iter().all(|tag| simulation.get_latency(*tag) == to_duration(2)));
     simulation.get_final_latencies(tag..neighbors[14] + 1);
 }
 
@@ -76,6 +74,8 @@ fn liars_that_refuse_at_random_split_a_batch_only_once() {
     simulation.run_until_idle();
     assert_eq!(simulation.get_final_latencies(tags[0]..tags[99] + 1).len(), 100);
     assert_eq!(simulation.records.len(), 2);
+    let is_record = |request: &Request| matches!(request, Request::Certify(_) | Request::Apply(_));
+    assert_eq!(simulation.count_requests(is_record), 2 * simulation.cluster.nodes.len());
 }
 
 #[test]
@@ -107,6 +107,29 @@ fn replays_of_one_batch_ask_one_validator_and_their_excess_is_shed_at_once() {
     simulation.get_final_latencies(resent[0]..resent[99] + 1);
     assert_eq!(simulation.batches.len(), batch_count, "a resubmission was voted on");
     assert_eq!(simulation.count_requests(is_lookup), 600);
+}
+
+#[test]
+fn replays_of_a_regular_client_are_shed_beyond_the_lookup_queue() {
+    let mut simulation = Simulation::new(4);
+    let transfers = (0..4800).map(|n| simulation.sign_transfer(n % 600, 0, &[(n / 600, 1)]));
+    let transfers = Vec::from_iter(transfers);
+    simulation.apply_batch(0..4, &transfers[..600]);
+    for node in &mut simulation.cluster.nodes {
+        node.interceptor =
+            Some(Box::new(|request, response| (!is_lookup(request)).then_some(response)));
+    }
+    let tags = Vec::from_iter(transfers.iter().map(|each| simulation.submit_transfer(each)));
+    simulation.run_for(50);
+    let shed = tags
+        .iter()
+        .filter(|tag| simulation.get_replies(**tag) == [Reply::Outcome(Outcome::Overloaded)]);
+    // The queue holds 4,096, and the sent lookups have left it.
+    let retained_count = tags.len() - shed.count();
+    assert!(
+        (4096..=4096 + simulation.count_requests(is_lookup)).contains(&retained_count),
+        "{retained_count}"
+    );
 }
 
 #[test]
@@ -291,21 +314,24 @@ fn late_certificate_answers_a_resubmission_and_is_not_requested_again_meanwhile(
 
 #[test]
 fn conflict_lookup_does_not_wait_for_a_later_deadline_of_another() {
-    let mut simulation = Simulation::new(7);
-    simulation.set_round_trip(0..7, 1000);
-    let mut tags = Vec::new();
-    for sender in 0..2 {
-        let [target, rival] = [1, 2].map(|n| simulation.sign_transfer(sender, 0, &[(5, n)]));
-        simulation.lock_transfer(0..7, &rival);
-        tags.push(simulation.submit_transfer(&target));
-        simulation.run_for(if sender == 0 { 800 } else { 10 });
-    }
-    simulation.set_behavior(0..7, Behavior::Silent);
-    simulation.run_for(1090);
-    simulation.disconnect_validators(0..4);
-    simulation.run_until_idle();
-    for tag in tags {
-        assert!(simulation.get_latency(tag) <= to_duration(2000));
+    for (disconnected, expected) in [(0..4, [1900, 1100]), (0..1, [2000; 2])] {
+        let mut simulation = Simulation::new(7);
+        simulation.set_round_trip(0..7, 1000);
+        let mut tags = Vec::new();
+        for sender in 0..2 {
+            let [target, rival] = [1, 2].map(|n| simulation.sign_transfer(sender, 0, &[(5, n)]));
+            simulation.lock_transfer(0..7, &rival);
+            tags.push(simulation.submit_transfer(&target));
+            simulation.run_for(if sender == 0 { 800 } else { 10 });
+        }
+        simulation.set_behavior(0..7, Behavior::Silent);
+        simulation.run_for(1090);
+        // Without a connected source, both lookups are shed at once.
+        simulation.disconnect_validators(disconnected);
+        simulation.run_until_idle();
+        for (tag, latency_ms) in tags.into_iter().zip(expected) {
+            assert_eq!(simulation.get_latency(tag), to_duration(latency_ms));
+        }
     }
 }
 
@@ -401,6 +427,7 @@ fn false_hints_neither_delay_nor_refuse_an_honest_transfer() {
         simulation.get_latency(tag)
     };
     let latency_without_lookups = run_scenario(RefusalReason::SequenceGap);
+    assert_eq!(latency_without_lookups, to_duration(136));
     assert!(run_scenario(RefusalReason::Applied) <= latency_without_lookups);
     assert!(run_scenario(RefusalReason::Conflict) <= latency_without_lookups);
 }

@@ -101,9 +101,9 @@ fn batch_closes_at_the_output_limit() {
         simulation.submit_transfer(&transfer.sign(simulation.cluster.test.network.get_id(), &key));
     }
     simulation.run_for(2);
-    let batches = simulation.requests.iter().filter_map(|(_, request)| request.get_batch());
-    let mut sizes: Vec<_> = batches.map(|batch| batch.transfers.len()).collect();
-    sizes.dedup();
+    let requests = simulation.requests.iter().filter(|(set, _)| set.contains(ValidatorIndex(0)));
+    let batches = requests.filter_map(|(_, request)| request.get_batch());
+    let sizes: Vec<_> = batches.map(|batch| batch.transfers.len()).collect();
     assert_eq!(sizes, [MAX_BATCH_OUTPUTS / MAX_OUTPUTS, 1]);
 }
 
