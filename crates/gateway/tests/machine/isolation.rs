@@ -1,0 +1,128 @@
+//! Cheap requests cause bounded work at validators, and no class takes the share of another.
+
+use std::time::Duration;
+
+use quorumpay_client::{Operation, Outcome, Reply};
+use quorumpay_gateway::ClientId;
+use quorumpay_protocol::{
+    Sequence, access::SlotProof, limits::MAX_OUTPUTS, message::Request, testing::TestNetwork,
+};
+
+use crate::simulation::{ACCOUNT_COUNT, Simulation, build_submission};
+
+const FLOODING_CLIENT: ClientId = ClientId(1);
+/// One and a half times the latency without other traffic: a batching delay and a round trip.
+const MAX_LATENCY: Duration = Duration::from_millis(11);
+
+pub fn build_read(account: usize, min_sequence: u64) -> Operation {
+    let address = TestNetwork::derive_address(account);
+    Operation::Read { address, min_sequence: Sequence(min_sequence) }
+}
+
+pub fn check_payment_latency(simulation: &Simulation, tags: &[usize]) {
+    let latency = simulation.get_max_final_latency(tags);
+    assert!(latency <= MAX_LATENCY, "a payment took {latency:?}");
+}
+
+#[test]
+fn unfunded_future_sequences_stay_within_the_restricted_share() {
+    let mut simulation = Simulation::new();
+    let tags = simulation.run_load(1000, |simulation, time_ms| {
+        for sequence in 1..=20 {
+            let transfer =
+                simulation.cluster.test.sign_transfer(ACCOUNT_COUNT + time_ms, sequence, &[(1, 1)]);
+            simulation.submit_operation(FLOODING_CLIENT, build_submission(transfer));
+        }
+    });
+    simulation.run_until_idle();
+    // Of 20,000: that share is under 7,000 in the 1.4 s of the load, the queueing time and one burst.
+    // The others are retries of those that precede the restriction.
+    let refused_count = simulation.count_requested_votes(0) - tags.len();
+    assert!(refused_count <= 9000, "{refused_count} votes on future sequences");
+    check_payment_latency(&simulation, &tags);
+}
+
+#[test]
+fn reads_with_an_unreachable_min_sequence_stay_within_the_restricted_share() {
+    let (mut simulation, read) = (Simulation::new(), build_read(0, u64::MAX));
+    let tags = simulation.run_load(1000, |simulation, _| {
+        for _ in 0..200 {
+            simulation.submit_operation(FLOODING_CLIENT, read.clone());
+        }
+    });
+    simulation.run_until_idle();
+    let read_count = simulation.sum_requests(0, |request| match request {
+        Request::Read(read) => read.addresses.len(),
+        _ => 0,
+    });
+    // Of 200,000: that share is 22,000 reads in 1.4 s. The others are retries, or precede the restriction.
+    assert!(read_count <= 35_000, "{read_count} addresses were read");
+    check_payment_latency(&simulation, &tags);
+}
+
+#[test]
+fn queries_for_a_slot_with_two_maximum_transfers_are_charged_for_their_replies() {
+    let mut simulation = Simulation::new();
+    let [first, second] = [1, 2]
+        .map(|amount| simulation.cluster.test.sign_transfer(0, 0, &[(1, amount); MAX_OUTPUTS]));
+    let (slot, proof) = (*first.transfer.get_slot(), SlotProof::Transfer((&first).into()));
+    simulation.cluster.lock_transfers(0..2, &[first]);
+    simulation.cluster.lock_transfers(2..4, &[second]);
+    let tags = simulation.run_load(2000, |simulation, time_ms| {
+        if time_ms % 5 == 0 {
+            simulation.submit_operation(
+                FLOODING_CLIENT,
+                Operation::QuerySlot { slot, proof, nonce: [7; 16] },
+            );
+        }
+    });
+    simulation.run_until_idle();
+    let query_count = simulation
+        .sum_requests(0, |request| matches!(request, Request::QuerySignedSlot { .. }).into());
+    assert!(query_count <= 16, "{query_count} of 400 queries were sent");
+    // Two queries precede the restriction, and each reply occupies a validator for 7 ms.
+    assert!(simulation.get_max_final_latency(&tags) <= MAX_LATENCY + Duration::from_millis(14));
+}
+
+#[test]
+fn shedding_one_class_sheds_no_other() {
+    for flooded_index in 0..5 {
+        let mut simulation = Simulation::new();
+        let test = &simulation.cluster.test;
+        let [certified, payment, restricted, mut forged] =
+            [0, 1, 2, 3].map(|sender| test.sign_transfer(sender, 0, &[(9, 1); 100]));
+        forged.signature[0] ^= 1;
+        let (address, sequence) = (TestNetwork::derive_address(4), Sequence::ZERO);
+        // Each class has its own client. The forgery restricts the last.
+        let operations = [
+            Operation::SubmitCertificate(test.certify_transfer(&certified).into()),
+            build_submission(payment),
+            build_read(4, 0),
+            Operation::ReadSigned { address, sequence, nonce: [7; 16] },
+            build_submission(restricted),
+        ];
+        simulation.submit_operation(ClientId(4), build_submission(forged));
+        simulation.run_for(10);
+        let mut submit_in_class = |index: usize| {
+            simulation.submit_operation(ClientId(index as u64), operations[index].clone())
+        };
+        // Each exceeds the 8 MiB of a queue that one client can fill.
+        let flood_count = [2000, 3000, 210_000, 4500, 3000][flooded_index];
+        let flood_tags = Vec::from_iter((0..flood_count).map(|_| submit_in_class(flooded_index)));
+        let tags =
+            Vec::from_iter((0..5).filter(|index| *index != flooded_index).map(submit_in_class));
+        simulation.run_until_idle();
+        let overloaded = operations[flooded_index].to_overloaded_reply().build_certificate();
+        assert_eq!(simulation.replies[&flood_tags[flood_count - 1]].1, overloaded);
+        for (latency, reply) in tags.iter().map(|tag| &simulation.replies[tag]) {
+            let is_served = matches!(
+                reply,
+                Reply::Acknowledged
+                    | Reply::Outcome(Outcome::Final(_))
+                    | Reply::Account(_)
+                    | Reply::SignedAccounts(_)
+            );
+            assert!(is_served, "flooded_index {flooded_index}: {reply:?} after {latency:?}");
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! The gateway's state machine against the testkit's validators, in virtual time.
+
+mod delay;
+mod isolation;
+mod simulation;

@@ -1,0 +1,177 @@
+//! One gateway and four validators. Each validator serves its requests in order at a finite rate, so
+//! that unproductive work that reaches it delays payments.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use quorumpay_client::{
+    Operation, Outcome, Reply,
+    driver::{DriverConfig, TransferClass},
+};
+use quorumpay_gateway::{ClientId, GatewayMachine};
+use quorumpay_protocol::{
+    Certificate, SignedTransfer, ValidatorIndex, codec,
+    cost::compute_request_cost,
+    message::{Envelope, Request, Response},
+    testing::TestNetwork,
+};
+use quorumpay_testkit::Cluster;
+
+pub const HONEST_CLIENT: ClientId = ClientId(0);
+/// Funded accounts. [`Simulation::submit_payment`] skips the first 1,000.
+pub const ACCOUNT_COUNT: usize = 8000;
+const ROUND_TRIP: Duration = Duration::from_millis(2);
+/// For a request's cost and its response: 20 MB/s, or about 130,000 payments per second.
+const SERVICE_TIME_PER_BYTE: Duration = Duration::from_nanos(50);
+const START_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+pub struct Simulation {
+    pub cluster: Cluster,
+    pub machine: GatewayMachine<usize>,
+    pub now: Duration,
+    /// For each validator, the delay of every response but a status.
+    pub queueing_delays_ms: [u64; 4],
+    /// For each validator, its requests and the encoded length of each response.
+    pub requests: [Vec<(Request, usize)>; 4],
+    /// By tag, with their latencies.
+    pub replies: BTreeMap<usize, (Duration, Reply<Certificate>)>,
+    operation_count: usize,
+    payment_count: usize,
+    /// For each validator, the time at which it has served all its requests.
+    idle_times: [Duration; 4],
+    /// By arrival time and then by send order.
+    responses: BTreeMap<(Duration, usize, ValidatorIndex), Envelope<Response>>,
+}
+
+pub fn build_submission(transfer: SignedTransfer) -> Operation {
+    Operation::Submit { transfer, notify_spendable: false }
+}
+
+impl Simulation {
+    pub fn new() -> Self {
+        let mut cluster = Cluster::start(TestNetwork::new(4, &[10_000; ACCOUNT_COUNT]));
+        cluster.nodes.iter_mut().for_each(|node| node.poll_interval = Duration::from_millis(1));
+        let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
+        let mut machine =
+            GatewayMachine::new(cluster.test.network.clone(), config, 1 << 16, None, 0);
+        for index in 0..4 {
+            machine.get_driver_mut().handle_connected(START_TIME, ValidatorIndex(index));
+        }
+        Self {
+            cluster,
+            machine,
+            now: START_TIME,
+            queueing_delays_ms: [0; 4],
+            requests: Default::default(),
+            replies: BTreeMap::new(),
+            operation_count: 0,
+            payment_count: 0,
+            idle_times: [START_TIME; 4],
+            responses: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the operation's tag.
+    pub fn submit_operation(&mut self, client: ClientId, operation: Operation) -> usize {
+        self.machine.submit_operations(self.now, client, [(self.operation_count, operation)]);
+        self.operation_count += 1;
+        self.operation_count - 1
+    }
+
+    /// Submits a payment of [`HONEST_CLIENT`] from an unused account.
+    pub fn submit_payment(&mut self) -> usize {
+        let transfer = self.cluster.test.sign_transfer(1000 + self.payment_count, 0, &[(1, 1)]);
+        self.payment_count += 1;
+        self.submit_operation(HONEST_CLIENT, build_submission(transfer))
+    }
+
+    /// In each millisecond, calls `submit_other` with its index and submits one payment. Returns the
+    /// payments' tags.
+    pub fn run_load(
+        &mut self,
+        duration_ms: usize,
+        mut submit_other: impl FnMut(&mut Self, usize),
+    ) -> Vec<usize> {
+        Vec::from_iter((0..duration_ms).map(|time_ms| {
+            submit_other(self, time_ms);
+            let tag = self.submit_payment();
+            self.run_for(1);
+            tag
+        }))
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        let end = self.now + Duration::from_millis(duration_ms);
+        loop {
+            self.poll_machine();
+            let arrival = self.responses.first_key_value().map(|((time, ..), _)| *time);
+            let next = self.machine.get_next_timeout().into_iter().chain(arrival).min();
+            let Some(next) = next.filter(|time| *time <= end) else { break };
+            self.now = self.now.max(next);
+            if arrival == Some(next) {
+                let ((.., validator), response) = self.responses.pop_first().unwrap();
+                self.machine.get_driver_mut().handle_response(self.now, validator, response);
+            }
+        }
+        self.now = end;
+    }
+
+    /// Runs past every timeout, and checks that each operation is answered and no longer accounted for.
+    pub fn run_until_idle(&mut self) {
+        self.run_for(20_000);
+        assert_eq!((self.replies.len(), self.machine.get_open_count()), (self.operation_count, 0));
+        for class in [TransferClass::Regular, TransferClass::Restricted] {
+            assert_eq!(self.machine.get_driver().get_open_bytes(class), 0, "{class:?}");
+        }
+    }
+
+    /// Checks that all `tags` are final, and returns their highest latency.
+    pub fn get_max_final_latency(&self, tags: &[usize]) -> Duration {
+        let latencies = tags.iter().map(|tag| match &self.replies[tag] {
+            (latency, Reply::Outcome(Outcome::Final(_))) => *latency,
+            (_, reply) => panic!("operation {tag} is not final: {reply:?}"),
+        });
+        latencies.max().expect("`tags` is not empty")
+    }
+
+    /// Sums `measure` over the requests to `validator`.
+    pub fn sum_requests(&self, validator: usize, measure: impl Fn(&Request) -> usize) -> usize {
+        self.requests[validator].iter().map(|(request, _)| measure(request)).sum()
+    }
+
+    /// Counts the transfers in all vote requests to `validator`.
+    pub fn count_requested_votes(&self, validator: usize) -> usize {
+        self.sum_requests(validator, |request| {
+            request.get_batch().map_or(0, |batch| batch.transfers.len())
+        })
+    }
+
+    fn poll_machine(&mut self) {
+        self.cluster.now = self.cluster.now.max(self.now);
+        let output = self.machine.poll(self.now);
+        for completion in output.completions {
+            let (tag, latency) = (completion.tag.tag, self.now - completion.tag.arrival_time);
+            let earlier = self.replies.insert(tag, (latency, completion.reply.build_certificate()));
+            assert!(earlier.is_none(), "operation {tag} has two replies");
+        }
+        for frame in output.frames {
+            frame.validators.iter().for_each(|index| self.serve_request(index, &frame.bytes));
+        }
+    }
+
+    fn serve_request(&mut self, validator: ValidatorIndex, frame: &[u8]) {
+        let index = usize::from(validator);
+        let Envelope::<Request> { id, body: request } = codec::decode(frame).unwrap();
+        let body = self.cluster.send_intercepted_request(index, request.clone()).unwrap();
+        let response_bytes = codec::get_encoded_length(&body);
+        let mut send_time = self.now;
+        if request != Request::GetStatus {
+            let cost = compute_request_cost(&request, frame.len()) + response_bytes;
+            let idle_time = &mut self.idle_times[index];
+            *idle_time = self.now.max(*idle_time) + SERVICE_TIME_PER_BYTE * cost as u32;
+            send_time = *idle_time + Duration::from_millis(self.queueing_delays_ms[index]);
+        }
+        let key = (send_time + ROUND_TRIP, self.requests[index].len(), validator);
+        self.responses.insert(key, Envelope { id, body });
+        self.requests[index].push((request, response_bytes));
+    }
+}
