@@ -56,8 +56,9 @@ async fn transfers_of_one_batch_share_one_message() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway();
     let (mut receiver, sender) = connect_stream(&gateway).await;
-    send_transfers(&sender, &sign_payments(&cluster, 100)).await;
-    assert_eq!(receive_outcomes(&mut receiver, 100).await, vec![Outcome::Final(0); 100]);
+    // A batch takes at most a quarter of the window, which starts at 256 payments.
+    send_transfers(&sender, &sign_payments(&cluster, 64)).await;
+    assert_eq!(receive_outcomes(&mut receiver, 64).await, vec![Outcome::Final(0); 64]);
 }
 
 #[tokio::test]
