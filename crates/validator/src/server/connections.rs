@@ -16,6 +16,7 @@ use quorumpay_transport::{
 use tokio::runtime::Handle;
 
 use super::{
+    coalescing::WakeUpCoalescer,
     delegate_pools::DelegatePools,
     input::{Inbox, Inboxes, Input, ReceiptTimer},
     monitoring,
@@ -32,11 +33,12 @@ const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
 pub struct Connections {
     network: Arc<Network>,
     senders: Senders,
+    coalescer: Arc<WakeUpCoalescer>,
 }
 
 impl Connections {
-    pub fn new(network: Arc<Network>) -> Self {
-        Self { network, senders: Senders::default() }
+    pub fn new(network: Arc<Network>, coalescer: Arc<WakeUpCoalescer>) -> Self {
+        Self { network, senders: Senders::default(), coalescer }
     }
 
     /// Accepts connections until it is dropped. It returns only if the address cannot be bound.
@@ -116,6 +118,9 @@ impl Connections {
             let request: Envelope<Request> = codec::decode(&frame)?;
             if let Some(batch) = request.body.get_batch() {
                 requested_transfers.increment(batch.transfers.len() as u64);
+                if role == Role::Public {
+                    self.coalescer.record_vote_request(batch.transfers.len());
+                }
             }
             let source = match session.identify_client(
                 self.network.get_committee(),

@@ -11,6 +11,7 @@
 //! all connections, runs the state machine and verifies those gateways' batches, which saves four
 //! wake-ups for each batch and keeps it in the cache.
 
+mod coalescing;
 mod connections;
 mod delegate_pools;
 mod input;
@@ -22,7 +23,7 @@ mod start_up;
 mod state;
 mod threads;
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, thread};
 
 use anyhow::{Context, Result};
 use quorumpay_service::{
@@ -32,6 +33,7 @@ use quorumpay_service::{
 use tokio::runtime::Builder;
 
 use self::{
+    coalescing::WakeUpCoalescer,
     connections::Connections,
     input::Input,
     start_up::StartUp,
@@ -47,10 +49,17 @@ const WORKERS_PER_GATEWAY_THREAD: usize = 4;
 pub fn run(config: &Config) -> Result<()> {
     init_logging(&config.log)?;
     abort_on_panic();
-    let runtime = Builder::new_current_thread().enable_all().build()?;
     let (network, key) = config.load_identity()?;
     let config = &config.add_network_gateways(&network);
     let settings = config.build_settings(&network, key);
+    let (mut builder, coalescer) =
+        (Builder::new_current_thread(), Arc::<WakeUpCoalescer>::default());
+    // Without workers, this thread also serves the listed gateways, and must not sleep.
+    if settings.worker_count > 0 {
+        let coalescer = coalescer.clone();
+        builder.on_thread_park(move || thread::sleep(coalescer.take_poll_delay()));
+    }
+    let runtime = builder.enable_all().build()?;
     let readiness = Readiness::new();
     let _admin = runtime.block_on(AdminServer::start(&config.admin, readiness.clone()))?;
     monitoring::register_counters();
@@ -67,8 +76,8 @@ pub fn run(config: &Config) -> Result<()> {
         return Ok(());
     };
 
-    let connections =
-        Arc::new(Connections::new(components.validator.get_ledger().get_network().clone()));
+    let network = components.validator.get_ledger().get_network().clone();
+    let connections = Arc::new(Connections::new(network, coalescer));
     let (threads, state) = Threads::start(components, &settings, connections.clone(), readiness)?;
     let mut own_runtimes = None;
     if settings.worker_count > 0 {
