@@ -1,14 +1,14 @@
 //! Batched quorum reads.
 //!
 //! The median of at least 2f + 1 replies lies between two honest validators' values. The links
-//! authenticate the replies, so their signatures are not verified.
+//! authenticate the replies, so they need no signatures.
 
 use std::time::Duration;
 
 use quorumpay_protocol::{
     AccountState, Address, Sequence, ValidatorIndex,
     cost::RequestClass,
-    message::{ReadRequest, Request, Response},
+    message::{Request, Response},
 };
 use quorumpay_sansio::{Backoff, Budget};
 
@@ -56,8 +56,7 @@ struct OpenBatch<T> {
 impl<T: Clone> OpenBatch<T> {
     fn start(context: &mut Context<T>, reads: Vec<Read<T>>) -> Self {
         let addresses = reads.iter().map(|read| read.address).collect();
-        // The nonce only protects signatures, which these reads do not use.
-        let request = Request::Read(ReadRequest { nonce: [0; 16], addresses });
+        let request = Request::ReadUnsigned(addresses);
         Self {
             round: Round::new(RequestClass::Read),
             request: context.encode_request(Component::Reads, request),
@@ -214,8 +213,8 @@ impl<T: Clone> Reads<T> {
             return;
         }
         match response {
-            Response::Read(reply) if reply.body.accounts.len() == batch.address_count => {
-                batch.replies.push(reply.body.accounts);
+            Response::Accounts(accounts) if accounts.len() == batch.address_count => {
+                batch.replies.push(accounts);
             }
             Response::Rejected(_) => batch.round.record_failure(validator),
             _ => context.peers.record_forgery(validator),

@@ -43,7 +43,7 @@ impl Request {
         match self {
             Self::Certify(_) | Self::Apply(_) | Self::ApplyCompact(_) => RequestClass::Certificate,
             Self::Vote(_) | Self::HintedVote(_) | Self::PartialVote(_) => RequestClass::Vote,
-            Self::Read(_) => RequestClass::Read,
+            Self::Read(_) | Self::ReadUnsigned(_) => RequestClass::Read,
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
             | Self::QuerySignedSlot { .. }
@@ -96,6 +96,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::Apply(_)
         | Request::ApplyCompact(_)
         | Request::Read(_)
+        | Request::ReadUnsigned(_)
         | Request::GetCertificate(_)
         | Request::SubmitProofs(_)
         | Request::Announce(_)

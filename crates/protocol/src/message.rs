@@ -103,6 +103,9 @@ pub enum Request {
     /// Applies the certified transfer if the validator holds it as a lock or in an equivocation proof, and
     /// otherwise declines. Answered by [`Response::Applied`] with one result.
     ApplyPayment(Box<PaymentCertificate>),
+    /// [`Request::Read`] for a client that has authenticated the validator's connection, and shows the
+    /// response to nobody else. Answered by [`Response::Accounts`].
+    ReadUnsigned(#[borsh(deserialize_with = "read_list")] Vec<Address>),
 }
 
 impl Request {
@@ -161,6 +164,8 @@ pub enum Response {
         state: Signed<SlotState>,
         status: SlotStatus,
     },
+    /// The state of each address of the request, in order.
+    Accounts(#[borsh(deserialize_with = "read_list")] Vec<AccountState>),
 }
 
 /// Why a validator did not serve a request.

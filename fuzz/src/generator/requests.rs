@@ -46,6 +46,9 @@ impl Generator<'_> {
                 Request::ApplyPayment(self.generate_payment(slot))
             }
             5..8 => Request::Apply(self.generate_list(|this| this.generate_record().encode())),
+            8 if self.choose_rarely(2) => {
+                Request::ReadUnsigned(self.generate_long_list(Self::generate_address))
+            }
             8 => {
                 let addresses = self.generate_long_list(Self::generate_address);
                 Request::Read(ReadRequest { nonce: [0; 16], addresses })

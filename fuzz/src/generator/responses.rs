@@ -38,6 +38,9 @@ impl Generator<'_> {
             | Request::ApplyPayment(_) => {
                 Response::Applied(self.generate_long_list(Self::generate_apply_result))
             }
+            Request::ReadUnsigned(_) => {
+                Response::Accounts(self.generate_list(Self::generate_state))
+            }
             Request::Read(read) => {
                 let reply = ReadReply { accounts: self.generate_list(Self::generate_state) };
                 Response::Read(Self::sign_statement(signer, &read.compute_hash(), reply))

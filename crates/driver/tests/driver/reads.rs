@@ -35,7 +35,9 @@ fn reads_share_a_request_and_thirteen_faulty_validators_change_nothing() {
         let recipient = AccountState { credit_count: 1, ..create_state(1010, 0) };
         let expected = [create_state(990, 1), create_state(990, 1), recipient].map(Reply::Account);
         assert_eq!(tags.map(|tag| simulation.get_reply(tag)), expected, "{behavior:?}");
-        assert!(simulation.count_requests(|request| matches!(request, Request::Read(_))) <= 40);
+        assert!(
+            simulation.count_requests(|request| matches!(request, Request::ReadUnsigned(_))) <= 40
+        );
     }
 }
 

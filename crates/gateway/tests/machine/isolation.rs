@@ -52,7 +52,7 @@ fn reads_with_an_unreachable_min_sequence_stay_within_the_restricted_share() {
     });
     simulation.run_until_idle();
     let read_count = simulation.sum_requests(0, |request| match request {
-        Request::Read(read) => read.addresses.len(),
+        Request::ReadUnsigned(addresses) => addresses.len(),
         _ => 0,
     });
     // Of 200,000: that share is 22,000 reads in 1.4 s. The others are retries, or precede the restriction.

@@ -121,6 +121,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         }),
         Request::QuerySignedSlot { query: SlotQuery { slot, proof: Some(QUERY) }, nonce: [3; 16] },
         Request::ApplyPayment(certificate.extract_payment(0).unwrap().into()),
+        Request::ReadUnsigned(vec![slot.sender]),
     ]
 }
 
@@ -206,6 +207,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
             state: wrap_statement(SlotState::Applied),
             status: SlotStatus::Applied,
         },
+        Response::Accounts(vec![STATE]),
     ];
     rejections.map(Response::Rejected).into_iter().chain(others).collect()
 }

@@ -1,6 +1,6 @@
 //! Checks of what validators and gateways tell clients about accounts.
 
-use quorumpay_protocol::{AccountState, Address, Sequence, Slot, message::ReadRequest};
+use quorumpay_protocol::{AccountState, Address, Sequence, Slot};
 
 use super::{Checked, Checker, require};
 use crate::Counter;
@@ -10,16 +10,16 @@ impl Checker {
     pub fn check_read(
         &mut self,
         validator: usize,
-        request: &ReadRequest,
+        addresses: &[Address],
         accounts: &[AccountState],
     ) -> Checked {
         let state = &mut self.validators[validator];
         require!(
-            state.history.has_durable_state(&request.addresses, accounts),
+            state.history.has_durable_state(addresses, accounts),
             DurableReads,
             "validator {validator} reported {accounts:?}, which is no state on its disk"
         );
-        for (address, account) in request.addresses.iter().zip(accounts) {
+        for (address, account) in addresses.iter().zip(accounts) {
             let previous = state.reported_sequences.insert(*address, account.next_sequence);
             require!(
                 previous <= Some(account.next_sequence),

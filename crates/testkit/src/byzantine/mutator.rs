@@ -142,6 +142,9 @@ impl ResponseMutator {
                 let accounts = vec![AccountState::default(); read.addresses.len()];
                 Response::Read(self.sign_statement(&hash, ReadReply { accounts }))
             }
+            (Request::ReadUnsigned(addresses), _) => {
+                Response::Accounts(vec![AccountState::default(); addresses.len()])
+            }
             (Request::QuerySlots(slots), _) => {
                 Response::Slots(vec![SlotStatus::Open { lock: None, proof: None }; slots.len()])
             }

@@ -29,6 +29,20 @@ pub enum ReadMutation {
     Randomize,
 }
 
+impl ReadMutation {
+    fn mutate_accounts(&self, accounts: &mut [AccountState], random: &mut dyn RngCore) {
+        for account in accounts {
+            match self {
+                Self::ReplaceAccounts(state) => *account = *state,
+                Self::ReplaceBalances(balance) => account.balance = *balance,
+                Self::ReplaceSequences(sequence) => account.next_sequence = *sequence,
+                Self::Randomize => falsify_account(account, random),
+                _ => {}
+            }
+        }
+    }
+}
+
 impl Mutation for ReadMutation {
     fn apply_to(&self, response: &mut Response, context: &mut Context) {
         if let Response::SignedSlot { status, .. } = response {
@@ -42,15 +56,8 @@ impl Mutation for ReadMutation {
         }
         let random = &mut context.random;
         match (self, response) {
-            (Self::ReplaceAccounts(state), Response::Read(reply)) => {
-                reply.body.accounts.fill(*state)
-            }
-            (Self::ReplaceBalances(balance), Response::Read(reply)) => {
-                reply.body.accounts.iter_mut().for_each(|state| state.balance = *balance);
-            }
-            (Self::ReplaceSequences(sequence), Response::Read(reply)) => {
-                reply.body.accounts.iter_mut().for_each(|state| state.next_sequence = *sequence);
-            }
+            (_, Response::Read(reply)) => self.mutate_accounts(&mut reply.body.accounts, random),
+            (_, Response::Accounts(accounts)) => self.mutate_accounts(accounts, random),
             (Self::ReplaceCertificate(replacement), Response::Certificate(certificate)) => {
                 *certificate = Some(replacement.clone());
             }
@@ -65,9 +72,6 @@ impl Mutation for ReadMutation {
             (Self::ReplaceSlots(status), Response::Slots(slots)) => slots.fill(status.clone()),
             (Self::Randomize, Response::Certificate(Some(certificate))) => {
                 certificate.transfer = redirect_transfer(&certificate.transfer, random);
-            }
-            (Self::Randomize, Response::Read(reply)) => {
-                reply.body.accounts.iter_mut().for_each(|state| falsify_account(state, random));
             }
             (Self::Randomize, Response::Slots(slots)) => {
                 slots.iter_mut().for_each(|status| falsify_slot(status, random));

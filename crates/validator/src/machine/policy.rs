@@ -62,7 +62,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::Vote(_) | Request::HintedVote(_) | Request::PartialVote(_) => {
             (Anyone, Payment, Current, Writes)
         }
-        Request::Read(_) => (Anyone, Payment, Current, Reads),
+        Request::Read(_) | Request::ReadUnsigned(_) => (Anyone, Payment, Current, Reads),
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
         Request::GetStatus => (Anyone, Status, AnyPhase, Reads),

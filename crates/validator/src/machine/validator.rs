@@ -311,6 +311,14 @@ impl Validator {
                 });
                 send_result(context, permit, reply.map(Response::Read).ok_or(Rejection::NotActive));
             }
+            Request::ReadUnsigned(addresses) => {
+                let accounts = context.ledger.get_locks().read_public_accounts(&addresses);
+                send_result(
+                    context,
+                    permit,
+                    accounts.map(Response::Accounts).ok_or(Rejection::NotActive),
+                );
+            }
             Request::QuerySlots(queries) => query_slots(context, server, permit, queries),
             Request::QuerySignedSlot { query, nonce } => {
                 query_signed_slot(context, server, permit, query, nonce)

@@ -3,10 +3,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use quorumpay_protocol::{
-    Amount, LockPosition, Memo, Sequence, SignedTransfer, Slot, Transfer,
+    Address, Amount, LockPosition, Memo, Sequence, SignedTransfer, Slot, Transfer,
     codec::get_encoded_length,
     limits::{MAX_MEMO_BYTES, TARGET_LIST_BYTES},
-    message::{Envelope, Request, Response},
+    message::{Envelope, ReadRequest, Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_validator::{
@@ -122,4 +122,20 @@ fn closed_connection_loses_its_queries_and_keeps_its_certificate() {
     assert_eq!(Vec::from_iter(replies.iter().map(|reply| reply.response.id)), [100]);
     assert_eq!(node.get_status().applied_count, 1);
     assert!(node.get_components().validator.is_idle());
+}
+
+#[test]
+fn unsigned_read_returns_the_states_of_a_signed_read() {
+    let mut cluster = Cluster::start(4, 2);
+    let addresses = vec![TestNetwork::derive_address(1), Address([9; 32])];
+    let request = ReadRequest { nonce: [0; 16], addresses: addresses.clone() };
+    let Response::Read(signed) = cluster.send_request(0, Request::Read(request)) else {
+        panic!("expected a signed read")
+    };
+    let expected = signed.body.accounts;
+    assert_ne!(expected[0], expected[1]);
+    assert_eq!(
+        cluster.send_request(0, Request::ReadUnsigned(addresses)),
+        Response::Accounts(expected)
+    );
 }

@@ -270,6 +270,7 @@ impl Host {
                 | Request::HintedVote(_)
                 | Request::PartialVote(_)
                 | Request::Read(_)
+                | Request::ReadUnsigned(_)
                 | Request::Report { start: 0, .. }
         ) {
             process

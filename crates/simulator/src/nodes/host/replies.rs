@@ -34,7 +34,10 @@ impl Host {
         match (request, &reply.response.body) {
             (Some(request), Response::Vote(reply)) => checker.check_vote(request, &reply.vote)?,
             (Some(Request::Read(request)), Response::Read(reply)) => {
-                checker.check_read(self.index, request, &reply.body.accounts)?;
+                checker.check_read(self.index, &request.addresses, &reply.body.accounts)?;
+            }
+            (Some(Request::ReadUnsigned(addresses)), Response::Accounts(accounts)) => {
+                checker.check_read(self.index, addresses, accounts)?;
             }
             (_, Response::Applied(results)) => {
                 for result in results {
