@@ -94,7 +94,7 @@ impl Wallet {
         self.send_command(Command::QueryState).await?;
         let is_usable = |progress: &Progress| progress.restore == RestoreState::NotNeeded;
         let progress = self
-            .wait_for_progress(|progress| progress.is_state_queryed || !is_usable(progress))
+            .wait_for_progress(|progress| progress.is_state_queried || !is_usable(progress))
             .await?;
         Some(progress).filter(is_usable).ok_or(WalletError::NeedsRestore)
     }
@@ -136,7 +136,7 @@ impl Wallet {
         loop {
             self.send_command(Command::Restore(policy)).await?;
             let progress = self.wait_for_progress(|progress| match progress.restore {
-                RestoreState::NotNeeded => progress.is_state_queryed,
+                RestoreState::NotNeeded => progress.is_state_queried,
                 RestoreState::Running(_) => false,
                 RestoreState::Needed | RestoreState::Unconfirmed { .. } => true,
             });

@@ -95,7 +95,7 @@ pub struct Progress {
     /// Certificates that a quorum has not provably applied yet.
     pub undelivered_count: usize,
     /// Whether a state query that began after the last request for one has succeeded.
-    pub is_state_queryed: bool,
+    pub is_state_queried: bool,
     pub restore: RestoreState,
     pub obstacle: Option<Obstacle>,
 }

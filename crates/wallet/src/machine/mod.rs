@@ -163,7 +163,7 @@ impl<S: Store> WalletMachine<S> {
 
     pub fn get_progress(&self) -> Progress {
         let header = &self.state.header;
-        let is_state_querying = matches!(self.in_flight, Some(InFlight::QueryState { .. }));
+        let is_querying_state = matches!(self.in_flight, Some(InFlight::QueryState { .. }));
         Progress {
             next_sequence: header.next_sequence,
             proven_balance: header.proven_balance,
@@ -171,7 +171,7 @@ impl<S: Store> WalletMachine<S> {
             missing_transfer_count: self.state.count_missing_transfers(),
             missing_sequences: self.state.get_missing_sequences().to_vec(),
             undelivered_count: self.get_undelivered_count(),
-            is_state_queryed: !self.needs_state_query && !is_state_querying,
+            is_state_queried: !self.needs_state_query && !is_querying_state,
             restore: self.restore,
             obstacle: self.obstacle.clone(),
         }
