@@ -40,6 +40,19 @@ fn wallet_killed_at_any_point_pays_exactly_once() {
     assert_eq!(account["credit_count"], KILL_COUNT + 1);
 }
 
+/// Runs `pay` while no gateway answers, until it signs before its timeout. An attempt that does not
+/// sign pays nothing, so the result is the same on a slow machine.
+fn leave_payment_pending(shell: &Shell, pay: &str) {
+    const NOT_SENT_EXIT_CODE: i32 = 14;
+    // After 5 s, the wallet would start moving to other routes.
+    let mut outputs = [1, 2, 4, 4, 4, 4, 4, 4].into_iter().map(|timeout_s| {
+        shell.build_command(&format!("{pay} --timeout {timeout_s}")).output().unwrap()
+    });
+    let output = outputs.find(|output| output.status.code() != Some(NOT_SENT_EXIT_CODE)).unwrap();
+    assert_eq!(output.status.code(), Some(6), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("wallet resume"));
+}
+
 #[test]
 fn new_payment_reports_the_pending_one_and_a_retry_is_not_a_second_payment() {
     let shell = Shell::start_devnet();
@@ -47,13 +60,11 @@ fn new_payment_reports_the_pending_one_and_a_retry_is_not_a_second_payment() {
     let pay = format!("wallet pay --wallet alice --to {}", shell.create_wallet("bob"));
     shell.signal_processes("gateway", Signal::KILL);
 
-    assert!(
-        shell.expect_error(6, &format!("{pay} --amount 1 --timeout 1")).contains("wallet resume")
-    );
+    leave_payment_pending(&shell, &format!("{pay} --amount 1"));
     let retry = shell.run_command(&format!("{pay} --amount 1 --direct"));
     assert_eq!(retry["is_repeat"], true);
 
-    shell.expect_error(6, &format!("{pay} --amount 2 --timeout 1"));
+    leave_payment_pending(&shell, &format!("{pay} --amount 2"));
     let other = shell.run_command(&format!("{pay} --amount 4 --direct"));
     assert_eq!(
         (&other["is_repeat"], &other["resumed"][0]["amount"]),
