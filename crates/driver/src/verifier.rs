@@ -1,7 +1,7 @@
 //! Checks certificates, and everything else in a gateway's reply that can be checked. Every terminal
 //! outcome can.
 
-use std::{mem::take, num::NonZeroUsize, sync::Arc};
+use std::{mem::take, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use lru::LruCache;
 use quorumpay_crypto::sha256;
@@ -114,6 +114,12 @@ impl Verifier {
             (_, reply) => matches!(reply, Reply::Failed(_)),
         };
         is_valid.then_some(reply)
+    }
+
+    /// Returns whether `operation` has a slot proof that is invalid at the Unix time `now`.
+    pub fn has_invalid_proof(&self, now: Duration, operation: &Operation) -> bool {
+        let Operation::QuerySlot { slot, proof, .. } = operation else { return false };
+        proof.verify(self.network.get_id(), slot, now).is_err()
     }
 
     fn verify_outcome(

@@ -18,8 +18,10 @@ enum ReplyKind {
     Pending,
 }
 
-fn classify_reply(reply: &Reply) -> ReplyKind {
+/// A gateway that refuses a proof may lie or have a wrong clock, so `is_proof_invalid` must confirm it.
+fn classify_reply(reply: &Reply, is_proof_invalid: impl Fn() -> bool) -> ReplyKind {
     match reply {
+        Reply::Failed(Failure::InvalidProof(_)) if is_proof_invalid() => ReplyKind::Result,
         Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded) => ReplyKind::Shed,
         Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown))
         | Reply::Failed(Failure::InvalidCertificate) => ReplyKind::Result,
@@ -115,7 +117,7 @@ impl GatewayRouter {
         if is_awaited {
             open.record_reply(now, &mut self.set);
         }
-        match classify_reply(&reply) {
+        match classify_reply(&reply, || self.verifier.has_invalid_proof(now, &open.operation)) {
             ReplyKind::Result => {
                 open.record_result(now, gateway, &mut self.set);
                 return self.complete_operation(tag, reply);

@@ -4,4 +4,5 @@ mod failover;
 mod model;
 mod overload;
 mod ranking;
+mod slot_proofs;
 mod slow_link;

@@ -16,8 +16,9 @@ use quorumpay_client::{
     stream::{FrameBuilder, PROBE_FRAME, TaggedOperation, decode_frame},
 };
 use quorumpay_protocol::{
-    AccountState, Address, Amount, GatewayEntry, Memo, Network, Output, Sequence, SignedTransfer,
-    Slot, Transfer, testing::TestNetwork,
+    AccountState, Address, Amount, GatewayEntry, Memo, Network, Output, Sequence, Signed,
+    SignedTransfer, Slot, Transfer, ValidatorIndex, access::AccessError, message::SlotState,
+    testing::TestNetwork,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -45,6 +46,8 @@ pub enum Fault {
     /// It reaches no validator.
     Partitioned,
     ShedsReads,
+    /// It answers every slot query with `InvalidProof`.
+    RefusesProofs,
 }
 
 #[derive(Default)]
@@ -122,6 +125,16 @@ impl Model {
             download_end: 0,
             has_input: true,
             rng: ChaCha8Rng::seed_from_u64(2),
+        }
+    }
+
+    /// Adds each validator's statement that it has locked `slot`, for a nonce of zeros.
+    pub fn sign_slot_report(&mut self, slot: Slot) {
+        let (test, context) = (TestNetwork::new(4, &[1]), ([0; 16], slot));
+        for (signer, key) in (0..).map(ValidatorIndex).zip(&test.validator_keys) {
+            let committee = test.network.get_committee();
+            let state = Signed::sign(committee, signer, key, &context, SlotState::Locked);
+            self.slot_report.states.push(state);
         }
     }
 
@@ -285,6 +298,9 @@ impl Model {
                 gateway.payment_count += 1;
                 let is_replay = transfer.transfer.get_slot().sequence.0 == REPLAY_SEQUENCE;
                 (Reply::Outcome(Outcome::Refused(Refusal::InsufficientFunds)), is_replay)
+            }
+            Operation::QuerySlot { .. } if gateway.fault == Some(Fault::RefusesProofs) => {
+                (Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature)), false)
             }
             Operation::QuerySlot { .. } => (Reply::Slot(self.slot_report.clone()), false),
             _ => {

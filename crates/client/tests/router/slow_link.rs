@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_client::Operation;
-use quorumpay_protocol::{
-    Signed, ValidatorIndex, access::SlotProof, limits::MAX_OUTPUTS, message::SlotState,
-    testing::TestNetwork,
-};
+use quorumpay_protocol::{access::SlotProof, limits::MAX_OUTPUTS, testing::TestNetwork};
 
 use crate::model::{Fault, Model};
 
@@ -60,17 +57,7 @@ fn large_reply_is_requested_once() {
     let test = TestNetwork::new(4, &[1]);
     let transfer = test.sign_transfer(0, 0, &[(1, 1); MAX_OUTPUTS]);
     let (slot, proof) = (*transfer.transfer.get_slot(), SlotProof::Transfer((&transfer).into()));
-    model.slot_report.states.extend((0..).map(ValidatorIndex).zip(&test.validator_keys).map(
-        |(signer, key)| {
-            Signed::sign(
-                test.network.get_committee(),
-                signer,
-                key,
-                &([0; 16], slot),
-                SlotState::Locked,
-            )
-        },
-    ));
+    model.sign_slot_report(slot);
     model.slot_report.transfers.push(transfer);
     let tag = model.submit_operation(Operation::QuerySlot { slot, proof, nonce: [0; 16] });
     model.run_until_idle();
