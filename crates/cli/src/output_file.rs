@@ -1,4 +1,5 @@
-//! The files that output options name. A mistyped path must not destroy a key or a wallet.
+//! The files that output options name. A mistyped path must not destroy a key, a wallet or
+//! a validator's state.
 //!
 //! Such files are recognized by their contents, so a link, a copy and another wallet are covered too.
 
@@ -16,6 +17,14 @@ const PREFIX_BYTES: u64 = 4096;
 const SEED_BYTES: usize = 32;
 /// The magic numbers of redb, of SQLite and of SQLite's write-ahead log.
 const STORE_PREFIXES: [&[u8]; 3] = [b"redb\x1a\n", b"SQLite format 3\0", b"\x37\x7f\x06"];
+const WATERMARK_PREFIX: &[u8] = b"QPWM";
+/// Directories whose files have no magic number, and the names by which each is recognized.
+const PROTECTED_DIRECTORIES: [(&[&str], &str); 3] = [
+    // The TypeScript SDK uses LevelDB.
+    (&["CURRENT", "LOCK"], "a wallet's store"),
+    (&["log.header"], "in a validator's data directory"),
+    (&["archive.records.index"], "in a validator's archive directory"),
+];
 
 #[derive(Debug, thiserror::Error)]
 #[error("{path} is {description}, and is never overwritten; choose another output path")]
@@ -35,7 +44,7 @@ pub fn check_output_path(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Creates or truncates `path`, unless it is a key or a wallet's file.
+/// Creates or truncates `path`, unless it is protected.
 pub fn create_output_file(path: &Path) -> anyhow::Result<File> {
     check_replaceable(path)?;
     File::create(path).with_context(|| describe_failure(path))
@@ -52,18 +61,17 @@ fn describe_failure(path: &Path) -> String {
 
 fn check_replaceable(path: &Path) -> anyhow::Result<()> {
     let prefix = read_prefix(path).with_context(|| describe_failure(path))?;
-    let description = describe_protected_contents(&prefix);
-    match description.or_else(|| is_leveldb_file(path).then_some("a wallet's store")) {
+    match describe_protected_directory(path).or_else(|| describe_protected_contents(&prefix)) {
         Some(description) => Err(ProtectedFileError { path: path.into(), description }.into()),
         None => Ok(()),
     }
 }
 
-/// The files of the TypeScript SDK's store have no magic number.
-fn is_leveldb_file(path: &Path) -> bool {
-    let has_markers =
-        |path: PathBuf| ["CURRENT", "LOCK"].iter().all(|name| path.with_file_name(name).is_file());
-    fs::canonicalize(path).is_ok_and(has_markers)
+fn describe_protected_directory(path: &Path) -> Option<&'static str> {
+    let path = fs::canonicalize(path).ok()?;
+    PROTECTED_DIRECTORIES.into_iter().find_map(|(names, description)| {
+        names.iter().all(|name| path.with_file_name(name).is_file()).then_some(description)
+    })
 }
 
 /// Returns no bytes unless `path` is a regular file: reading a pipe would block.
@@ -86,6 +94,8 @@ fn describe_protected_contents(prefix: &[u8]) -> Option<&'static str> {
         Some("32 bytes long, like a key that an SDK has exported")
     } else if has_public_key && table.contains_key("version") && table.len() == 2 {
         Some("a wallet's manifest")
+    } else if prefix.starts_with(WATERMARK_PREFIX) {
+        Some("a validator's watermark")
     } else {
         STORE_PREFIXES.iter().any(|magic| prefix.starts_with(magic)).then_some("a wallet's store")
     }

@@ -1,6 +1,8 @@
-//! No output option overwrites a key or a wallet's file.
+//! No output option overwrites a key, or a wallet's or validator's file.
 
 use std::{fs, os::unix::fs::symlink};
+
+use rustix::process::Signal;
 
 use crate::shell::Shell;
 
@@ -39,4 +41,19 @@ fn output_options_refuse_keys_and_wallet_files_also_through_links() {
         shell.run_command(&format!("{command} output"));
     }
     shell.wait_for_balance("bob", 2);
+}
+
+#[test]
+fn output_option_refuses_the_files_of_a_validator() {
+    let mut shell = Shell::start_devnet();
+    shell.stop_devnet(Signal::TERM);
+    shell.run_command("genesis keygen --key-directory keys");
+    let command =
+        "genesis describe --key-directory keys --network-name n --name v --endpoint 127.0.0.1:1";
+    let data_files = fs::read_dir(shell.get_path("devnet/validator-0/data")).unwrap();
+    let watermark = shell.get_path("devnet/validator-0/key/watermark");
+    for path in data_files.map(|entry| entry.unwrap().path()).chain([watermark]) {
+        let message = shell.expect_error(3, &format!("{command} --output {}", path.display()));
+        assert!(message.contains("a validator's"), "{message}");
+    }
 }
