@@ -1,7 +1,8 @@
 //! A client of the indexer's API. Pages are the indexer's claims: only a certificate is proof.
 
-use std::time::Duration;
+use std::{fmt::Display, time::Duration};
 
+use quorumpay_protocol::{CertificateFile, TransferId};
 use reqwest::{StatusCode, header::AUTHORIZATION, redirect::Policy};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
@@ -41,6 +42,12 @@ struct PageQuery<'a> {
     cursor: Option<&'a str>,
     limit: usize,
     wait_ms: Option<u128>,
+}
+
+#[derive(Serialize)]
+struct CertificateQuery<'a> {
+    account: &'a str,
+    output_index: Option<u16>,
 }
 
 #[derive(Clone)]
@@ -108,13 +115,37 @@ impl IndexerClient {
         self.fetch_json(&format!("{address}/transfers/{sequence}"), (), self.timeout).await
     }
 
+    /// Returns the unverified certificate of the transfer `id`, which `account` has sent or received.
+    /// With `output_index`, which a recipient needs, it has that output alone.
+    pub async fn read_certificate(
+        &self,
+        account: &str,
+        id: TransferId,
+        output_index: Option<u16>,
+    ) -> Result<CertificateFile, ClientError> {
+        let (path, query) =
+            (format!("transfers/{id}/certificate"), CertificateQuery { account, output_index });
+        let body = self.fetch_body(&path, query, self.timeout).await?;
+        CertificateFile::decode(&body).map_err(|error| report_malformed(StatusCode::OK, error))
+    }
+
     async fn fetch_json<T: DeserializeOwned>(
         &self,
         path: &str,
         query: impl Serialize,
         duration: Duration,
     ) -> Result<T, ClientError> {
-        let url = format!("{}/v1/accounts/{path}", self.base_url);
+        let body = self.fetch_body(&format!("accounts/{path}"), query, duration).await?;
+        serde_json::from_slice(&body).map_err(|error| report_malformed(StatusCode::OK, error))
+    }
+
+    async fn fetch_body(
+        &self,
+        path: &str,
+        query: impl Serialize,
+        duration: Duration,
+    ) -> Result<Vec<u8>, ClientError> {
+        let url = format!("{}/v1/{path}", self.base_url);
         let fetch = async {
             loop {
                 let mut request = self.http.get(&url).query(&query);
@@ -132,21 +163,22 @@ impl IndexerClient {
     }
 }
 
-async fn read_response<T: DeserializeOwned>(
-    mut response: reqwest::Response,
-) -> Result<T, ClientError> {
-    let (status, mut body) = (response.status().as_u16(), Vec::new());
+async fn read_response(mut response: reqwest::Response) -> Result<Vec<u8>, ClientError> {
+    let (status, mut body) = (response.status(), Vec::new());
     while let Some(chunk) = response.chunk().await? {
         body.extend_from_slice(&chunk);
         if body.len() > MAX_RESPONSE_BYTES {
             return Err(ClientError::TooLarge);
         }
     }
-    let reject =
-        |error: serde_json::Error| ClientError::Malformed { status, cause: error.to_string() };
-    if response.status().is_success() {
-        return serde_json::from_slice(&body).map_err(reject);
+    if status.is_success() {
+        return Ok(body);
     }
-    let ProblemDocument { code, detail } = serde_json::from_slice(&body).map_err(reject)?;
-    Err(ClientError::Problem { status, code, detail })
+    let ProblemDocument { code, detail } =
+        serde_json::from_slice(&body).map_err(|error| report_malformed(status, error))?;
+    Err(ClientError::Problem { status: status.as_u16(), code, detail })
+}
+
+fn report_malformed(status: StatusCode, cause: impl Display) -> ClientError {
+    ClientError::Malformed { status: status.as_u16(), cause: cause.to_string() }
 }

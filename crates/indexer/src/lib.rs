@@ -16,8 +16,10 @@ mod ingest;
 mod server;
 mod sources;
 mod store;
+mod vote_time;
 
 pub use client::{ClientError, IndexerClient};
 pub use config::Config;
 pub use http::access::Credential;
 pub use server::{Indexer, run};
+pub use vote_time::compute_vote_time;

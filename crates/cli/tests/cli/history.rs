@@ -1,4 +1,4 @@
-//! `quorumpay wallet history` and `wallet sign-query`, with indexers that are behind or private.
+//! `quorumpay wallet history` and `wallet sign-query`, with indexers that are behind, lying or private.
 
 use std::{
     io::{BufRead, BufReader, Write},
@@ -9,6 +9,7 @@ use quorumpay_harness::{cluster::ClusterOptions, process_id::ProcessId};
 use quorumpay_indexer::{ClientError, IndexerClient};
 use quorumpay_protocol::{ValidatorIndex, testing::TestNetwork};
 use quorumpay_wallet::{KeyOrigin, WalletDirectory};
+use serde_json::Value;
 
 use crate::{
     indexer::restart_indexer,
@@ -59,27 +60,93 @@ async fn indexer_that_is_behind_is_skipped_or_reported() {
     assert_eq!(shell.read_file("history.csv").lines().count(), 1002);
 }
 
+/// Returns the URL of a proxy of `indexer_url` that passes each path and response body to `falsify_body`.
+fn start_lying_indexer(
+    indexer_url: String,
+    falsify_body: impl Fn(&str, &mut Vec<u8>) + Send + 'static,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, runtime) = (listener.local_addr().unwrap(), tokio::runtime::Handle::current());
+    std::thread::spawn(move || {
+        let client = reqwest::Client::new();
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let head: String = lines.take_while(|line| !line.is_empty()).collect();
+            let Some(path) = head.split(' ').nth(1) else { continue };
+            let fetch_body =
+                async { client.get(format!("{indexer_url}{path}")).send().await?.bytes().await };
+            let mut body = runtime.block_on(fetch_body).unwrap().to_vec();
+            falsify_body(path, &mut body);
+            stream.write_all(&[b"HTTP/1.0 200 OK\r\n\r\n", &body[..]].concat()).ok();
+        }
+    });
+    format!("http://{address}")
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn indexer_that_lists_less_than_it_claims_is_reported() {
+async fn indexer_that_alters_omits_or_repeats_an_entry_is_reported() {
     let (test, shell) = start_cluster(None).await;
     test.settle_transfer(test.keys.sign_transfer(0, 0, &[(1, 1)])).await;
-    test.assert_converges(1).await;
-    for (cursor, expected) in [("null", "0 of the 1 credits"), ("\"00\"", "page has 0 entries")] {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap();
-        // One body serves as the counts and as the page.
-        let counts = r#""next_sequence":"0","credit_count":"1""#;
-        let body = format!(r#"{{{counts},"entries":[],"cursor":{cursor},"is_current":true}}"#);
-        std::thread::spawn(move || {
-            for mut stream in listener.incoming().take(2).map(Result::unwrap) {
-                BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
-                write!(stream, "HTTP/1.0 200 OK\r\n\r\n{body}").unwrap();
-            }
-        });
-        let command = format!("wallet history --wallet payee --indexer http://{address}");
+    test.settle_transfer(test.keys.sign_transfer(0, 1, &[(1, 2), (2, 3), (1, 4)])).await;
+    test.assert_converges(2).await;
+    let url = &test.get_network().get_file().indexers[0];
+    let expect_failure = |wallet: &str, proxy_url: String, expected: &str| {
+        let command =
+            format!("wallet history --wallet {wallet} --csv out.csv --indexer {proxy_url}");
         let message = shell.expect_error(7, &command);
         assert!(message.contains(expected), "{message}");
+        assert!(!shell.get_path("out.csv").exists());
+    };
+    let falsify_page = |edit_page: Box<dyn Fn(&mut Value) + Send>| {
+        start_lying_indexer(url.clone(), move |path, body| {
+            if path.contains("/history") {
+                let mut page = serde_json::from_slice(body).unwrap();
+                edit_page(&mut page);
+                *body = page.to_string().into();
+            }
+        })
+    };
+    let remove_entry = |index| {
+        falsify_page(Box::new(move |page| {
+            drop(page["entries"].as_array_mut().unwrap().remove(index))
+        }))
+    };
+
+    let other_address = test.get_network().format_address(&TestNetwork::derive_address(3));
+    for (wallet, counterparty, entry_count) in [("payer", "recipient", 4), ("payee", "sender", 3)] {
+        let honest_url = falsify_page(Box::new(|_| {}));
+        let history =
+            shell.run_command(&format!("wallet history --wallet {wallet} --indexer {honest_url}"));
+        assert_eq!(history["entries"].as_array().unwrap().len(), entry_count);
+        for (field, value) in [
+            (counterparty, Value::from(&*other_address)),
+            ("amount", "9.000000".into()),
+            ("memo_hex", "00".into()),
+            ("sequence", "7".into()),
+            ("indexed_at", "2020-01-01T00:00:00Z".into()),
+            ("output_index", 0.into()),
+        ] {
+            let proxy_url =
+                falsify_page(Box::new(move |page| page["entries"][0][field] = value.clone()));
+            expect_failure(wallet, proxy_url, "differs from the certificate");
+        }
+        let proxy_url =
+            falsify_page(Box::new(|page| page["entries"][1] = page["entries"][0].clone()));
+        expect_failure(wallet, proxy_url, "repeats");
+        let proxy_url = start_lying_indexer(url.clone(), |path, body| {
+            if path.contains("/certificate") {
+                *body.last_mut().unwrap() ^= 1;
+            }
+        });
+        expect_failure(wallet, proxy_url, "invalid certificate");
     }
+    for index in 0..3 {
+        expect_failure("payer", remove_entry(index), "omits or repeats a debit");
+    }
+    expect_failure("payer", remove_entry(3), "of the 2 transfers");
+    expect_failure("payee", remove_entry(1), "2 of the 3 credits");
+    let proxy_url = falsify_page(Box::new(|page| page["cursor"] = "00".into()));
+    expect_failure("payee", proxy_url, "page has 3 entries");
 }
 
 #[tokio::test(flavor = "multi_thread")]

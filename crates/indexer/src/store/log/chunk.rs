@@ -8,9 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::{Itertools, izip};
 use jiff::Timestamp;
 use quorumpay_protocol::{
-    Hash, HashedRecord, NetworkId, Output, Outputs, Transfer, TransferId, VoteBody,
+    Hash, HashedRecord, NetworkId, Output, Outputs, Transfer, TransferId,
     codec::{read_varint, write_varint},
 };
+
+use crate::vote_time::{SortedVotes, to_timestamp};
 
 /// About 3 KB of single payments, which is within one block.
 pub const CHUNK_LENGTH: usize = 32;
@@ -53,10 +55,8 @@ impl StoredTransfer {
         self.whole.map_or_else(|| self.head.compute_id(network_id), |(id, _)| id)
     }
 
-    /// Saturates in the year 9999, which only more than f faulty validators can cause.
     pub fn get_vote_time(&self) -> Timestamp {
-        let time_ms = self.vote_time_ms.try_into().unwrap_or(i64::MAX);
-        Timestamp::from_millisecond(time_ms).unwrap_or(Timestamp::MAX)
+        to_timestamp(self.vote_time_ms)
     }
 
     /// Iterates over the index of the first output of each segment.
@@ -67,25 +67,16 @@ impl StoredTransfer {
 
 /// Returns the chunks of a verified record.
 pub fn build_chunks(HashedRecord { record, ids, tree }: &HashedRecord) -> Vec<Chunk> {
-    let vote_bodies = record.votes.iter().map(|vote| &vote.body);
-    let vote_bodies = vote_bodies.sorted_by_key(|vote_body| vote_body.timestamp_ms).collect_vec();
+    let votes = SortedVotes::new(&record.votes);
     let leaves = izip!(record.indexes.iter(), &record.transfers, ids).collect_vec();
     let chunks = leaves.chunks(CHUNK_LENGTH).map(|leaves| {
         let transfers = leaves.iter().map(|&(index, transfer, id)| {
-            StoredTransfer::new(transfer, *id, find_median_time_ms(&vote_bodies, index))
+            StoredTransfer::new(transfer, *id, votes.find_median_time_ms(index))
         });
         let cover = tree.get_cover(leaves.iter().map(|(index, ..)| *index));
         Chunk { cover, transfers: transfers.collect() }
     });
     chunks.collect()
-}
-
-/// Returns the median timestamp of those `sorted_bodies` that accept the leaf `index`. They are at
-/// least 2f + 1, so it lies between the timestamps of two honest validators.
-fn find_median_time_ms(sorted_bodies: &[&VoteBody], index: usize) -> u64 {
-    let mut accepting = sorted_bodies.iter().filter(|vote_body| !vote_body.refused.contains(index));
-    let middle = accepting.clone().count() / 2;
-    accepting.nth(middle).expect("a quorum accepts each transfer of a verified record").timestamp_ms
 }
 
 /// Iterates over the segments of `transfer`, each with the index of its first output.

@@ -2,6 +2,7 @@
 
 mod reader;
 mod row;
+mod verifier;
 
 use std::{
     num::NonZeroUsize,

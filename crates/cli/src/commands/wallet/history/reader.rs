@@ -1,4 +1,4 @@
-//! Reads an account's history from the first indexer that has all that the validators count.
+//! Reads an account's history from the first indexer that proves all that the validators count.
 
 use std::{
     thread::sleep,
@@ -6,14 +6,18 @@ use std::{
 };
 
 use anyhow::anyhow;
+use futures::future::try_join_all;
 use quorumpay_indexer::{
     ClientError, Credential, IndexerClient,
-    http::schema::{Direction, MAX_PAGE_LENGTH},
+    http::schema::{Direction, HistoryEntry, MAX_PAGE_LENGTH},
 };
-use quorumpay_protocol::{AccountState, SigningKey};
+use quorumpay_protocol::{AccountState, CertificateFile, SigningKey, TransferId};
 use tokio::runtime::Runtime;
 
-use super::row::Row;
+use super::{
+    row::Row,
+    verifier::{HistoryVerifier, is_same_certificate},
+};
 use crate::{
     commands::wallet::{
         session::Session,
@@ -27,6 +31,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval at which an indexer polls its sources.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Reaches an indexer's default limit of 400 lookups per second at a round trip of 40 ms.
+const MAX_CONCURRENT_LOOKUPS: usize = 16;
 
 enum ReadError {
     /// Another indexer may succeed.
@@ -100,7 +106,7 @@ impl<'a> HistoryReader<'a> {
         let (session, mut client) = (self.session, IndexerClient::new(url, REQUEST_TIMEOUT)?);
         self.wait_for_counts(&mut client)?;
         let (mut cursor, mut remaining_count) = (None::<String>, self.limit);
-        let (mut transfer_count, mut credit_count) = (0, 0);
+        let mut verifier = HistoryVerifier::default();
         while remaining_count > 0 {
             let limit = remaining_count.min(MAX_PAGE_LENGTH);
             let page = self.send_request(&mut client, async |client, address| {
@@ -113,25 +119,44 @@ impl<'a> HistoryReader<'a> {
                 )));
             }
             remaining_count -= length;
-            for entry in page.entries {
-                match entry.direction {
-                    Direction::Debit => {
-                        transfer_count += u64::from(entry.payment.output_index == 0)
-                    }
-                    Direction::Credit => credit_count += 1,
-                }
+            self.verify_page(&mut client, &mut verifier, &page.entries)?;
+            for entry in &page.entries {
                 let row = Row::new(&session.network, &session.directory.get_address(), entry);
                 add_row(row.map_err(ReadError::Indexer)?)?;
             }
             cursor = page.cursor;
             if cursor.is_none() {
-                return self.check_counts(transfer_count, credit_count);
+                return self.check_counts(verifier.count_transfers(), verifier.count_credits());
             }
         }
         Ok(())
     }
 
-    /// Waits until the indexer claims the expected counts, which is all that a partial listing can check.
+    /// Fetches the certificates of `entries`, and passes both to `verifier`.
+    fn verify_page(
+        &mut self,
+        client: &mut IndexerClient,
+        verifier: &mut HistoryVerifier,
+        entries: &[HistoryEntry],
+    ) -> Result<(), ReadError> {
+        let groups: Vec<_> = entries.chunk_by(is_same_certificate).collect();
+        for groups in groups.chunks(MAX_CONCURRENT_LOOKUPS) {
+            let files = self.send_request(client, async |client, address| {
+                try_join_all(
+                    groups.iter().map(|group| fetch_certificate(client, address, &group[0])),
+                )
+                .await
+            })?;
+            for (group, file) in groups.iter().zip(&files) {
+                verifier
+                    .verify_entries(&self.session.network, group, file)
+                    .map_err(ReadError::Indexer)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until the indexer claims the expected counts.
     fn wait_for_counts(&mut self, client: &mut IndexerClient) -> Result<(), ReadError> {
         let mut deadline = None;
         loop {
@@ -178,4 +203,13 @@ impl<'a> HistoryReader<'a> {
             }
         }
     }
+}
+
+async fn fetch_certificate(
+    client: &IndexerClient,
+    address: &str,
+    HistoryEntry { direction, payment }: &HistoryEntry,
+) -> Result<CertificateFile, ClientError> {
+    let output_index = (*direction == Direction::Credit).then_some(payment.output_index);
+    client.read_certificate(address, TransferId(payment.transfer_id.0), output_index).await
 }

@@ -27,7 +27,7 @@ pub(super) struct Row {
 }
 
 impl Row {
-    pub(super) fn new(network: &Network, account: &Address, entry: HistoryEntry) -> Result<Self> {
+    pub(super) fn new(network: &Network, account: &Address, entry: &HistoryEntry) -> Result<Self> {
         let HistoryEntry { direction, payment } = entry;
         let (own, other) = match direction {
             Direction::Debit => (&payment.sender, &payment.recipient),
@@ -36,7 +36,7 @@ impl Row {
         ensure!(network.parse_address(own)? == *account, "it lists a payment of {own}");
         Ok(Self {
             indexed_at: format!("{:.3}", payment.indexed_at),
-            direction,
+            direction: *direction,
             amount: payment.amount.0,
             counterparty: network.format_address(&network.parse_address(other)?),
             memo: String::from_utf8_lossy(&payment.memo_hex).into(),
