@@ -7,6 +7,9 @@ use super::{Scenario, scenario::WARM_UP, source::Payment};
 const GOODPUT_WINDOW: Duration = Duration::from_secs(2);
 /// The windows overlap, and start at multiples of this.
 const WINDOW_STEP: Duration = Duration::from_millis(250);
+/// After an outage, the slow validator first serves requests that a liar may have made obsolete. The
+/// recovery time covers that.
+const OUTAGE_BACKLOG_TIME: Duration = Duration::from_secs(1);
 const MIN_GOODPUT_RATIO: f64 = 0.9;
 const MAX_VOTE_AMPLIFICATION: f64 = 1.2;
 const MAX_RECOVERY_TIME: Duration = Duration::from_secs(10);
@@ -54,7 +57,7 @@ impl Measurements {
             .take_while(|start| *start + GOODPUT_WINDOW <= end);
         let is_undisturbed = |start: &Duration| {
             outage.as_ref().is_none_or(|outage| {
-                *start + GOODPUT_WINDOW <= outage.start || *start >= outage.end
+                *start + GOODPUT_WINDOW <= outage.start || *start >= outage.end + OUTAGE_BACKLOG_TIME
             })
         };
         let ratios = starts.filter(is_undisturbed).map(|start| {
