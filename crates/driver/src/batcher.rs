@@ -14,11 +14,11 @@ use quorumpay_sansio::Backoff;
 
 use crate::context::Context;
 
-/// A batch costs a validator as much as 50 transfers, so larger batches relieve one that has a queue. With
-/// more than this many open, each further one doubles the interval. That is 30 to 60 ms of latency.
-const MAX_QUEUED_BATCHES: usize = 6;
-/// Batches in transit do not count, up to those of a round trip between continents.
-const MAX_BATCHES_IN_TRANSIT: usize = 16;
+/// A batch costs a validator as much as 50 transfers, so larger batches relieve one that has a queue. The
+/// interval grows until a gateway has about this many in that queue, beyond the one in service.
+const QUEUED_BATCH_COUNT: u32 = 2;
+/// A batch is not queued during its round trip, up to that between continents.
+const MAX_TRANSIT_TIME: Duration = Duration::from_millis(200);
 /// A gateway sends a quarter of its window at once, so a longer interval would limit its rate.
 const MAX_INTERVAL: Duration = Duration::from_millis(40);
 /// Twice this many transfers are divided, so that sending, verifying and applying them overlap.
@@ -46,24 +46,21 @@ impl<I> Batcher<I> {
     }
 
     /// Returns all waiting items, as batches, if it is time. `open_batches` has the start times of the
-    /// batches that lack a quorum, ascending. Those that left together count as one.
+    /// batches that lack a quorum, ascending.
     pub fn poll_batches<T>(
         &mut self,
         context: &mut Context<T>,
-        open_batches: impl Iterator<Item = Duration>,
+        mut open_batches: impl Iterator<Item = Duration>,
     ) -> Vec<Vec<I>> {
         if self.items.is_empty() || !context.timer.poll_deadline(self.next_batch_time) {
             return Vec::new();
         }
         let now = context.get_time();
-        let round_trip =
-            context.peers.get_quorum_round_trip(now, self.class).unwrap_or(Duration::MAX);
-        let transit_count =
-            (round_trip.div_duration_f32(self.delay) as usize).min(MAX_BATCHES_IN_TRANSIT);
-        let mut start_times = Vec::from_iter(open_batches);
-        start_times.dedup();
-        let excess = (start_times.len() + 1).saturating_sub(MAX_QUEUED_BATCHES + transit_count);
-        let interval = Backoff::new(self.delay, MAX_INTERVAL).get_delay(excess as u32);
+        let round_trip = context.peers.get_quorum_round_trip(now, self.class);
+        let transit_time = round_trip.map_or(MAX_TRANSIT_TIME, |time| time.min(MAX_TRANSIT_TIME));
+        // The oldest may be a lone transfer that waits for a lagging validator.
+        let age = open_batches.nth(1).map_or(Duration::ZERO, |time| now.saturating_sub(time));
+        let interval = (age.saturating_sub(transit_time) / QUEUED_BATCH_COUNT).min(MAX_INTERVAL);
         let skipped = round_down(interval.saturating_sub(self.delay), self.delay);
         self.next_batch_time = round_down(now, self.delay) + self.delay + skipped;
         std::iter::from_fn(|| (!self.items.is_empty()).then(|| self.take_batch())).collect()

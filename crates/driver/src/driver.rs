@@ -54,7 +54,7 @@ impl<T: Clone> Driver<T> {
         self.submit_in_class(now, tag, operation, TransferClass::Regular);
     }
 
-    /// `class` applies if the operation is a transfer.
+    /// `class` applies to transfers and to batched reads.
     pub fn submit_in_class(
         &mut self,
         now: Duration,
@@ -73,7 +73,7 @@ impl<T: Clone> Driver<T> {
                 self.transfers.submit_transfer(context, submitter, candidate);
             }
             Verified::Read { address, min_sequence } => {
-                self.reads.submit_read(now, tag, address, min_sequence);
+                self.reads.submit_read(now, tag, address, min_sequence, class);
             }
             Verified::ReadSigned { request, sequence } => {
                 let answers = Answers::for_read(&request, sequence);

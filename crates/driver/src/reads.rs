@@ -10,27 +10,28 @@ use quorumpay_protocol::{
     cost::RequestClass,
     message::{Request, Response},
 };
-use quorumpay_sansio::{Backoff, Budget};
+use quorumpay_sansio::Budget;
 
 use crate::{
-    DriverConfig, Failure, Reply,
+    DriverConfig, Failure, Reply, TransferClass, ValidatorSet,
     batcher::Batcher,
     context::Context,
-    peers::WORK_PER_RETRY,
+    peers::{REQUEST_COST_IN_TRANSFERS, WORK_PER_RETRY},
     request::{Component, EncodedRequest},
-    round::Round,
+    round::{RETRY_BACKOFF, RetryTimer, Round},
 };
 
-/// How long a read that lacks a quorum at its `min_sequence` waits for further replies, before it enters
-/// another batch. The maximum exceeds any round trip, so that the slowest honest validator is heard.
-const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(4), Duration::from_millis(512));
-/// Such retries, beyond their share of the new reads: ten each for a hundred readers per second.
+/// A validator's cost for this many reads is that of one transfer.
+const READS_PER_TRANSFER: usize = 8;
+/// Reads that enter a second batch, beyond their share of the new ones: ten retries each for a hundred
+/// readers per second.
 const RETRY_BUDGET: Budget = Budget::new(1000, 1000);
 
 struct Read<T> {
     tag: T,
     address: Address,
     min_sequence: Sequence,
+    class: TransferClass,
     deadline: Duration,
     retry_count: u32,
 }
@@ -42,13 +43,16 @@ struct OpenBatch<T> {
     address_count: usize,
     /// The unanswered reads, each with its index in the request.
     reads: Vec<(usize, Read<T>)>,
-    replies: Vec<Vec<AccountState>>,
-    /// The length of `replies` at the last evaluation.
-    evaluated_count: usize,
+    /// The latest of each validator.
+    replies: Vec<(ValidatorIndex, Vec<AccountState>)>,
+    needs_evaluation: bool,
     /// The most stale replies of a read that can still be answered, at the last evaluation.
     stale_count: usize,
-    /// When a quorum had replied and no further reply was expected.
-    wait_start: Option<Duration>,
+    /// The validators that gave those reads a stale reply.
+    stale: ValidatorSet,
+    retry_timer: RetryTimer,
+    /// When a quorum had replied.
+    quorum_time: Option<Duration>,
     /// The earliest deadline or retry of `reads`.
     scan_time: Duration,
 }
@@ -64,9 +68,11 @@ impl<T: Clone> OpenBatch<T> {
             address_count: reads.len(),
             reads: reads.into_iter().enumerate().collect(),
             replies: Vec::new(),
-            evaluated_count: 0,
+            needs_evaluation: false,
+            stale: ValidatorSet::default(),
+            retry_timer: RetryTimer::new(RETRY_BACKOFF),
             stale_count: 0,
-            wait_start: None,
+            quorum_time: None,
             scan_time: Duration::ZERO,
         }
     }
@@ -74,7 +80,7 @@ impl<T: Clone> OpenBatch<T> {
     /// Returns the reads that enter another batch.
     fn poll(&mut self, context: &mut Context<T>, retry_budget: &mut Budget) -> Vec<Read<T>> {
         let has_quorum = self.replies.len() >= context.get_quorum();
-        if has_quorum && self.replies.len() > self.evaluated_count {
+        if has_quorum && std::mem::take(&mut self.needs_evaluation) {
             self.answer_reads(context);
         }
         if self.reads.is_empty() {
@@ -84,9 +90,11 @@ impl<T: Clone> OpenBatch<T> {
             (context.get_quorum() + self.stale_count).saturating_sub(self.replies.len());
         let recipients = self.round.poll_recipients(context, missing_count);
         context.send_request(recipients, &self.request);
-        if has_quorum && self.wait_start.is_none() && !self.round.poll_expected(&mut context.timer)
+        if !self.stale.is_empty()
+            && !self.round.poll_expected(&mut context.timer)
+            && self.retry_timer.poll_retry(&mut context.timer)
         {
-            (self.wait_start, self.scan_time) = (Some(context.get_time()), Duration::ZERO);
+            self.retry_stale_validators(context);
         }
         match context.timer.poll_deadline(self.scan_time) {
             true => self.take_due_reads(context, retry_budget),
@@ -94,60 +102,72 @@ impl<T: Clone> OpenBatch<T> {
         }
     }
 
+    /// The other replies still count, so a false reply makes work for its author alone.
+    fn retry_stale_validators(&mut self, context: &mut Context<T>) {
+        let idle = context.peers.get_available(RequestClass::Read) - self.round.get_outstanding();
+        let cost = REQUEST_COST_IN_TRANSFERS + self.address_count / READS_PER_TRANSFER;
+        let validators =
+            context.peers.withdraw_retries(context.get_time(), self.stale & idle, cost);
+        self.round.record_request(validators);
+        context.send_request(validators, &self.request);
+    }
+
     /// Answers each read for which a quorum of replies has reached its `min_sequence`.
     fn answer_reads(&mut self, context: &mut Context<T>) {
-        (self.evaluated_count, self.stale_count) = (self.replies.len(), 0);
+        self.quorum_time.get_or_insert(context.get_time());
+        (self.stale_count, self.stale, self.scan_time) = Default::default();
         let (quorum, mut states) = (context.get_quorum(), Vec::with_capacity(self.replies.len()));
         self.reads.retain(|(index, read)| {
             states.clear();
-            states.extend(iter_current_states(&self.replies, *index, read.min_sequence));
+            let replies = self.replies.iter().map(|(_, reply)| reply[*index]);
+            states.extend(replies.filter(|state| state.next_sequence >= read.min_sequence));
             if states.len() >= quorum {
                 context.send_reply(read.tag.clone(), Reply::Account(compute_medians(&mut states)));
                 return false;
             }
-            // With more than f stale replies, asking the other validators cannot help.
-            let stale_count = self.replies.len() - states.len();
-            if stale_count <= context.get_max_faulty() {
-                self.stale_count = self.stale_count.max(stale_count);
+            let stale = find_stale_validators(&self.replies, *index, read.min_sequence);
+            if stale.len() <= context.get_max_faulty() {
+                (self.stale_count, self.stale) =
+                    (self.stale_count.max(stale.len()), self.stale | stale);
             }
             true
         });
     }
 
-    /// Fails the reads whose deadline has passed or that have no budget, and returns those to retry.
+    /// Fails the reads whose deadline has passed. After a backoff, it returns those that are stale at more
+    /// than f validators, or fails them if they have no budget.
     fn take_due_reads(
         &mut self,
         context: &mut Context<T>,
         retry_budget: &mut Budget,
     ) -> Vec<Read<T>> {
         let (now, mut retries) = (context.get_time(), Vec::new());
-        let failure = match self.replies.len() >= context.get_quorum() {
-            true => Failure::SequenceNotReached,
-            false => Failure::NoQuorum,
-        };
+        let failure = self.quorum_time.map_or(Failure::NoQuorum, |_| Failure::SequenceNotReached);
         self.scan_time = Duration::MAX;
         self.reads.retain(|(index, read)| {
+            let is_stale = |_: &Duration| {
+                find_stale_validators(&self.replies, *index, read.min_sequence).len()
+                    > context.get_max_faulty()
+            };
             let delay = RETRY_BACKOFF.get_delay(read.retry_count);
-            let mut due_time =
-                self.wait_start.map_or(read.deadline, |time| read.deadline.min(time + delay));
-            if (due_time..read.deadline).contains(&now) {
-                if retry_budget.try_withdraw_cost(now, 1) {
-                    let (tag, retry_count) = (read.tag.clone(), read.retry_count + 1);
-                    retries.push(Read { tag, retry_count, ..*read });
-                    return false;
-                }
-                // Liars alone must not make a read fail.
-                let current = iter_current_states(&self.replies, *index, read.min_sequence);
-                if self.replies.len() - current.count() <= context.get_max_faulty() {
-                    due_time = read.deadline;
-                }
+            let due_time = self
+                .quorum_time
+                .filter(is_stale)
+                .map_or(read.deadline, |time| read.deadline.min(time + delay));
+            if now < due_time {
+                self.scan_time = self.scan_time.min(due_time);
+                return true;
             }
-            if due_time <= now {
+            if now < read.deadline
+                && read.class == TransferClass::Regular
+                && retry_budget.try_withdraw_cost(now, 1)
+            {
+                let (tag, retry_count) = (read.tag.clone(), read.retry_count + 1);
+                retries.push(Read { tag, retry_count, ..*read });
+            } else {
                 context.send_reply(read.tag.clone(), Reply::Failed(failure));
-                return false;
             }
-            self.scan_time = self.scan_time.min(due_time);
-            true
+            false
         });
         if !self.reads.is_empty() {
             context.timer.arm_timeout(self.scan_time);
@@ -156,16 +176,16 @@ impl<T: Clone> OpenBatch<T> {
     }
 }
 
-fn iter_current_states(
-    replies: &[Vec<AccountState>],
+fn find_stale_validators(
+    replies: &[(ValidatorIndex, Vec<AccountState>)],
     index: usize,
     min_sequence: Sequence,
-) -> impl Iterator<Item = AccountState> {
-    let states = replies.iter().map(move |reply| reply[index]);
-    states.filter(move |state| state.next_sequence >= min_sequence)
+) -> ValidatorSet {
+    let stale = replies.iter().filter(|(_, reply)| reply[index].next_sequence < min_sequence);
+    stale.map(|(validator, _)| *validator).collect()
 }
 
-/// Returns the median of each field. `states` is not empty.
+/// Returns the median of each field of `states`, which is not empty.
 pub fn compute_medians(states: &mut [AccountState]) -> AccountState {
     if states.iter().all(|state| *state == states[0]) {
         return states[0];
@@ -195,9 +215,17 @@ impl<T: Clone> Reads<T> {
         Self { timeout: config.timeout, batcher, batches: Vec::new(), retry_budget: RETRY_BUDGET }
     }
 
-    pub fn submit_read(&mut self, now: Duration, tag: T, address: Address, min_sequence: Sequence) {
+    pub fn submit_read(
+        &mut self,
+        now: Duration,
+        tag: T,
+        address: Address,
+        min_sequence: Sequence,
+        class: TransferClass,
+    ) {
         let deadline = now + self.timeout;
-        self.batcher.push_item(Read { tag, address, min_sequence, deadline, retry_count: 0 }, 1);
+        self.batcher
+            .push_item(Read { tag, address, min_sequence, class, deadline, retry_count: 0 }, 1);
     }
 
     pub fn handle_response(
@@ -214,7 +242,9 @@ impl<T: Clone> Reads<T> {
         }
         match response {
             Response::Accounts(accounts) if accounts.len() == batch.address_count => {
-                batch.replies.push(accounts);
+                batch.replies.retain(|(earlier, _)| *earlier != validator);
+                batch.replies.push((validator, accounts));
+                batch.needs_evaluation = true;
             }
             Response::Rejected(_) => batch.round.record_failure(validator),
             _ => context.peers.record_forgery(validator),
@@ -234,7 +264,7 @@ impl<T: Clone> Reads<T> {
                 }
             }
             polled_count = self.batches.len();
-            let open_batches = self.batches.iter().filter(|batch| batch.evaluated_count == 0);
+            let open_batches = self.batches.iter().filter(|batch| batch.quorum_time.is_none());
             for reads in
                 self.batcher.poll_batches(context, open_batches.map(|batch| batch.start_time))
             {

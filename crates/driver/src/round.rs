@@ -17,16 +17,20 @@ pub const RETRY_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(4), Duration::from_millis(256));
 
 /// A timer that starts when it is first polled, and doubles each time that it fires.
-#[derive(Default)]
 pub struct RetryTimer {
+    backoff: Backoff,
     end_time: Option<Duration>,
     retry_count: u32,
 }
 
 impl RetryTimer {
+    pub fn new(backoff: Backoff) -> Self {
+        Self { backoff, end_time: None, retry_count: 0 }
+    }
+
     /// Returns whether a retry is due. The timer then runs again, until [`Self::stop`].
     pub fn poll_retry(&mut self, timer: &mut Timer) -> bool {
-        let get_end_time = |retry_count| timer.now + RETRY_BACKOFF.get_delay(retry_count);
+        let get_end_time = |retry_count| timer.now + self.backoff.get_delay(retry_count);
         let end_time = self.end_time.get_or_insert_with(|| get_end_time(self.retry_count));
         let is_due = *end_time <= timer.now;
         if is_due {
@@ -64,7 +68,7 @@ impl Round {
             outstanding: ValidatorSet::default(),
             expected: ValidatorSet::default(),
             hedge_time: Duration::ZERO,
-            resend_timer: RetryTimer::default(),
+            resend_timer: RetryTimer::new(RETRY_BACKOFF),
         }
     }
 

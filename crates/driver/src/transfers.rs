@@ -25,7 +25,7 @@ use crate::{
 
 /// Remembered shed lookups: seconds of an overload, in 4 MB.
 const MAX_SHED_LOOKUPS: NonZeroUsize = NonZeroUsize::new(1 << 15).unwrap();
-/// Transfers that enter a second batch, beyond their share of the certified ones: ten retries each for a
+/// Outputs that enter a second batch, beyond their share of the certified ones: ten retries each for a
 /// hundred senders per second.
 const RETRY_BUDGET: Budget = Budget::new(1000, 1000);
 
@@ -273,7 +273,9 @@ impl<T: Clone> Transfers<T> {
         let Some(attempt) = self.attempts.get_attempt_mut(&id) else { return };
         if !attempt.has_submitters()
             || candidate.charge.class == TransferClass::Restricted
-            || !self.retry_budget.try_withdraw_cost(now, 1)
+            || !self
+                .retry_budget
+                .try_withdraw_cost(now, candidate.transfer.transfer.get_outputs().len())
         {
             return self.attempts.send_outcome(context, &id, Outcome::Pending(reason));
         }

@@ -30,6 +30,8 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(4);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A forger's votes are verified one by one until its refusal ratio is below this: after 24 valid votes.
 const FORGERY_EXPIRY_RATIO: f32 = 0.001;
+/// A request's signature and wake-ups cost a validator as much as this many transfers.
+pub const REQUEST_COST_IN_TRANSFERS: usize = 16;
 /// Retries of each kind may cost one part in this many of the new work.
 pub const WORK_PER_RETRY: usize = 10;
 /// Beyond that share: the transfers of a few retries per second, and of one average batch at once.
@@ -170,8 +172,7 @@ impl Peers {
         kind: ResponseKind,
     ) {
         let Peer { windows, status, .. } = self.get_peer_mut(validator);
-        let (mut windows, round_trip) =
-            (windows.iter_mut(), status.get_round_trip().unwrap_or_default());
+        let (mut windows, round_trip) = (windows.iter_mut(), status.get_round_trip());
         if windows.any(|window| window.record_response(now, request_id, kind, round_trip)) {
             self.update_availability(now, validator);
         }

@@ -78,6 +78,9 @@ pub struct Window {
     /// a time.
     failure_count: u32,
     resume_time: Duration,
+    /// Set by a response that had waited in a queue, and was no longer needed. Until this time the window is
+    /// two requests, so that the validator has no backlog when it is needed again.
+    bypassed_until: Duration,
 }
 
 impl Window {
@@ -91,6 +94,7 @@ impl Window {
             last_request_time: Duration::ZERO,
             failure_count: 0,
             resume_time: Duration::ZERO,
+            bypassed_until: Duration::ZERO,
         }
     }
 
@@ -107,9 +111,9 @@ impl Window {
     }
 
     pub fn is_available(&self, now: Duration) -> bool {
-        let may_follow =
-            self.failure_count == 0 || self.requests.is_empty() || self.is_probe_due(now);
-        now >= self.resume_time && may_follow && !self.is_full(now)
+        let may_follow = !self.is_failing() || self.requests.is_empty() || self.is_probe_due(now);
+        let has_backlog = now < self.bypassed_until && self.requests.len() >= 2;
+        now >= self.resume_time && may_follow && !has_backlog && !self.is_full(now)
     }
 
     pub fn is_probe_due(&self, now: Duration) -> bool {
@@ -155,7 +159,7 @@ impl Window {
         now: Duration,
         id: u64,
         kind: ResponseKind,
-        round_trip: Duration,
+        round_trip: Option<Duration>,
     ) -> bool {
         let position = self.requests.iter().position(|request| request.id == id);
         let Some(request) = position.and_then(|position| self.requests.remove(position)) else {
@@ -165,10 +169,11 @@ impl Window {
         self.remove_requests_until(request.send_time.checked_sub(MAX_REORDERING));
         if kind != ResponseKind::Rejected {
             let latency = now.saturating_sub(request.send_time);
-            // A validator with a queue of votes that nobody needs must not be sent more.
-            if kind == ResponseKind::Useful || latency < round_trip + QUEUEING_ALLOWANCE / 2 {
-                self.earned_window.record_completion(now, request.cost, round_trip);
+            let round_trip = round_trip.unwrap_or(latency);
+            if kind == ResponseKind::Obsolete && latency > round_trip + QUEUEING_ALLOWANCE / 2 {
+                self.bypassed_until = now + QUEUEING_ALLOWANCE;
             }
+            self.earned_window.record_completion(now, request.cost, round_trip);
             self.failure_count = 0;
             self.record_latency(now, latency);
         } else if now >= self.resume_time {

@@ -11,6 +11,7 @@ use quorumpay_protocol::{
     cost::RequestClass,
     message::{RefusalReason, Request, VoteReply},
 };
+use quorumpay_sansio::Backoff;
 
 use super::{
     hints::Hints,
@@ -22,15 +23,16 @@ use crate::{
     RecordStatistics, ValidatorSet,
     candidate::{Candidate, OpenBytes},
     context::Context,
+    peers::{REQUEST_COST_IN_TRANSFERS, REQUEST_LIFETIME},
     request::{Component, EncodedRequest},
-    round::{RetryTimer, Round},
+    round::{RETRY_BACKOFF, RetryTimer, Round},
 };
 
 /// A record costs every validator q signature checks, and each liar could cause one. So a record that
 /// leaves more than one in this many of the open transfers waits for the expected votes, and a backoff.
 const LEAVES_PER_REMAINDER: usize = 8;
-/// A request's signature and wake-ups cost a validator as much as this many transfers.
-const REQUEST_COST_IN_TRANSFERS: usize = 16;
+/// It allows a batch at most eight such records.
+const RECORD_BACKOFF: Backoff = Backoff::new(Duration::from_millis(32), REQUEST_LIFETIME);
 /// The transfers whose unconfirmed hints are looked up with each retry. A liar has hints for all.
 const MAX_DISPUTES_PER_RETRY: usize = 32;
 
@@ -91,8 +93,8 @@ impl OpenBatch {
             holders: ValidatorSet::default(),
             hints: BTreeMap::new(),
             needs_evaluation: false,
-            record_timer: RetryTimer::default(),
-            retry_timer: RetryTimer::default(),
+            record_timer: RetryTimer::new(RECORD_BACKOFF),
+            retry_timer: RetryTimer::new(RETRY_BACKOFF),
             request_count: 0,
             is_settled: false,
         };

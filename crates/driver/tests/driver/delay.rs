@@ -1,10 +1,12 @@
 //! Delay never creates work: the requests for a load are the same however slow a needed validator is.
 
-use quorumpay_driver::{Outcome, PendingReason, Reply};
+use quorumpay_driver::{Operation, Outcome, PendingReason, Reply};
 use quorumpay_protocol::{
-    codec,
+    Sequence, codec,
     message::{RefusalReason, Request},
+    testing::TestNetwork,
 };
+use quorumpay_testkit::byzantine::VoteMutation;
 
 use crate::{
     behavior::Behavior,
@@ -105,4 +107,40 @@ fn resubmission_joins_a_transfer_that_is_in_its_second_batch() {
     simulation.run_until_idle();
     assert_eq!(simulation.get_certificate(resubmission).transfer, second.transfer);
     assert_eq!(simulation.count_requested_votes(3), 2);
+}
+
+#[test]
+fn stale_reply_beside_a_slow_validator_neither_repeats_nor_fails_a_read() {
+    for delay_ms in [100, 700] {
+        let mut simulation = Simulation::new(4);
+        simulation.apply_transfer(0..4, &simulation.sign_transfer(0, 0, &[(1, 10)]));
+        simulation.set_behavior(0..1, Behavior::FalseReads(0));
+        simulation.set_queueing_delay(3..4, delay_ms);
+        let (address, min_sequence) = (TestNetwork::derive_address(0), Sequence(1));
+        let tag = simulation.submit_operation(Operation::Read { address, min_sequence });
+        simulation.run_until_idle();
+        assert!(matches!(simulation.get_reply(tag), Reply::Account(_)));
+        assert_eq!(simulation.get_latency(tag), to_duration(2 + delay_ms));
+        let retried = simulation.requests[1..].iter().flat_map(|(validators, _)| validators.iter());
+        assert_eq!(retried.map(usize::from).max(), Some(0));
+    }
+}
+
+#[test]
+fn validator_that_accepts_one_more_transfer_in_each_vote_causes_few_records() {
+    let record_counts = [20, 1500].map(|delay_ms| {
+        let mut simulation = Simulation::new(4);
+        simulation.set_queueing_delay(3..4, delay_ms);
+        (0..30).for_each(|_| _ = simulation.submit_payment());
+        for _ in 0..1500 {
+            let refused = (simulation.records.len() + 1..30).collect();
+            simulation
+                .cluster
+                .set_mutation(0, VoteMutation::Refuse(refused, RefusalReason::SequenceGap));
+            simulation.run_for(1);
+        }
+        simulation.run_until_idle();
+        simulation.records.len()
+    });
+    assert_eq!(record_counts, [1, 5]);
 }

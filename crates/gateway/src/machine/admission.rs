@@ -63,9 +63,12 @@ impl Class {
                 (Self::Certificate, BASE_REQUEST_COST)
             }
         };
-        let class =
-            if is_restricted && class != Self::Certificate { Self::Restricted } else { class };
+        let class = if is_restricted && class.is_restrictable() { Self::Restricted } else { class };
         (class, fixed_cost + codec::get_encoded_length(operation))
+    }
+
+    pub fn is_restrictable(self) -> bool {
+        matches!(self, Self::Payment | Self::Read | Self::Query)
     }
 
     pub fn get_transfer_class(self) -> TransferClass {
@@ -160,6 +163,9 @@ impl Admission {
             Class::Restricted => self.get_window(now).div_ceil(CERTIFIED_PER_RESTRICTED),
             Class::Certificate | Class::Read | Class::Query => return None,
         };
-        Some(window.saturating_sub(driver.get_open_bytes(class.get_transfer_class())))
+        let room = window.saturating_sub(driver.get_open_bytes(class.get_transfer_class()));
+        // A batch for the last of the window would cost as much as a full one.
+        let is_too_small = class == Class::Payment && room < window / (2 * MIN_BATCHES_PER_WINDOW);
+        Some(if is_too_small { 0 } else { room })
     }
 }

@@ -115,11 +115,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
                 notify_spendable,
             };
             self.open_count += 1;
-            let rejected = match self.is_draining {
-                true => Some((open, operation)),
-                false => self.queues[class as usize].push_item(client, (open, operation), cost),
-            };
-            self.completions.extend(rejected.map(shed_operation));
+            self.queue_operation(open, operation);
         }
     }
 
@@ -185,7 +181,10 @@ impl<T: Clone + Send> GatewayMachine<T> {
 
     fn admit_operations(&mut self, now: Duration, class: Class) {
         let room = self.admission.get_room(now, class, &self.driver);
-        let (operations, cost) = self.queues[class as usize].take_items(room);
+        let (mut operations, cost) = self.queues[class as usize].take_items(room);
+        if class.is_restrictable() {
+            self.requeue_restricted(now, &mut operations);
+        }
         self.admission.withdraw_cost(now, class, cost);
         for group in operations.chunk_by(|(left, _), (right, _)| left.client == right.client) {
             let cost = group.iter().map(|(open, _)| open.cost as usize).sum();
@@ -201,6 +200,33 @@ impl<T: Clone + Send> GatewayMachine<T> {
         for (open, operation) in valid {
             self.driver.submit_in_class(now, open, operation, class.get_transfer_class());
         }
+    }
+
+    /// Moves the operations of clients that were restricted while those waited.
+    fn requeue_restricted(
+        &mut self,
+        now: Duration,
+        operations: &mut Vec<(OpenOperation<T>, Operation)>,
+    ) {
+        let mut last_client = None;
+        let is_restricted = |(open, _): &mut (OpenOperation<T>, Operation)| {
+            last_client.take_if(|(client, _)| *client != open.client);
+            last_client
+                .get_or_insert_with(|| (open.client, self.clients.is_restricted(now, open.client)))
+                .1
+        };
+        for (open, operation) in operations.extract_if(.., is_restricted).collect::<Vec<_>>() {
+            self.queue_operation(OpenOperation { class: Class::Restricted, ..open }, operation);
+        }
+    }
+
+    fn queue_operation(&mut self, open: OpenOperation<T>, operation: Operation) {
+        let (queue, client, cost) = (&mut self.queues[open.class as usize], open.client, open.cost);
+        let rejected = match self.is_draining {
+            true => Some((open, operation)),
+            false => queue.push_item(client, (open, operation), cost as usize),
+        };
+        self.completions.extend(rejected.map(shed_operation));
     }
 
     fn shed_expired_operations(&mut self, now: Duration) {

@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     Sequence, access::SlotProof, limits::MAX_OUTPUTS, message::Request, testing::TestNetwork,
 };
 
-use crate::simulation::{ACCOUNT_COUNT, Simulation, build_submission};
+use crate::simulation::{ACCOUNT_COUNT, HONEST_CLIENT, Simulation, build_submission};
 
 const FLOODING_CLIENT: ClientId = ClientId(1);
 /// One and a half times the latency without other traffic: a batching delay and a round trip.
@@ -125,4 +125,66 @@ fn shedding_one_class_sheds_no_other() {
             assert!(is_served, "flooded_index {flooded_index}: {reply:?} after {latency:?}");
         }
     }
+}
+
+#[test]
+fn unreachable_reads_do_not_take_the_retries_of_another_client() {
+    let (mut simulation, read) = (Simulation::new(), build_read(0, u64::MAX));
+    let mut tags = Vec::new();
+    simulation.run_load(2000, |simulation, time_ms| {
+        (0..2).for_each(|_| {
+            simulation.submit_operation(FLOODING_CLIENT, read.clone());
+        });
+        // The account pays 30 ms after the read.
+        if (1000..1900).contains(&time_ms) && time_ms % 20 == 0 {
+            tags.push(
+                simulation.submit_operation(HONEST_CLIENT, build_read(1000 + time_ms + 30, 1)),
+            );
+        }
+    });
+    simulation.run_until_idle();
+    assert_eq!(
+        tags.iter().filter(|tag| matches!(simulation.replies[tag].1, Reply::Account(_))).count(),
+        tags.len()
+    );
+}
+
+#[test]
+fn future_sequences_on_new_connections_stay_within_the_restricted_share() {
+    let mut simulation = Simulation::new();
+    let tags = simulation.run_load(1000, |simulation, time_ms| {
+        for sequence in (1..=2000).filter(|_| time_ms % 100 == 0) {
+            let transfer =
+                simulation.cluster.test.sign_transfer(ACCOUNT_COUNT + time_ms, sequence, &[(1, 1)]);
+            simulation.submit_operation(ClientId(1 + time_ms as u64), build_submission(transfer));
+        }
+    });
+    simulation.run_until_idle();
+    let refused_count = simulation.count_requested_votes(0) - tags.len();
+    // Of 20,000: the restricted share, and the first batch of each connection with its retries.
+    assert!(refused_count <= 10_000, "{refused_count} votes on future sequences");
+    check_payment_latency(&simulation, &tags);
+}
+
+#[test]
+fn maximum_transfers_with_future_sequences_stay_within_the_restricted_share() {
+    let mut simulation = Simulation::new();
+    let template =
+        simulation.cluster.test.sign_transfer(ACCOUNT_COUNT, 1, &[(1, 1); MAX_OUTPUTS]).transfer;
+    let key = TestNetwork::derive_account_key(ACCOUNT_COUNT);
+    for sequence in 1..=40 {
+        let slot =
+            quorumpay_protocol::Slot { sequence: Sequence(sequence), ..*template.get_slot() };
+        let transfer =
+            TestNetwork::build_transfer(ACCOUNT_COUNT, slot, template.get_outputs().to_vec());
+        let transfer = transfer.sign(simulation.cluster.test.network.get_id(), &key);
+        simulation.submit_operation(FLOODING_CLIENT, build_submission(transfer));
+    }
+    let tags = simulation.run_load(2000, |_, _| {});
+    simulation.run_until_idle();
+    let refused_count = simulation.count_requested_votes(0)
+        - simulation.cluster.get_status(0).applied_count as usize;
+    // A payment may share its batch with one of them.
+    assert!(simulation.get_max_final_latency(&tags[50..]) <= 2 * MAX_LATENCY);
+    assert!(refused_count <= 40, "{refused_count} votes on future sequences");
 }

@@ -57,7 +57,8 @@ impl Measurements {
             .take_while(|start| *start + GOODPUT_WINDOW <= end);
         let is_undisturbed = |start: &Duration| {
             outage.as_ref().is_none_or(|outage| {
-                *start + GOODPUT_WINDOW <= outage.start || *start >= outage.end + OUTAGE_BACKLOG_TIME
+                *start + GOODPUT_WINDOW <= outage.start
+                    || *start >= outage.end + OUTAGE_BACKLOG_TIME
             })
         };
         let ratios = starts.filter(is_undisturbed).map(|start| {

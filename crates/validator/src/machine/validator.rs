@@ -13,7 +13,7 @@ use rand_chacha::ChaCha20Rng;
 
 use super::{
     admission::AdmissionPermit,
-    client::{ConnectionId, TrafficClass},
+    client::{ConnectionId, Role, TrafficClass},
     components::{
         archive_server::ArchiveServer,
         certificate_pipeline::{CertificatePipeline, queue_compact_records, queue_records},
@@ -241,6 +241,10 @@ impl Validator {
                 .queue_verified_records(context, scheduler, permit, records),
             // The certificate pipeline checks the availability when it applies.
             IncomingBody::Other(request) if permit.policy.kind == RequestKind::Certificate => {
+                self.serve_request(permit, request)
+            }
+            // A gateway takes the round trip of this request as its latency without queueing.
+            IncomingBody::Other(request @ Request::GetStatus) if client.role == Role::Gateway => {
                 self.serve_request(permit, request)
             }
             IncomingBody::Other(request) => scheduler.push_back(Task::Request(permit, request)),
