@@ -233,7 +233,7 @@ impl LedgerLoader {
                 accounts.get_table().prefetch(group.copied());
             }
             let lock = RecentLock {
-                batch: batch.clone(),
+                batch: &batch,
                 index: index as u16,
                 account,
                 locked_at: Duration::ZERO,

@@ -79,7 +79,7 @@ impl SnapshotWriter {
         };
         Self {
             header: Some(header.into()),
-            recent_locks: local.locks.iter_recent_locks().cloned().collect(),
+            recent_locks: local.locks.iter_recent_locks().map(RecentLock::into_owned).collect(),
             deferred_records: local.deferred.iter_records().cloned().collect(),
             is_complete: false,
         }

@@ -76,7 +76,7 @@ pub fn lock_batch(
             (None, VoteDecision::LockAndAccept) => {
                 let account = sender.expect("a sender with a positive balance has an account");
                 let lock = RecentLock {
-                    batch: hashed.clone(),
+                    batch: hashed,
                     index: index as u16,
                     account,
                     locked_at: now,

@@ -115,7 +115,7 @@ impl LockReader<'_> {
                 && end.is_none_or(|end| lock.account < end)
         });
         locks.extend(
-            recent.map(|lock| (lock.account, vec![TransferLocation::Memory(lock.clone())])),
+            recent.map(|lock| (lock.account, vec![TransferLocation::Memory(lock.into_owned())])),
         );
         locks.sort_by_key(|(account, _)| *account);
         let next = locks.get(limit).map(|(account, _)| *account).or(end);
@@ -144,7 +144,7 @@ impl LockReader<'_> {
             Ordering::Equal => {
                 let recent = sender.and_then(|sender| locks.get_recent_lock(accounts, sender));
                 let archived = sender.and_then(|sender| locks.get_archived_slot(accounts, sender));
-                let lock = recent.cloned().map(TransferLocation::Memory);
+                let lock = recent.map(|lock| TransferLocation::Memory(lock.into_owned()));
                 SlotLocation::Open {
                     lock: lock.or_else(|| archived?.locate_lock()),
                     proof: archived.and_then(|archived| archived.locate_proof()),

@@ -1,6 +1,6 @@
 //! The two representations of a slot's lock.
 
-use std::{sync::Arc, time::Duration};
+use std::{borrow::Borrow, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
@@ -10,9 +10,9 @@ use quorumpay_protocol::{
 use crate::{batch::HashedBatch, rules::LockState};
 
 /// A lock that points into its batch.
-#[derive(Clone, Debug)]
-pub struct RecentLock {
-    pub(crate) batch: Arc<HashedBatch>,
+#[derive(Clone, Copy, Debug)]
+pub struct RecentLock<B = Arc<HashedBatch>> {
+    pub(crate) batch: B,
     /// The index of the locked transfer in `batch`.
     pub(crate) index: u16,
     pub(crate) account: AccountIndex,
@@ -21,13 +21,23 @@ pub struct RecentLock {
     pub(crate) log_position: LogPosition,
 }
 
-impl RecentLock {
+/// A lock that borrows its batch, which saves two atomic operations for each transfer.
+pub(crate) type BorrowedLock<'a> = RecentLock<&'a Arc<HashedBatch>>;
+
+impl BorrowedLock<'_> {
+    pub(crate) fn into_owned(self) -> RecentLock {
+        let Self { batch, index, account, locked_at, log_position } = self;
+        RecentLock { batch: batch.clone(), index, account, locked_at, log_position }
+    }
+}
+
+impl<B: Borrow<Arc<HashedBatch>>> RecentLock<B> {
     pub(crate) fn get_id(&self) -> TransferId {
-        self.batch.ids[usize::from(self.index)]
+        self.batch.borrow().ids[usize::from(self.index)]
     }
 
     pub fn get_transfer(&self) -> &SignedTransfer {
-        &self.batch.batch.transfers[usize::from(self.index)]
+        &self.batch.borrow().batch.transfers[usize::from(self.index)]
     }
 }
 

@@ -6,7 +6,7 @@ use quorumpay_protocol::{NetworkId, SignedTransfer, compact::AccountIndex, compu
 
 use super::{
     recent::RecentLocks,
-    slot::{ArchivedSlot, RecentLock},
+    slot::{ArchivedSlot, BorrowedLock},
 };
 use crate::{
     format::{ConflictKind, LogEntry},
@@ -51,7 +51,7 @@ impl LockTable {
         self.proof_count
     }
 
-    pub fn iter_recent_locks(&self) -> impl Iterator<Item = &RecentLock> {
+    pub fn iter_recent_locks(&self) -> impl Iterator<Item = BorrowedLock<'_>> {
         self.recent.iter()
     }
 
@@ -68,7 +68,7 @@ impl LockTable {
         &self,
         accounts: &AccountStore,
         account: AccountIndex,
-    ) -> Option<&RecentLock> {
+    ) -> Option<BorrowedLock<'_>> {
         accounts.get_annotations(account).get_recent_lock_key().map(|key| self.recent.get_lock(key))
     }
 
@@ -95,7 +95,7 @@ impl LockTable {
     /// # Panics
     /// If the slot is not unlocked: an honest validator never accepts two transfers for a slot.
     #[inline]
-    pub fn insert_lock(&mut self, accounts: &mut AccountStore, lock: RecentLock) {
+    pub fn insert_lock(&mut self, accounts: &mut AccountStore, lock: BorrowedLock) {
         let account = lock.account;
         assert!(
             matches!(self.get_state(accounts, account), LockState::Unlocked),
@@ -110,7 +110,7 @@ impl LockTable {
     #[inline]
     pub fn clear_slot(&mut self, accounts: &mut AccountStore, account: AccountIndex) {
         let annotations = accounts.get_annotations_mut(account);
-        self.take_recent_lock(annotations);
+        self.remove_recent_lock(annotations);
         annotations.clear_flag(Flag::MayBeStale);
         if annotations.has_flag(Flag::HasArchivedSlot) {
             self.remove_archived_slot(accounts, account);
@@ -230,10 +230,11 @@ impl LockTable {
     }
 
     #[inline]
-    fn take_recent_lock(&mut self, annotations: &mut Annotations) -> Option<RecentLock> {
-        let key = annotations.get_recent_lock_key()?;
-        annotations.set_recent_lock_key(None);
-        Some(self.recent.remove_lock(key))
+    fn remove_recent_lock(&mut self, annotations: &mut Annotations) {
+        if let Some(key) = annotations.get_recent_lock_key() {
+            annotations.set_recent_lock_key(None);
+            self.recent.remove_lock(key);
+        }
     }
 
     fn archive_recent_lock(
@@ -242,7 +243,7 @@ impl LockTable {
         log: &mut ChangeLog,
         account: AccountIndex,
     ) {
-        let Some(lock) = self.take_recent_lock(accounts.get_annotations_mut(account)) else {
+        let Some(lock) = self.get_recent_lock(accounts, account) else {
             return;
         };
         let slot = ArchivedSlot {
@@ -252,6 +253,7 @@ impl LockTable {
             proof: self.get_archived_slot(accounts, account).and_then(|slot| slot.proof),
             log_position: lock.log_position,
         };
+        self.remove_recent_lock(accounts.get_annotations_mut(account));
         self.set_archived_slot(accounts, account, slot);
     }
 }
