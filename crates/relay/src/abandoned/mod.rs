@@ -28,17 +28,21 @@ use self::{
 };
 use crate::context::{Context, OutgoingFrame, RequestResult};
 
-/// Slots wait this long for others to share the query's 2n requests with.
-const QUERY_INTERVAL: Duration = Duration::from_millis(250);
+/// Slots wait for others to share a query's 2n requests with. Each slot of a query delays the next query
+/// by this much, so a flood of equivocations makes queries larger and less frequent.
+const QUERY_DELAY_PER_SLOT: Duration = Duration::from_millis(15);
+const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(250);
+/// Below the interval between two rounds, so that the first relay's proof precedes the second's query.
+const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// The slots of one query of every relay together: 12,800 per second, which covers 5,000
 /// equivocations with a third of the relays down. Each slot costs every validator a read, and an
 /// overloaded network has far more old locks than that, most of which their gateways will finish.
-const MAX_NETWORK_QUERY_SLOTS: usize = 3200;
+const MAX_NETWORK_QUERY_SLOTS: usize = 12_800;
 /// Enough for queries that all wait for a silent peer.
 const MAX_QUERIES: usize = 4;
 /// The due slots fill at most this many queries, or four seconds. A slot beyond that waits for its
 /// next round, or for the rescan.
-const MAX_DUE_QUERIES: usize = 16;
+const MAX_DUE_QUERIES: usize = 4;
 /// Outputs of the transfers in the driver. A transfer beyond the bound waits for its next round.
 const MAX_COMPLETING_OUTPUTS: usize = 4 * MAX_BATCH_OUTPUTS;
 
@@ -192,11 +196,15 @@ impl StaleLockResolver {
         mut due: Vec<DueSlot>,
         response: Option<Response>,
     ) -> Vec<DueSlot> {
-        self.query_time = Some(context.timer.now + QUERY_INTERVAL);
+        self.query_time = Some(context.timer.now + MIN_QUERY_INTERVAL);
         let Some(Response::Slots(statuses)) = response else { return due };
         let unanswered = due.split_off(statuses.len().min(due.len()));
         let query = Query::new(&due, statuses, context.iter_peers().count(), context.timer.now);
-        context.statistics.queried_slot_count += query.get_slots(0).len() as u64;
+        let slot_count = query.get_slots(0).len();
+        let interval = QUERY_DELAY_PER_SLOT * slot_count as u32;
+        self.query_time =
+            Some(context.timer.now + interval.clamp(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL));
+        context.statistics.queried_slot_count += slot_count as u64;
         self.send_query(context, query);
         unanswered
     }

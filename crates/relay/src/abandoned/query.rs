@@ -61,12 +61,16 @@ impl Query {
         now: Duration,
     ) -> Self {
         let slots = due.iter().zip(statuses).filter_map(|(due, status)| match status {
-            SlotStatus::Open { lock: Some(lock), proof } => Some(StaleLock {
-                evidence: SlotEvidence::from_transfer(*lock),
-                holders: Default::default(),
-                needs_quorum_of_locks: due.needs_quorum_of_locks,
-                is_proven: proof.is_some(),
-            }),
+            SlotStatus::Open { lock: Some(lock), proof }
+                if due.is_first_round || proof.is_none() =>
+            {
+                Some(StaleLock {
+                    evidence: SlotEvidence::from_transfer(*lock),
+                    holders: Default::default(),
+                    needs_quorum_of_locks: due.needs_quorum_of_locks,
+                    is_proven: proof.is_some(),
+                })
+            }
             _ => None,
         });
         Self {

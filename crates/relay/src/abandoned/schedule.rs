@@ -34,6 +34,8 @@ const MAX_PAGES: usize = 128;
 pub(crate) struct DueSlot {
     pub(super) slot: Slot,
     pub(super) needs_quorum_of_locks: bool,
+    /// In a later round, a proof shows that another relay has queried the slot meanwhile.
+    pub(super) is_first_round: bool,
 }
 
 pub(crate) struct Page {
@@ -153,7 +155,10 @@ impl Schedule {
         let rank_limit = 1 << page.round;
         let needs_quorum_of_locks = page.round < FIRST_MINORITY_ROUND;
         let due = page.slots.iter().filter(|slot| self.compute_rank(slot) < rank_limit);
-        let due = due.map(|slot| DueSlot { slot: *slot, needs_quorum_of_locks }).collect();
+        let is_first_round = page.round == 0;
+        let due = due
+            .map(|slot| DueSlot { slot: *slot, needs_quorum_of_locks, is_first_round })
+            .collect();
         // A committee has at least four members, so the last round is a minority round.
         if !page.slots.is_empty() && rank_limit < self.validator_count {
             page.round += 1;

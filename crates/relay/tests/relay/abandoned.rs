@@ -92,6 +92,29 @@ fn equivocation_is_proven_by_one_relay_and_never_offered() {
 }
 
 #[test]
+fn flood_of_equivocations_is_queried_once_in_few_requests() {
+    const SLOTS_PER_STEP: usize = 100;
+    const STEP_COUNT: usize = 40;
+    const SLOT_COUNT: usize = SLOTS_PER_STEP * STEP_COUNT;
+    let mut cluster = Cluster::start_with_accounts(4, SLOT_COUNT);
+    for step in 0..STEP_COUNT {
+        let senders = step * SLOTS_PER_STEP..(step + 1) * SLOTS_PER_STEP;
+        cluster.lock_transfers(0..2, &sign_transfers(&cluster, senders.clone(), 1));
+        cluster.lock_transfers(2..4, &sign_transfers(&cluster, senders, 2));
+        cluster.run_for(SECOND / 10);
+    }
+    wait_until_proven(&mut cluster, MAX_RECENT_LOCK_AGE + 2 * SECOND, SLOT_COUNT as u64);
+    assert_eq!(
+        cluster.sum_statistics(|statistics| statistics.queried_slot_count),
+        SLOT_COUNT as u64
+    );
+    let requests = cluster.requests.iter().filter(|sent| (sent.relay, sent.validator) == (0, 1));
+    let query_count =
+        requests.filter(|sent| matches!(sent.request, Request::QuerySlots(_))).count();
+    assert!(query_count <= 6, "{query_count} queries for 4 s of equivocations");
+}
+
+#[test]
 fn conflicting_lock_at_one_validator_prevents_completion_below_a_quorum_of_locks() {
     let mut cluster = Cluster::start(10);
     cluster.lock_transfers(0..6, &sign_transfers(&cluster, 0..20, 1));

@@ -70,7 +70,11 @@ impl DerefMut for Cluster {
 impl Cluster {
     /// Starts validators and relays, and waits until all validators are active.
     pub fn start(validator_count: usize) -> Self {
-        let test = TestNetwork::new(validator_count, &[1 << 40; ACCOUNT_COUNT]);
+        Self::start_with_accounts(validator_count, ACCOUNT_COUNT)
+    }
+
+    pub fn start_with_accounts(validator_count: usize, account_count: usize) -> Self {
+        let test = TestNetwork::new(validator_count, &vec![1 << 40; account_count]);
         let mut validators = testkit::Cluster::create(test);
         validators.nodes.iter_mut().for_each(|node| node.poll_interval = TICK);
         let mut cluster = Self {
