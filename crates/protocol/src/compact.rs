@@ -54,6 +54,13 @@ pub struct RecordHeader {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CompactRecord(pub Vec<u8>);
 
+impl CompactRecord {
+    /// Reads [`RecordHeader::leaf_count`] from the start of `bytes`, and ignores the rest.
+    pub fn read_leaf_count(mut bytes: &[u8]) -> Option<u16> {
+        u16::deserialize(&mut bytes).ok()
+    }
+}
+
 impl Record {
     /// Encodes the record with `accounts` as in [`AccountIndexes`]. Beyond their end, it writes
     /// addresses.

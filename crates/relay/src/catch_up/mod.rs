@@ -16,6 +16,7 @@ use quorumpay_follower::{
 };
 use quorumpay_protocol::{
     ArchivePosition, RecordId, ValidatorIndex,
+    compact::CompactRecord,
     message::{ApplyResult, Response},
 };
 use rand::{Rng, seq::SliceRandom};
@@ -36,11 +37,16 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) enum RequestKind {
-    ListOwn { acknowledged: Vec<RecordId> },
-    SearchOwn { peer: ValidatorIndex },
+    ListOwn {
+        acknowledged: Vec<RecordId>,
+    },
+    SearchOwn {
+        peer: ValidatorIndex,
+    },
     ListPeer,
     Fetch(Chunk),
-    Apply(ApplyBatch),
+    /// With the leaf count of each record.
+    Apply(ApplyBatch, Vec<u16>),
 }
 
 pub(crate) struct CatchUp {
@@ -158,7 +164,9 @@ impl CatchUp {
             }
             RequestKind::ListPeer => self.handle_peer_list(now, reply),
             RequestKind::Fetch(chunk) => self.follower.handle_records(now, chunk, reply.response),
-            RequestKind::Apply(batch) => self.handle_apply_results(context, batch, reply.response),
+            RequestKind::Apply(batch, leaf_counts) => {
+                self.handle_apply_results(context, batch, leaf_counts, reply.response)
+            }
         }
         self.execute_effects(context);
         Ok(())
@@ -185,6 +193,7 @@ impl CatchUp {
         &mut self,
         context: &mut Context<K>,
         batch: ApplyBatch,
+        leaf_counts: Vec<u16>,
         response: Option<Response>,
     ) {
         let results = match response {
@@ -194,9 +203,9 @@ impl CatchUp {
         for id in self.follower.handle_apply_results(context.timer.now, batch, &results) {
             self.own_archive.acknowledge_record(id);
         }
-        for result in results {
+        for (result, leaf_count) in results.into_iter().zip(leaf_counts) {
             match result {
-                ApplyResult::Applied(_) => self.polling.count_supplied_record(),
+                ApplyResult::Applied(_) => self.polling.count_supplied_record(leaf_count),
                 ApplyResult::Duplicate(_) => context.statistics.duplicate_record_count += 1,
                 _ => {}
             }
@@ -213,7 +222,11 @@ impl CatchUp {
                     context.send_request(source, &request, RequestKind::Fetch(chunk));
                 }
                 Effect::Apply { records, batch } => {
-                    context.send_records(records, RequestKind::Apply(batch));
+                    let leaf_counts = records
+                        .iter()
+                        .map(|(_, bytes)| CompactRecord::read_leaf_count(bytes).unwrap_or(0))
+                        .collect();
+                    context.send_records(records, RequestKind::Apply(batch, leaf_counts));
                 }
                 Effect::Fetched { record_count, byte_count } => {
                     context.statistics.fetched_record_count += record_count as u64;

@@ -31,8 +31,10 @@ pub(super) struct PollingPolicy {
 
 impl PollingPolicy {
     /// Counts a record that the validator has applied from the relay, and lacked before.
-    pub(super) fn count_supplied_record(&mut self) {
-        self.supplied_count += 1;
+    ///
+    /// A batch of one is no sign of lag: any sender can certify one, and deliver it to few validators.
+    pub(super) fn count_supplied_record(&mut self, leaf_count: u16) {
+        self.supplied_count += u64::from(leaf_count > 1);
     }
 
     /// Ends the sample if it is due. `record_count` is the length of the own archive.

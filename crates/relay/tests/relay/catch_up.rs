@@ -44,6 +44,22 @@ fn relay_does_not_race_a_gateway() {
 }
 
 #[test]
+fn certificates_that_senders_withhold_do_not_make_the_relay_race_a_gateway() {
+    let mut cluster = Cluster::start(4);
+    for round in 0..30 {
+        let withheld = cluster.build_records(1, 8 * round..8 * (round + 1), 1);
+        let transfers = [2, 3].map(|sender| cluster.test.sign_transfer(sender, round, &[(0, 1)]));
+        let delayed = [cluster.test.certify_batch(&transfers)];
+        cluster.apply_records(1..4, &withheld);
+        cluster.apply_records(1..4, &delayed);
+        cluster.run_for(Duration::from_millis(60));
+        cluster.apply_records(0..1, &delayed);
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_statistics(0).fetched_record_count, 30 * 8);
+}
+
+#[test]
 fn backlog_is_fetched_once_evenly_and_in_causal_order() {
     let mut cluster = Cluster::start(7);
     cluster.stop_validator(0);
