@@ -1,34 +1,77 @@
-//! Sends a [`StateQuery`] to every validator directly, because a gateway could hide a lock.
+//! Sends a [`StateQuery`] to every validator directly, and through a gateway if too few answer.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use quorumpay_client::ValidatorConnection;
+use quorumpay_client::{Client, Route, ValidatorConnection};
 use quorumpay_protocol::{
     Network, SigningKey, ValidatorIndex,
-    access::SlotQuery,
-    message::{Rejection, Request, Response},
+    access::{SlotProof, SlotQuery},
+    message::{Rejection, Request, Response, SlotState, SlotStatus},
 };
 use quorumpay_service::Clock;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{StateQuery, StateReply};
 
 /// Covers a TLS handshake and two requests to the farthest validator, with retransmissions.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Returns the validators' replies. A validator whose public port is full still serves listed gateways.
+pub(crate) async fn collect_replies(
+    network: &Network,
+    key: &SigningKey,
+    client: &Client,
+    state_query: &StateQuery,
+) -> BTreeMap<ValidatorIndex, StateReply> {
+    let direct_replies = query_validators(network, key, state_query).await;
+    let has_quorum = direct_replies.len() >= network.get_committee().get_quorum();
+    if has_quorum || client.get_config().route == Route::Direct {
+        return direct_replies;
+    }
+    let forwarded = timeout(QUERY_TIMEOUT, query_gateway(client, key, state_query)).await;
+    let mut replies = forwarded.ok().flatten().unwrap_or_default();
+    replies.extend(direct_replies);
+    replies
+}
+
+/// Returns the replies of the validators that have signed that they hold nothing for the slot, so a
+/// gateway cannot hide a lock. Returns `None` if the slot has a transfer, which needs direct replies.
+async fn query_gateway(
+    client: &Client,
+    key: &SigningKey,
+    StateQuery { read, slot, .. }: &StateQuery,
+) -> Option<BTreeMap<ValidatorIndex, StateReply>> {
+    let proof =
+        SlotProof::sign(client.get_network().get_id(), key, slot.sequence, Clock::new().now());
+    let (reads, report) = tokio::try_join!(
+        client.read_signed_accounts(slot.sender, slot.sequence, read.nonce),
+        client.query_slot(*slot, proof),
+    )
+    .ok()?;
+    let replies = reads.into_iter().filter_map(|read| {
+        let status = match report.states.iter().find(|state| state.signer == read.signer)?.body {
+            SlotState::Unlocked => SlotStatus::Open { lock: None, proof: None },
+            SlotState::SequenceGap => SlotStatus::SequenceGap,
+            SlotState::Applied | SlotState::Locked => return None,
+        };
+        Some((read.signer, StateReply { read, status, certificate: None }))
+    });
+    report.transfers.is_empty().then(|| replies.collect())
+}
+
 /// Returns the replies that arrive within the state query's grace period after the first quorum.
 ///
 /// State queries are rare, so each opens its own connections, and an idle wallet holds none.
-pub(crate) async fn collect_replies(
-    network: Arc<Network>,
-    key: SigningKey,
-    state_query: StateQuery,
+async fn query_validators(
+    network: &Network,
+    key: &SigningKey,
+    state_query: &StateQuery,
 ) -> BTreeMap<ValidatorIndex, StateReply> {
     let committee = network.get_committee();
     let mut queries: FuturesUnordered<_> = committee
         .iter_indexes()
-        .map(|index| query_validator(&network, &key, index, &state_query))
+        .map(|index| query_validator(network, key, index, state_query))
         .collect();
     let mut replies = BTreeMap::new();
     let mut deadline = Instant::now() + QUERY_TIMEOUT;

@@ -175,7 +175,7 @@ async fn perform_action(
     match action {
         Action::Submit(transfer) => ActionResult::Submit(client.submit(transfer).await),
         Action::QueryState(state_query) => {
-            ActionResult::QueryState(collect_replies(network, key, state_query).await)
+            ActionResult::QueryState(collect_replies(&network, &key, &client, &state_query).await)
         }
         Action::Deliver { certificates, nonce } => {
             let deliveries =

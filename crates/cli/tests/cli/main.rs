@@ -18,6 +18,7 @@ mod output_files;
 mod payroll;
 mod payroll_runs;
 mod shell;
+mod unreachable_validators;
 mod untrusted_input;
 mod validator;
 mod versions;
