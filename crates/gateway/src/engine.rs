@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_client::{ValidatorLinks, driver::TransferClass, stream::TaggedOperation};
 use quorumpay_protocol::Network;
-use quorumpay_service::Readiness;
+use quorumpay_service::{Readiness, read_unix_time};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -71,6 +71,7 @@ impl Engine {
     }
 
     fn poll_machine(&mut self, now: Duration) {
+        self.machine.set_unix_time(read_unix_time());
         let mut output = self.machine.poll(now);
         self.links.send_frames(output.frames.drain(..));
         if let Some(admission_delay) = self.machine.take_admission_delay() {

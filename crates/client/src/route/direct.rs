@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use quorumpay_driver::{Driver, DriverConfig, build_read_request, remove_forged_reads};
 use quorumpay_protocol::{Hash, Network};
+use quorumpay_service::read_unix_time;
 
 use super::backend::Backend;
 use crate::{
@@ -62,7 +63,7 @@ impl Backend for DirectBackend {
         if !self.unverified.is_empty() {
             let valid;
             (valid, completions) =
-                verify_operations(&self.network, now, self.unverified.split_off(0));
+                verify_operations(&self.network, read_unix_time(), self.unverified.split_off(0));
             for (tag, operation) in valid {
                 self.driver.submit_operation(now, tag, operation);
             }

@@ -66,6 +66,7 @@ pub struct GatewayMachine<T> {
     admission_delay: Option<Duration>,
     open_count: usize,
     is_draining: bool,
+    unix_time: Option<Duration>,
     expiry_time: Duration,
     timer: Timer,
 }
@@ -91,6 +92,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
             admission_delay: None,
             open_count: 0,
             is_draining: false,
+            unix_time: None,
             expiry_time: Duration::ZERO,
             timer: Timer::default(),
         }
@@ -139,6 +141,11 @@ impl<T: Clone + Send> GatewayMachine<T> {
     /// Returns when to poll next if no input follows the last poll. That may be at once.
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.timer.get_next_timeout()
+    }
+
+    /// Sets the time at which signed queries are checked, if the system clock can be corrected.
+    pub fn set_unix_time(&mut self, time: Duration) {
+        self.unix_time = Some(time);
     }
 
     /// Sheds all further operations.
@@ -195,7 +202,8 @@ impl<T: Clone + Send> GatewayMachine<T> {
             self.admission_delay = oldest_time.map(|time| now.saturating_sub(time));
         }
         let threads = self.verifier_threads.as_ref().filter(|_| class != Class::Read);
-        let (valid, mut invalid) = verify_in_parallel(threads, &self.network, now, operations);
+        let (valid, mut invalid) =
+            verify_in_parallel(threads, &self.network, self.unix_time.unwrap_or(now), operations);
         self.completions.append(&mut invalid);
         for (open, operation) in valid {
             self.driver.submit_in_class(now, open, operation, class.get_transfer_class());
