@@ -10,7 +10,6 @@ use quorumpay_protocol::{
     cost::RequestClass,
     limits::{MAX_BATCH_OUTPUTS, MAX_LIST_LENGTH},
 };
-use quorumpay_sansio::Backoff;
 
 use crate::context::Context;
 

@@ -76,6 +76,11 @@ impl Round {
         self.outstanding
     }
 
+    /// Returns when the latest selection of validators is overdue.
+    pub fn get_hedge_time(&self) -> Duration {
+        self.hedge_time
+    }
+
     /// Returns whether any reply is expected and not overdue.
     pub fn poll_expected(&mut self, timer: &mut Timer) -> bool {
         if !self.expected.is_empty() && timer.poll_deadline(self.hedge_time) {

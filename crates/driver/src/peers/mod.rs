@@ -24,7 +24,7 @@ const SCORE_TOLERANCE: Duration = Duration::from_millis(8);
 const FAILURE_SCORE: Duration = Duration::from_secs(1);
 /// For monitoring, a score is healthy up to four latencies plus this, the longest pause of a busy host.
 const HEALTH_MARGIN: Duration = Duration::from_millis(100);
-/// The hedge delay is twice the quorum's latency plus this, which covers a timer and a sync.
+/// The hedge delay is twice the q-th lowest score plus this, which covers a timer and a sync.
 const HEDGE_MARGIN: Duration = Duration::from_millis(4);
 /// Half of a gateway's timeout, so that the hedged request can still complete.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -78,8 +78,6 @@ struct Ranking {
     entries: Vec<(Duration, ValidatorIndex)>,
     /// The q-th lowest score.
     quorum_score: Duration,
-    /// The highest latency among the first q.
-    quorum_latency: Duration,
 }
 
 impl Ranking {
@@ -311,7 +309,7 @@ impl Peers {
             true => candidates,
             false => expected | (candidates - near).iter().filter(is_probe_due).collect(),
         };
-        let hedge_delay = (2 * ranking.quorum_latency + HEDGE_MARGIN).min(MAX_HEDGE_DELAY);
+        let hedge_delay = (2 * ranking.quorum_score + HEDGE_MARGIN).min(MAX_HEDGE_DELAY);
         Selection { recipients, expected, hedge_delay }
     }
 
@@ -361,12 +359,7 @@ impl Peers {
         let rank = |index| (self.get_peer(index).compute_score(now, class), index);
         entries.extend(self.connected.iter().map(rank));
         entries.sort_unstable();
-        let quorum = &entries[..self.quorum.min(entries.len())];
-        let latencies = quorum.iter().map(|(_, index)| self.estimate_latency(now, class, *index));
-        Ranking {
-            quorum_score: quorum.last().map_or(Duration::ZERO, |(score, _)| *score),
-            quorum_latency: latencies.max().unwrap_or_default(),
-            entries,
-        }
+        let last = entries.get(self.quorum - 1).or(entries.last());
+        Ranking { quorum_score: last.map_or(Duration::ZERO, |(score, _)| *score), entries }
     }
 }

@@ -187,10 +187,7 @@ impl OpenBatch {
                 open_count - indexes.len() <= open_count.div_ceil(LEAVES_PER_REMAINDER);
             if indexes.is_empty() {
                 self.needs_evaluation = false;
-            } else if is_nearly_all
-                || (!self.round.poll_expected(&mut context.timer)
-                    && self.record_timer.poll_retry(&mut context.timer))
-            {
+            } else if is_nearly_all || self.poll_partial_record(context) {
                 // A forged vote is removed, and the others are evaluated again.
                 self.needs_evaluation = !self.certify_transfers(context, indexes, results);
             } else {
@@ -279,6 +276,14 @@ impl OpenBatch {
             }
             true
         });
+    }
+
+    /// Returns whether to certify a part of the batch. Liars that help with a part must not set the rate: the
+    /// validator that the rest needs would fall behind with the records, and then stall everything.
+    fn poll_partial_record<T>(&mut self, context: &mut Context<T>) -> bool {
+        let has_all_votes = (context.peers.get_connected() - self.tally.get_voters()).is_empty();
+        (has_all_votes || context.timer.poll_deadline(self.round.get_hedge_time()))
+            && self.record_timer.poll_retry(&mut context.timer)
     }
 
     fn find_accepted_indexes(&self, quorum: usize) -> IndexSet {
