@@ -3,7 +3,7 @@
 //! A validator that has missed minutes refuses much of each batch, and cannot apply the rest, so its
 //! time is better spent on catch-up. But a quorum may need its vote, so all of this must hold:
 //!
-//! - **It has been absent:** stopped, cut off from its relay or from all peers, or unable to write.
+//! - **It has been absent:** stopped, cut off from its relay, all gateways or all peers, or unable to write.
 //!   Dishonest parties can withhold certificates and release them late, but cannot cause an absence.
 //!   A validator that is merely slow has had none.
 //! - **Its relay supplies old transfers** that the validator lacked, by the median time of their votes.
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use crate::machine::client::Role;
 
-/// Ten missed polls of the own relay, and five of each other relay.
+/// Ten missed polls of the own relay, five of each other relay, and two of each gateway.
 const MIN_ABSENCE: Duration = Duration::from_secs(10);
 /// An absence counts for this long after its end or the last refusal: several of a relay's reconnections.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,8 +33,8 @@ const MAX_CREDIT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct SyncState {
     last_relay_request_time: Option<Duration>,
-    /// Of a listed gateway or a delegate.
-    last_peer_request_time: Option<Duration>,
+    last_gateway_request_time: Option<Duration>,
+    last_delegate_request_time: Option<Duration>,
     absence_end: Duration,
     /// When the credit that old transfers have earned runs out.
     credit_end: Duration,
@@ -50,7 +50,8 @@ impl SyncState {
     pub fn record_request(&mut self, now: Duration, role: Role) {
         let last_time = match role {
             Role::Relay => &mut self.last_relay_request_time,
-            Role::Gateway | Role::Delegate => &mut self.last_peer_request_time,
+            Role::Gateway => &mut self.last_gateway_request_time,
+            Role::Delegate => &mut self.last_delegate_request_time,
             Role::Public => return,
         };
         if last_time.replace(now).is_none_or(|time| now >= time + MIN_ABSENCE) {
@@ -79,7 +80,7 @@ mod tests {
 
     const TICKS_PER_SECOND: u32 = 10;
     const OLD: Duration = Duration::from_mins(2);
-    const CONNECTED: &[Role] = &[Role::Relay, Role::Gateway];
+    const CONNECTED: &[Role] = &[Role::Relay, Role::Gateway, Role::Delegate];
 
     struct Timeline {
         state: SyncState,
@@ -109,7 +110,12 @@ mod tests {
 
     #[test]
     fn refusal_follows_each_kind_of_absence_and_ends_within_a_second_of_the_backlog() {
-        for roles in [&[][..], &[Role::Relay, Role::Public], &[Role::Gateway]] {
+        for roles in [
+            &[][..],
+            &[Role::Relay, Role::Public],
+            &[Role::Gateway],
+            &[Role::Relay, Role::Delegate],
+        ] {
             let mut timeline = Timeline::start();
             assert_eq!(timeline.run_seconds(120, roles, OLD, 0), 0);
             assert_eq!(timeline.run_seconds(60, CONNECTED, OLD, 500_000), 60);
