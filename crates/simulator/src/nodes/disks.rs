@@ -106,8 +106,11 @@ impl SimulatedDisks {
         (self.data, self.archive) = (misplaced.data, misplaced.archive);
     }
 
+    /// Reads a copy of the disk, because a machine that has lost power fails every read.
     pub fn read_watermark(&self) -> Option<CommitPosition> {
-        Log::read_watermark(&self.watermark).ok()
+        let copy = MemoryMachine::new(0).create_disk();
+        copy.load_image(&self.watermark.save_image());
+        Log::read_watermark(&copy).ok()
     }
 
     pub fn is_mounted(&self) -> bool {
@@ -204,5 +207,21 @@ fn corrupt_used_byte(disk: &MemoryDisk, random: &mut Random) {
         let offsets: Vec<u64> =
             (0..).zip(bytes).filter(|(_, byte)| **byte != 0).map(|(offset, _)| offset).collect();
         disk.corrupt_byte(name, random.draw_item(&offsets));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn watermark_is_readable_while_the_power_is_off() {
+        let disks = SimulatedDisks::create(&mut Random::seed_from_u64(0));
+        disks.machine.lose_power_after(0);
+        assert!(disks.data.sync_directory().is_err());
+        assert!(Log::read_watermark(&disks.watermark).is_err());
+        assert!(disks.read_watermark().is_some());
     }
 }
