@@ -18,6 +18,9 @@ pub struct DriverConfig {
     /// transfer, which save each voter a third of its signature check. Turn it on where bytes
     /// cost less than CPU time (journal/signature-verification.md).
     pub coordinate_hints: bool,
+    /// Whether vote requests truncate the addresses of existing accounts, which saves a quarter of their
+    /// bytes. Gateways turn it on; a wallet has no use for its cache of 8 MB (journal/address-prefixes.md).
+    pub truncates_addresses: bool,
     /// Whether the driver requests each validator's status periodically, for
     /// [`Driver::get_active_validators`](crate::Driver::get_active_validators) and the base latency.
     /// Servers turn it on; a wallet has no use for it.
@@ -33,6 +36,7 @@ impl Default for DriverConfig {
             timeout: Duration::from_secs(2),
             cached_outputs: 16_384,
             coordinate_hints: false,
+            truncates_addresses: false,
             monitors_activity: false,
         }
     }

@@ -8,6 +8,7 @@ use quorumpay_sansio::Timer;
 use crate::{
     Completion, DriverOutput, Reply, RequestFrame, ValidatorSet,
     peers::Peers,
+    prefixes::PrefixPolicy,
     request::{Component, EncodedRequest},
 };
 
@@ -15,14 +16,16 @@ pub struct Context<T> {
     pub network: Arc<Network>,
     pub timer: Timer,
     pub peers: Peers,
+    /// `None` if every address is sent in full.
+    pub prefix_policy: Option<PrefixPolicy>,
     pub output: DriverOutput<T>,
     request_count: u64,
 }
 
 impl<T> Context<T> {
-    pub fn new(network: Arc<Network>, peers: Peers) -> Self {
+    pub fn new(network: Arc<Network>, peers: Peers, prefix_policy: Option<PrefixPolicy>) -> Self {
         let (timer, output) = (Timer::default(), DriverOutput::default());
-        Self { network, timer, peers, output, request_count: 0 }
+        Self { network, timer, peers, prefix_policy, output, request_count: 0 }
     }
 
     pub fn get_time(&self) -> Duration {

@@ -17,6 +17,7 @@ use crate::{
     delivery::DeliverySubscribers,
     operation::Verified,
     peers::{Peers, ResponseKind},
+    prefixes::PrefixPolicy,
     queries::Queries,
     reads::Reads,
     request::Component,
@@ -45,7 +46,11 @@ impl<T: Clone> Driver<T> {
             transfers: Transfers::new(&network, &config),
             reads: Reads::new(&config),
             queries: Queries::new(config.timeout),
-            context: Context::new(network, peers),
+            context: Context::new(
+                network,
+                peers,
+                config.truncates_addresses.then(|| PrefixPolicy::new(seed)),
+            ),
         }
     }
 

@@ -29,6 +29,7 @@ mod lookups;
 mod operation;
 mod output;
 mod peers;
+mod prefixes;
 mod queries;
 mod rate_window;
 mod reads;

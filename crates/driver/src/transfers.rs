@@ -137,6 +137,9 @@ impl<T: Clone> Transfers<T> {
         holders: ValidatorSet,
     ) {
         self.cache.insert_record(&record);
+        if let Some(policy) = &mut context.prefix_policy {
+            policy.record_certified(context.timer.now, &record.record.transfers);
+        }
         self.retry_budget.deposit_cost(record.ids.len() / WORK_PER_RETRY);
         context.output.completions.reserve(record.ids.len());
         let mut spendable = Vec::new();

@@ -5,25 +5,17 @@
 //!
 //! `cargo run --release -p quorumpay-gateway --example capacity -- --rate 250000`
 
-use std::{
-    collections::HashMap,
-    fs,
-    path::PathBuf,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use clap::Parser;
-use parking_lot::Mutex;
 use quorumpay_client::{
     ClientConfig, Operation, Outcome, Pipeline, Reply, Route, VALIDATOR_OPTIONS,
 };
 use quorumpay_gateway::{Config, SpareVotes};
 use quorumpay_protocol::{
-    BatchId, BatchTree, GatewayEntry, HintedBatch, Network, RecordId, SignedTransfer, VoteBody,
-    codec,
-    message::{ApplyResult, Envelope, Request, Response, VoteReply},
+    BatchId, GatewayEntry, Network, RecordId, SignedTransfer, VoteBody, codec,
+    message::{ApplyResult, Envelope, Response, VoteReply},
     testing::TestNetwork,
 };
 use quorumpay_service::{generate_key_file, raise_open_file_limit};
@@ -36,8 +28,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A validator's signature checks and fdatasync.
 const VOTE_DELAY: Duration = Duration::from_millis(3);
-/// The encoded variants of `Request::Vote` and `Request::HintedVote`.
-const VOTE_VARIANTS: [u8; 2] = [0, 16];
+/// The encoded variant of `Request::PrefixedVote`, which starts with its batch id.
+const VOTE_VARIANT: u8 = 26;
 
 /// Transfers of the first second are not measured.
 const WARMUP_S: usize = 1;
@@ -83,12 +75,11 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let [network_path, key_path, config_path] =
         ["network.toml", "gateway.key", "gateway.toml"].map(|name| directory.path().join(name));
     let mut file = test.network.get_file().clone();
-    let batch_ids = Arc::new(BatchIds::default());
     for (index, key) in test.validator_keys.iter().enumerate() {
         let options = ListenerOptions::new(VALIDATOR_OPTIONS);
         let listener = Listener::bind("127.0.0.1:0".parse()?, key, options)?;
         file.validators[index].endpoint = listener.local_address().to_string();
-        tokio::spawn(serve_mock_validator(listener, index, test.clone(), batch_ids.clone()));
+        tokio::spawn(serve_mock_validator(listener, index, test.clone()));
     }
     let listen = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let public_key = generate_key_file(&key_path)?.get_public_key();
@@ -179,30 +170,19 @@ async fn run_connection(
     latencies
 }
 
-/// The batch id of each vote request, which only the first mock to see it computes.
-type BatchIds = Mutex<HashMap<u64, Arc<OnceLock<BatchId>>>>;
-
 async fn serve_mock_validator(
     mut listener: Listener,
     index: usize,
     test: Arc<TestNetwork>,
-    batch_ids: Arc<BatchIds>,
 ) -> Result<()> {
     let mut connection = listener.accept().await;
     loop {
         let frame = connection.receiver.receive().await?;
         let Envelope::<u8> { id, body: variant } = codec::decode(&frame[..9])?;
         let (sender, send_time) = (connection.sender.clone(), Instant::now() + VOTE_DELAY);
-        let body = if VOTE_VARIANTS.contains(&variant) {
-            let entry = batch_ids.lock().entry(id).or_default().clone();
-            let batch_id = entry.get_or_init(|| match codec::decode(&frame) {
-                Ok(Envelope {
-                    body: Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }),
-                    ..
-                }) => BatchTree::build(&batch.compute_ids(test.network.get_id())).get_batch_id(),
-                other => panic!("request variant {variant} is not a vote request: {other:?}"),
-            });
-            let vote = test.sign_vote(index, batch_id, VoteBody::default());
+        let body = if variant == VOTE_VARIANT {
+            let batch_id: BatchId = codec::decode(&frame[9..][..size_of::<BatchId>()])?;
+            let vote = test.sign_vote(index, &batch_id, VoteBody::default());
             Response::Vote(VoteReply { vote, reasons: Vec::new(), announcements: Vec::new() })
         } else {
             Response::Applied(vec![ApplyResult::Applied(RecordId::default())])

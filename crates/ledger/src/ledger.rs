@@ -3,8 +3,8 @@
 use std::{io::Read, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Announcement, Batch, BatchTree, HashedRecord, IndexSet, Network, SignedTransfer, Transfer,
-    VoteList,
+    Announcement, Batch, BatchTree, HashedRecord, IndexSet, Network, PrefixedBatch, SignedTransfer,
+    Transfer, VoteList,
     message::{ApplyResult, RefusalReason},
 };
 
@@ -84,6 +84,16 @@ impl Ledger {
     /// Selects the transfers of `batch` whose signatures [`Self::lock_batch`] needs verified.
     pub fn precheck_batch(&self, batch: &Batch) -> PrecheckResult {
         voting::precheck_batch(&self.accounts, batch)
+    }
+
+    /// Restores the addresses of `prefixed` and prechecks it, unless a prefix has no account. `resolved` is
+    /// empty, or from a finder of this ledger. The caller checks the batch id before [`Self::lock_batch`].
+    pub fn precheck_prefixed(
+        &self,
+        prefixed: &mut PrefixedBatch,
+        resolved: ResolvedAccounts,
+    ) -> Option<PrecheckResult> {
+        voting::precheck_prefixed(&self.accounts, prefixed, resolved)
     }
 
     /// Votes on a batch whose `precheck` candidates all have valid signatures. Returns the refused

@@ -47,6 +47,6 @@ pub use crate::{
         locks::{LockReader, MAX_RECENT_LOCK_AGE, RecentLock, SlotLocation, TransferLocation},
     },
     replicated::{AccountStore, ResolvedAccounts},
-    table::get_loader_count,
+    table::{AccountFinder, get_loader_count},
     voting::PrecheckResult,
 };

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_protocol::{Batch, IndexSet, SignedTransfer, message::RefusalReason};
+use quorumpay_protocol::{Batch, IndexSet, PrefixedBatch, SignedTransfer, message::RefusalReason};
 
 use crate::{
     batch::HashedBatch,
@@ -34,6 +34,24 @@ impl PrecheckResult {
 }
 
 pub fn precheck_batch(accounts: &AccountStore, batch: &Batch) -> PrecheckResult {
+    let transfers = batch.transfers.iter().map(|signed| &signed.transfer);
+    precheck_resolved(accounts, batch, ResolvedAccounts::new(accounts.get_table(), transfers))
+}
+
+pub fn precheck_prefixed(
+    accounts: &AccountStore,
+    prefixed: &mut PrefixedBatch,
+    mut resolved: ResolvedAccounts,
+) -> Option<PrecheckResult> {
+    let is_restored = resolved.resolve_prefixed(accounts.get_table().get_view(), prefixed);
+    is_restored.then(|| precheck_resolved(accounts, &prefixed.batch, resolved))
+}
+
+fn precheck_resolved(
+    accounts: &AccountStore,
+    batch: &Batch,
+    resolved_accounts: ResolvedAccounts,
+) -> PrecheckResult {
     let table = accounts.get_table();
     let precheck_transfer = |resolved: &ResolvedTransfer| {
         let (sender, state) = resolved.read_sender(table);
@@ -41,7 +59,6 @@ pub fn precheck_batch(accounts: &AccountStore, batch: &Batch) -> PrecheckResult 
         precheck_vote(resolved.transfer, &state, lock_key.is_some())
     };
     let transfers = batch.transfers.iter().map(|signed| &signed.transfer);
-    let resolved_accounts = ResolvedAccounts::new(table, transfers.clone());
     let mut refusals = Vec::with_capacity(batch.transfers.len());
     for group in resolved_accounts.attach_transfers(transfers).chunks(PREFETCH_GROUP_LENGTH) {
         table.prefetch(group.iter().filter_map(|resolved| resolved.sender));

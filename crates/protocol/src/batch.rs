@@ -43,14 +43,18 @@ impl BorshDeserialize for HintedBatch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let batch = Arc::new(Batch::deserialize_reader(reader)?);
         let hints: Vec<CoordinateHint> = codec::read_list(reader)?;
-        let (hint_count, transfer_count) = (hints.len(), batch.transfers.len());
-        if hint_count != transfer_count {
-            return Err(codec::build_decode_error(format!(
-                "batch has {hint_count} coordinate hints for {transfer_count} transfers"
-            )));
-        }
+        check_hint_count(hints.len(), batch.transfers.len())?;
         Ok(Self { batch, hints })
     }
+}
+
+pub(crate) fn check_hint_count(hint_count: usize, transfer_count: usize) -> io::Result<()> {
+    if hint_count != transfer_count {
+        return Err(codec::build_decode_error(format!(
+            "batch has {hint_count} coordinate hints for {transfer_count} transfers"
+        )));
+    }
+    Ok(())
 }
 
 /// The transfers at `indexes` of a batch of `leaf_count`, and the hashes that cover its other leaves.

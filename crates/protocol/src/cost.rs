@@ -42,7 +42,9 @@ impl Request {
     pub fn get_class(&self) -> RequestClass {
         match self {
             Self::Certify(_) | Self::Apply(_) | Self::ApplyCompact(_) => RequestClass::Certificate,
-            Self::Vote(_) | Self::HintedVote(_) | Self::PartialVote(_) => RequestClass::Vote,
+            Self::Vote(_) | Self::HintedVote(_) | Self::PartialVote(_) | Self::PrefixedVote(_) => {
+                RequestClass::Vote
+            }
             Self::Read(_) | Self::ReadUnsigned(_) => RequestClass::Read,
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
@@ -70,12 +72,16 @@ impl Request {
 pub fn compute_request_cost(request: &Request, frame_bytes: usize) -> usize {
     // Coordinate hints are not charged, so that a window holds as many transfers with them as without.
     // Even wrong ones add little CPU time, and they add less than half to the bytes of a batch.
-    let hint_bytes = if let Request::HintedVote(hinted) = request {
-        codec::get_encoded_length(&hinted.hints)
+    // For the same reason, a truncated address is charged in full.
+    let (hint_bytes, omitted_bytes) = if let Request::HintedVote(hinted) = request {
+        (codec::get_encoded_length(&hinted.hints), 0)
+    } else if let Request::PrefixedVote(prefixed) = request {
+        (codec::get_encoded_length(&prefixed.hints), prefixed.count_omitted_bytes())
     } else {
-        0
+        (0, 0)
     };
-    BASE_REQUEST_COST + frame_bytes.saturating_sub(hint_bytes) + estimate_reply_cost(request)
+    let charged_bytes = frame_bytes.saturating_sub(hint_bytes) + omitted_bytes;
+    BASE_REQUEST_COST + charged_bytes + estimate_reply_cost(request)
 }
 
 /// Returns the cost of the work that is not proportional to the size of `request`.
@@ -92,6 +98,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         Request::Vote(_)
         | Request::HintedVote(_)
         | Request::PartialVote(_)
+        | Request::PrefixedVote(_)
         | Request::Certify(_)
         | Request::Apply(_)
         | Request::ApplyCompact(_)

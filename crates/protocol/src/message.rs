@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountState, Address, Amount, Announcement, ArchivePosition, Batch, BatchCertificate,
     Certificate, Domain, EncodedRecord, EquivocationProof, Hash, HintedBatch, Incarnation,
-    IndexSet, LockPosition, PartialBatch, PaymentCertificate, RecordId, Signed, SignedTransfer,
-    Slot, Statement, Vote,
+    IndexSet, LockPosition, PartialBatch, PaymentCertificate, PrefixedBatch, RecordId, Signed,
+    SignedTransfer, Slot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
@@ -106,14 +106,17 @@ pub enum Request {
     /// [`Request::Read`] for a client that has authenticated the validator's connection, and shows the
     /// response to nobody else. Answered by [`Response::Accounts`].
     ReadUnsigned(#[borsh(deserialize_with = "read_list")] Vec<Address>),
+    /// [`Request::Vote`] with truncated addresses. It may also get [`Rejection::UnresolvedPrefix`].
+    PrefixedVote(PrefixedBatch),
 }
 
 impl Request {
-    /// Returns the transfers of a vote request.
+    /// Returns the transfers of a vote request. Those of a `PrefixedVote` may have truncated addresses.
     pub fn get_batch(&self) -> Option<&Arc<Batch>> {
         match self {
             Self::Vote(batch)
             | Self::HintedVote(HintedBatch { batch, .. })
+            | Self::PrefixedVote(PrefixedBatch { batch, .. })
             | Self::PartialVote(PartialBatch { batch, .. }) => Some(batch),
             _ => None,
         }
@@ -193,6 +196,8 @@ pub enum Rejection {
         "the leaf count, indexes, cover and transfers of the partial batch do not fit together"
     )]
     MalformedBatch,
+    #[error("the prefixes do not resolve to a batch with `batch_id`; send the full addresses")]
+    UnresolvedPrefix,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

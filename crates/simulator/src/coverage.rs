@@ -45,6 +45,8 @@ pub enum Counter {
     QuorumReads,
     SpendableNotifications,
     InvalidSignatureRejections,
+    PrefixedVotes,
+    UnresolvedPrefixes,
     /// Slots for which honest validators accepted different transfers.
     SplitSlots,
     /// Votes of one validator for a second transfer of a slot, after a disk loss.

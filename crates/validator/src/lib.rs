@@ -22,7 +22,7 @@ pub use config::{Config, PublicKey, choose_worker_count};
 pub use disks::{Directory, Disks, OpenError};
 pub use machine::{
     Action, ClientId, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job,
-    RequestSource, Role, RoutedResponse, Settings, TrafficClass, Validator,
+    RequestSource, Role, RoutedResponse, Settings, SharedAccountFinder, TrafficClass, Validator,
 };
 pub use maintenance::{Maintenance, SnapshotRequest};
 pub use quorumpay_ledger::MAX_RECENT_LOCK_AGE;

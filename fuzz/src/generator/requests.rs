@@ -2,8 +2,8 @@
 
 use quorumpay_client::Operation;
 use quorumpay_protocol::{
-    Announcement, BatchCertificate, HintedBatch, LockPosition, PartialBatch, Signed, Slot,
-    ValidatorIndex,
+    Announcement, BatchCertificate, HintedBatch, LockPosition, PartialBatch, PrefixedBatch, Signed,
+    Slot, ValidatorIndex,
     access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
@@ -27,10 +27,20 @@ impl Generator<'_> {
         partial
     }
 
+    fn generate_prefixed_batch(&mut self) -> PrefixedBatch {
+        let batch = self.generate_batch();
+        let tree = if self.choose_rarely(8) { self.generate_tree() } else { build_tree(&batch) };
+        let addresses = batch.transfers.iter().flat_map(|signed| signed.transfer.iter_addresses());
+        let is_truncated = addresses.map(|_| self.choose_index(2) == 0).collect();
+        let hints = vec![[1; 64]; self.choose_index(2) * batch.transfers.len()];
+        PrefixedBatch { batch_id: tree.get_batch_id(), batch, is_truncated, hints }
+    }
+
     pub fn generate_request(&mut self) -> Request {
         match self.choose_index(31) {
             0 => Request::Vote(self.generate_batch()),
             1 => Request::PartialVote(self.generate_partial_batch()),
+            2 if self.choose_rarely(2) => Request::PrefixedVote(self.generate_prefixed_batch()),
             2 => {
                 let batch = self.generate_batch();
                 let hints = vec![[self.choose_index(256) as u8; 64]; batch.transfers.len()];

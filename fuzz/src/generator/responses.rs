@@ -2,7 +2,7 @@
 
 use quorumpay_protocol::{
     AccountState, Amount, ArchivePosition, BatchTree, HintedBatch, IndexSet, LockPosition,
-    Sequence, Slot, ValidatorIndex,
+    PrefixedBatch, Sequence, Slot, ValidatorIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{
         ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Request, Response, SlotStatus,
@@ -22,12 +22,13 @@ impl Generator<'_> {
             signer = self.generate_validator();
         }
         match other_request.as_ref().unwrap_or(request) {
-            Request::Vote(batch) | Request::HintedVote(HintedBatch { batch, .. }) => self
-                .generate_vote_reply(
-                    signer,
-                    &build_tree(batch),
-                    &(0..batch.transfers.len()).collect(),
-                ),
+            Request::Vote(batch)
+            | Request::HintedVote(HintedBatch { batch, .. })
+            | Request::PrefixedVote(PrefixedBatch { batch, .. }) => self.generate_vote_reply(
+                signer,
+                &build_tree(batch),
+                &(0..batch.transfers.len()).collect(),
+            ),
             Request::PartialVote(partial) => match build_partial_tree(partial) {
                 Some(tree) => self.generate_vote_reply(signer, &tree, &partial.indexes),
                 None => self.generate_rejection(),
@@ -126,6 +127,7 @@ impl Generator<'_> {
             Unreadable,
             CatchingUp,
             MalformedBatch,
+            UnresolvedPrefix,
         ];
         Response::Rejected(self.choose_item(&rejections))
     }

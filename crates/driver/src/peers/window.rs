@@ -47,9 +47,9 @@ impl ResponseKind {
     pub fn classify_response(response: &Response, is_obsolete: bool) -> Self {
         match response {
             // These are about one request, and must not pause the others.
-            Response::Rejected(Rejection::UnknownBatch | Rejection::InvalidProof(_)) => {
-                Self::Useful
-            }
+            Response::Rejected(
+                Rejection::UnknownBatch | Rejection::UnresolvedPrefix | Rejection::InvalidProof(_),
+            ) => Self::Useful,
             Response::Rejected(_) => Self::Rejected,
             Response::Applied(results) if *results == [ApplyResult::Declined] => Self::Rejected,
             _ if is_obsolete => Self::Obsolete,

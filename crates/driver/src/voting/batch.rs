@@ -18,13 +18,14 @@ use super::{
     leaves::{LeafState, Leaves},
     tally::Tally,
     views::Announcements,
+    whole_request::WholeRequest,
 };
 use crate::{
     RecordStatistics, ValidatorSet,
     candidate::{Candidate, OpenBytes},
     context::Context,
     peers::{REQUEST_COST_IN_TRANSFERS, REQUEST_LIFETIME},
-    request::{Component, EncodedRequest},
+    request::EncodedRequest,
     round::{RETRY_BACKOFF, RetryTimer, Round},
 };
 
@@ -60,8 +61,10 @@ pub struct OpenBatch {
     pub tally: Tally,
     pub start_time: Duration,
     round: Round,
-    /// For the whole batch. Partial requests have the same id.
-    request: EncodedRequest,
+    /// Partial requests have the same id.
+    request: WholeRequest,
+    /// The outstanding validators that have reported a miss, and get the full form at the next poll.
+    pending_resends: ValidatorSet,
     /// The unanswered partial requests.
     partial_requests: BTreeMap<ValidatorIndex, IndexSet>,
     /// The validators that were sent the whole batch.
@@ -82,13 +85,14 @@ impl OpenBatch {
         sends_hints: bool,
     ) -> Self {
         context.peers.deposit_retries(candidates.len());
-        let (leaves, request) = Leaves::new(candidates, sends_hints);
+        let (request, leaves) = WholeRequest::new(context, candidates, sends_hints);
         let mut batch = Self {
             tally: Tally::new(leaves.tree.get_batch_id(), leaves.get_count()),
             leaves,
             start_time: context.get_time(),
             round: Round::new(RequestClass::Vote),
-            request: context.encode_request(Component::Voting, request),
+            request,
+            pending_resends: ValidatorSet::default(),
             partial_requests: BTreeMap::new(),
             holders: ValidatorSet::default(),
             hints: BTreeMap::new(),
@@ -133,6 +137,20 @@ impl OpenBatch {
         !self.is_settled || self.leaves.get_open_count() > 0
     }
 
+    /// Handles an unresolved prefix. Returns whether the request stays open, and is resent in full.
+    pub fn handle_miss<T>(&mut self, context: &mut Context<T>, validator: ValidatorIndex) -> bool {
+        if self.partial_requests.contains_key(&validator) || !self.request.record_miss(validator) {
+            context.peers.record_forgery(validator);
+            return false;
+        }
+        let is_resent =
+            self.round.get_outstanding().contains(validator) && !self.is_nearly_decided();
+        if is_resent {
+            self.pending_resends.insert(validator);
+        }
+        is_resent
+    }
+
     /// Handles a vote, or with `None` a rejection or a disconnection.
     pub fn handle_reply<T>(
         &mut self,
@@ -144,6 +162,7 @@ impl OpenBatch {
         if !self.round.record_response(validator) {
             return;
         }
+        self.pending_resends.remove(validator);
         let partial_indexes = self.partial_requests.remove(&validator);
         let Some(reply) = reply else {
             if !self.tally.get_voters().contains(validator) {
@@ -205,6 +224,9 @@ impl OpenBatch {
     ) {
         if self.leaves.get_open_count() == 0 {
             return;
+        }
+        if !self.pending_resends.is_empty() {
+            self.request.send_request(context, std::mem::take(&mut self.pending_resends));
         }
         let committee = context.network.get_committee();
         let missing_counts = self.hints.values().map(|hints| hints.count_missing_votes(committee));
@@ -367,7 +389,7 @@ impl OpenBatch {
         let leaf_count = self.leaves.get_count();
         if leaf_count - self.leaves.get_open_count() <= leaf_count / LEAVES_PER_REMAINDER {
             self.holders = self.holders | validators;
-            return context.send_request(validators, &self.request);
+            return self.request.send_request(context, validators);
         }
         let indexes: IndexSet = self.leaves.iter_open().collect();
         self.partial_requests.extend(validators.iter().map(|index| (index, indexes.clone())));

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    Batch, BatchTree, HashedRecord, HintedBatch, IndexSet, MISSING_HINT, PartialBatch, Record,
-    Slot, TransferId, VoteList, message::Request,
+    Batch, BatchTree, HashedRecord, IndexSet, MISSING_HINT, PartialBatch, Record, Slot, TransferId,
+    VoteList,
 };
 
 use crate::candidate::{Candidate, Charge, OpenBytes};
@@ -36,20 +36,16 @@ pub struct Leaves {
 }
 
 impl Leaves {
-    /// Also returns the request for a vote on all of `candidates`.
-    pub fn new(candidates: Vec<Candidate>, sends_coordinate_hints: bool) -> (Self, Request) {
-        let hints = candidates.iter().map(|candidate| candidate.coordinate_hint);
-        let has_hints = sends_coordinate_hints && hints.clone().any(|hint| hint != MISSING_HINT);
-        let hints = has_hints.then(|| hints.collect());
+    pub fn new(candidates: Vec<Candidate>) -> Self {
         let (ids, charges, transfers): (Vec<_>, Vec<_>, Vec<_>) =
             candidates.into_iter().map(|each| (each.id, each.charge, each.transfer)).collect();
         let (tree, batch) = (BatchTree::build(&ids), Arc::new(Batch { transfers }));
-        let request = match hints {
-            Some(hints) => Request::HintedVote(HintedBatch { batch: batch.clone(), hints }),
-            None => Request::Vote(batch.clone()),
-        };
         let (states, open_count) = (vec![LeafState::Voting; ids.len()], ids.len());
-        (Self { batch, ids, charges, states, open_count, tree }, request)
+        Self { batch, ids, charges, states, open_count, tree }
+    }
+
+    pub fn get_batch(&self) -> &Arc<Batch> {
+        &self.batch
     }
 
     pub fn get_count(&self) -> usize {

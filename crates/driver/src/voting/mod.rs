@@ -6,6 +6,7 @@ mod hints;
 mod leaves;
 mod tally;
 pub mod views;
+mod whole_request;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,8 +16,9 @@ use double_votes::DoubleVoteDetector;
 pub use hints::Hints;
 use leaves::LeafState;
 use quorumpay_protocol::{
-    BatchId, IndexSet, Network, TransferId, ValidatorIndex, Vote, cost::RequestClass,
-    message::Response,
+    BatchId, IndexSet, Network, TransferId, ValidatorIndex, Vote,
+    cost::RequestClass,
+    message::{Rejection, Response},
 };
 use views::Announcements;
 
@@ -109,6 +111,15 @@ impl Voting {
         request_id: u64,
         response: Response,
     ) {
+        if matches!(response, Response::Rejected(Rejection::UnresolvedPrefix)) {
+            if let Some(policy) = &mut context.prefix_policy {
+                policy.record_miss(context.timer.now, validator);
+            }
+            let batch = self.batches.get_mut(&request_id);
+            if batch.is_some_and(|batch| batch.handle_miss(context, validator)) {
+                return;
+            }
+        }
         let reply = if let Response::Vote(reply) = response { Some(reply) } else { None };
         if let Some(settled) = self.settled.get_mut(&request_id)
             && settled.late_voters.remove(validator)

@@ -9,8 +9,9 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{
     AccountState, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
-    EquivocationProof, HintedBatch, Incarnation, IndexSet, LockPosition, PartialBatch, RecordId,
-    Sequence, Signed, SignedTransfer, TransferId, ValidatorIndex,
+    EquivocationProof, HintedBatch, Incarnation, IndexSet, KEY_PREFIX_BYTES, LockPosition,
+    PartialBatch, PrefixedBatch, RecordId, Sequence, Signed, SignedTransfer, TransferId,
+    ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::{AccountIndex, CompactRecord},
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
@@ -122,7 +123,15 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::QuerySignedSlot { query: SlotQuery { slot, proof: Some(QUERY) }, nonce: [3; 16] },
         Request::ApplyPayment(certificate.extract_payment(0).unwrap().into()),
         Request::ReadUnsigned(vec![slot.sender]),
+        Request::PrefixedVote(truncate_sender(signed.clone())),
     ]
+}
+
+fn truncate_sender(mut signed: SignedTransfer) -> PrefixedBatch {
+    signed.transfer.iter_addresses_mut().next().unwrap().0[KEY_PREFIX_BYTES..].fill(0);
+    let is_truncated = (0..=signed.transfer.get_outputs().len()).map(|index| index == 0).collect();
+    let batch = Batch { transfers: vec![signed] }.into();
+    PrefixedBatch { batch_id: BatchId([4; 32]), batch, is_truncated, hints: Vec::new() }
 }
 
 fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Response> {
@@ -159,6 +168,7 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         InvalidProof(AccessError::LifetimeTooLong { expires_at: 4000, now: 1 }),
         CatchingUp,
         MalformedBatch,
+        UnresolvedPrefix,
     ];
     let others = [
         Response::Done,

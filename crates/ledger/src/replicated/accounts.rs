@@ -13,7 +13,7 @@ use quorumpay_protocol::{
 use super::scan::{Scan, ScanProgress};
 use crate::{
     error::{Inconsistency, LoadError},
-    table::{Account, AccountTable, Annotations},
+    table::{Account, AccountFinder, AccountTable, Annotations},
 };
 
 /// Accounts in one audit page: about 0.3 ms of work, and 64 accounts per bucket on average.
@@ -35,6 +35,10 @@ impl AccountStore {
     pub fn read_states(&self, addresses: &[Address]) -> Vec<AccountState> {
         let states = self.table.read_many(&self.table.find_many(addresses), Account::get_state);
         states.into_iter().map(Option::unwrap_or_default).collect()
+    }
+
+    pub fn create_finder(&self) -> AccountFinder {
+        self.table.get_view().to_finder()
     }
 
     /// Returns the archive position of the record with `slot`, if it is its sender's last debit.

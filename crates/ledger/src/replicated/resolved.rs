@@ -1,11 +1,13 @@
 //! Looks up the accounts of many transfers at once, so that later passes need no hash lookup.
 
+use std::sync::Arc;
+
 use quorumpay_protocol::{
-    AccountState, Address, Transfer,
+    AccountState, Address, PrefixedBatch, Transfer,
     compact::{AccountIndex, AccountIndexes, push_transfer},
 };
 
-use crate::table::AccountTable;
+use crate::table::{AccountFinder, AccountTable, IndexView};
 
 /// For each transfer of a list, the sender's account and then each recipient's. `None` means that
 /// the account was not looked up, or did not exist at the time of the lookup; it may exist now.
@@ -46,6 +48,43 @@ impl ResolvedAccounts {
         for (account, found) in self.0.iter_mut().filter(|account| account.is_none()).zip(found) {
             *account = found;
         }
+    }
+
+    /// Looks up the accounts of `prefixed` in `finder`, and restores the truncated addresses that it finds.
+    /// Only the batch id shows whether they are the intended ones.
+    pub fn from_prefixed(finder: &AccountFinder, prefixed: &mut PrefixedBatch) -> Self {
+        let mut resolved = Self::default();
+        resolved.resolve_prefixed(finder.get_view(), prefixed);
+        resolved
+    }
+
+    /// Continues [`Self::from_prefixed`] for the accounts that are still `None`. Returns whether every
+    /// truncated address is restored.
+    pub(crate) fn resolve_prefixed(
+        &mut self,
+        view: IndexView,
+        prefixed: &mut PrefixedBatch,
+    ) -> bool {
+        let PrefixedBatch { batch, is_truncated, .. } = prefixed;
+        self.0.resize(is_truncated.len(), None);
+        if !self.0.contains(&None) {
+            return true;
+        }
+        let transfers = Arc::make_mut(batch).transfers.iter_mut();
+        let addresses = transfers.flat_map(|signed| signed.transfer.iter_addresses_mut());
+        let entries = addresses.zip(is_truncated.iter().copied()).zip(&mut self.0);
+        let unresolved: Vec<_> = entries.filter(|(_, account)| account.is_none()).collect();
+        let found =
+            view.find_many(unresolved.iter().map(|((address, flag), _)| (&**address, *flag)));
+        let mut is_restored = true;
+        for (((address, is_truncated), account), found) in unresolved.into_iter().zip(found) {
+            *account = found;
+            match found {
+                Some(found) => *address = *view.get_address(found),
+                None => is_restored &= !is_truncated,
+            }
+        }
+        is_restored
     }
 
     /// Pairs the accounts with the `transfers` that they were resolved for.

@@ -1,12 +1,10 @@
 //! The rows and their hash index, kept consistent.
 
 use std::{
-    hash::BuildHasher,
     io::Read,
     ops::{Index, IndexMut, Range},
 };
 
-use foldhash::quality::RandomState;
 use quorumpay_protocol::{
     Address,
     compact::AccountIndex,
@@ -15,6 +13,7 @@ use quorumpay_protocol::{
 
 use super::{
     account::Account,
+    finder::{AddressHasher, IndexView},
     index::{AccountRun, HashIndex},
     memory::{Block, PREFETCH_GROUP_LENGTH, prefetch},
     parallel::get_loader_count,
@@ -32,8 +31,7 @@ pub struct AccountTable {
     rows: Rows,
     length: u32,
     index: HashIndex,
-    /// Secret, because senders choose recipient addresses. No output depends on it.
-    hasher: RandomState,
+    hasher: AddressHasher,
     is_huge: bool,
 }
 
@@ -46,7 +44,7 @@ impl AccountTable {
         let mut prefaulted = (thread_count > 1)
             .then(|| Block::prefault(count.div_ceil(ROWS_PER_BLOCK), thread_count));
         let Self { rows, length, index, hasher, is_huge } = &mut table;
-        index.insert_many(0..count as u32, |insert_run| {
+        let collisions = index.insert_many(0..count as u32, |insert_run| {
             Ok(read_genesis(genesis, summary, |chunk| {
                 // The index has no room for more, and such a file fails its check at the end.
                 let chunk = &chunk[..chunk.len().min(count - *length as usize)];
@@ -63,6 +61,7 @@ impl AccountTable {
                 insert_run(publish_run(rows, hasher, accounts));
             })?)
         })?;
+        table.insert_collisions(collisions)?;
         Ok(table)
     }
 
@@ -86,35 +85,20 @@ impl AccountTable {
     }
 
     #[inline]
-    fn find_hashed(&self, hash: u32, address: &Address) -> Option<AccountIndex> {
-        self.index.iter_candidates(hash).find(|account| self.get_address(*account) == address)
+    pub fn get_view(&self) -> IndexView<'_> {
+        IndexView { index: &self.index, hasher: &self.hasher, addresses: self.get_address_reader() }
     }
 
     pub fn find(&self, address: &Address) -> Option<AccountIndex> {
-        self.find_hashed(hash_address(&self.hasher, address), address)
+        self.get_view().find_address(address).ok()
     }
 
-    /// Looks up many addresses in three passes per group, so that the cache misses on the index
-    /// overlap, and then those on the accounts.
+    /// See [`IndexView::find_many`].
     pub fn find_many<'a>(
         &self,
         addresses: impl IntoIterator<Item = &'a Address>,
     ) -> Vec<Option<AccountIndex>> {
-        let mut addresses = addresses.into_iter();
-        let mut accounts = Vec::with_capacity(addresses.size_hint().0);
-        let mut group = Vec::with_capacity(PREFETCH_GROUP_LENGTH);
-        loop {
-            let next = addresses.by_ref().take(PREFETCH_GROUP_LENGTH);
-            group.extend(next.map(|address| (hash_address(&self.hasher, address), address)));
-            if group.is_empty() {
-                return accounts;
-            }
-            self.index.prefetch(group.iter().map(|(hash, _)| *hash));
-            self.prefetch(
-                group.iter().filter_map(|(hash, _)| self.index.iter_candidates(*hash).next()),
-            );
-            accounts.extend(group.drain(..).map(|(hash, address)| self.find_hashed(hash, address)));
-        }
+        self.get_view().find_many(addresses.into_iter().map(|address| (address, false)))
     }
 
     /// Loads a group of `accounts` into the cache. See [`PREFETCH_GROUP_LENGTH`].
@@ -139,8 +123,7 @@ impl AccountTable {
 
     /// Returns the account of `address`, which it creates with an empty state if needed.
     pub fn find_or_create(&mut self, address: &Address) -> AccountIndex {
-        let hash = hash_address(&self.hasher, address);
-        self.find_hashed(hash, address).unwrap_or_else(|| {
+        self.get_view().find_address(address).unwrap_or_else(|hash| {
             let account = AccountIndex(self.length);
             self.grow(self.length + 1);
             self.rows.set_address(account, *address);
@@ -175,29 +158,35 @@ impl AccountTable {
     /// Makes the loaded accounts findable, unless an address occurs twice.
     pub fn index_loaded_accounts(&mut self) -> Result<(), LoadError> {
         let accounts = self.get_address_reader().len()..self.length;
-        self.index.insert_many(accounts.clone(), |insert_run| {
+        let collisions = self.index.insert_many(accounts.clone(), |insert_run| {
             for start in accounts.step_by(RUN_LENGTH as usize) {
                 let end = start.saturating_add(RUN_LENGTH).min(self.length);
                 insert_run(publish_run(&mut self.rows, &self.hasher, start..end));
             }
             Ok(())
-        })
+        })?;
+        self.insert_collisions(collisions)
+    }
+
+    /// Indexes loaded `accounts` whose prefix an older account has, unless an address occurs twice.
+    fn insert_collisions(&mut self, accounts: Vec<AccountIndex>) -> Result<(), LoadError> {
+        for account in accounts {
+            let address = self.get_address(account);
+            match self.get_view().find_address(address) {
+                Ok(_) => return Err(LoadError::RepeatedAddress(*address)),
+                Err(hash) => self.index.insert(hash, account),
+            }
+        }
+        Ok(())
     }
 }
 
-fn publish_run(rows: &mut Rows, hasher: &RandomState, accounts: Range<u32>) -> AccountRun {
+fn publish_run(rows: &mut Rows, hasher: &AddressHasher, accounts: Range<u32>) -> AccountRun {
     rows.publish_addresses(accounts.end);
     let (first, addresses) = (AccountIndex(accounts.start), rows.get_address_reader().clone());
     let hashes =
-        accounts.map(|index| hash_address(hasher, addresses.get_address(AccountIndex(index))));
+        accounts.map(|index| hasher.hash_prefix(addresses.get_address(AccountIndex(index))));
     AccountRun { first, hashes: hashes.collect(), addresses }
-}
-
-#[inline]
-fn hash_address(hasher: &RandomState, address: &Address) -> u32 {
-    // Integers are hashed inline, and a byte array by a call that handles any length.
-    let [low, high]: [u128; 2] = bytemuck::cast(address.0);
-    hasher.hash_one((low, high)) as u32
 }
 
 impl Index<AccountIndex> for AccountTable {
@@ -225,8 +214,12 @@ mod tests {
 
     use super::*;
 
+    /// Each multiple of 16 has the prefix of number 0, and every other number has its own.
     fn make_address(number: u32) -> Address {
         let mut bytes = [0; 32];
+        if !number.is_multiple_of(16) {
+            bytes[..4].copy_from_slice(&number.to_le_bytes());
+        }
         bytes[28..].copy_from_slice(&number.to_le_bytes());
         Address(bytes)
     }
@@ -246,6 +239,10 @@ mod tests {
         for number in (0..2 * COUNT).step_by(7) {
             assert_eq!(table.find(&make_address(number)), Some(AccountIndex(number)));
         }
+        assert_eq!(
+            table.get_view().find_many([(&make_address(32), true)]),
+            [Some(AccountIndex(0))]
+        );
         table.grow(2 * COUNT + 1);
         table.load_address(AccountIndex(2 * COUNT), make_address(5)).unwrap();
         let result = table.index_loaded_accounts();
@@ -269,11 +266,13 @@ mod tests {
                 let result = AccountTable::from_genesis(&genesis[..], &summary);
                 assert!(matches!(result, Err(LoadError::Genesis(GenesisError::Mismatch))));
             }
-            let (summary, repetitive) = create_genesis(&mut (0..count).chain([7]));
-            let result = AccountTable::from_genesis(&repetitive[..], &summary);
-            assert!(
-                matches!(result, Err(LoadError::RepeatedAddress(address)) if address == make_address(7))
-            );
+            for repeated in [7, 32] {
+                let (summary, repetitive) = create_genesis(&mut (0..count).chain([repeated]));
+                let result = AccountTable::from_genesis(&repetitive[..], &summary);
+                assert!(
+                    matches!(result, Err(LoadError::RepeatedAddress(address)) if address == make_address(repeated))
+                );
+            }
         }
     }
 
@@ -297,6 +296,29 @@ mod tests {
         assert!(table.load_address(AccountIndex(0), make_address(1)).is_err());
         drop(table);
         check_addresses();
+    }
+
+    #[test]
+    fn finder_keeps_its_results_while_the_table_grows_and_shards_split() {
+        const COUNT: u32 = 10_000;
+        let mut table = AccountTable::with_capacity(0);
+        (0..COUNT).for_each(|number| _ = table.find_or_create(&make_address(number)));
+        let finder = table.get_view().to_finder();
+        let check_lookups = || {
+            for number in 0..2 * COUNT {
+                let (address, account) = (make_address(number), AccountIndex(number));
+                let by_address = (number < COUNT).then_some(account);
+                let by_prefix = if number % 16 == 0 { Some(AccountIndex(0)) } else { by_address };
+                let found = finder.get_view().find_many([(&address, false), (&address, true)]);
+                assert_eq!(found, [by_address, by_prefix]);
+            }
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(check_lookups);
+            (COUNT..50 * COUNT).for_each(|number| _ = table.find_or_create(&make_address(number)));
+        });
+        drop(table);
+        check_lookups();
     }
 
     #[test]

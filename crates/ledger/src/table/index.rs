@@ -2,14 +2,17 @@
 //!
 //! It uses extendible hashing: the high bits of a hash select a shard through a directory, and the
 //! low bits a slot for linear probing. A shard that fills up splits alone, in about a millisecond.
+//!
+//! A clone shares the slots, and only reads them. An entry never moves within a shard and a split fills two
+//! new ones, so a clone keeps finding every entry that was inserted before it was made.
 
-use std::ops::Range;
+use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
 use quorumpay_protocol::{Address, compact::AccountIndex};
 
 use super::{
-    memory::{Block, PREFETCH_GROUP_LENGTH, prefetch},
+    memory::{AtomicBlock, Block, PREFETCH_GROUP_LENGTH, prefetch},
     parallel::{broadcast_items, get_loader_count},
     rows::AddressReader,
 };
@@ -29,8 +32,9 @@ const MAX_SHARD_LENGTH: usize = SLOT_COUNT / 4 * 3;
 /// Entries that a bulk insertion collects for a shard before it visits that shard: 64 KB.
 const BULK_GROUP_LENGTH: usize = 1 << 13;
 
+#[derive(Clone)]
 struct Shard {
-    slots: Block<Entry>,
+    slots: AtomicBlock,
     length: usize,
     /// The number of high hash bits that all of its entries share.
     depth: u32,
@@ -41,35 +45,48 @@ impl Shard {
         // A lookup that came first would map the kernel's zero page, and each page's first insertion
         // would then copy it and interrupt every thread of the process to flush its TLB.
         let mut slots = Block::new(true);
-        slots[0] = Entry::zeroed();
-        Self { slots, length: 0, depth }
+        slots[0] = 0;
+        Self { slots: slots.into(), length: 0, depth }
+    }
+
+    #[inline]
+    fn get_entry(&self, slot: usize) -> Entry {
+        bytemuck::cast(self.slots[slot % SLOT_COUNT].load(Relaxed))
     }
 
     #[inline]
     fn iter_candidates(&self, hash: u32) -> impl Iterator<Item = AccountIndex> + '_ {
-        let slots: &[Entry] = &self.slots;
         (hash as usize..)
-            .map(|slot| slots[slot % SLOT_COUNT])
+            .map(|slot| self.get_entry(slot))
             .take_while(|entry| entry.account != 0)
             .filter(move |entry| entry.hash == hash)
             .map(|entry| AccountIndex(entry.account - 1))
     }
 
-    /// Empties `entries` into the shard, or returns an address that it already has.
+    /// Empties `entries` into the shard, or returns an address that it already has. An account whose
+    /// prefix it already has goes to `collisions` instead.
     fn insert_distinct(
         &mut self,
         entries: &mut Vec<Entry>,
         addresses: &AddressReader,
+        collisions: &mut Vec<AccountIndex>,
     ) -> Result<(), Address> {
         for group in entries.chunks(PREFETCH_GROUP_LENGTH) {
             prefetch(group.iter().map(|entry| &self.slots[entry.hash as usize % SLOT_COUNT]));
             for entry in group {
-                let address = addresses.get_address(AccountIndex(entry.account - 1));
-                let is_equal = |other| addresses.get_address(other) == address;
-                if self.iter_candidates(entry.hash).any(is_equal) {
-                    return Err(*address);
+                let (account, mut is_prefix_used) = (AccountIndex(entry.account - 1), false);
+                let address = addresses.get_address(account);
+                for other in self.iter_candidates(entry.hash) {
+                    let other = addresses.get_address(other);
+                    if other == address {
+                        return Err(*address);
+                    }
+                    is_prefix_used |= other.get_key_prefix() == address.get_key_prefix();
                 }
-                self.insert(*entry);
+                match is_prefix_used {
+                    true => collisions.push(account),
+                    false => self.insert(*entry),
+                }
             }
         }
         entries.clear();
@@ -79,10 +96,10 @@ impl Shard {
     #[inline]
     fn insert(&mut self, entry: Entry) {
         let mut slot = entry.hash as usize % SLOT_COUNT;
-        while self.slots[slot].account != 0 {
+        while self.get_entry(slot).account != 0 {
             slot = (slot + 1) % SLOT_COUNT;
         }
-        self.slots[slot] = entry;
+        self.slots[slot].store(bytemuck::cast(entry), Relaxed);
         self.length += 1;
     }
 }
@@ -95,6 +112,7 @@ fn get_prefix(hash: u32, depth: u32) -> usize {
 /// Consecutive accounts for [`HashIndex::insert_many`].
 pub struct AccountRun {
     pub first: AccountIndex,
+    /// The hash of each prefix.
     pub hashes: Vec<u32>,
     /// Covers these accounts.
     pub addresses: AddressReader,
@@ -106,6 +124,7 @@ struct ShardBuilder<'a> {
     shards: &'a mut [Shard],
     /// For each of `shards`, the entries that it has yet to receive.
     groups: Vec<Vec<Entry>>,
+    collisions: Vec<AccountIndex>,
     /// Those of the last run, or an address that occurs twice.
     addresses: Result<AddressReader, Address>,
 }
@@ -120,20 +139,26 @@ impl ShardBuilder<'_> {
             let Some(group) = self.groups.get_mut(offset) else { return Ok(()) };
             group.push(Entry { hash, account: account + 1 });
             match group.len() {
-                BULK_GROUP_LENGTH => self.shards[offset].insert_distinct(group, &run.addresses),
+                BULK_GROUP_LENGTH => {
+                    self.shards[offset].insert_distinct(group, &run.addresses, &mut self.collisions)
+                }
                 _ => Ok(()),
             }
         });
         self.addresses = result.map(|()| run.addresses.clone());
     }
 
-    fn finish(mut self) -> Result<(), Address> {
+    fn finish(mut self) -> Result<Vec<AccountIndex>, Address> {
         let addresses = self.addresses?;
         let mut rest = self.shards.iter_mut().zip(&mut self.groups);
-        rest.try_for_each(|(shard, group)| shard.insert_distinct(group, &addresses))
+        rest.try_for_each(|(shard, group)| {
+            shard.insert_distinct(group, &addresses, &mut self.collisions)
+        })?;
+        Ok(self.collisions)
     }
 }
 
+#[derive(Clone)]
 pub struct HashIndex {
     shards: Vec<Shard>,
     /// The shard for each value of the high `depth` bits.
@@ -148,7 +173,7 @@ impl HashIndex {
         let shards = match get_loader_count(capacity) {
             1 => (0..shard_count).map(|_| Shard::new(depth)).collect(),
             thread_count => Block::prefault(shard_count, thread_count)
-                .map(|slots| Shard { slots, length: 0, depth })
+                .map(|slots| Shard { slots: slots.into(), length: 0, depth })
                 .collect(),
         };
         Self { shards, directory: (0..shard_count as u32).collect(), depth }
@@ -184,11 +209,12 @@ impl HashIndex {
 
     /// Inserts the runs that `produce` emits, while it runs on this thread. They are within `accounts`,
     /// which follow all inserted ones. An error of `produce` comes before a repeated address.
+    /// Returns the accounts that it has not inserted, because an earlier one has the same prefix.
     pub fn insert_many(
         &mut self,
         accounts: Range<u32>,
         produce: impl FnOnce(&mut dyn FnMut(AccountRun)) -> Result<(), LoadError>,
-    ) -> Result<(), LoadError> {
+    ) -> Result<Vec<AccountIndex>, LoadError> {
         // A shard may end up slightly above its maximum length, and then splits at its next insertion.
         let is_too_small = |shard: &Shard| accounts.end as usize >> shard.depth > MAX_SHARD_LENGTH;
         while let Some(shard) = self.shards.iter().position(is_too_small) {
@@ -202,6 +228,7 @@ impl HashIndex {
                 first_shard,
                 groups: vec![Vec::new(); shards.len()],
                 shards,
+                collisions: Vec::new(),
                 addresses: Ok(AddressReader::default()),
             })
             .collect();
@@ -211,7 +238,9 @@ impl HashIndex {
             |builder, run| builder.insert_run(run, find_shard),
             produce,
         )?;
-        builders.into_iter().try_for_each(ShardBuilder::finish).map_err(LoadError::RepeatedAddress)
+        let collisions: Result<Vec<_>, _> =
+            builders.into_iter().map(ShardBuilder::finish).collect();
+        Ok(collisions.map_err(LoadError::RepeatedAddress)?.concat())
     }
 
     #[cold]
@@ -228,9 +257,11 @@ impl HashIndex {
             }
         }
         self.shards.push(Shard::new(depth));
-        for entry in full.slots.iter().filter(|entry| entry.account != 0) {
+        for entry in
+            (0..SLOT_COUNT).map(|slot| full.get_entry(slot)).filter(|entry| entry.account != 0)
+        {
             let shard = self.find_shard(entry.hash);
-            self.shards[shard].insert(*entry);
+            self.shards[shard].insert(entry);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     marker::PhantomData,
     ops::{Deref, DerefMut},
-    sync::mpsc,
+    sync::{Arc, atomic::AtomicU64, mpsc},
     thread,
 };
 
@@ -78,6 +78,28 @@ impl<T: Pod> DerefMut for Block<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut [T] {
         bytemuck::cast_slice_mut(&mut self.memory[..BLOCK_BYTES])
+    }
+}
+
+/// A block of atomic integers. Its clones share the memory.
+#[derive(Clone)]
+pub struct AtomicBlock(Arc<MmapRaw>);
+
+impl From<Block<u64>> for AtomicBlock {
+    fn from(block: Block<u64>) -> Self {
+        Self(Arc::new(block.into_raw()))
+    }
+}
+
+impl Deref for AtomicBlock {
+    type Target = [AtomicU64; Block::<u64>::LENGTH];
+
+    #[inline]
+    #[allow(unsafe_code)]
+    fn deref(&self) -> &Self::Target {
+        // SAFETY: the mapping is initialized, writable, aligned to a page and as large as the array. It
+        // lives as long as `self`, and every access to it is atomic.
+        unsafe { &*self.0.as_mut_ptr().cast() }
     }
 }
 

@@ -3,6 +3,7 @@
 mod account;
 mod account_table;
 mod annotations;
+mod finder;
 mod index;
 mod memory;
 mod parallel;
@@ -12,6 +13,7 @@ pub use self::{
     account::Account,
     account_table::AccountTable,
     annotations::{Annotations, Flag},
+    finder::{AccountFinder, IndexView},
     memory::{PREFETCH_GROUP_LENGTH, prefetch},
     parallel::get_loader_count,
     rows::AddressReader,

@@ -4,7 +4,7 @@
 use quorumpay_protocol::{
     AccountState, Amount, RecordId, Sequence,
     limits::MAX_ARCHIVE_LENGTH,
-    message::{ApplyResult, Request, Response, SlotStatus},
+    message::{ApplyResult, Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_testkit::byzantine::{
     IdListMutation, Mutation, REFUSAL_REASONS, ReadMutation, RecordMutation, ReportMutation,
@@ -85,6 +85,9 @@ fn forge_response(
     let (random, mutator) = (&mut scheduler.random, scenario.create_mutator(validator));
     let signing = mutator.compute_signing_context(request);
     let mutation: Box<dyn Mutation> = match (request, &signing) {
+        (_, SigningContext::Batch { .. }) if random.random_ratio(1, 5) => {
+            return Some(Response::Rejected(Rejection::UnresolvedPrefix));
+        }
         (_, SigningContext::Batch { id, leaf_count, .. }) => {
             Box::new(match random.random_range(0..4) {
                 0 => {

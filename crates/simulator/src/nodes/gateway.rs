@@ -169,6 +169,7 @@ fn start_driver(environment: &mut Environment) -> (Driver<Tag>, Clock) {
         ]),
         cached_outputs: random.draw_item(&[0, 4, 1000]),
         coordinate_hints: true,
+        truncates_addresses: true,
         ..DriverConfig::default()
     };
     (

@@ -34,7 +34,11 @@ pub struct GatewayHost {
 
 impl GatewayHost {
     pub fn new(scenario: &Scenario, network: Arc<Network>, seed: u64) -> Self {
-        let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
+        let config = DriverConfig {
+            monitors_activity: true,
+            truncates_addresses: true,
+            ..DriverConfig::default()
+        };
         let mut link = Resource::default();
         if let (Disturbance::NarrowLinks(_), Some(outage)) =
             (scenario.disturbance, scenario.get_outage())

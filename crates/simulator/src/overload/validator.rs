@@ -90,6 +90,9 @@ impl ValidatorHost {
         };
         match behavior {
             Behavior::Silent => return None,
+            Behavior::Reject if matches!(request, Request::PrefixedVote(_)) => {
+                return Some((now, Response::Rejected(Rejection::UnresolvedPrefix)));
+            }
             Behavior::Reject => return Some((now, Response::Rejected(Rejection::Overloaded))),
             _ => {}
         }

@@ -78,6 +78,10 @@ impl ResponseMutator {
                     indexes: (0..ids.len()).collect(),
                 }
             }
+            Request::PrefixedVote(prefixed) => {
+                let (id, leaf_count) = (prefixed.batch_id, prefixed.batch.transfers.len());
+                SigningContext::Batch { id, leaf_count, indexes: (0..leaf_count).collect() }
+            }
             Request::PartialVote(partial) => {
                 let tree = partial.build_tree(&partial.batch.compute_ids(self.network.get_id()));
                 tree.map_or(SigningContext::Unsigned, |tree| SigningContext::Batch {

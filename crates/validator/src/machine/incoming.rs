@@ -3,16 +3,18 @@
 //! A listed gateway's certificates are verified here, by the thread that received them. They must
 //! apply before that gateway's next batch, so a job would put two thread switches ahead of its votes,
 //! and on the state machine's thread they would be a fifth of the work. Those of other clients are
-//! verified after their admission.
+//! verified after their admission. That thread also looks up the accounts of its prefixed batches.
 
+use quorumpay_ledger::ResolvedAccounts;
 use quorumpay_protocol::{
-    Network,
+    Network, PrefixedBatch,
     message::{Envelope, Request},
 };
 
 use super::{
     admission::RequestCost,
     client::{RequestSource, Role},
+    shared_finder::SharedAccountFinder,
     work::certificates::{PendingCertificate, VerifiedRecord, verify_records},
 };
 
@@ -27,6 +29,7 @@ pub(crate) enum IncomingBody {
     Certificate(PendingCertificate),
     /// An invalid record is `None`.
     Records(Vec<Option<VerifiedRecord>>),
+    PrefixedVote(PrefixedBatch, ResolvedAccounts),
     Other(Request),
 }
 
@@ -49,12 +52,22 @@ impl IncomingRequest {
             Request::Apply(records) if is_listed => {
                 IncomingBody::Records(verify_records(records, network))
             }
+            Request::PrefixedVote(prefixed) if is_listed => {
+                IncomingBody::PrefixedVote(prefixed, ResolvedAccounts::default())
+            }
             body => IncomingBody::Other(body),
         };
         Self { client, id, cost, body }
     }
 
-    /// Returns the client and its request. The body is `None` if the request has become certificates.
+    /// Saves the state machine the account lookups. `finder` is that of the validator that gets the request.
+    pub fn resolve_accounts(&mut self, finder: &SharedAccountFinder) {
+        if let IncomingBody::PrefixedVote(prefixed, resolved) = &mut self.body {
+            *resolved = ResolvedAccounts::from_prefixed(&finder.get_latest(), prefixed);
+        }
+    }
+
+    /// Returns the client and its request. The body is `None` if [`Self::new`] has converted it.
     pub(crate) fn into_parts(self) -> (RequestSource, Envelope<Option<Request>>) {
         let body = if let IncomingBody::Other(request) = self.body { Some(request) } else { None };
         (self.client, Envelope { id: self.id, body })

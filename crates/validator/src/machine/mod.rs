@@ -30,6 +30,7 @@ mod job;
 mod policy;
 mod scheduler;
 mod settings;
+mod shared_finder;
 mod signer;
 mod stage_times;
 mod validator;
@@ -41,6 +42,7 @@ pub use self::{
     incoming::IncomingRequest,
     job::{Completion, Job},
     settings::Settings,
+    shared_finder::SharedAccountFinder,
     validator::Validator,
 };
 pub(crate) use self::{

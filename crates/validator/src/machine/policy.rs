@@ -59,9 +59,10 @@ pub(crate) struct RequestPolicy {
 pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
     use self::{Access::*, LedgerUse::*, RequestKind::*, RequiredState::*};
     let (access, kind, required_state, ledger_use) = match request {
-        Request::Vote(_) | Request::HintedVote(_) | Request::PartialVote(_) => {
-            (Anyone, Payment, Current, Writes)
-        }
+        Request::Vote(_)
+        | Request::HintedVote(_)
+        | Request::PartialVote(_)
+        | Request::PrefixedVote(_) => (Anyone, Payment, Current, Writes),
         Request::Read(_) | Request::ReadUnsigned(_) => (Anyone, Payment, Current, Reads),
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),

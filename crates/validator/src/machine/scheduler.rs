@@ -4,8 +4,9 @@
 
 use std::{collections::VecDeque, vec};
 
+use quorumpay_ledger::ResolvedAccounts;
 use quorumpay_protocol::{
-    LockPosition, SignedTransfer, Slot,
+    LockPosition, PrefixedBatch, SignedTransfer, Slot,
     message::{ApplyResult, Request},
 };
 
@@ -34,6 +35,7 @@ pub(crate) enum Step {
 /// A new request, or the continuation of one after a job.
 pub(crate) enum Task {
     Request(AdmissionPermit, Request),
+    PrefixedVote(AdmissionPermit, PrefixedBatch, ResolvedAccounts),
     Certify(AdmissionPermit, PendingCertificate),
     Apply(ApplyTask),
     /// The slots of consecutive entries of the lock archive, and the number of the first.
@@ -61,6 +63,7 @@ impl Task {
     fn get_permit(&self) -> &AdmissionPermit {
         match self {
             Self::Request(permit, _)
+            | Self::PrefixedVote(permit, ..)
             | Self::Certify(permit, _)
             | Self::Apply(ApplyTask { permit, .. })
             | Self::FilterLocks { permit, .. }

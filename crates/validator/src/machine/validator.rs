@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_ledger::Ledger;
+use quorumpay_ledger::{Ledger, ResolvedAccounts};
 use quorumpay_protocol::{
     HintedBatch, Incarnation, ValidatorIndex,
     message::{ReadReply, Rejection, Request, Response, Status},
@@ -36,6 +36,7 @@ use super::{
     policy::{Availability, RequestKind},
     scheduler::{Scheduler, Step, Task},
     settings::Settings,
+    shared_finder::SharedAccountFinder,
     signer::Signer,
     work::{archives::Archives, batches::VoteRequest, certificates::PendingCertificate},
 };
@@ -59,6 +60,7 @@ pub(crate) struct StoredComponents {
 pub struct Validator {
     context: Context,
     scheduler: Scheduler,
+    account_finder: SharedAccountFinder,
     vote_pipelines: [VotePipeline; TrafficClass::COUNT],
     certificate_pipeline: CertificatePipeline,
     recovery: Recovery,
@@ -94,6 +96,7 @@ impl Validator {
                 recorded_incarnation,
                 marker,
             ),
+            account_finder: SharedAccountFinder::new(context.ledger.get_accounts()),
             context,
             scheduler: Scheduler::default(),
             vote_pipelines: TrafficClass::ALL
@@ -188,6 +191,11 @@ impl Validator {
         &self.context.ledger
     }
 
+    /// Returns the argument for [`IncomingRequest::resolve_accounts`].
+    pub fn get_account_finder(&self) -> &SharedAccountFinder {
+        &self.account_finder
+    }
+
     pub fn get_status(&self) -> Status {
         let Context { ledger, signer, .. } = &self.context;
         let counts = ledger.get_counts();
@@ -239,6 +247,9 @@ impl Validator {
             IncomingBody::Records(records) => self
                 .certificate_pipeline
                 .queue_verified_records(context, scheduler, permit, records),
+            IncomingBody::PrefixedVote(prefixed, resolved) => {
+                scheduler.push_back(Task::PrefixedVote(permit, prefixed, resolved))
+            }
             // The certificate pipeline checks the availability when it applies.
             IncomingBody::Other(request) if permit.policy.kind == RequestKind::Certificate => {
                 self.serve_request(permit, request)
@@ -258,6 +269,13 @@ impl Validator {
             Task::Request(permit, request) => {
                 match permit.policy.check_availability(availability) {
                     Ok(()) => self.serve_request(permit, request),
+                    Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
+                }
+            }
+            Task::PrefixedVote(permit, prefixed, resolved) => {
+                let votes = &mut self.vote_pipelines[permit.class as usize];
+                match permit.policy.check_availability(availability) {
+                    Ok(()) => votes.stage_prefixed(context, permit, prefixed, resolved),
                     Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
                 }
             }
@@ -296,6 +314,9 @@ impl Validator {
             }
             Request::HintedVote(HintedBatch { batch, hints }) => {
                 votes.stage_batch(&context.ledger, permit, VoteRequest::Whole(batch, hints))
+            }
+            Request::PrefixedVote(prefixed) => {
+                votes.stage_prefixed(context, permit, prefixed, ResolvedAccounts::default())
             }
             Request::PartialVote(partial) => {
                 votes.stage_batch(&context.ledger, permit, VoteRequest::Partial(partial))
@@ -455,6 +476,7 @@ impl Validator {
         let now = self.context.now;
         self.context.outbox.admission.expire_penalties(now);
         self.report_server.expire_cutoffs(now);
+        self.account_finder.publish_accounts(self.context.ledger.get_accounts());
         let ledger = &mut self.context.ledger;
         let has_backlog = !self.is_disk_full && ledger.archive_old_locks(now);
         self.housekeeping_time = match has_backlog {

@@ -25,6 +25,7 @@ use super::{
 };
 use crate::{
     ClientId, Config, Event, IncomingRequest, PublicKey, RequestSource, Role, RoutedResponse,
+    SharedAccountFinder,
 };
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
@@ -32,13 +33,19 @@ const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
 
 pub struct Connections {
     network: Arc<Network>,
+    /// A standby has none.
+    account_finder: Option<SharedAccountFinder>,
     senders: Senders,
     coalescer: Arc<WakeUpCoalescer>,
 }
 
 impl Connections {
-    pub fn new(network: Arc<Network>, coalescer: Arc<WakeUpCoalescer>) -> Self {
-        Self { network, senders: Senders::default(), coalescer }
+    pub fn new(
+        network: Arc<Network>,
+        coalescer: Arc<WakeUpCoalescer>,
+        account_finder: Option<SharedAccountFinder>,
+    ) -> Self {
+        Self { network, account_finder, senders: Senders::default(), coalescer }
     }
 
     /// Accepts connections until it is dropped. It returns only if the address cannot be bound.
@@ -137,7 +144,10 @@ impl Connections {
             let timer = monitoring::find_receipt_histogram(request.body.get_class())
                 .filter(|_| role == Role::Gateway)
                 .map(|histogram| ReceiptTimer { received_at, histogram });
-            let request = IncomingRequest::new(&self.network, source, request, frame.len());
+            let mut request = IncomingRequest::new(&self.network, source, request, frame.len());
+            if let Some(finder) = &self.account_finder {
+                request.resolve_accounts(finder);
+            }
             inbox
                 .send(Input::Request(request, timer))
                 .await

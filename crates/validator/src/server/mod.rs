@@ -76,8 +76,9 @@ pub fn run(config: &Config) -> Result<()> {
         return Ok(());
     };
 
-    let network = components.validator.get_ledger().get_network().clone();
-    let connections = Arc::new(Connections::new(network, coalescer));
+    let account_finder = components.validator.get_account_finder().clone();
+    let connections =
+        Arc::new(Connections::new(start_up.network.clone(), coalescer, Some(account_finder)));
     let (threads, state) = Threads::start(components, &settings, connections.clone(), readiness)?;
     let mut own_runtimes = None;
     if settings.worker_count > 0 {

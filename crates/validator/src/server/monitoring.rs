@@ -49,6 +49,7 @@ fn get_rejection_counter(rejection: Rejection) -> Counter {
         Rejection::Overloaded => "overloaded",
         Rejection::CatchingUp => "catching_up",
         Rejection::MalformedBatch => "malformed_batch",
+        Rejection::UnresolvedPrefix => "unresolved_prefix",
         Rejection::NotActive => "not_active",
         Rejection::DiskFull => "disk_full",
         Rejection::InvalidSignature => "invalid_signature",

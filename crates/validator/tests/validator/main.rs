@@ -10,6 +10,7 @@ mod flow_control;
 mod format;
 mod lookups;
 mod partial_votes;
+mod prefixed_votes;
 mod proofs;
 mod queries;
 mod restart;

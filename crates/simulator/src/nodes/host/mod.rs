@@ -269,6 +269,7 @@ impl Host {
             Request::Vote(_)
                 | Request::HintedVote(_)
                 | Request::PartialVote(_)
+                | Request::PrefixedVote(_)
                 | Request::Read(_)
                 | Request::ReadUnsigned(_)
                 | Request::Report { start: 0, .. }
@@ -281,7 +282,8 @@ impl Host {
         }
         let frame_bytes = codec::get_encoded_length(&request);
         let network = process.parts.validator.get_ledger().get_network();
-        let request = validator::IncomingRequest::new(network, client, request, frame_bytes);
+        let mut request = validator::IncomingRequest::new(network, client, request, frame_bytes);
+        request.resolve_accounts(process.parts.validator.get_account_finder());
         self.deliver_event(environment, validator::Event::Request(request))
     }
 

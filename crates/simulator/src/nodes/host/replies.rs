@@ -1,5 +1,6 @@
 //! What the checker, the coverage counters and the operator learn from an honest validator's replies.
 
+use quorumpay_ledger::ResolvedAccounts;
 use quorumpay_protocol::{
     message::{ApplyResult, Rejection, Request, Response},
     recovery::{Phase, RecoveryTask},
@@ -32,6 +33,17 @@ impl Host {
                 _ => true,
             });
         match (request, &reply.response.body) {
+            // A wrongly restored address gives a transfer that nobody has signed, which the checker detects.
+            (Some(Request::PrefixedVote(prefixed)), Response::Vote(reply)) => {
+                let finder = process.parts.validator.get_ledger().get_accounts().create_finder();
+                let mut prefixed = prefixed.clone();
+                ResolvedAccounts::from_prefixed(&finder, &mut prefixed);
+                checker.check_vote(&Request::Vote(prefixed.batch), &reply.vote)?;
+                coverage.increment(Counter::PrefixedVotes);
+            }
+            (_, Response::Rejected(Rejection::UnresolvedPrefix)) => {
+                coverage.increment(Counter::UnresolvedPrefixes)
+            }
             (Some(request), Response::Vote(reply)) => checker.check_vote(request, &reply.vote)?,
             (Some(Request::Read(request)), Response::Read(reply)) => {
                 checker.check_read(self.index, &request.addresses, &reply.body.accounts)?;

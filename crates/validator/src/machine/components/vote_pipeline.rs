@@ -3,9 +3,9 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use quorumpay_ledger::Ledger;
+use quorumpay_ledger::{Ledger, ResolvedAccounts};
 use quorumpay_protocol::{
-    IndexSet, VoteBody,
+    IndexSet, PrefixedBatch, VoteBody,
     message::{Rejection, Response, VoteReply},
     recovery::Phase,
 };
@@ -63,8 +63,30 @@ impl VotePipeline {
 
     pub fn stage_batch(&mut self, ledger: &Ledger, permit: AdmissionPermit, request: VoteRequest) {
         let precheck = ledger.precheck_batch(request.get_batch());
-        self.staged_transfer_count += request.get_batch().transfers.len();
-        self.staged.push(StagedBatch { permit, request, precheck });
+        self.push_staged(StagedBatch { permit, request, precheck });
+    }
+
+    /// `resolved` has the accounts that the receiving thread has found.
+    pub fn stage_prefixed(
+        &mut self,
+        context: &mut Context,
+        permit: AdmissionPermit,
+        mut prefixed: PrefixedBatch,
+        resolved: ResolvedAccounts,
+    ) {
+        let Some(precheck) = context.ledger.precheck_prefixed(&mut prefixed, resolved) else {
+            return context.outbox.reject_request(context.now, permit, Rejection::UnresolvedPrefix);
+        };
+        self.push_staged(StagedBatch {
+            permit,
+            request: VoteRequest::Prefixed(prefixed),
+            precheck,
+        });
+    }
+
+    fn push_staged(&mut self, staged: StagedBatch) {
+        self.staged_transfer_count += staged.request.get_batch().transfers.len();
+        self.staged.push(staged);
     }
 
     /// Returns whether requests of this class wait for the state machine or for a worker.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quorumpay_ledger::{HashedBatch, PrecheckResult};
 use quorumpay_protocol::{
     Announcement, Batch, BatchId, BatchTree, CoordinateHint, IndexSet, MISSING_HINT, NetworkId,
-    PartialBatch, SenderSignatures, VoteBody,
+    PartialBatch, PrefixedBatch, SenderSignatures, VoteBody,
     message::{RefusalReason, Rejection, VoteReply},
 };
 
@@ -15,11 +15,15 @@ pub(crate) enum VoteRequest {
     /// With no hints, or one per transfer.
     Whole(Arc<Batch>, Vec<CoordinateHint>),
     Partial(PartialBatch),
+    /// With its addresses restored, possibly to those of other accounts.
+    Prefixed(PrefixedBatch),
 }
 
 impl VoteRequest {
     pub fn get_batch(&self) -> &Arc<Batch> {
-        let (Self::Whole(batch, _) | Self::Partial(PartialBatch { batch, .. })) = self;
+        let (Self::Whole(batch, _)
+        | Self::Partial(PartialBatch { batch, .. })
+        | Self::Prefixed(PrefixedBatch { batch, .. })) = self;
         batch
     }
 }
@@ -73,6 +77,11 @@ pub(crate) fn verify_batches(
         let HashedBatch { batch, ids } = &*hashed_batch;
         let (tree, partial_indexes, hints) = match request {
             VoteRequest::Whole(_, hints) => (Ok(BatchTree::build(ids)), None, hints),
+            VoteRequest::Prefixed(PrefixedBatch { batch_id, hints, .. }) => {
+                let tree =
+                    Some(BatchTree::build(ids)).filter(|tree| tree.get_batch_id() == batch_id);
+                (tree.ok_or(Rejection::UnresolvedPrefix), None, hints)
+            }
             VoteRequest::Partial(partial) => {
                 let tree = partial.build_tree(ids).map_err(|_| Rejection::MalformedBatch);
                 (tree, Some(partial.indexes), Vec::new())

@@ -1,0 +1,129 @@
+//! Finds accounts by address or by prefix, on any thread.
+//!
+//! The index holds the oldest account with each prefix under the hash of that prefix, and the others under
+//! the hash of their address. So chosen prefixes neither lengthen a probe sequence nor change the account
+//! that an existing prefix resolves to.
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::RandomState;
+use quorumpay_protocol::{Address, KEY_PREFIX_BYTES, compact::AccountIndex};
+
+use super::{
+    index::HashIndex,
+    memory::{PREFETCH_GROUP_LENGTH, prefetch},
+    rows::AddressReader,
+};
+
+/// Its key is secret, because senders choose recipient addresses.
+#[derive(Clone, Default)]
+pub struct AddressHasher(RandomState);
+
+impl AddressHasher {
+    #[inline]
+    pub fn hash_prefix(&self, address: &Address) -> u32 {
+        let mut bytes = [0; 8];
+        bytes[..KEY_PREFIX_BYTES].copy_from_slice(address.get_key_prefix());
+        self.0.hash_one(u64::from_le_bytes(bytes)) as u32
+    }
+
+    fn hash_address(&self, address: &Address) -> u32 {
+        self.0.hash_one(address.0) as u32
+    }
+}
+
+/// A read-only copy of the index that finds the accounts that existed when it was created. It shares the
+/// table's memory, and takes no lock.
+pub struct AccountFinder {
+    index: HashIndex,
+    hasher: AddressHasher,
+    addresses: AddressReader,
+}
+
+impl AccountFinder {
+    pub(crate) fn get_view(&self) -> IndexView<'_> {
+        IndexView { index: &self.index, hasher: &self.hasher, addresses: &self.addresses }
+    }
+}
+
+/// The lookups of a table or of an [`AccountFinder`].
+#[derive(Clone, Copy)]
+pub struct IndexView<'a> {
+    pub(super) index: &'a HashIndex,
+    pub(super) hasher: &'a AddressHasher,
+    pub(super) addresses: &'a AddressReader,
+}
+
+impl<'a> IndexView<'a> {
+    pub fn to_finder(self) -> AccountFinder {
+        let Self { index, hasher, addresses } = self;
+        AccountFinder { index: index.clone(), hasher: hasher.clone(), addresses: addresses.clone() }
+    }
+
+    /// Returns the account of `address`, or else the hash under which to insert it.
+    pub(super) fn find_address(self, address: &Address) -> Result<AccountIndex, u32> {
+        self.find_hashed(self.hasher.hash_prefix(address), address, false)
+    }
+
+    /// Looks up many addresses, each with whether only its prefix is known. It takes three passes per
+    /// group, so that the cache misses on the index overlap, and then those on the accounts.
+    pub fn find_many<'b>(
+        self,
+        keys: impl IntoIterator<Item = (&'b Address, bool)>,
+    ) -> Vec<Option<AccountIndex>> {
+        let mut keys = keys.into_iter();
+        let mut accounts = Vec::with_capacity(keys.size_hint().0);
+        let mut group = Vec::with_capacity(PREFETCH_GROUP_LENGTH);
+        loop {
+            let next = keys.by_ref().take(PREFETCH_GROUP_LENGTH);
+            group.extend(next.map(|key| (self.hasher.hash_prefix(key.0), key)));
+            if group.is_empty() {
+                return accounts;
+            }
+            self.index.prefetch(group.iter().map(|(hash, _)| *hash));
+            prefetch(
+                group.iter().filter_map(|(hash, _)| Some(self.iter_candidates(*hash).next()?.1)),
+            );
+            accounts.extend(group.drain(..).map(|(hash, (address, is_truncated))| {
+                self.find_hashed(hash, address, is_truncated).ok()
+            }));
+        }
+    }
+
+    #[inline]
+    pub fn get_address(self, account: AccountIndex) -> &'a Address {
+        self.addresses.get_address(account)
+    }
+
+    /// Skips the accounts that the table has inserted since `addresses` was cloned.
+    #[inline]
+    fn iter_candidates(self, hash: u32) -> impl Iterator<Item = (AccountIndex, &'a Address)> {
+        (self.index.iter_candidates(hash))
+            .filter(move |account| account.0 < self.addresses.len())
+            .map(move |account| (account, self.get_address(account)))
+    }
+
+    #[inline]
+    fn find_hashed(
+        self,
+        prefix_hash: u32,
+        address: &Address,
+        is_truncated: bool,
+    ) -> Result<AccountIndex, u32> {
+        let mut is_prefix_used = false;
+        for (account, candidate) in self.iter_candidates(prefix_hash) {
+            if candidate.get_key_prefix() == address.get_key_prefix() {
+                if is_truncated || candidate == address {
+                    return Ok(account);
+                }
+                is_prefix_used = true;
+            }
+        }
+        if !is_prefix_used {
+            return Err(prefix_hash);
+        }
+        let hash = self.hasher.hash_address(address);
+        let found = self.iter_candidates(hash).find(|(_, candidate)| *candidate == address);
+        found.map(|(account, _)| account).ok_or(hash)
+    }
+}
