@@ -1,8 +1,9 @@
 //! Finds out what became of each attacked slot, so that the generator's ledger is exact.
 //!
 //! A relay completes a lock unless it sees a conflict, and it may do so at any time. So the
-//! validators first get the equivocation proof of each slot whose conflict may be hidden. After
-//! that the set of applied slots no longer changes, and each needs a verified certificate.
+//! validators first get the equivocation proof of each slot whose conflict may be hidden. A relay
+//! still completes a transfer that a quorum has locked, so the generator completes those itself.
+//! After that the set of applied slots no longer changes, and each needs a verified certificate.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use anyhow::{Result, bail};
 use futures::future::join_all;
 use quorumpay_client::{Operation, Outcome, Reply, Route, ValidatorConnection};
 use quorumpay_protocol::{
-    EquivocationProof, Sequence,
+    EquivocationProof, Sequence, SignedTransfer,
     access::SlotQuery,
     message::{Request, Response, SlotStatus},
 };
@@ -42,11 +43,14 @@ pub async fn resolve_slots(
     let mut unresolved: Vec<_> = (slots.iter_mut())
         .filter(|slot| !slot.is_conflict_visible || slot.locked_count < quorum)
         .collect();
+    let mut connections = Connections::default();
+    connections.open_pipeline(plan, Route::Direct, None);
     if !unresolved.is_empty() {
-        count_locks_and_submit_proofs(plan, &mut unresolved).await;
+        let quorum_locks = count_locks_and_submit_proofs(plan, &mut unresolved).await;
+        submit_transfers(&mut connections, &quorum_locks).await;
         sleep(COMPLETION_TIME).await;
     }
-    apply_completed(plan, recorder, slots).await?;
+    apply_completed(plan, &mut connections, recorder, slots).await?;
     for slot in slots {
         let counts = &mut recorder.measurements.equivocation;
         counts.slots += 1;
@@ -63,8 +67,13 @@ pub async fn resolve_slots(
 }
 
 /// Counts the validators that have locked or applied each slot, and hands them its proof. A
-/// validator that fails to answer is not asked again.
-async fn count_locks_and_submit_proofs(plan: &Plan, slots: &mut [&mut AttackedSlot]) {
+/// validator that fails to answer is not asked again. Returns the transfers that a quorum has locked.
+async fn count_locks_and_submit_proofs(
+    plan: &Plan,
+    slots: &mut [&mut AttackedSlot],
+) -> Vec<SignedTransfer> {
+    let quorum = plan.network.get_committee().get_quorum();
+    let mut quorum_locks = Vec::new();
     let connect =
         |index| timeout(REQUEST_TIMEOUT, ValidatorConnection::connect(&plan.network, index, None));
     let connections = join_all(plan.network.get_committee().iter_indexes().map(connect)).await;
@@ -86,10 +95,45 @@ async fn count_locks_and_submit_proofs(plan: &Plan, slots: &mut [&mut AttackedSl
         connections = answered;
         for (position, slot) in chunk.iter_mut().enumerate() {
             let statuses = replies.iter().map(|statuses| &statuses[position]);
+            quorum_locks.extend(find_quorum_lock(statuses.clone(), quorum).cloned());
             let locked = statuses.filter(|status| {
                 matches!(status, SlotStatus::Applied | SlotStatus::Open { lock: Some(_), .. })
             });
             slot.locked_count = slot.locked_count.max(locked.count());
+        }
+    }
+    quorum_locks
+}
+
+/// Returns the transfer that at least `quorum` of one slot's `statuses` have as their lock.
+fn find_quorum_lock<'a>(
+    statuses: impl Iterator<Item = &'a SlotStatus> + Clone,
+    quorum: usize,
+) -> Option<&'a SignedTransfer> {
+    let locks = statuses.filter_map(|status| match status {
+        SlotStatus::Open { lock, .. } => lock.as_deref(),
+        _ => None,
+    });
+    locks.clone().find(|lock| {
+        locks.clone().filter(|other| other.transfer == lock.transfer).count() >= quorum
+    })
+}
+
+/// Submits each transfer once and discards the replies: Byzantine validators may withhold their votes,
+/// and [`apply_completed`] reads the result.
+async fn submit_transfers(connections: &mut Connections, transfers: &[SignedTransfer]) {
+    for chunk in transfers.chunks(OPERATIONS_PER_ROUND) {
+        for (tag, transfer) in (0..).zip(chunk.iter().cloned()) {
+            connections.queue_operation(
+                0,
+                tag,
+                Operation::Submit { transfer, notify_spendable: false },
+            );
+        }
+        connections.flush();
+        let mut outstanding_count = chunk.len();
+        while outstanding_count > 0 {
+            outstanding_count -= connections.receive().await.len();
         }
     }
 }
@@ -123,11 +167,10 @@ async fn query_slots_and_submit_proofs(
 /// Adds each slot that a quorum read shows as applied to the ledger, from its certificate.
 async fn apply_completed(
     plan: &Plan,
+    connections: &mut Connections,
     recorder: &mut Recorder<'_>,
     slots: &mut [AttackedSlot],
 ) -> Result<()> {
-    let mut connections = Connections::default();
-    connections.open_pipeline(plan, Route::Direct, None);
     for chunk in slots.chunks_mut(OPERATIONS_PER_ROUND) {
         // By position in the chunk, the next operation of each slot that is not resolved.
         let mut operations = Vec::from_iter(chunk.iter().map(|slot| {
