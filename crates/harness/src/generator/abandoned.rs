@@ -1,10 +1,15 @@
 //! Senders that obtain a certificate directly, and then deliver it to few validators or to none.
+//!
+//! Like a wallet that restarts, such a sender delivers the certificate when it pays again.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use foldhash::HashMap;
 use quorumpay_protocol::{
-    HashedRecord, Network, Record, SignedTransfer, Transfer, message::Request,
+    Address, HashedRecord, Network, Record, SignedTransfer, Transfer, message::Request,
 };
 use rand::seq::IteratorRandom;
 
@@ -13,11 +18,22 @@ use super::{
     votes::{Acceptances, VoteClient},
 };
 
+/// Relays deliver a certificate within 15 s: the lock age of 5 s, and six rounds of 1.5 s.
+const RETENTION_TIME: Duration = Duration::from_secs(30);
+
+/// A certificate that a quorum may lack.
+struct WithheldCertificate {
+    tag: u64,
+    request: Request,
+    time: Instant,
+}
+
 /// Collects votes by the tags of jobs.
 pub struct AbandonedTransferGenerator {
     network: Arc<Network>,
     client: VoteClient,
     collections: HashMap<u64, (Transfer, Acceptances)>,
+    withheld_certificates: HashMap<Address, WithheldCertificate>,
 }
 
 impl AbandonedTransferGenerator {
@@ -26,6 +42,7 @@ impl AbandonedTransferGenerator {
             client: VoteClient::connect(network.clone()),
             network,
             collections: HashMap::default(),
+            withheld_certificates: HashMap::default(),
         }
     }
 
@@ -64,12 +81,20 @@ impl AbandonedTransferGenerator {
     }
 
     /// Hands `record` to `count` random validators, and ignores their replies.
-    pub fn deliver_record(&self, tag: u64, record: &Record, count: usize, random: &mut Random) {
+    pub fn deliver_record(&mut self, tag: u64, record: &Record, count: usize, random: &mut Random) {
         let validators = self.network.get_committee().iter_indexes().choose_multiple(random, count);
-        self.client.send_request(
-            tag,
-            Request::Apply(vec![record.encode()]),
-            validators.into_iter(),
-        );
+        let request = Request::Apply(vec![record.encode()]);
+        self.client.send_request(tag, request.clone(), validators.into_iter());
+        let (sender, time) = (record.transfers[0].get_slot().sender, Instant::now());
+        self.withheld_certificates.retain(|_, withheld| time < withheld.time + RETENTION_TIME);
+        self.withheld_certificates.insert(sender, WithheldCertificate { tag, request, time });
+    }
+
+    /// Hands all validators the certificate that `sender` has recently withheld, if there is one.
+    pub fn deliver_withheld_certificate(&mut self, sender: &Address) {
+        if let Some(withheld) = self.withheld_certificates.remove(sender) {
+            let validators = self.network.get_committee().iter_indexes();
+            self.client.send_request(withheld.tag, withheld.request, validators);
+        }
     }
 }

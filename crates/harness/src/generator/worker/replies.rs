@@ -49,7 +49,7 @@ impl Worker<'_> {
             let Some(job) = self.jobs.remove(&tag) else { continue };
             let kind = &self.plan.workload.traffic[job.arrival.source].kind;
             if let (Some(abandoned_generator), TrafficKind::Abandoned { deliver_to }) =
-                (&self.abandoned_generator, kind)
+                (&mut self.abandoned_generator, kind)
             {
                 abandoned_generator.deliver_record(
                     tag,
