@@ -53,5 +53,5 @@ Other work overloaded the machine in the third run of the first row and the last
 differed by at most 6% in those pairs. Their p50 was worse with prefixes: 448, 142 and 76 ms against 256, 107 and 62. The load average
 exceeded 150 and the generator's own delay was worse too, so latency and the state thread's share need a run on separate machines.
 
-A first comparison at 40 validators showed *more* bytes, 10,505 against 8,706. Its builds also differed in the batching rule, and at
-4,000 payments/s a batch's 27 votes outweigh its addresses.
+A first comparison at 40 validators, 13 down and 4,000 payments/s showed *more* bytes, 10,505 against 8,706. Its builds also differed
+in the batching rule, and ran one after the other. Repeated once as above, it gave 7,999 with full addresses and 6,955 with prefixes.
