@@ -285,7 +285,13 @@ impl OpenBatch {
         self.hints.retain(|&index, hints| {
             if let Some(reason) = hints.find_confirmed_reason(committee) {
                 leaves.set_state(index, LeafState::Removed, &mut results.open_bytes);
-                hints.awaited = self.round.get_outstanding();
+                // A liar that accepts replays must not have their certificates sent to slow validators.
+                let acceptors = hints.voters - hints.refusers;
+                if !acceptors.is_empty()
+                    && !(acceptors & context.peers.get_healthy(context.get_time())).is_empty()
+                {
+                    hints.awaited = self.round.get_outstanding();
+                }
                 let refused = Box::new((leaves.to_candidate(index), *hints));
                 results.decisions.push(Decision::Refused(refused, reason));
                 return false;

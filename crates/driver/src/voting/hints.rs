@@ -7,7 +7,7 @@ use crate::ValidatorSet;
 #[derive(Clone, Copy, Default)]
 pub struct Hints {
     pub voters: ValidatorSet,
-    /// The validators that were asked, and had not voted when the transfer left its batch.
+    /// If a healthy validator accepted the transfer, those that had yet to vote when it left its batch.
     pub awaited: ValidatorSet,
     pub refusers: ValidatorSet,
     pub applied: ValidatorSet,

@@ -54,8 +54,9 @@ struct Simulation<'a> {
     validators: Vec<ValidatorHost>,
     gateways: Vec<GatewayHost>,
     sources: Sources,
-    /// The signatures of the distinct transfers in all vote requests. Never iterated.
-    admitted: HashSet<Signature>,
+    /// The signatures of the distinct transfers in all vote requests. A replay is new at each gateway.
+    /// Never iterated.
+    admitted: HashSet<(Signature, Option<usize>)>,
 }
 
 /// Equal scenarios give equal measurements.
@@ -188,7 +189,9 @@ impl<'a> Simulation<'a> {
         let Envelope::<Request> { id, body } =
             codec::decode(frame).expect("the driver's frames decode");
         let transfers = body.get_batch().into_iter().flat_map(|batch| &batch.transfers);
-        self.admitted.extend(transfers.map(|signed| signed.signature));
+        self.admitted.extend(transfers.map(|signed| {
+            (signed.signature, self.sources.replayed.contains(&signed.signature).then_some(gateway))
+        }));
         let host = &mut self.validators[validator];
         let Some((send_time, body)) = host.serve_request(self.now, gateway, body, &mut self.random)
         else {

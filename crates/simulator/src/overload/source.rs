@@ -2,9 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
+use foldhash::HashSet;
 use quorumpay_client::{ClientConfig, Completion, GatewayRouter, Operation, Outcome, Reply, Route};
 use quorumpay_protocol::{
-    Address, Amount, Memo, Network, Output, Sequence, SignedTransfer, Slot, testing::TestNetwork,
+    Address, Amount, Memo, Network, Output, Sequence, Signature, SignedTransfer, Slot,
+    testing::TestNetwork,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -55,6 +57,8 @@ pub struct Sources {
     /// By tag.
     pub payments: Vec<Payment>,
     final_tags: Vec<usize>,
+    /// Never iterated.
+    pub replayed: HashSet<Signature>,
     /// Each account pays once.
     used_account_count: usize,
 }
@@ -74,6 +78,7 @@ impl Sources {
             network: network.clone(),
             payments: Vec::new(),
             final_tags: Vec::new(),
+            replayed: HashSet::default(),
             used_account_count: 0,
         }
     }
@@ -160,9 +165,10 @@ impl Sources {
             }
             Kind::Replay => {
                 let age = random.random_range(0..self.final_tags.len().max(1));
-                Vec::from_iter(
-                    self.final_tags.get(age).map(|tag| self.payments[*tag].transfer.clone()),
-                )
+                let transfer =
+                    self.final_tags.get(age).map(|tag| self.payments[*tag].transfer.clone());
+                self.replayed.extend(transfer.as_ref().map(|signed| signed.signature));
+                Vec::from_iter(transfer)
             }
             Kind::Overdraft => {
                 vec![self.sign_transfer(0, 0, random.random_range(2 * INITIAL_BALANCE..1 << 40))]
