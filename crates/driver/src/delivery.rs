@@ -4,7 +4,11 @@
 //! sender signatures. Records wait for a validator's window, oldest first, for a bounded time and in
 //! bounded memory; relays deliver whatever remains.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use quorumpay_protocol::{
     BatchCertificate, HashedRecord, PaymentCertificate, ValidatorIndex,
@@ -35,6 +39,10 @@ const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_RETAINED_WEIGHT: usize = 1 << 19;
 /// The record of a single transfer costs each validator q signature checks: at this rate, 10% of a core.
 const SINGLE_RECORD_BUDGET: Budget = Budget::new(1000, 1024);
+/// How long a fetched certificate waits for the record of its batch, which another gateway is usually
+/// delivering. A validator that gets the certificate first archives the batch in two parts with new ids,
+/// and every relay fetches both as duplicates.
+const FORWARDING_DELAY: Duration = ACKNOWLEDGED_LIFETIME;
 
 /// The operations that wait for a delivery.
 pub struct DeliverySubscribers<T> {
@@ -158,6 +166,12 @@ impl<T> Delivery<T> {
     }
 }
 
+struct ForwardedRecord {
+    send_time: Duration,
+    record: Arc<HashedRecord>,
+    recipients: ValidatorSet,
+}
+
 pub struct Deliveries<T> {
     /// How long subscribers wait.
     timeout: Duration,
@@ -169,6 +183,8 @@ pub struct Deliveries<T> {
     scan_time: Duration,
     client_certificate_budget: Budget,
     forwarding_budget: Budget,
+    /// Ordered by send time, and bounded by `forwarding_budget`.
+    forwarding_queue: VecDeque<ForwardedRecord>,
 }
 
 impl<T> Deliveries<T> {
@@ -181,6 +197,7 @@ impl<T> Deliveries<T> {
             scan_time: Duration::ZERO,
             client_certificate_budget: SINGLE_RECORD_BUDGET,
             forwarding_budget: SINGLE_RECORD_BUDGET,
+            forwarding_queue: VecDeque::new(),
         }
     }
 
@@ -196,24 +213,19 @@ impl<T> Deliveries<T> {
         self.start_delivery(context, Payload::Record(record), everyone, holders, subscribers);
     }
 
-    /// Delivers a record that was fetched from a validator to those that are known to lack it.
+    /// Delivers a record that was fetched from a validator to those that lacked it, after
+    /// [`FORWARDING_DELAY`].
     pub fn forward_record(
         &mut self,
         context: &mut Context<T>,
         record: &Arc<HashedRecord>,
         recipients: ValidatorSet,
     ) {
-        if !recipients.is_empty() && self.forwarding_budget.try_withdraw_cost(context.get_time(), 1)
-        {
-            let (holders, subscribers) =
-                (ValidatorSet::default(), DeliverySubscribers::new(Vec::new()));
-            self.start_delivery(
-                context,
-                Payload::Record(record.clone()),
-                recipients,
-                holders,
-                subscribers,
-            );
+        let now = context.get_time();
+        if !recipients.is_empty() && self.forwarding_budget.try_withdraw_cost(now, 1) {
+            let (send_time, record) = (now + FORWARDING_DELAY, record.clone());
+            self.forwarding_queue.push_back(ForwardedRecord { send_time, record, recipients });
+            context.timer.arm_timeout(send_time);
         }
     }
 
@@ -309,12 +321,23 @@ impl<T> Deliveries<T> {
     }
 
     pub fn poll(&mut self, context: &mut Context<T>) {
+        self.send_forwarded_records(context);
         if !self.deliveries.is_empty() && context.timer.poll_deadline(self.scan_time) {
             self.scan_time = context.get_time() + SCAN_INTERVAL;
             context.timer.arm_timeout(self.scan_time);
             self.scan_deliveries(context);
         }
         self.send_waiting_records(context);
+    }
+
+    fn send_forwarded_records(&mut self, context: &mut Context<T>) {
+        while let Some(ForwardedRecord { record, recipients, .. }) =
+            self.forwarding_queue.pop_front_if(|next| context.timer.poll_deadline(next.send_time))
+        {
+            let (holders, subscribers) =
+                (ValidatorSet::default(), DeliverySubscribers::new(Vec::new()));
+            self.start_delivery(context, Payload::Record(record), recipients, holders, subscribers);
+        }
     }
 
     fn scan_deliveries(&mut self, context: &mut Context<T>) {

@@ -181,6 +181,19 @@ fn applied_slot_is_final_or_superseded_and_reaches_lagging_validators() {
 }
 
 #[test]
+fn fetched_certificate_does_not_overtake_the_record_of_its_batch() {
+    let mut simulation = Simulation::new(4);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
+    simulation.apply_transfer(0..2, &transfer);
+    let tag = simulation.submit_transfer(&transfer);
+    simulation.run_for(900);
+    assert_eq!(simulation.get_certificate(tag).transfer, transfer.transfer);
+    assert_eq!(simulation.get_applied_counts(), [1, 1, 0, 0]);
+    simulation.run_for(200);
+    assert_eq!(simulation.get_applied_counts(), [1; 4]);
+}
+
+#[test]
 fn certificate_held_by_one_needed_validator_is_fetched() {
     let mut simulation = Simulation::new(4);
     simulation.disconnect_validators(0..1);

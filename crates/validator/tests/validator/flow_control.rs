@@ -68,7 +68,7 @@ fn slow_state_machine_shares_its_steps_between_a_lock_backlog_and_a_gateway() {
 }
 
 #[test]
-fn old_records_stop_votes_only_from_the_own_relay_and_after_an_absence() {
+fn old_records_stop_votes_and_single_certificates_only_from_the_own_relay_and_after_an_absence() {
     const ACCOUNT_COUNT: usize = 4096;
     let cases = [(Role::Relay, 120, true), (Role::Relay, 3, false), (Role::Gateway, 120, false)];
     for (supplier, silent_seconds, expects_refusal) in cases {
@@ -81,6 +81,9 @@ fn old_records_stop_votes_only_from_the_own_relay_and_after_an_absence() {
                 .encode()
         }));
         let vote = build_vote_request(vec![cluster.test.sign_transfer(0, 4, &[(0, 1)])]);
+        let transfer = cluster.test.sign_transfer(1, 4, &[(0, 1)]);
+        let single_record = cluster.test.certify_beside_refusal(&transfer).to_record().unwrap();
+        let apply = Request::Apply(vec![single_record.encode()]);
         let node = cluster.get_node(0);
         for seconds in [5; 12].into_iter().chain([silent_seconds]) {
             node.advance_clock_to(node.get_time() + seconds * SECOND);
@@ -92,9 +95,13 @@ fn old_records_stop_votes_only_from_the_own_relay_and_after_an_absence() {
         assert_eq!(node.get_status().is_catching_up, expects_refusal);
         let response = node.send_request(Role::Gateway, vote.clone());
         assert_eq!(response == Response::Rejected(Rejection::CatchingUp), expects_refusal);
+        let response = node.send_request(Role::Gateway, apply.clone());
+        assert_eq!(response == Response::Applied(vec![ApplyResult::Declined]), expects_refusal);
         node.advance_clock_to(node.get_time() + SECOND);
         assert!(matches!(node.send_request(Role::Gateway, vote), Response::Vote(_)));
         assert!(!node.get_status().is_catching_up);
+        node.send_request(Role::Gateway, apply);
+        assert_eq!(node.get_status().applied_count, 4 * ACCOUNT_COUNT as u64 + 1);
     }
 }
 

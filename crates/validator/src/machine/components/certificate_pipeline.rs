@@ -185,6 +185,15 @@ impl CertificatePipeline {
             Role::Relay => RecordSource::CatchUp,
             Role::Gateway | Role::Delegate | Role::Public => RecordSource::Live,
         };
+        // Catch-up supplies the whole batch later. Applying one of its transfers now would archive the
+        // batch in two parts with new ids, which every other relay would fetch.
+        let is_single_leaf = hashed.record.transfers.len() == 1 && hashed.record.leaf_count > 1;
+        if source == RecordSource::Live
+            && is_single_leaf
+            && self.sync_state.is_catching_up(context.now)
+        {
+            return ApplyResult::Declined;
+        }
         let apply = |ledger: &mut Ledger| match resolved_accounts {
             None => ledger.apply_record(&hashed, source),
             Some(accounts) => ledger.apply_imported_record(&hashed, accounts),
