@@ -245,6 +245,30 @@ One run each, with 4 validators and 8.2 million accounts.
 - **Applying the compact bytes directly, without keeping expanded records,** was not built. It would be a second apply path, for an estimated
   10 to 20% of the CPU time.
 
+## Fourth round: mixed traffic
+
+In a shortened `cluster-outage-mixed` (40 validators on 4 cores each, 40 million accounts), catch-up fell to 1.0 million transfers/s. Of
+5,550 fetched records a second, 1,008 were duplicates. The archives had diverged during the outage: each of the 27 running
+relays fetched about 235 duplicates/s, close to its limit, and in 50 s their archives grew by 37,053 to 44,879 records for the same transfers.
+
+Deferral cannot explain that, because with exactly q validators each one has voted for every transfer. The inferred cause is replays.
+A replay at a second gateway finds some validators without the batch, so that gateway looked up the certificate and forwarded it at once.
+Where it overtook the batch, the batch was archived in two parts. A validator received about 116 more certificates than batches a second,
+and about 76 more certificates than it archived records from gateways.
+
+| change | evidence |
+| --- | --- |
+| Gateways forward a certificate after 1 s | Inferred from the counters above. **Not confirmed:** on loopback, running validators split at most a few batches in a run, with either build, also with one gateway delayed by 30 ms. |
+| A validator that is catching up declines one leaf of a larger batch | Such records were seen in returning validators' archives. With both changes, the bytes in all archives beyond those of one fell from 2.3% to 0.7% (one run each on a loaded 32-core machine: 10 validators, 3 down for 14 s, a million accounts, 20,000 payments and 20,000 replays a second). |
+| Relays prefetch only from peers that vote | A returning validator sent 12 MB/s, and 27 MB/s once a later group fetched from it. The gain was not measured. |
+| No covers are cached during catch-up | Building them was 2.3% of the samples of `catch_up quorumpay 40 1 6000000 290 4100000 4000000`, all on the state thread. |
+
+| rejected on paper | reason |
+| --- | --- |
+| No forwarding at all | A certificate that only a dishonest validator holds would reach nobody. |
+| No snapshots during catch-up | Ten minutes of this traffic are 5.4 GB of log, on hosts with 6.2 GB free. |
+| Refusing lists during catch-up | Every relay would list the whole backlog of 13 peers just as they resume voting. |
+
 ## Open
 
 - A returning validator applies some live records in parts, and every other relay then fetches those parts

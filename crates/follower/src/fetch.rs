@@ -48,6 +48,8 @@ pub struct Chunk {
 pub(crate) struct Fetcher {
     /// No record below this position of the source's archive is in [`Stage::Listed`].
     pub(crate) position: ArchivePosition,
+    /// Whether the source also serves records beyond those that block the head of its queue.
+    pub(crate) is_prefetch_enabled: bool,
     available_fetch_count: usize,
     hedge_delay: Duration,
     max_hedge_delay: Duration,
@@ -65,6 +67,7 @@ impl Fetcher {
     pub(crate) fn new(config: &FollowerConfig) -> Self {
         Self {
             position: ArchivePosition::ZERO,
+            is_prefetch_enabled: true,
             available_fetch_count: config.max_fetches_per_source,
             hedge_delay: MIN_HEDGE_DELAY,
             max_hedge_delay: config.max_hedge_delay,
@@ -128,7 +131,10 @@ impl Fetcher {
             })
         });
         let mut chunk: Vec<_> = blocking.take(self.chunk_length).collect();
-        if chunk.is_empty() && missing.has_buffer_space(source) && downlink.has_capacity(timer.now)
+        if chunk.is_empty()
+            && self.is_prefetch_enabled
+            && missing.has_buffer_space(source)
+            && downlink.has_capacity(timer.now)
         {
             for (position, id) in listing.iter_from(self.position.max(head_position)) {
                 let record = missing.get(id).filter(|record| matches!(record.stage, Stage::Listed));

@@ -119,6 +119,11 @@ impl ArchiveFollower {
         self.sources[usize::from(source)].is_paused = is_paused;
     }
 
+    /// Without prefetching, `source` serves only the records that block the head of its queue.
+    pub fn set_prefetch_enabled(&mut self, source: ValidatorIndex, is_enabled: bool) {
+        self.sources[usize::from(source)].fetcher.is_prefetch_enabled = is_enabled;
+    }
+
     pub fn set_sink_state(&mut self, sink: SinkState) {
         self.sink = sink;
     }

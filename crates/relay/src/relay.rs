@@ -100,6 +100,7 @@ impl Relay {
         let context = &mut self.context;
         if context.is_connected(context.own_validator) {
             self.double_signing.poll(context);
+            self.catch_up.set_active_validators(self.resolver.driver.get_active_validators(now));
             self.catch_up.poll(context);
             self.recovery.poll(context, |peer, end| self.catch_up.is_approaching(peer, end, now));
             if self.recovery.is_validator_active() {

@@ -10,6 +10,7 @@ mod window;
 
 use std::time::Duration;
 
+use quorumpay_driver::ValidatorSet;
 use quorumpay_follower::{
     ApplyBatch, ArchiveFollower, Chunk, Effect, FollowerConfig, ListOutcome, Listing,
     PAGE_INTERVAL, SinkState,
@@ -116,6 +117,13 @@ impl CatchUp {
 
     pub(crate) fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
         self.follower.set_connected(peer, is_connected);
+    }
+
+    /// Prefetches only from `active` peers. Any other may need its CPU and link for its own catch-up.
+    pub(crate) fn set_active_validators(&mut self, active: ValidatorSet) {
+        for search in &self.searches {
+            self.follower.set_prefetch_enabled(search.peer, active.contains(search.peer));
+        }
     }
 
     pub(crate) fn poll(&mut self, context: &mut Context<impl From<RequestKind>>) {

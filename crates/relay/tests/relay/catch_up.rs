@@ -81,6 +81,22 @@ fn backlog_is_fetched_once_evenly_and_in_causal_order() {
 }
 
 #[test]
+fn inactive_peer_serves_the_backlog_only_if_no_active_peer_has_it() {
+    for (holders, expected_counts) in [(1..7, 0..=64), (1..2, 1200..=1200)] {
+        let mut cluster = Cluster::start(7);
+        (0..7).for_each(|index| drop(cluster.stop_relay(index)));
+        cluster.apply_records(holders, &cluster.build_records_to(ACCOUNT_COUNT, 1, 0..1200, 400));
+        // Without its relay, validator 1 cannot pass its start-up check.
+        cluster.stop_validator(1);
+        cluster.start_validator(1);
+        cluster.start_relay(0, &Default::default());
+        cluster.wait_until_applied(5 * SECOND, 0..1, 1200);
+        let served_count = cluster.served_counts.get(&(0, 1)).copied().unwrap_or(0);
+        assert!(expected_counts.contains(&served_count), "peer 1 served {served_count} records");
+    }
+}
+
+#[test]
 fn validator_that_declines_live_records_converges_with_them() {
     let mut cluster = Cluster::start(4);
     let mut last_declined_round = 0;

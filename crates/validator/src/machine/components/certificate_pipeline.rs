@@ -164,7 +164,7 @@ impl CertificatePipeline {
         let mut result = ApplyResult::Invalid;
         if is_valid && !certified.is_empty() {
             let CachedBatch { hashed_batch, resolved_accounts, tree } = cached;
-            (result, _) = self.apply_leaves(&mut context.ledger, tree, &certified, |ledger| {
+            (result, _) = self.apply_leaves(context, tree, &certified, |ledger| {
                 ledger.apply_batch(hashed_batch, resolved_accounts, tree, &certified, votes)
             });
             if result != ApplyResult::Declined {
@@ -199,7 +199,7 @@ impl CertificatePipeline {
             Some(accounts) => ledger.apply_imported_record(&hashed, accounts),
         };
         let (result, applied_count) =
-            self.apply_leaves(&mut context.ledger, &hashed.tree, &hashed.record.indexes, apply);
+            self.apply_leaves(context, &hashed.tree, &hashed.record.indexes, apply);
         if source == RecordSource::CatchUp {
             let age =
                 context.get_unix_time().saturating_sub(find_median_time(&hashed.record.votes));
@@ -212,7 +212,7 @@ impl CertificatePipeline {
     /// one record of the archive. Also returns the number of transfers that it applied.
     fn apply_leaves(
         &mut self,
-        ledger: &mut Ledger,
+        Context { ledger, now, .. }: &mut Context,
         tree: &BatchTree,
         indexes: &IndexSet,
         apply: impl FnOnce(&mut Ledger) -> ApplyResult,
@@ -222,7 +222,9 @@ impl CertificatePipeline {
             (get_archive_end(ledger), ledger.get_counts().applied_transfers);
         let result = apply(ledger);
         let applied_count = (ledger.get_counts().applied_transfers - previous_count) as usize;
+        // Lookups are mostly for recent records, and those of a backlog would only evict each other.
         if matches!(result, ApplyResult::Applied(_))
+            && !self.sync_state.is_catching_up(*now)
             && applied_count == indexes.len()
             && get_archive_end(ledger) == position + 1
         {
