@@ -6,7 +6,9 @@ use quorumpay_protocol::{
     Network, SigningKey, ValidatorIndex, codec, cost::RequestClass, limits::MAX_FRAME_BYTES,
 };
 use quorumpay_service::Clock;
-use quorumpay_transport::{ConnectionOptions, LinkEvent, LinkEvents, Links, Peer, SendError};
+use quorumpay_transport::{
+    ConnectionOptions, FrameSender, LinkEvent, LinkEvents, Links, Peer, SendError,
+};
 
 use crate::{
     VALIDATOR_OPTIONS,
@@ -74,11 +76,13 @@ impl ValidatorLinks {
 
     pub fn send_frames(&self, frames: impl IntoIterator<Item = RequestFrame>) {
         for frame in frames {
+            let try_send =
+                if frame.is_urgent { FrameSender::try_send_urgent } else { FrameSender::try_send };
             // A closed connection is reported by its event.
             for sender in
                 frame.validators.iter().filter_map(|index| self.links.get_sender(index.into()))
             {
-                if sender.try_send(frame.bytes.clone()) == Err(SendError::Full) {
+                if try_send(&sender, frame.bytes.clone()) == Err(SendError::Full) {
                     sender.close();
                 }
             }

@@ -13,6 +13,9 @@ use crate::{Completion, ValidatorSet};
 pub struct RequestFrame {
     pub validators: ValidatorSet,
     pub bytes: Bytes,
+    /// Whether the frame may overtake earlier ones. Otherwise a status request would report the
+    /// queue of a saturated link as a long route, and the windows would grow with that queue.
+    pub is_urgent: bool,
 }
 
 /// One batch whose voting has ended.

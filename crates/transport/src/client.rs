@@ -19,7 +19,8 @@ use tokio_rustls::TlsConnector;
 
 use crate::{
     ConnectionOptions, FrameReceiver, FrameSender, PublicKey, TransportError,
-    connection::start_connection, frame::KEEPALIVE, tls, tls_session::Admission,
+    connection::start_connection, frame::KEEPALIVE, socket::limit_unsent_bytes, tls,
+    tls_session::Admission,
 };
 
 /// How long one address of a name is tried alone, as RFC 8305 recommends.
@@ -59,6 +60,7 @@ async fn perform_handshake(
         error: Arc::new(error),
     })?;
     socket.set_nodelay(true)?;
+    limit_unsent_bytes(&socket)?;
     // The server name is neither sent nor verified: the key identifies the server.
     let mut stream = TlsConnector::from(config)
         .connect(Ipv4Addr::UNSPECIFIED.into(), socket)

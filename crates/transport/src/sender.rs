@@ -18,6 +18,8 @@ use crate::{Buffer, Meter, SendError, TransportError};
 /// bookkeeping. Without it, tiny frames could occupy many times the queue's bound.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
+type Insertion = fn(&mut VecDeque<Bytes>, Bytes);
+
 /// Queues frames for a connection. Dropping it leaves the connection open.
 ///
 /// Payloads are shared, not copied, until they are encrypted. An empty payload is a keepalive, which
@@ -34,7 +36,12 @@ impl FrameSender {
 
     /// Queues `frame` without blocking. Any thread may call it, with or without a runtime.
     pub fn try_send(&self, frame: Bytes) -> Result<(), SendError> {
-        self.queue.try_push(frame)
+        self.queue.try_push(frame, VecDeque::push_back)
+    }
+
+    /// Like `try_send`, but `frame` overtakes the queued frames.
+    pub fn try_send_urgent(&self, frame: Bytes) -> Result<(), SendError> {
+        self.queue.try_push(frame, VecDeque::push_front)
     }
 
     /// Queues `frame`, waiting while the queue is full. It fails only with [`SendError::Closed`].
@@ -42,7 +49,7 @@ impl FrameSender {
     pub async fn send(&self, frame: Bytes) -> Result<(), SendError> {
         loop {
             let capacity_released = self.queue.capacity_released.notified();
-            match self.queue.try_push(frame.clone()) {
+            match self.queue.try_push(frame.clone(), VecDeque::push_back) {
                 Err(SendError::Full) => capacity_released.await,
                 result => return result,
             }
@@ -119,7 +126,7 @@ impl SendQueue {
     }
 
     /// Admission ignores the length of `frame`, so short frames cannot starve a long one.
-    fn try_push(&self, frame: Bytes) -> Result<(), SendError> {
+    fn try_push(&self, frame: Bytes, insert_frame: Insertion) -> Result<(), SendError> {
         let mut state = self.state.lock();
         if state.is_closed || self.is_evicted() {
             return Err(SendError::Closed);
@@ -131,7 +138,7 @@ impl SendQueue {
         let charged_bytes = get_charged_bytes(&frame);
         self.update_meter(Buffer::Send, |byte_count| byte_count + charged_bytes);
         state.queued_bytes += charged_bytes;
-        state.frames.push_back(frame);
+        insert_frame(&mut state.frames, frame);
         drop(state);
         if was_empty {
             self.frame_queued.notify_one();
@@ -139,14 +146,20 @@ impl SendQueue {
         Ok(())
     }
 
-    /// Waits for frames and takes up to `max_frame_count`, or returns `None` once the queue is
-    /// closed and empty. Cancel-safe.
-    pub(crate) async fn take_frames(&self, max_frame_count: usize) -> Option<VecDeque<Bytes>> {
+    /// Waits for frames and takes them until they reach `max_charged_bytes`, or returns `None` once the
+    /// queue is closed and empty. Cancel-safe.
+    pub(crate) async fn take_frames(&self, max_charged_bytes: usize) -> Option<VecDeque<Bytes>> {
         loop {
             {
                 let mut state = self.state.lock();
-                if state.frames.len() > max_frame_count {
-                    return Some(state.frames.drain(..max_frame_count).collect());
+                let mut charged_bytes = 0;
+                let first_excluded = state.frames.iter().position(|frame| {
+                    let is_excluded = charged_bytes >= max_charged_bytes;
+                    charged_bytes += get_charged_bytes(frame);
+                    is_excluded
+                });
+                if let Some(frame_count) = first_excluded {
+                    return Some(state.frames.drain(..frame_count).collect());
                 }
                 if !state.frames.is_empty() {
                     // Taking the allocation too leaves an idle connection without one.

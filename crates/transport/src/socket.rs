@@ -1,6 +1,6 @@
-//! Listening sockets.
+//! Socket options and listening sockets.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsFd, time::Duration};
 
 use socket2::SockRef;
 use tokio::{
@@ -14,15 +14,20 @@ const BACKLOG_LENGTH: u32 = 65_535;
 /// The pause after a failed `accept`, which would otherwise spin while descriptors are exhausted.
 const ACCEPT_ERROR_BACKOFF: Duration = Duration::from_millis(100);
 /// The unsent bytes that the kernel holds for a connection: a millisecond at 1 Gbit/s. By default it
-/// holds 4 MiB for each client that does not read, outside every budget. Bytes in flight do not count.
+/// holds 4 MiB, which are outside every budget, and which an urgent frame cannot overtake. Bytes in
+/// flight do not count.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
+
+pub(crate) fn limit_unsent_bytes(socket: &impl AsFd) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)
+}
 
 /// Listens on `address` with a long backlog, and returns the socket with its actual address.
 pub fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     // Accepted sockets inherit the option.
-    SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    limit_unsent_bytes(&socket)?;
     socket.bind(address)?;
     let local_address = socket.local_addr()?;
     Ok((socket.listen(BACKLOG_LENGTH)?, local_address))

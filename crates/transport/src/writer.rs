@@ -17,9 +17,10 @@ use crate::{
     tls_session::TlsSession,
 };
 
-/// The most frames that are encrypted together. rustls scans all slices for each record, so this
-/// keeps the cost linear, while a system call is still shared by a thousand short frames.
-const MAX_COALESCED_FRAMES: usize = 1024;
+/// Limits the frames that are encrypted together, for which an urgent frame must wait. rustls scans
+/// all slices for each record, so this also keeps the cost linear. A system call is still shared by
+/// up to a thousand short frames.
+const MAX_COALESCED_BYTES: usize = 64 << 10;
 
 pub(crate) struct Writer {
     pub(crate) socket: OwnedWriteHalf,
@@ -55,7 +56,7 @@ impl Writer {
 
     async fn write_until_closed(&mut self) -> Result<(), TransportError> {
         loop {
-            let next_frames = self.queue.take_frames(MAX_COALESCED_FRAMES);
+            let next_frames = self.queue.take_frames(MAX_COALESCED_BYTES);
             match timeout(self.options.keepalive_interval, next_frames).await {
                 Ok(Some(frames)) => self.write_frames(frames).await?,
                 Ok(None) => return self.shut_down_socket().await,

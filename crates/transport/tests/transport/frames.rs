@@ -76,6 +76,23 @@ async fn full_queue_refuses_until_it_drains() {
 }
 
 #[tokio::test]
+async fn urgent_frame_overtakes_a_backlog_that_the_peer_has_not_read() {
+    let options = ConnectionOptions { max_queued_bytes: 128 << 20, ..OPTIONS };
+    let (_receiver, sender, mut server) = connect_pair(options, OPTIONS).await;
+    let frame = create_frame(0, 1 << 20);
+    (0..100).for_each(|_| sender.try_send(frame.clone()).unwrap());
+    assert_eq!(expect_completion(server.receiver.receive()).await.unwrap(), frame);
+    sender.try_send_urgent("urgent".into()).unwrap();
+    let mut lengths = Vec::new();
+    for _ in 0..100 {
+        lengths.push(expect_completion(server.receiver.receive()).await.unwrap().len());
+    }
+    // The peer's receive buffer holds at most 32 MiB.
+    assert!(lengths[..40].contains(&"urgent".len()), "{lengths:?}");
+    assert_eq!(lengths.iter().filter(|length| **length == frame.len()).count(), 99);
+}
+
+#[tokio::test]
 async fn excessive_frame_closes_the_connection() {
     let server_options = ConnectionOptions { max_frame_length: 100, ..OPTIONS };
     let (mut receiver, sender, mut server) = connect_pair(OPTIONS, server_options).await;
