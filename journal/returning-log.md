@@ -106,6 +106,18 @@ gave one history two identities. It also chose a validator whose key the adversa
 incarnation, and the returning log rightly started a recovery. And it took a log that had recovered in place, and now abstained
 on a slot, for a returning one.
 
+## Files that a killed process never synced
+
+A later change of the message schedule made seed 234 fail: a validator restarted with 0 of 11 transfers. The first fix above
+synced the refilled archives only after the start had discarded the recovery's log. A power loss in between left the retained log
+without its archive entries, and discarded the only log that could rebuild them. The start now syncs the archives first.
+Moving `Archive::detach` there was rejected: it truncates entries that the recovery's own snapshot may need.
+
+A review of the start found two more faults of this kind, each of which kept a log from returning. A killed process could leave
+the marker of retained archives unsynced, and the next start trusted it and discarded the archives. It could also leave the
+watermark unsynced, whose position the markers then recorded. The start now syncs both directories before it modifies them,
+and the watermark before it writes a marker. Each fault has a test with a power loss that does not depend on a seed.
+
 ## Limits
 
 - A wrong `key` path hides the watermark. If q others are active, that attempt announces a new range, and must complete.

@@ -36,9 +36,9 @@ impl Disks {
         [(&*self.archive, RECORD_ARCHIVE), (&*self.archive, LOCK_ARCHIVE)]
     }
 
-    /// Succeeds if the directories hold the watermark's log and its archives, and returns the retained
-    /// files that are part of them. It modifies nothing, and the validator may be running.
-    pub(crate) fn find_intact_files(&self) -> Result<Vec<RetainedFiles>, OpenError> {
+    /// Succeeds if the directories hold the watermark's log and its archives, and returns those
+    /// whose retained files are part of them. It modifies nothing, and the validator may be running.
+    pub(crate) fn find_intact_files(&self) -> Result<Vec<Directory>, OpenError> {
         let Some(watermark) = self.read_watermark()? else {
             return self.check_files().map(|()| Vec::new());
         };
@@ -46,24 +46,46 @@ impl Disks {
         let (data, archive) = (log.open_view(watermark)?, archives.open_view(watermark)?);
         let mut candidates = Vec::new();
         if let Some((data, archive)) = data.clone().zip(archive.clone()) {
-            let files = vec![log.clone(), archives.clone()];
-            candidates.push((Self { data, archive, ..self.clone() }, files));
+            let directories = vec![Directory::Data, Directory::Archive];
+            candidates.push((Self { data, archive, ..self.clone() }, directories));
         }
-        candidates.extend(data.map(|data| (Self { data, ..self.clone() }, vec![log])));
-        candidates
-            .extend(archive.map(|archive| (Self { archive, ..self.clone() }, vec![archives])));
-        for (disks, files) in candidates {
+        candidates.extend(data.map(|data| (Self { data, ..self.clone() }, vec![Directory::Data])));
+        candidates.extend(
+            archive.map(|archive| (Self { archive, ..self.clone() }, vec![Directory::Archive])),
+        );
+        for (disks, directories) in candidates {
             match disks.check_files() {
                 Err(OpenError::Incomplete { .. }) => {}
-                result => return result.map(|()| files),
+                result => return result.map(|()| directories),
             }
         }
         self.check_files().map(|()| Vec::new())
     }
 
+    /// Replaces the files in `directories`, a result of [`Self::find_intact_files`], by the retained ones.
+    pub(crate) fn reinstate_files(&self, directories: &[Directory]) -> Result<(), StorageError> {
+        self.sync_directories()?;
+        if directories == [Directory::Data] && self.has_retained_archives()? {
+            // Only the log that is about to be discarded can rebuild its recovery's unsynced entries.
+            for (disk, name) in self.get_archives() {
+                Archive::sync_files(disk, name)?;
+            }
+        }
+        let [log, archives] = self.get_retained_files();
+        for (directory, files) in [(Directory::Data, log), (Directory::Archive, archives)] {
+            if directories.contains(&directory) {
+                files.reinstate_files()?;
+            }
+        }
+        Ok(())
+    }
+
     /// Keeps what the watermark's log needs if the loss in `directory` proves to be a wrong path.
     pub(crate) fn retain_files(&self, directory: Directory) -> Result<(), StorageError> {
+        self.sync_directories()?;
         let Some(watermark) = self.read_watermark()? else { return Ok(()) };
+        // The markers would no longer match a watermark that a power loss has reverted.
+        Log::sync_watermark(&*self.watermark)?;
         let [log, archives] = self.get_retained_files();
         if directory == Directory::Archive {
             log.link_files(watermark)?;
@@ -83,6 +105,11 @@ impl Disks {
 
     pub(crate) fn remove_retained_files(&self) -> io::Result<()> {
         self.get_retained_files().iter().try_for_each(RetainedFiles::remove_links)
+    }
+
+    /// A killed process may have created or removed a marker of retained files without a sync.
+    fn sync_directories(&self) -> io::Result<()> {
+        [&self.data, &self.archive].into_iter().try_for_each(|disk| disk.sync_directory())
     }
 
     fn get_retained_files(&self) -> [RetainedFiles; 2] {

@@ -4,7 +4,7 @@ use std::{io, sync::Arc, thread};
 
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, get_loader_count};
 use quorumpay_protocol::{Incarnation, Network};
-use quorumpay_storage::{Archive, Integrity, Log, LogConfig, RetainedFiles, StorageError};
+use quorumpay_storage::{Archive, Integrity, Log, LogConfig, StorageError};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -95,7 +95,7 @@ impl LedgerStore {
         });
         let genesis = genesis?;
         match intact_files {
-            Ok(retained) => retained.iter().try_for_each(RetainedFiles::reinstate_files)?,
+            Ok(directories) => disks.reinstate_files(&directories)?,
             Err(OpenError::Incomplete { directory, .. }) if loss_policy == LossPolicy::Recover => {
                 disks.retain_files(directory)?
             }

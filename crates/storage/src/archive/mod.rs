@@ -18,7 +18,9 @@ use index::{DataLocation, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
 use reader::ArchiveState;
 pub use reader::{ArchiveEntry, ArchiveReader};
 
-use crate::disk::{copy_prefix, discard_files, list_numbered_files, open_required};
+use crate::disk::{
+    copy_prefix, discard_files, list_numbered_files, open_if_present, open_required, visit_contents,
+};
 use crate::format::{check_payload_size, compute_checksum, decode_envelope, encode_envelope};
 use crate::{Disk, File, OpenMode, Result, StorageError};
 
@@ -79,6 +81,25 @@ impl Archive {
         let index = open_index(&*disk, &names, name, durable_count, OpenMode::Read)?;
         let last = verify_last_entry(&create_reader(disk, names, index, durable_count))?;
         Ok(last.map(|record| record.chain))
+    }
+
+    /// Makes the file contents that a killed writer has left durable. The index and the last data file
+    /// are rewritten, because a sync alone skips the pages of a failed `fdatasync`.
+    pub fn sync_files(disk: &dyn Disk, name: &str) -> Result<()> {
+        let names = ArchiveNames::new(name);
+        let mut file_names = disk.list_files()?;
+        file_names.retain(|name| name.starts_with(&names.data_prefix));
+        for name in file_names.pop().into_iter().chain([names.index]) {
+            let Some(file) = open_if_present(disk, &name, OpenMode::Write)? else { continue };
+            visit_contents(&*file, file.get_length()?, |bytes, offset| {
+                file.write_all_at(bytes, offset)
+            })?;
+            file.sync()?;
+        }
+        for name in file_names {
+            disk.open_file(&name, OpenMode::Write)?.sync()?;
+        }
+        Ok(())
     }
 
     /// Replaces the two files that [`Self::open`] would modify by copies of their first

@@ -78,6 +78,10 @@ impl Inode {
         }
     }
 
+    pub(super) fn drop_unsynced_changes(&mut self) {
+        self.unsynced.clear();
+    }
+
     pub(super) fn lose_power(&mut self, rng: &mut impl Rng) {
         self.sync_partially(rng);
         self.cached.clone_from(&self.durable);

@@ -136,6 +136,25 @@ impl MemoryMachine {
         state.boot_count += 1;
     }
 
+    /// A [`Self::power_cycle`] that does not depend on the seed. It drops every unsynced write, and
+    /// keeps only the last unsynced change of each directory.
+    pub fn power_cycle_deterministically(&self) {
+        for directory in &mut self.0.lock().directories {
+            if let Some(change) = directory.unsynced.drain(..).next_back() {
+                change.apply_to(&mut directory.durable);
+            }
+            directory.durable.values().for_each(|inode| inode.lock().drop_unsynced_changes());
+        }
+        self.power_cycle();
+    }
+
+    /// Ends [`Self::lose_power_after`] as if only the process had been killed at that operation:
+    /// unsynced changes stay visible and unsynced.
+    pub fn cancel_power_loss(&self) {
+        let mut state = self.0.lock();
+        (state.remaining_operations, state.is_powered) = (None, true);
+    }
+
     fn start_operation(&self, access: Access) -> io::Result<MutexGuard<'_, MachineState>> {
         let mut state = self.0.lock();
         match (access, &mut state.remaining_operations) {

@@ -86,6 +86,11 @@ impl Log {
         position.ok_or_else(|| StorageError::new_corrupt(WATERMARK_NAME, 0))
     }
 
+    /// Makes the watermark on `disk` durable, even after a failed `fdatasync`, by replacing it with a copy.
+    pub fn sync_watermark(disk: &dyn Disk) -> Result<()> {
+        Ok(replace_file(disk, WATERMARK_NAME, &read_required(disk, WATERMARK_NAME)?)?)
+    }
+
     /// Renames the files of the log and its snapshots to `discarded.N.*`, and starts an empty log
     /// with the log id `nonce`. The caller must treat this like [`Integrity::Lost`].
     pub fn reset(disks: &LogDisks, config: LogConfig, nonce: u64) -> Result<Self> {

@@ -1,11 +1,11 @@
 //! A log that returns after its validator has started to recover without it.
 
 use quorumpay_protocol::{
-    ArchivePosition, Incarnation,
+    ArchivePosition, Incarnation, SignedTransfer,
     message::{Request, Response},
     recovery::Phase,
 };
-use quorumpay_storage::DiskImage;
+use quorumpay_storage::{Disk, DiskImage, OpenMode, WATERMARK_NAME};
 use quorumpay_validator::{LedgerStore, LossPolicy};
 
 use crate::{
@@ -111,24 +111,23 @@ fn recovery_fences_a_resumed_incarnation_that_no_other_validator_has_seen() {
     }
 }
 
+/// Returns whether a start of validator 0 succeeds if every disk operation after the first
+/// `operation_count` fails.
+fn try_start(cluster: &Cluster, operation_count: u8) -> bool {
+    let (node, test) = (&cluster.nodes[0], &cluster.test);
+    node.machine.lose_power_after(operation_count.into());
+    let (network, settings) = (test.network.clone(), node.settings.clone());
+    let (open_genesis, seed) = (|| Ok(&test.genesis[..]), [operation_count; 32]);
+    LedgerStore::open(network, open_genesis, &node.get_disks(), settings, LossPolicy::Recover, seed)
+        .is_ok()
+}
+
 /// Starts validator 0 with a power loss after 0, 1, 2 and so on disk operations, until it starts.
 fn restart_through_power_losses(cluster: &mut Cluster) {
     cluster.nodes[0].stop();
-    let (node, test) = (&cluster.nodes[0], &cluster.test);
-    let has_started = |operation_count: u8| {
-        node.machine.power_cycle();
-        node.machine.lose_power_after(operation_count.into());
-        let (network, settings) = (test.network.clone(), node.settings.clone());
-        let (open_genesis, seed) = (|| Ok(&test.genesis[..]), [operation_count; 32]);
-        LedgerStore::open(
-            network,
-            open_genesis,
-            &node.get_disks(),
-            settings,
-            LossPolicy::Recover,
-            seed,
-        )
-        .is_ok()
+    let has_started = |operation_count| {
+        cluster.nodes[0].machine.power_cycle();
+        try_start(cluster, operation_count)
     };
     assert!((0..=u8::MAX).any(has_started));
     cluster.restart_node(0);
@@ -176,29 +175,110 @@ fn recovery_on_one_wrong_directory_keeps_the_files_in_the_other() {
     }
 }
 
-#[test]
-fn log_that_returns_to_the_archives_of_its_recovery_makes_them_durable() {
-    let mut cluster = Cluster::start(4, 1);
+/// Applies a transfer at validator 0, which writes a snapshot with it, and none after a restart.
+fn apply_transfer_with_snapshot(cluster: &mut Cluster) -> SignedTransfer {
     cluster.nodes[0].settings.snapshot_interval_bytes = 1;
     cluster.restart_node(0);
     let transfer = cluster.sign_transfer(0, 1);
     cluster.collect_votes(&[1, 2], &transfer);
     cluster.apply_certificate(0, &transfer);
-    let images = cluster.save_images(0);
     cluster.nodes[0].settings.snapshot_interval_bytes = u64::MAX;
+    transfer
+}
+
+/// Leaves `transfer` synced in the log of validator 0's recovery, and unsynced in its archive.
+fn kill_after_rebuilding_archives(cluster: &mut Cluster, transfer: &SignedTransfer) {
+    cluster.nodes[0].archive.wipe();
+    cluster.restart_node(0);
+    cluster.apply_certificate(0, transfer);
+    cluster.nodes[0].stop();
+}
+
+#[test]
+fn log_that_returns_to_the_archives_of_its_recovery_makes_them_durable() {
+    let mut cluster = Cluster::start(4, 1);
+    let transfer = apply_transfer_with_snapshot(&mut cluster);
+    let images = cluster.save_images(0);
     // A power loss drops only some unsynced writes.
     for _ in 0..8 {
         cluster.load_images(0, &images);
-        cluster.nodes[0].archive.wipe();
-        cluster.restart_node(0);
-        cluster.apply_certificate(0, &transfer);
-        cluster.nodes[0].stop();
+        kill_after_rebuilding_archives(&mut cluster, &transfer);
         cluster.nodes[0].start();
         assert_eq!(cluster.get_phase(0), Phase::Checking);
 
         cluster.restart_node(0);
         assert_eq!(cluster.get_phase(0), Phase::Checking);
     }
+}
+
+#[test]
+fn power_loss_while_a_log_returns_to_unsynced_archives_loses_no_transfer() {
+    let mut cluster = Cluster::start(4, 1);
+    let transfer = apply_transfer_with_snapshot(&mut cluster);
+    let images = cluster.save_images(0);
+    assert!((0..=u8::MAX).any(|operation_count| {
+        cluster.load_images(0, &images);
+        kill_after_rebuilding_archives(&mut cluster, &transfer);
+        let has_started = try_start(&cluster, operation_count);
+        cluster.nodes[0].machine.power_cycle_deterministically();
+        cluster.nodes[0].start();
+
+        assert_eq!(cluster.get_status(0).applied_count, 1, "operation_count {operation_count}");
+        has_started
+    }));
+    assert_eq!(cluster.get_phase(0), Phase::Checking);
+}
+
+#[test]
+fn log_returns_after_a_kill_and_a_power_loss_during_starts_on_a_wrong_directory() {
+    let mut cluster = start_with_every_file();
+    cluster.nodes[0].stop();
+    let (node, images) = (&cluster.nodes[0], cluster.save_images(0));
+    for (wrong_disk, original) in [&node.data, &node.archive].into_iter().zip(&images) {
+        // Returns whether each of the two starts has succeeded.
+        let check_return = |kill_index, power_loss_index| {
+            cluster.load_images(0, &images);
+            wrong_disk.wipe();
+            let has_first_started = try_start(&cluster, kill_index);
+            node.machine.cancel_power_loss();
+            let has_second_started = try_start(&cluster, power_loss_index);
+            node.machine.power_cycle_deterministically();
+            wrong_disk.load_image(original);
+
+            if let Err(error) = open_store(&cluster) {
+                panic!("kill_index {kill_index}, power_loss_index {power_loss_index}: {error}");
+            }
+            (has_first_started, has_second_started)
+        };
+        let last_kill_index = (0..=u8::MAX).find(|&index| check_return(index, 0).0).unwrap();
+        for kill_index in 0..=last_kill_index {
+            assert!((0..=u8::MAX).any(|index| check_return(kill_index, index).1));
+        }
+    }
+}
+
+#[test]
+fn log_returns_after_a_recovery_has_started_from_an_unsynced_watermark() {
+    let mut cluster = Cluster::start(4, 2);
+    apply_transfer_with_snapshot(&mut cluster);
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+    let [.., old_watermark] = cluster.save_images(0);
+    cluster.collect_votes(&[0], &cluster.sign_transfer(1, 1));
+    let [_, archive, new_watermark] = cluster.save_images(0);
+    let node = &mut cluster.nodes[0];
+    // The process is killed between the write and the sync of the watermark.
+    node.stop();
+    node.watermark.load_image(&old_watermark);
+    let file = node.watermark.open_file(WATERMARK_NAME, OpenMode::Write).unwrap();
+    file.write_all_at(&new_watermark[WATERMARK_NAME], 0).unwrap();
+    node.archive.wipe();
+    node.start();
+    node.machine.power_cycle_deterministically();
+    node.archive.load_image(&archive);
+    node.restart();
+
+    assert_eq!(cluster.get_phase(0), Phase::Checking);
 }
 
 #[test]
