@@ -263,6 +263,10 @@ and about 76 more certificates than it archived records from gateways.
 | Relays prefetch only from peers that vote | A returning validator sent 12 MB/s, and 27 MB/s once a later group fetched from it. The gain was not measured. |
 | No covers are cached during catch-up | Building them was 2.3% of the samples of `catch_up quorumpay 40 1 6000000 290 4100000 4000000`, all on the state thread. |
 
+The binary search of a queue was 12% of the relay's samples. Computing the index of consecutive positions was tried and not kept, because no gain
+showed. A build with it, the last two changes and unrelated commits took 0.86 and 0.94 µs per transfer in the validator and 0.21 and 0.24 in the relay,
+against 0.72 to 0.80 and 0.15 to 0.20 before. The machine was overloaded, and the earlier build alone ranged from 0.70 to 1.02 µs.
+
 | rejected on paper | reason |
 | --- | --- |
 | No forwarding at all | A certificate that only a dishonest validator holds would reach nobody. |
