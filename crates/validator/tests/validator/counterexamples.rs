@@ -72,6 +72,7 @@ fn recovery_applies_the_archive_of_each_reporter() {
 #[test]
 fn relay_cannot_substitute_the_record_ids_of_a_report() {
     let mut cluster = Cluster::start(4, 2);
+    cluster.shorten_request_interval();
     let (a, other) = (cluster.sign_transfer(0, 1), cluster.sign_transfer(1, 1));
     cluster.collect_votes(&[0, 2], &a);
     cluster.collect_votes(&[1, 2], &other);
@@ -285,10 +286,12 @@ fn higher_own_announcement_stops_an_active_validator() {
 fn attestation_of_an_earlier_attempt_does_not_count() {
     let mut cluster = Cluster::start(4, 1);
     cluster.wipe_node(0);
-    let stale = cluster.fetch_attestation(0, 1);
+    let stale = [1, 2].map(|attester| cluster.fetch_attestation(0, attester));
     cluster.recover_node(0, &[1, 2]);
     cluster.wipe_node(0);
-    cluster.submit_input(0, stale);
+    for attestation in stale {
+        cluster.submit_input(0, attestation);
+    }
     cluster.deliver_attestations(0, &[]);
 
     assert!(matches!(cluster.get_task(0), RecoveryTask::Attest { .. }));
@@ -313,15 +316,16 @@ fn report_omits_locks_that_follow_its_first_page() {
     cluster.shorten_request_interval();
     let [early, late, recent] = [0, 1, 2].map(|account| cluster.sign_transfer(account, 1));
     cluster.collect_votes(&[2], &early);
-    cluster.wipe_and_announce(0, &[1]);
+    cluster.replace_host(0);
+    let announcement = cluster.wipe_and_announce(0, &[1]);
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
     cluster.collect_votes(&[2], &late);
     cluster.now += quorumpay_validator::MAX_RECENT_LOCK_AGE;
     cluster.collect_votes(&[2], &recent);
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
 
-    // The next attempt has another challenge, and so a later cutoff.
-    cluster.wipe_and_announce(0, &[1]);
+    // The next attempt differs only in its challenge, and has a later cutoff.
+    assert_eq!(cluster.wipe_and_announce(0, &[1]), announcement);
     let expected = [early, late, recent];
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, expected);
     cluster.restart_node(2);

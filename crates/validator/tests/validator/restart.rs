@@ -97,6 +97,20 @@ fn attested_vote_reveals_a_rollback_of_the_whole_machine() {
 }
 
 #[test]
+fn restart_does_not_end_a_recovery_in_the_log_that_the_watermark_names() {
+    let mut cluster = Cluster::start(4, 1);
+    let transfer = cluster.sign_transfer(0, 1);
+    roll_back_machine(&mut cluster, |cluster| {
+        cluster.collect_votes(&[0, 1], &transfer);
+        cluster.apply_certificate(1, &transfer);
+    });
+    cluster.deliver_attestations(0, &[1]);
+    cluster.restart_node(0);
+
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
+}
+
+#[test]
 fn attested_announcement_reveals_a_rollback_of_the_whole_machine() {
     let mut cluster = Cluster::start(4, 1);
     roll_back_machine(&mut cluster, |cluster| {

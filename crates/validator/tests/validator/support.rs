@@ -94,8 +94,8 @@ impl Cluster {
         self.honest.now += self.request_interval;
     }
 
-    /// Keeps a whole recovery within the lifetime of a report's cutoff. An expired cutoff would let a
-    /// test pass without the rule that replaces it.
+    /// Keeps a whole recovery within a report's cutoff lifetime and catch-up timeout. The expiry of
+    /// either would let a test pass without the rule that it covers.
     pub fn shorten_request_interval(&mut self) {
         self.request_interval = SHORT_REQUEST_INTERVAL;
     }
