@@ -4,6 +4,7 @@ import asyncio
 import base64
 import json
 import os
+import random
 from collections.abc import Sequence
 from time import monotonic
 from typing import Any
@@ -21,6 +22,7 @@ from .encoding import (
     parse_amount,
 )
 from .protocol import (
+    CERTIFICATE_FILE_HEADER,
     Account,
     Certificate,
     Output,
@@ -33,15 +35,20 @@ from .protocol import (
     compute_transfer_id,
     decode_vote,
     decode_votes,
+    encode_payment_certificate,
+    encode_prefixed_batch,
     encode_read_request,
     format_address,
     parse_address,
 )
 from .record import (
+    ApplyResult,
+    DirectPayment,
     DirectVote,
     Handover,
     Intent,
     Payment,
+    PrefixLookup,
     QuorumRead,
     Record,
     SignedRead,
@@ -56,8 +63,15 @@ Json = dict[str, Any]
 HTTP_TIMEOUT = aiohttp.ClientTimeout(total=3)
 CALL_TIMEOUT_S = 1.5
 VOTE_REQUEST, CERTIFY_REQUEST, READ_REQUEST = 0, 1, 3
-VOTE_RESPONSE, APPLIED_RESPONSE, READ_RESPONSE = 2, 3, 4
+APPLY_PAYMENT_REQUEST, PREFIXED_VOTE_REQUEST = 24, 26
+REJECTED_RESPONSE, VOTE_RESPONSE, APPLIED_RESPONSE, READ_RESPONSE = 0, 2, 3, 4
+UNRESOLVED_PREFIX = 10
+PAYMENT_FILE_VARIANT = b"\x01"
 REPLY_MESSAGE = 1
+
+
+class UnresolvedPrefixError(ProtocolError):
+    """A rejection that only a `PrefixedVote` may get."""
 
 
 def parse_account(body: Json) -> Account:
@@ -191,6 +205,13 @@ class Client:
         self.record.handovers.append(Handover(certificate, status))
         return status
 
+    async def submit_payment(self, url: str, certificate: Certificate, output_index: int) -> None:
+        payment = encode_payment_certificate(certificate, output_index)
+        file = CERTIFICATE_FILE_HEADER + PAYMENT_FILE_VARIANT + payment
+        body = {"certificate_file": base64.b64encode(file).decode()}
+        status, _ = await self.send_request(f"{url}/v1/certificates/payment", body)
+        self.record.handovers.append(Handover(certificate, status))
+
     async def read_through_gateway(self, url: str, address: bytes, sequence: int) -> None:
         """Reads an account with `min_sequence`, and then the validators' signed replies."""
         status, body = await self.get_account_resource(url, address, f"?min_sequence={sequence}")
@@ -229,13 +250,32 @@ class Client:
         if decoder is None:
             return None
         received_variant = decoder.read_integer(1)
-        if received_variant not in (0, variant):
+        if received_variant not in (REJECTED_RESPONSE, variant):
             raise ProtocolError(f"validator {validator} sent the frame {decoder.data.hex()}")
+        if received_variant == REJECTED_RESPONSE and decoder.read_integer(1) == UNRESOLVED_PREFIX:
+            raise UnresolvedPrefixError(f"validator {validator} rejected request {request[0]}")
         return decoder if received_variant == variant else None
 
-    async def request_vote(self, validator: int, signed: SignedTransfer) -> Vote | None:
+    async def send_full_batch(self, validator: int, signed: SignedTransfer) -> Decoder | None:
         batch = encode_list([signed.transfer.encode() + signed.signature])
-        decoder = await self.call_validator(validator, bytes([VOTE_REQUEST]) + batch, VOTE_RESPONSE)
+        return await self.call_validator(validator, bytes([VOTE_REQUEST]) + batch, VOTE_RESPONSE)
+
+    async def send_prefixed_batch(self, validator: int, signed: SignedTransfer) -> Decoder | None:
+        """Falls back to the full batch after `unresolved prefix`."""
+        request = bytes([PREFIXED_VOTE_REQUEST]) + encode_prefixed_batch(self.network, signed)
+        try:
+            decoder = await self.call_validator(validator, request, VOTE_RESPONSE)
+        except UnresolvedPrefixError:
+            self.record.prefix_lookups.append(PrefixLookup(signed.transfer, validator, False))
+            return await self.send_full_batch(validator, signed)
+        if decoder:
+            self.record.prefix_lookups.append(PrefixLookup(signed.transfer, validator, True))
+        return decoder
+
+    async def request_vote(self, validator: int, signed: SignedTransfer) -> Vote | None:
+        """Uses either encoding of a batch, so that a lock from one must hold against the other."""
+        send_batch = random.choice([self.send_full_batch, self.send_prefixed_batch])
+        decoder = await send_batch(validator, signed)
         if decoder is None:
             return None
         vote = decode_vote(decoder, [])
@@ -252,6 +292,15 @@ class Client:
         votes = encode_list([vote.encoding for vote in proof.votes])
         request = bytes([CERTIFY_REQUEST]) + batch_id + votes
         await self.call_validator(validator, request, APPLIED_RESPONSE)
+
+    async def apply_payment(
+        self, validator: int, certificate: Certificate, output_index: int
+    ) -> None:
+        payment = encode_payment_certificate(certificate, output_index)
+        request = bytes([APPLY_PAYMENT_REQUEST]) + payment
+        if decoder := await self.call_validator(validator, request, APPLIED_RESPONSE):
+            (result,) = decoder.read_list(lambda: ApplyResult(decoder.read_integer(1)))
+            self.record.direct_payments.append(DirectPayment(certificate, validator, result))
 
     async def read_validator(self, validator: int, addresses: Sequence[bytes]) -> SignedRead | None:
         start, nonce = monotonic(), os.urandom(16)

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from .record import Intent, Record
+from .record import ApplyResult, Intent, Record
 
 WALLET_NAMES = ("gateway", "direct", "payroll", "python", "typescript")
 INTERFACES = ("validator", "gateway stream", "gateway HTTP")
@@ -13,6 +13,8 @@ def count_coverage(record: Record) -> dict[str, int]:
     voted = Counter(record.signings[entry.transfer].intent for entry in record.direct_votes)
     results = Counter(entry.result for entry in record.submissions)
     statuses = Counter(entry.status for entry in record.handovers)
+    resolutions = Counter(entry.is_resolved for entry in record.prefix_lookups)
+    apply_results = Counter(entry.result for entry in record.direct_payments)
     outcomes = Counter(call.outcome for call in record.wallet_calls)
     paid = Counter(call.wallet for call in record.wallet_calls if call.outcome == "final")
     attempts = Counter(
@@ -25,6 +27,10 @@ def count_coverage(record: Record) -> dict[str, int]:
         "votes on conflicts": voted[Intent.CONFLICT],
         "votes on overdrafts": voted[Intent.OVERDRAFT],
         "votes on abandoned transfers": voted[Intent.ABANDONED],
+        "votes on prefixed batches": resolutions[True],
+        "unresolved prefixes": resolutions[False],
+        "applied payment certificates": apply_results[ApplyResult.APPLIED],
+        "invalid payment certificates": apply_results[ApplyResult.INVALID],
         "superseded results": results["superseded"],
         "unknown outcomes": results["pending/outcome_unknown"],
         "invalid results": results["invalid"],

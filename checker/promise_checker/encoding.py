@@ -111,6 +111,12 @@ def compute_root(domain: Domain, leaves: Sequence[bytes]) -> bytes:
     return leaves[0]
 
 
+def compute_path(domain: Domain, leaves: Sequence[bytes], index: int) -> list[bytes]:
+    widths = (1 << level for level in range((len(leaves) - 1).bit_length()))
+    subtrees = (leaves[(index // width ^ 1) * width :][:width] for width in widths)
+    return [compute_root(domain, subtree) for subtree in subtrees if subtree]
+
+
 def follow_path(
     domain: Domain, node: bytes, index: int, width: int, path: Sequence[bytes]
 ) -> bytes:

@@ -20,6 +20,7 @@ from .encoding import (
     Domain,
     ProtocolError,
     compute_hash,
+    compute_path,
     compute_root,
     encode_integer,
     encode_list,
@@ -32,6 +33,10 @@ from .encoding import (
 BECH32M_CONSTANT = 0x2BC830A3
 NONCE_SIZE, SEED_SIZE, SALT_SIZE = 4, 16, 16
 FIRST_SET_REFERENCE = 4096
+SHAPES_PER_KIND = 8192
+KEY_PREFIX_SIZE = 6
+TRUNCATED_ACCOUNT = b"\x01"
+CERTIFICATE_FILE_HEADER = b"QPCF\2"
 
 
 class Slot(NamedTuple):
@@ -56,6 +61,9 @@ class Output(NamedTuple):
     amount: int
     memo: bytes = b""
 
+    def encode(self) -> bytes:
+        return self.recipient + encode_varint(self.amount) + bytes([len(self.memo)]) + self.memo
+
     def compute_leaf(self, salt: bytes) -> bytes:
         domain = Domain.SALTED_OUTPUT if salt else Domain.OUTPUT
         return compute_hash(domain, salt, self.recipient, encode_integer(self.amount, 8), self.memo)
@@ -66,6 +74,14 @@ class Header(NamedTuple):
     slot: Slot
     output_count: int
     nonce: bytes
+
+    @property
+    def shape(self) -> int:
+        return SHAPES_PER_KIND * self.kind + self.output_count
+
+    def encode(self) -> bytes:
+        kind, slot, output_count, nonce = self
+        return bytes([kind]) + slot.encode() + encode_varint(output_count) + nonce
 
 
 class Transfer(NamedTuple):
@@ -80,21 +96,19 @@ class Transfer(NamedTuple):
         return Header(1 if self.nonce or self.seed else 0, self.slot, len(self.outputs), self.nonce)
 
     def encode(self) -> bytes:
-        header = [bytes([self.header.kind]), self.slot.encode(), encode_varint(len(self.outputs))]
-        outputs = [
-            recipient + encode_varint(amount) + bytes([len(memo)]) + memo
-            for recipient, amount, memo in self.outputs
-        ]
-        return b"".join([*header, self.nonce, self.seed, *outputs])
+        return b"".join([self.header.encode(), self.seed, *map(Output.encode, self.outputs)])
 
     def derive_salt(self, index: int) -> bytes:
         if not self.seed:
             return b""
         return compute_hash(Domain.OUTPUT_SALT, self.seed, encode_integer(index, 2))[:SALT_SIZE]
 
-    def compute_output_root(self) -> bytes:
+    def compute_leaves(self) -> list[bytes]:
         salts = map(self.derive_salt, range(len(self.outputs)))
-        return compute_root(Domain.OUTPUT_NODE, list(map(Output.compute_leaf, self.outputs, salts)))
+        return list(map(Output.compute_leaf, self.outputs, salts))
+
+    def compute_output_root(self) -> bytes:
+        return compute_root(Domain.OUTPUT_NODE, self.compute_leaves())
 
 
 class SignedTransfer(NamedTuple):
@@ -213,6 +227,37 @@ def compute_batch_id(transfer_id: bytes, proof: Proof) -> bytes:
     leaf_count, leaf_index, path, _ = proof
     root = follow_path(Domain.BATCH_NODE, transfer_id, leaf_index, leaf_count, path)
     return compute_hash(Domain.BATCH, encode_integer(leaf_count, 2), root)
+
+
+def encode_prefixed_batch(network: Network, signed: SignedTransfer) -> bytes:
+    """Returns the fields of a `PrefixedVote` on `signed` alone, with every address truncated."""
+    transfer, signature = signed
+    (sender, sequence), outputs, nonce, seed = transfer
+    shape = 0 if transfer.header.shape == SHAPES_PER_KIND + 1 else transfer.header.shape
+    compact = TRUNCATED_ACCOUNT + encode_varint(sequence) + encode_varint(shape) + nonce + seed
+    compact += b"".join(output._replace(recipient=TRUNCATED_ACCOUNT).encode() for output in outputs)
+    addresses = sender, *(output.recipient for output in outputs)
+    prefixes = b"".join(address[:KEY_PREFIX_SIZE] for address in addresses)
+    batch_id = compute_batch_id(compute_transfer_id(network, transfer), Proof(1, 0, (), ()))
+    hints = encode_list([])
+    return batch_id + encode_integer(len(compact), 4) + compact + prefixes + signature + hints
+
+
+def encode_payment_certificate(certificate: Certificate, output_index: int) -> bytes:
+    transfer, proof = certificate
+    return b"".join(
+        [
+            transfer.header.encode(),
+            encode_integer(output_index, 2),
+            transfer.derive_salt(output_index),
+            transfer.outputs[output_index].encode(),
+            encode_list(compute_path(Domain.OUTPUT_NODE, transfer.compute_leaves(), output_index)),
+            encode_integer(proof.leaf_count, 2),
+            encode_integer(proof.leaf_index, 2),
+            encode_list(proof.path),
+            encode_list([vote.encoding for vote in proof.votes]),
+        ]
+    )
 
 
 def encode_read_request(nonce: bytes, addresses: Sequence[bytes]) -> bytes:
@@ -342,7 +387,7 @@ def decode_receipts(network: Network, file: bytes) -> list[Receipt]:
     """Returns the payments that a certificate file of either variant discloses."""
     decoder = Decoder(file)
     magic, variant, kind = decoder.read_bytes(5), decoder.read_integer(1), decoder.read_integer(1)
-    if magic != b"QPCF\2" or variant > 1 or kind > 1:
+    if magic != CERTIFICATE_FILE_HEADER or variant > 1 or kind > 1:
         raise ProtocolError(f"a certificate file starts with {file[:7]!r}")
     slot, output_count = Slot(decoder.read_hash(), decoder.read_varint()), decoder.read_varint()
     nonce = decoder.read_bytes(NONCE_SIZE if kind == 1 and output_count == 1 else 0)

@@ -6,7 +6,7 @@ Times are seconds on the checker's monotonic clock. Nothing in a record has been
 import dataclasses
 import json
 from dataclasses import dataclass, field
-from enum import StrEnum
+from enum import IntEnum, StrEnum
 from pathlib import Path
 from typing import NamedTuple
 
@@ -49,7 +49,7 @@ class Submission(NamedTuple):
 
 
 class Handover(NamedTuple):
-    """One `POST /v1/certificates`. The `status` is None without a response."""
+    """One POST of a certificate, whole or of one output. `status` is None without a response."""
 
     certificate: Certificate
     status: int | None
@@ -61,6 +61,30 @@ class DirectVote(NamedTuple):
     transfer: Transfer
     end: float
     vote: Vote
+
+
+class PrefixLookup(NamedTuple):
+    """A `PrefixedVote` that got a vote, which is also a `DirectVote`, or `unresolved prefix`."""
+
+    transfer: Transfer
+    validator: int
+    is_resolved: bool
+
+
+class ApplyResult(IntEnum):
+    APPLIED = 0
+    DEFERRED = 1
+    DECLINED = 2
+    INVALID = 3
+    DUPLICATE = 4
+
+
+class DirectPayment(NamedTuple):
+    """A validator's response to an `ApplyPayment` with one output of `certificate`."""
+
+    certificate: Certificate
+    validator: int
+    result: ApplyResult
 
 
 class SignedRead(NamedTuple):
@@ -166,6 +190,8 @@ class Record:
     submissions: list[Submission] = field(default_factory=list)
     handovers: list[Handover] = field(default_factory=list)
     direct_votes: list[DirectVote] = field(default_factory=list)
+    prefix_lookups: list[PrefixLookup] = field(default_factory=list)
+    direct_payments: list[DirectPayment] = field(default_factory=list)
     direct_reads: list[SignedRead] = field(default_factory=list)
     """Reads of every account of the run in one request."""
     gateway_reads: list[SignedRead] = field(default_factory=list)

@@ -69,6 +69,8 @@ class Scenario:
         return [
             *map(senders.pay_honestly, honest_keys),
             senders.forward_balance(*create_keys(1), *create_keys(1, is_funded=False)),
+            senders.pay_with_collisions(senders.create_colliding_key(), *create_keys(1)),
+            senders.disclose_single_outputs(*create_keys(1)),
             senders.abandon_transfers(abandoning_keys, ABANDONMENT_INTERVAL_S),
             senders.send_conflicts(conflict_keys, CONFLICT_INTERVAL_S),
             senders.reuse_old_slots(*create_keys(1)),

@@ -2,16 +2,19 @@
 
 import asyncio
 import dataclasses
+import itertools
 from collections import defaultdict
 from collections.abc import Sequence
 from random import Random
 
+from nacl.bindings import crypto_core_ed25519_is_valid_point
 from nacl.signing import SigningKey
 
 from .client import Client
 from .cluster import wait_until
 from .encoding import UNITS_PER_COIN
 from .protocol import (
+    KEY_PREFIX_SIZE,
     NONCE_SIZE,
     SEED_SIZE,
     Certificate,
@@ -19,6 +22,7 @@ from .protocol import (
     SignedTransfer,
     Slot,
     Transfer,
+    assemble_certificate,
     compute_transfer_id,
 )
 from .record import Intent, Record
@@ -26,6 +30,8 @@ from .record import Intent, Record
 # Each funded account gets this. An honest sender needs hours to spend it.
 INITIAL_BALANCE = 10_000 * UNITS_PER_COIN
 MAX_PAYMENT = UNITS_PER_COIN // 10
+# A gateway stops truncating addresses after four unresolved prefixes in 4 s.
+COLLISION_INTERVAL_S = 1.5
 
 Conflict = tuple[SignedTransfer, SignedTransfer]
 
@@ -54,6 +60,14 @@ class Senders:
         addresses = self.funded_addresses if is_funded else self.unfunded_addresses
         addresses += map(get_address, keys)
         return keys
+
+    def create_colliding_key(self) -> SigningKey:
+        """Returns a key that is funded after another address with the same prefix."""
+        (key,) = self.create_keys(1)
+        prefix = get_address(key)[:KEY_PREFIX_SIZE]
+        addresses = (prefix + self.random.randbytes(32 - len(prefix)) for _ in itertools.count())
+        self.funded_addresses.insert(0, next(filter(crypto_core_ed25519_is_valid_point, addresses)))
+        return key
 
     def choose_gateway(self) -> str:
         return self.random.choice(self.client.cluster.gateway_urls)
@@ -117,6 +131,42 @@ class Senders:
                 return
             payer, payee = payee, payer
             await asyncio.sleep(self.random.choice([0, 0, 0.1]))
+
+    async def pay_with_collisions(self, payer: SigningKey, payee: SigningKey) -> None:
+        """Pays back and forth, so that a colliding key is the sender and the recipient in turn."""
+        while not self.stop.is_set():
+            signed = self.sign_next(payer, [Output(get_address(payee), MAX_PAYMENT)], Intent.FUNDED)
+            await self.client.request_votes(self.record.network.validators, signed)
+            if not await self.settle_transfers([signed]):
+                return
+            payer, payee = payee, payer
+            await asyncio.sleep(COLLISION_INTERVAL_S)
+
+    async def deliver_payment(self, genuine: Certificate) -> None:
+        """Hands one output to a gateway or to each validator, first with an inflated amount."""
+        outputs, validators = list(genuine.transfer.outputs), self.record.network.validators
+        index = self.random.randrange(len(outputs))
+        outputs[index] = outputs[index]._replace(amount=outputs[index].amount + 1)
+        inflated = genuine._replace(transfer=genuine.transfer._replace(outputs=tuple(outputs)))
+        for certificate in (inflated, genuine, genuine, inflated):
+            if self.random.random() < 0.5:
+                await self.client.submit_payment(self.choose_gateway(), certificate, index)
+            else:
+                requests = (self.client.apply_payment(i, certificate, index) for i in validators)
+                await asyncio.gather(*requests)
+
+    async def disclose_single_outputs(self, key: SigningKey) -> None:
+        """Collects the votes itself, and delivers one output before it submits the transfer."""
+        network = self.record.network
+        while not self.stop.is_set():
+            outputs = [self.draw_output() for _ in range(self.random.randint(1, 7))]
+            signed = self.sign_next(key, outputs, Intent.FUNDED)
+            votes = await self.client.request_votes(network.validators, signed)
+            if certificate := assemble_certificate(network, signed.transfer, votes):
+                await self.deliver_payment(certificate)
+            if not await self.settle_transfers([signed]):
+                return
+            await asyncio.sleep(0.2)
 
     async def abandon_transfers(self, keys: Sequence[SigningKey], interval_s: float) -> None:
         for key in keys:

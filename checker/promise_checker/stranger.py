@@ -9,6 +9,7 @@ from collections.abc import Iterator
 
 from nacl.signing import SigningKey
 
+from .client import REJECTED_RESPONSE
 from .encoding import Domain, compute_hash, encode_integer, encode_list
 from .protocol import SignedTransfer, Slot, compute_transfer_id
 from .record import AccessAttempt, Intent
@@ -17,7 +18,6 @@ from .senders import Senders
 REQUEST_INTERVAL_S = 0.3
 QUERY_LIFETIME_S = 600
 SECONDS_PER_DAY = 86_400
-SHAPES_PER_KIND = 8192
 FIRST_POSITION = encode_list([bytes(8)])
 DELEGATE_REQUESTS = {
     "ListRecords": b"\x07" + bytes(8) + encode_integer(100, 2),
@@ -29,7 +29,7 @@ DELEGATE_REQUESTS = {
     "GetDelegation": b"\x14" + bytes(32),
 }
 QUERY_SLOTS_REQUEST, GET_CERTIFICATE_REQUEST, GATEWAY_QUERY_SLOT = b"\x04", b"\x05", b"\x03"
-REJECTED_RESPONSE, GATEWAY_FAILED_REPLY = 0, 6
+GATEWAY_FAILED_REPLY = 6
 QUERY_PROOF, TRANSFER_PROOF = b"\x00", b"\x01"
 QUERY_NONCE = bytes(16)
 HISTORY_SCOPE = b"\x00"
@@ -41,8 +41,7 @@ def encode_slot_scope(sequence: int) -> bytes:
 
 
 def encode_transfer_proof(signed: SignedTransfer) -> bytes:
-    kind, _, output_count, nonce = signed.transfer.header
-    shape = encode_integer(SHAPES_PER_KIND * kind + output_count, 2)
+    shape, nonce = encode_integer(signed.transfer.header.shape, 2), signed.transfer.nonce
     return TRANSFER_PROOF + shape + nonce + signed.transfer.compute_output_root() + signed.signature
 
 

@@ -27,6 +27,8 @@ from records import (
 from promise_checker.checks import CHECKS, find_violations
 from promise_checker.protocol import Account, Certificate, Output, Slot, Transfer, Vote
 from promise_checker.record import (
+    ApplyResult,
+    DirectPayment,
     DirectVote,
     Fault,
     FeedPage,
@@ -111,6 +113,10 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
     "forged_certificates_are_refused": [
         {"handovers": [Handover(certify_transfer(PURCHASE, [0, 1]), 204)]},
         {"handovers": [Handover(certify_transfer(PURCHASE), 422)]},
+    ],
+    "forged_payments_are_refused": [
+        {"direct_payments": [DirectPayment(certify_transfer(PURCHASE, signers), 0, result)]}
+        for signers, result in (([0, 1], ApplyResult.DUPLICATE), ([0, 1, 2], ApplyResult.INVALID))
     ],
     "certificates_are_applied_everywhere": [LAGGING, {"final_reads": CORRECT.final_reads[1:]}],
     "honest_transfers_complete": [change_submission(result="pending/no_quorum")],

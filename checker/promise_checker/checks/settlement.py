@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from ..encoding import Domain
 from ..evidence import Evidence
 from ..protocol import Proof, Slot, compute_batch_id, find_proof_error, is_signed
-from ..record import Intent
+from ..record import ApplyResult, Intent
 
 
 def check_certificates_verify(evidence: Evidence) -> Iterator[str]:
@@ -97,6 +97,15 @@ def check_forged_certificates_are_refused(evidence: Evidence) -> Iterator[str]:
         error = find_proof_error(evidence.network, evidence.get_id(transfer), proof)
         if status not in ((400, 422, 429, None) if error else (204, 429, 504, None)):
             yield f"status {status} for a certificate of {transfer.slot} with the error {error}"
+
+
+def check_forged_payments_are_refused(evidence: Evidence) -> Iterator[str]:
+    """An honest validator calls the certificate of one output invalid if and only if it is."""
+    for (transfer, proof), validator, result in evidence.record.direct_payments:
+        error = find_proof_error(evidence.network, evidence.get_id(transfer), proof)
+        is_correct = (result == ApplyResult.INVALID) == (error is not None)
+        if validator not in evidence.record.liars and not is_correct:
+            yield f"validator {validator}, {transfer.slot}: {result.name} with the error {error}"
 
 
 def check_certificates_are_applied_everywhere(evidence: Evidence) -> Iterator[str]:
