@@ -335,3 +335,63 @@ above the limit and 400,000 nested arrays, gave exit code 3 and an error below 9
 | --- | --- |
 | `certificate_beside_an_unknown_tag_is_accepted_only_for_its_own_transfer` | Stricter. It keeps the refusing fallback gateway, allows no second reply in another form, and adds four invalid messages. It fails if the client discards the message, fails over, or keeps the cover of all transfers. |
 | Driver tests on the testkit | **No.** All 70 passed when a lookup accepted the certificate of an earlier sequence, a later sequence or another sender. The code is right, and the new `lookup_rejects_a_valid_certificate_of_another_slot` fails with each of these mutations. |
+
+## Eighth check: `772b95a`
+
+Since `b992574`, the driver, the gateway, admission, recovery, the wallet and vote requests changed. A model that wrote none of that
+repeated the check, and this time also read the validator's source. **No safety violation was found within the assumptions. Four
+recovery tests had become vacuous, and an old watermark is now a fault even beside an empty disk.**
+
+| new promise | check |
+| --- | --- |
+| A `PrefixedVote` is a `Vote`, also if accounts share a prefix. | Half of all direct vote requests use it, so the checks of votes apply. One key shares its prefix with an older account, and pays and is paid, directly and through gateways. |
+| The certificate of one output applies the whole transfer, and a forged one nothing. | A client delivers one of 1 to 7 outputs, genuine and inflated, by `ApplyPayment` and over HTTP. `forged_payments_are_refused`, and the checks of balances |
+
+The builds have the development profile, and the 32-core machine had a load average of 75 to 211. The table lists every run.
+
+| run | validators | result |
+| --- | --- | --- |
+| The unchanged checker, seeds 7 and 121 | 4 and 7 | 31 of 31 checks each; 31 rounds, 16,812 final HTTP transfers. Seed 7 also passed on a slightly earlier build. |
+| The extended checker, seeds 1, 122, 126 and 127 | 4, 4, 10 and 13 | 32 of 32 checks each; 48 rounds, 22,608 final HTTP transfers; 10,528 prefixed votes and 427 unresolved prefixes; 565 applied and 1,374 invalid `ApplyPayment` requests |
+| Control: one round with f + 1 validators that sign everything, seed 123 | 4 | Failed as expected: one slot with two certificates, 4 double votes, 7 invalid votes |
+| Control: no comparison of the batch id, and `duplicate` for an invalid payment, seed 124 | 4 | Failed as expected: a transfer of the colliding key never completed, and 71 forgeries were not refused |
+| A one-off schedule: the log returns 10 to 60 ms after the announcement, seed 125 | 4 | 6 of 6 logs resumed without a recovery. 31 of 32 checks; see below. |
+
+`incarnation_follows_disk_loss` failed in the last row, because it expects a new incarnation for each loss. One kill preceded the
+announcement's commit, so that log rightly resumed in its old incarnation. The committed checker has no such schedule.
+
+Three first starts ended without a verdict, and were repeated with the same seed:
+
+- Seed 122: the checker's colliding address was no curve point, and `wallet payroll` rightly refused to fund it.
+- Seed 123: a paused validator ended without a log line when the shell that had started the run in the background exited. A
+  stopped `sleep` process gets SIGHUP in the same situation, and a running one does not.
+- Seed 127: other work filled the disk.
+
+Seed 7 had failed at `d3a56e0` with no coverage of the gateway stream. The checker's `QuerySlot` lacked the new nonce, which
+`4525160` added. That seed now has 240 refusals of a stranger and 41 replies to an owner on the stream.
+
+25. **An old watermark beside an empty disk allows two certificates.** Validator 0 announces 1, which no honest validator receives.
+    Its log returns, and it votes for A in incarnation 1. It loses its disks, and the operator restores the watermark from before
+    the announcement. It announces 1 again, and votes for B. With one liar among 4, a test in virtual time certified both. The
+    runbook forbids restoring that file, but the guarantees named only a rollback of the whole machine. They now name this case.
+    With the current watermark or none, `recovery_fences_a_resumed_incarnation_that_no_other_validator_has_seen` passes.
+26. **Four tests passed without the rule that they cover.** Of ten mutations of recovery, the validator tests of `b992574` detect
+    all, and those of `772b95a` six. The code was right. The repaired tests detect all ten.
+
+| test | undetected mutation | cause | repair |
+| --- | --- | --- | --- |
+| `attestation_of_an_earlier_attempt_does_not_count` | Attestations are not verified. | The forged spare attestation had the signer of the stale one. | Two stale attestations |
+| `relay_cannot_substitute_the_record_ids_of_a_report` | The chain hash is ignored. | The new timeout of 9 s restarted the report first. | The short request interval |
+| `report_omits_locks_that_follow_its_first_page` | A cutoff ignores the challenge. | The second attempt now had another incarnation too. | A host without a watermark |
+| `restart_does_not_end_a_recovery` | The log entry `Recovering` is not replayed. | The watermark now reveals that loss again. | A second test, after a rollback of the whole machine |
+
+| other changed test, by reading | as strict? |
+| --- | --- |
+| `admission.rs`, `catch_up.rs`, `certificates.rs`, `queries.rs`, `workers.rs` | Yes. Limits and assertions are unchanged. |
+| `standby.rs` | Stricter. The removed test required an old log to skip the standby, which it now enters. |
+| `double_signing.rs` | Stricter. Both instances stop, and a restart no longer ends that. |
+| `format.rs` | Stricter, with the directories of three releases |
+
+Reading the prefix resolution and the resume rule showed no other path to a double spend or a lost certified payment. A wrong
+resolution changes the transfer id, so the batch id rejects it before any lock, and the sender's signature would too. The changed
+tests of the driver, the gateway and the wallet were not reviewed.
