@@ -27,6 +27,13 @@ fn goodput_holds_at_ten_times_the_capacity() {
 }
 
 #[test]
+fn false_prefix_misses_do_not_make_a_rejecting_validator_a_preferred_voter() {
+    let scenario = Scenario::new(&[Behavior::Reject; 3], 10.0);
+    let round_trip = Duration::from_millis(80);
+    check_scenario(Scenario { seed: 91, gateway_count: 1, round_trip, ..scenario });
+}
+
+#[test]
 fn latency_recovers_from_a_stall_with_every_liar() {
     Behavior::FAULTS.par_iter().for_each(|behavior| {
         let disturbance = Disturbance::Stall(3 * SECOND);

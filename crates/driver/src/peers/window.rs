@@ -40,16 +40,17 @@ pub enum ResponseKind {
     Useful,
     /// A vote on a batch that is already decided.
     Obsolete,
+    /// A rejection that is about one request. It neither pauses the others nor shows that any is served.
+    Unserved,
     Rejected,
 }
 
 impl ResponseKind {
     pub fn classify_response(response: &Response, is_obsolete: bool) -> Self {
         match response {
-            // These are about one request, and must not pause the others.
             Response::Rejected(
                 Rejection::UnknownBatch | Rejection::UnresolvedPrefix | Rejection::InvalidProof(_),
-            ) => Self::Useful,
+            ) => Self::Unserved,
             Response::Rejected(_) => Self::Rejected,
             Response::Applied(results) if *results == [ApplyResult::Declined] => Self::Rejected,
             _ if is_obsolete => Self::Obsolete,
@@ -167,7 +168,7 @@ impl Window {
         };
         self.open_cost -= request.cost;
         self.remove_requests_until(request.send_time.checked_sub(MAX_REORDERING));
-        if kind != ResponseKind::Rejected {
+        if matches!(kind, ResponseKind::Useful | ResponseKind::Obsolete) {
             let latency = now.saturating_sub(request.send_time);
             let round_trip = round_trip.unwrap_or(latency);
             if kind == ResponseKind::Obsolete && latency > round_trip + QUEUEING_ALLOWANCE / 2 {
@@ -176,7 +177,7 @@ impl Window {
             self.earned_window.record_completion(now, request.cost, round_trip);
             self.failure_count = 0;
             self.record_latency(now, latency);
-        } else if now >= self.resume_time {
+        } else if kind == ResponseKind::Rejected && now >= self.resume_time {
             let is_certificate = self.class == RequestClass::Certificate;
             let backoff = if is_certificate { CERTIFICATE_BACKOFF } else { REJECTION_BACKOFF };
             self.resume_time = now + backoff.get_delay(self.failure_count);
