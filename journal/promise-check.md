@@ -347,7 +347,7 @@ recovery tests had become vacuous, and an old watermark is now a fault even besi
 | A `PrefixedVote` is a `Vote`, also if accounts share a prefix. | Half of all direct vote requests use it, so the checks of votes apply. One key shares its prefix with an older account, and pays and is paid, directly and through gateways. |
 | The certificate of one output applies the whole transfer, and a forged one nothing. | A client delivers one of 1 to 7 outputs, genuine and inflated, by `ApplyPayment` and over HTTP. `forged_payments_are_refused`, and the checks of balances |
 
-The builds have the development profile, and the 32-core machine had a load average of 75 to 211. The table lists every run.
+The builds have the development profile, and the 32-core machine had a load average of 75 to 211. Every run is listed.
 
 | run | validators | result |
 | --- | --- | --- |
@@ -395,3 +395,6 @@ Seed 7 had failed at `d3a56e0` with no coverage of the gateway stream. The check
 Reading the prefix resolution and the resume rule showed no other path to a double spend or a lost certified payment. A wrong
 resolution changes the transfer id, so the batch id rejects it before any lock, and the sender's signature would too. The changed
 tests of the driver, the gateway and the wallet were not reviewed.
+
+**Repetition after the last fixes**, among them the start-up's syncs in `cebe434`: seed 128 with 4 validators at `0e5f255`, and seed
+129 with 7 at `71a647a`, each passed 32 of 32 checks. Together they had 36 rounds and 22,180 final HTTP transfers.
