@@ -258,7 +258,7 @@ and about 76 more certificates than it archived records from gateways.
 
 | change | evidence |
 | --- | --- |
-| Gateways forward a certificate after 1 s | Inferred from the counters above. **Not confirmed:** on loopback, running validators split at most a few batches in a run, with either build, also with one gateway delayed by 30 ms. |
+| Gateways forward a certificate after 1 s | Inferred from the counters above. In the full run at `bc266ac`, a running relay fetched 2,078 duplicates in 246 s, and catch-up reached 1.3 to 1.8 million transfers/s. On loopback, running validators split at most a few batches in a run, with either build, also with one gateway delayed by 30 ms. |
 | A validator that is catching up declines one leaf of a larger batch | Such records were seen in returning validators' archives. With both changes, the bytes in all archives beyond those of one fell from 2.3% to 0.7% (one run each on a loaded 32-core machine: 10 validators, 3 down for 14 s, a million accounts, 20,000 payments and 20,000 replays a second). |
 | Relays prefetch only from peers that vote | A returning validator sent 12 MB/s, and 27 MB/s once a later group fetched from it. The gain was not measured. |
 | No covers are cached during catch-up | Building them was 2.3% of the samples of `catch_up quorumpay 40 1 6000000 290 4100000 4000000`, all on the state thread. |
