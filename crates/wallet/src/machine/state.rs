@@ -167,6 +167,11 @@ impl<S: Store> State<S> {
             store,
             has_failed: false,
         };
+        let missing_count = (state.missing_sequences.iter())
+            .try_fold(0u64, |sum, range| sum.checked_add(range.end.checked_sub(range.start)?));
+        if missing_count.is_none_or(|count| count > state.header.next_sequence.0) {
+            return Err(WalletError::Corrupt("its ranges of missing sequences are invalid".into()));
+        }
         for number in state.header.queue_start..state.header.queue_end {
             state.queue.push_back(state.read_payment(number)?.0);
         }
