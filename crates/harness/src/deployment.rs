@@ -164,6 +164,8 @@ pub struct ValidatorSetup {
     pub gateway_keys: Vec<[u8; 32]>,
     /// The number of validators on the same machine, this one included.
     pub colocated_count: usize,
+    /// Further keys of the configuration file.
+    pub settings: Table,
 }
 
 impl ProcessSetup {
@@ -198,6 +200,7 @@ impl ProcessSetup {
         if let Some(directory) = &setup.archive_directory {
             config.insert("archive_directory".into(), encode_path(directory)?);
         }
+        config.extend(setup.settings.clone());
         self.write_config(config)
     }
 

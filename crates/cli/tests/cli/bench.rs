@@ -80,6 +80,7 @@ fn every_traffic_kind_passes_the_audit_and_the_checker() {
     );
     assert_eq!(report["honest_unfinished"], 0);
     assert!(report["validator"]["vote_amplification"].as_f64() > Some(0.5));
+    assert!(report["validator"]["archive_bytes"].as_u64() > Some(count_offered("payroll") * 4_100));
     // A quorum of three gets each transfer's signature.
     assert!(report["gateway"]["network_bytes_per_transfer"].as_f64() > Some(3.0 * 64.0));
 
@@ -126,6 +127,18 @@ fn clients_without_a_gateway_do_not_count_as_connected() {
     let shell = create_shell(&[PAYMENTS_AND_READS], faults);
     let connections = &shell.run_command("bench --workload workload.toml")["connections"];
     assert_eq!([&connections["clients"], &connections["min_open"]], [7, 0]);
+}
+
+#[test]
+fn validator_table_reaches_local_and_prepared_validators() {
+    let shell = create_shell(&[], "[validator]\nworker_threads = 77");
+    let prepare = "bench prepare --workload workload.toml --host a --validators a:1,a:2,b:1,b:2";
+    shell.run_command(&format!("{prepare} --directory host"));
+    assert!(shell.read_file("host/validator-1/config.toml").contains("worker_threads = 77"));
+
+    let shell = create_shell(&[], "[validator]\nworkers = 1");
+    let message = shell.expect_error(1, "bench --workload workload.toml");
+    assert!(message.contains("unknown field `workers`"), "{message}");
 }
 
 #[test]

@@ -88,6 +88,7 @@ fn start_lone_validator(directory: &TempDir, ports: &mut Ports) -> (Background, 
         relay_key: derive_key(1, "relay", 0).get_public_key(),
         gateway_keys: Vec::new(),
         colocated_count: 1,
+        settings: Default::default(),
     };
     setup.write_validator_config(&validator).unwrap();
     setup.initialize_validator(0).unwrap();

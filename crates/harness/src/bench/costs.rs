@@ -63,6 +63,7 @@ impl Costs {
         let requested_count = list_transfer_counts(Role::Validator).max().unwrap_or(0);
         let admitted_count: u64 = list_transfer_counts(Role::Gateway).sum();
         let validators = last.iter().filter(|(id, _)| is_counted(id, Role::Validator));
+        let validators = validators.map(|(_, usage)| usage);
         report.validator = Some(ValidatorCosts {
             network_bytes_per_transfer: get_mean(list_costs(Role::Validator, |usage| {
                 usage.network_bytes
@@ -72,7 +73,9 @@ impl Costs {
             })),
             vote_amplification: (requested_count > 0 && admitted_count > 0)
                 .then(|| requested_count as f64 / admitted_count as f64),
-            peak_rss_bytes: validators.map(|(_, usage)| usage.peak_rss_bytes).max().unwrap_or(0),
+            peak_rss_bytes: validators.clone().map(|usage| usage.peak_rss_bytes).max().unwrap_or(0),
+            archive_bytes: validators.clone().map(|usage| usage.archive_bytes).max(),
+            checkpoint_count: validators.map(|usage| usage.checkpoint_count).min(),
         });
     }
 }

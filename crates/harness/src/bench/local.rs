@@ -28,6 +28,7 @@ pub async fn run_local(bench: Bench<'_>, executable: &Path, directory: &Path) ->
         faults: workload.faults.clone(),
         fault_seed: workload.seed,
         max_log_bytes: workload.estimate_log_bytes(),
+        validator_settings: workload.validator_settings.clone(),
         http_tls_seed: Some(workload.seed),
         ..ClusterOptions::new(executable, directory, count, accounts.get_genesis_path(), genesis)
     };

@@ -116,13 +116,7 @@ pub fn prepare_host(
     let validator_key = derive_validator_key(workload.seed);
     write_credential(&network, &validator_key, &options.directory.join(AUDITOR_KEY_NAME))?;
 
-    let mut host = Host {
-        options,
-        network: &network,
-        seed: workload.seed,
-        max_log_bytes: workload.estimate_log_bytes(),
-        processes: Vec::new(),
-    };
+    let mut host = Host { options, network: &network, workload, processes: Vec::new() };
     let is_local =
         |(_, endpoint): &(usize, &Endpoint)| Some(&endpoint.host) == options.host.as_ref();
     for (index, endpoint) in options.validators.iter().enumerate().filter(is_local) {
@@ -142,8 +136,7 @@ pub fn prepare_host(
 struct Host<'a> {
     options: &'a HostOptions,
     network: &'a Network,
-    seed: u64,
-    max_log_bytes: u64,
+    workload: &'a Workload,
     processes: Vec<(ProcessId, PathBuf)>,
 }
 
@@ -162,7 +155,7 @@ impl Host<'_> {
     /// Writes a validator and its relay.
     fn write_validator(&mut self, index: usize, endpoint: &Endpoint, genesis: &Path) -> Result<()> {
         let (id, relay_id) = (ProcessId::validator(index), ProcessId::relay(index));
-        let (options, keys) = (self.options, KeySource::Seed(self.seed));
+        let (options, keys) = (self.options, KeySource::Seed(self.workload.seed));
         let get_subdirectory = |parent: &Option<PathBuf>, name: &str| {
             parent.as_ref().unwrap_or(&options.directory).join(id.to_string()).join(name)
         };
@@ -194,7 +187,8 @@ impl Host<'_> {
                 .iter()
                 .map(|each| each.public_key)
                 .collect(),
+            settings: self.workload.validator_settings.clone(),
         })?;
-        if is_new { setup.initialize_validator(self.max_log_bytes) } else { Ok(()) }
+        if is_new { setup.initialize_validator(self.workload.estimate_log_bytes()) } else { Ok(()) }
     }
 }

@@ -14,7 +14,9 @@ use quorumpay_protocol::{
 };
 use rayon::prelude::*;
 
-use super::{ClusterOptions, NETWORK_FILE_NAME, Process, links::Links, ports::Ports};
+use super::{
+    ClusterOptions, DATA_DIRECTORY_NAME, NETWORK_FILE_NAME, Process, links::Links, ports::Ports,
+};
 use crate::{
     deployment::{ProcessSetup, ValidatorSetup, build_network_file, write_credential, write_file},
     faults::is_possible_target,
@@ -155,12 +157,13 @@ impl<'a> Layout<'a> {
         hosts.try_for_each(|((validator, listen), relay)| {
             validator.setup.write_validator_config(&ValidatorSetup {
                 genesis: self.options.genesis_path.clone(),
-                data_directory: validator.setup.directory.join("data"),
+                data_directory: validator.setup.directory.join(DATA_DIRECTORY_NAME),
                 archive_directory: None,
                 listen: *listen,
                 relay_key: relay.key.get_public_key(),
                 gateway_keys: gateway_keys.clone(),
                 colocated_count: self.validators.len(),
+                settings: self.options.validator_settings.clone(),
             })?;
             validator.setup.initialize_validator(self.options.max_log_bytes)
         })

@@ -49,6 +49,8 @@ use crate::{
 
 /// The name of the network file in a cluster's directory.
 pub const NETWORK_FILE_NAME: &str = "network.toml";
+/// The name of the directory of a validator's log, snapshots and archives, within its own.
+const DATA_DIRECTORY_NAME: &str = "data";
 
 /// Covers 40 validators that load 40 million accounts each on one machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
@@ -78,6 +80,8 @@ pub struct ClusterOptions {
     pub fault_seed: u64,
     /// Limits the log that each new validator preallocates.
     pub max_log_bytes: u64,
+    /// Further keys for every validator's configuration file.
+    pub validator_settings: toml::Table,
     /// Serves the HTTP APIs over TLS, with the certificate that the generator derives from this seed.
     pub http_tls_seed: Option<u64>,
 }
@@ -105,6 +109,7 @@ impl ClusterOptions {
             faults: Vec::new(),
             fault_seed: 0,
             max_log_bytes: 0,
+            validator_settings: toml::Table::new(),
             http_tls_seed: None,
         }
     }
@@ -168,12 +173,12 @@ impl LocalCluster {
         &self.direct_network
     }
 
-    /// Returns the options, in which some faults have had their targets drawn.
     pub fn load_auditor_credential(&self) -> Result<DelegateCredential> {
         let key_path = self.options.directory.join(AUDITOR_KEY_NAME);
         Ok(DelegateCredential::load(&key_path, self.get_network().get_committee())?)
     }
 
+    /// Returns the options, in which some faults have had their targets drawn.
     pub fn get_options(&self) -> &ClusterOptions {
         &self.options
     }

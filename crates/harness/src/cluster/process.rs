@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::sleep;
 
 use super::{
-    Usage,
+    DATA_DIRECTORY_NAME, Usage,
     admin::{fetch_page, sum_metric},
     parent::spawn_child,
 };
@@ -200,7 +200,8 @@ impl Process {
         {
             self.state.lock().current_usage.update_from_metrics(self.id.role, &page);
         }
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        state.current_usage.update_from_disk(&self.setup.directory.join(DATA_DIRECTORY_NAME));
         state.earlier_usage.add_usage(state.current_usage)
     }
 

@@ -1,6 +1,6 @@
 //! The resources that a process has used, as the operating system and its metrics count them.
 
-use std::time::Duration;
+use std::{os::unix::fs::MetadataExt, path::Path, time::Duration};
 
 use procfs::{ProcResult, process::Process, ticks_per_second};
 use quorumpay_transport::SENT_BYTES_METRIC;
@@ -20,10 +20,14 @@ pub struct Usage {
     /// The transfers that a gateway admitted, or that gateways asked a validator to vote on.
     pub transfer_count: u64,
     pub peak_rss_bytes: u64,
+    /// The checkpoints that a validator has seen certified.
+    pub checkpoint_count: u64,
+    /// The disk space of a validator's archives now.
+    pub archive_bytes: u64,
 }
 
 impl Usage {
-    /// Returns the usage of this run of a process together with that of another run.
+    /// Returns the usage of this run of a process together with that of a later run.
     pub(super) fn add_usage(self, other: Self) -> Self {
         Self {
             cpu_time: self.cpu_time + other.cpu_time,
@@ -31,6 +35,8 @@ impl Usage {
             network_bytes: self.network_bytes + other.network_bytes,
             transfer_count: self.transfer_count + other.transfer_count,
             peak_rss_bytes: self.peak_rss_bytes.max(other.peak_rss_bytes),
+            checkpoint_count: self.checkpoint_count + other.checkpoint_count,
+            archive_bytes: other.archive_bytes,
         }
     }
 
@@ -42,10 +48,22 @@ impl Usage {
                 + get_count("quorumpay_validator_sent_bytes_total");
             self.transfer_count =
                 get_count(r#"quorumpay_validator_requested_transfers_total{class="gateway"}"#);
+            self.checkpoint_count = get_count("quorumpay_validator_certified_checkpoints_total");
         } else {
             self.network_bytes = get_count(SENT_BYTES_METRIC);
             self.transfer_count = get_count("quorumpay_gateway_admitted_transfers_total");
         }
+    }
+
+    /// Measures the archive files in `data_directory`. A file or directory that is gone counts as empty.
+    pub(super) fn update_from_disk(&mut self, data_directory: &Path) {
+        /// The unit of `st_blocks`.
+        const BLOCK_BYTES: u64 = 512;
+        let files = data_directory.read_dir().into_iter().flatten().flatten();
+        let archives =
+            files.filter(|file| file.file_name().as_encoded_bytes().starts_with(b"archive."));
+        self.archive_bytes =
+            archives.flat_map(|file| file.metadata()).map(|each| each.blocks() * BLOCK_BYTES).sum();
     }
 
     /// Reads every field that the kernel counts for the live process `pid`.

@@ -139,6 +139,10 @@ pub struct ValidatorCosts {
     pub peak_rss_bytes: u64,
     /// The most transfers that gateways asked one honest validator to vote on, per admitted transfer.
     pub vote_amplification: Option<f64>,
+    /// The largest archive of an honest validator at the end of the run.
+    pub archive_bytes: Option<u64>,
+    /// The fewest checkpoints that an honest validator has seen certified.
+    pub checkpoint_count: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

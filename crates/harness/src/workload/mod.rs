@@ -22,6 +22,18 @@ pub use traffic::{Interface, Recipients, Selector, Traffic, TrafficKind};
 pub const DRAIN: Duration = Duration::from_secs(5);
 /// The longest time in a workload, one week. It keeps sums of times far from overflow.
 const MAX_SECONDS: f64 = 604_800.0;
+/// The keys of a validator's configuration that name its files, addresses and peers.
+const ASSIGNED_VALIDATOR_KEYS: [&str; 9] = [
+    "admin",
+    "archive_directory",
+    "data_directory",
+    "gateway_keys",
+    "genesis",
+    "key",
+    "listen",
+    "network",
+    "relay_key",
+];
 
 #[derive(Debug, thiserror::Error)]
 pub enum WorkloadError {
@@ -48,6 +60,8 @@ pub struct Workload {
     pub balances: Vec<BalanceRange>,
     pub warmup: Duration,
     pub duration: Duration,
+    /// Keys for every validator's configuration file. The validator checks them.
+    pub validator_settings: toml::Table,
     pub traffic: Vec<Traffic>,
     pub faults: Vec<Fault>,
 }
@@ -75,6 +89,8 @@ struct WorkloadTable {
     balances: Vec<BalanceRange>,
     warmup_s: Option<f64>,
     duration_s: f64,
+    #[serde(default)]
+    validator: toml::Table,
     #[serde(default)]
     traffic: Vec<traffic::TrafficTable>,
     #[serde(default)]
@@ -114,9 +130,15 @@ impl Workload {
             balances: table.balances,
             warmup: key_path.parse_time("warmup_s", table.warmup_s.unwrap_or(5.0))?,
             duration: key_path.parse_length("duration_s", table.duration_s)?,
+            validator_settings: table.validator,
             traffic: Vec::new(),
             faults: Vec::new(),
         };
+        let is_set = |key: &&str| workload.validator_settings.contains_key(*key);
+        if let Some(key) = ASSIGNED_VALIDATOR_KEYS.into_iter().find(is_set) {
+            let reason = "is assigned for each validator by the benchmark";
+            return Err(KeyPath("validator.".into()).build_error(key, reason));
+        }
         for (index, range) in workload.balances.iter().enumerate() {
             let key_path = KeyPath(format!("balances[{index}]."));
             key_path.check_accounts(range.first, range.count, workload.account_count)?;

@@ -47,7 +47,8 @@ fn errors_name_the_key() {
     let payment = |keys: &str| traffic(&format!("kind = 'payment'\n{keys}"));
     let fault = |keys: &str| format!("[[faults]]\nat_s = 1\n{keys}");
     let cases = [
-        ("validator = 4".into(), "unknown field `validator`"),
+        ("gateway = 4".into(), "unknown field `gateway`"),
+        ("validator.listen = '127.0.0.1:1'".into(), "`validator.listen` is assigned"),
         ("validators = 3".into(), "`validators` is 3"),
         ("warmup_s = nan".into(), "`warmup_s` is NaN"),
         ("balances = [{ first = 99, count = 2, balance = 1 }]".into(), "`balances[0].count`"),
