@@ -63,6 +63,8 @@ impl Request {
             | Self::Audit { .. }
             | Self::Authorize(_)
             | Self::GetDelegation { .. }
+            | Self::ListCheckpoints
+            | Self::FetchChunk { .. }
             | Self::DoubleSigning(_) => RequestClass::Query,
         }
     }
@@ -90,6 +92,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         Request::FetchRecords(positions) | Request::FetchCompactRecords(positions) => {
             (positions.len() * RECORD_BYTES).min(TARGET_LIST_BYTES)
         }
+        Request::FetchChunk { .. } => TARGET_LIST_BYTES,
         Request::QuerySlots(slots) => slots.len() * SLOT_STATUS_BYTES,
         Request::QuerySignedSlot { .. } | Request::ApplyPayment(_) => SLOT_STATUS_BYTES,
         Request::ListRecords { limit, .. } => usize::from(*limit) * 4,
@@ -112,6 +115,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::GetStatus
         | Request::Authorize(_)
         | Request::GetDelegation { .. }
+        | Request::ListCheckpoints
         | Request::DoubleSigning(_) => 0,
     }
 }

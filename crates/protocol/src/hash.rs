@@ -34,6 +34,9 @@ pub enum Domain {
     SlotState = 23,
     OutputSalt = 24,
     SaltedOutput = 25,
+    Row = 26,
+    RowNode = 27,
+    Checkpoint = 28,
 }
 
 impl Domain {
@@ -100,6 +103,10 @@ define_identifier! {
 define_identifier! {
     /// Covers an archive's record ids in order. The default value is that of an empty archive.
     ChainHash
+}
+define_identifier! {
+    /// The Merkle root of a checkpoint's rows.
+    StateRoot
 }
 
 impl ChainHash {

@@ -11,6 +11,7 @@ mod amount;
 mod batch;
 mod certificate;
 mod certificate_error;
+pub mod checkpoint;
 pub mod codec;
 mod committee;
 pub mod compact;
@@ -44,7 +45,9 @@ pub use batch::{Batch, BatchTree, HintedBatch, PartialBatch};
 pub use certificate::{Certificate, CertificateFile, FinalityProof, PaymentCertificate};
 pub use certificate_error::CertificateError;
 pub use committee::{Committee, ValidatorIndex};
-pub use hash::{BatchId, ChainHash, CommitteeId, Domain, Hash, NetworkId, RecordId, TransferId};
+pub use hash::{
+    BatchId, ChainHash, CommitteeId, Domain, Hash, NetworkId, RecordId, StateRoot, TransferId,
+};
 pub use incarnation::{Announcement, Incarnation, IncarnationVector};
 pub use index_set::IndexSet;
 pub use network::{GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry};

@@ -12,8 +12,9 @@ use crate::{
     AccountState, Address, Amount, Announcement, ArchivePosition, Batch, BatchCertificate,
     Certificate, Domain, EncodedRecord, EquivocationProof, Hash, HintedBatch, Incarnation,
     IndexSet, LockPosition, PartialBatch, PaymentCertificate, PrefixedBatch, RecordId, Signed,
-    SignedTransfer, Slot, Statement, Vote,
+    SignedTransfer, Slot, StateRoot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
+    checkpoint::{CheckpointCertificate, Chunk},
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
     evidence::{DoubleSigningRequest, Evidence, Heartbeat},
@@ -108,6 +109,10 @@ pub enum Request {
     ReadUnsigned(#[borsh(deserialize_with = "read_list")] Vec<Address>),
     /// [`Request::Vote`] with truncated addresses. It may also get [`Rejection::UnresolvedPrefix`].
     PrefixedVote(PrefixedBatch),
+    /// Answered by [`Response::Checkpoints`].
+    ListCheckpoints,
+    /// Reads one chunk of the checkpoint with `root`. Answered by [`Response::Chunk`].
+    FetchChunk { root: StateRoot, index: u32 },
 }
 
 impl Request {
@@ -169,6 +174,10 @@ pub enum Response {
     },
     /// The state of each address of the request, in order.
     Accounts(#[borsh(deserialize_with = "read_list")] Vec<AccountState>),
+    /// The checkpoints whose chunks the validator serves, newest first.
+    Checkpoints(#[borsh(deserialize_with = "read_list")] Vec<CheckpointCertificate>),
+    /// `None` if the validator does not, or no longer, hold the chunk.
+    Chunk(Option<Chunk>),
 }
 
 /// Why a validator did not serve a request.

@@ -6,8 +6,14 @@ use quorumpay_crypto::{SigningKey, sha256};
 
 use crate::{
     Address, AddressPrefix, Amount, BatchId, BatchTree, Certificate, Memo, Network, NetworkFile,
-    Output, Record, Sequence, SignedTransfer, Slot, Transfer, ValidatorEntry, ValidatorIndex, Vote,
-    VoteBody, compute_transfer_ids, genesis::write_genesis,
+    Output, Record, Sequence, Signed, SignedTransfer, Slot, Transfer, ValidatorEntry,
+    ValidatorIndex, Vote, VoteBody,
+    checkpoint::{
+        CHUNK_ROWS, Checkpoint, CheckpointCertificate, CheckpointVersion, ChunkTree, EncodedRows,
+        Row,
+    },
+    compute_transfer_ids,
+    genesis::write_genesis,
 };
 
 /// Equal parameters give equal keys, ids and signatures.
@@ -130,6 +136,27 @@ impl TestNetwork {
         let record = self.certify_batch(std::slice::from_ref(transfer));
         let hashed = record.compute_hashes(self.network.get_id()).expect("the batch is complete");
         hashed.extract_certificate(0).expect("the batch has one transfer")
+    }
+
+    /// Certifies the checkpoint of ascending `rows`, with the first quorum of validators.
+    pub fn certify_rows(&self, rows: &[Row]) -> CheckpointCertificate {
+        let roots = rows.chunks(CHUNK_ROWS).map(|rows| EncodedRows::new(rows).compute_root());
+        let tree = ChunkTree::build(roots.map(|root| root.expect("the chunk has a valid size")));
+        let checkpoint = Checkpoint {
+            version: CheckpointVersion::V0,
+            time_s: 0,
+            transfer_count: rows.iter().map(|row| row.state.next_sequence.0).sum(),
+            row_count: rows.len() as u32,
+            supply: Amount(rows.iter().map(|row| row.state.balance.0).sum()),
+            root: tree.expect("there is a row").get_root(),
+        };
+        let committee = self.network.get_committee();
+        let signers =
+            committee.iter_indexes().zip(&self.validator_keys).take(committee.get_quorum());
+        let signatures = signers.map(|(signer, key)| {
+            Signed::sign(committee, signer, key, &checkpoint, Default::default())
+        });
+        CheckpointCertificate { checkpoint, signatures: signatures.collect() }
     }
 }
 

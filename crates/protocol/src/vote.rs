@@ -65,6 +65,20 @@ pub(crate) fn prepare_votes(
     leaf_count: u16,
     votes: &[Vote],
 ) -> Result<Vec<PreparedSignature>, CertificateError> {
+    let signatures = prepare_quorum(committee, batch_id, votes, |body| &body.view)?;
+    if votes.iter().any(|vote| vote.body.refused.get_end() > leaf_count.into()) {
+        return Err(CertificateError::LeafOutOfRange { leaf_count: leaf_count.into() });
+    }
+    Ok(signatures)
+}
+
+/// Checks that `votes` are a quorum with compatible views, and returns their unverified signatures.
+pub(crate) fn prepare_quorum<T: Statement>(
+    committee: &Committee,
+    context: &T::Context,
+    votes: &[Signed<T>],
+    get_view: impl Fn(&T) -> &IncarnationVector,
+) -> Result<Vec<PreparedSignature>, CertificateError> {
     let quorum = committee.get_quorum();
     if votes.len() < quorum {
         return Err(CertificateError::TooFewVotes { vote_count: votes.len(), quorum });
@@ -72,16 +86,15 @@ pub(crate) fn prepare_votes(
     if let Some([_, vote]) = votes.array_windows().find(|[a, b]| a.signer >= b.signer) {
         return Err(CertificateError::RepeatedSigner(vote.signer));
     }
-    let highest: IncarnationVector = votes.iter().flat_map(|vote| vote.body.view.iter()).collect();
+    let highest: IncarnationVector =
+        votes.iter().flat_map(|vote| get_view(&vote.body).iter()).collect();
     let mut signatures = Vec::with_capacity(votes.len());
     for vote in votes {
-        if vote.get_incarnation() < highest.get_incarnation(vote.signer) {
+        if get_view(&vote.body).get_incarnation(vote.signer) < highest.get_incarnation(vote.signer)
+        {
             return Err(CertificateError::SupersededVote(vote.signer));
         }
-        if vote.body.refused.get_end() > leaf_count.into() {
-            return Err(CertificateError::LeafOutOfRange { leaf_count: leaf_count.into() });
-        }
-        let signature = vote.prepare_signature(committee, batch_id);
+        let signature = vote.prepare_signature(committee, context);
         signatures.push(signature.ok_or(CertificateError::UnknownSigner(vote.signer))?);
     }
     Ok(signatures)

@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc, thread};
 
+use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, get_loader_count};
 use quorumpay_protocol::{Incarnation, Network};
 use quorumpay_storage::{Archive, Integrity, Log, LogConfig, StorageError};
@@ -109,8 +110,12 @@ impl LedgerStore {
                 }
                 result => result?,
             };
-        let archives =
-            Archives { records: store.records.get_reader(), locks: store.locks.get_reader() };
+        let archives = Archives {
+            records: store.records.get_reader(),
+            locks: store.locks.get_reader(),
+            checkpoints: CheckpointStore::open(disks.archive.clone(), network.get_committee())?
+                .into(),
+        };
         let maintenance = Maintenance::new(
             store.log.get_allocator(),
             &archives,

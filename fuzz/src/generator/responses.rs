@@ -96,6 +96,8 @@ impl Generator<'_> {
             Request::DoubleSigning(request) => self.generate_double_signing_response(request),
             Request::GetStatus
             | Request::Audit { .. }
+            | Request::ListCheckpoints
+            | Request::FetchChunk { .. }
             | Request::Authorize(_)
             | Request::GetDelegation { .. } => self.generate_rejection(),
         }

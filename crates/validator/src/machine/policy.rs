@@ -76,11 +76,12 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         Request::SubmitProofs(_) | Request::ApplyPayment(_) | Request::Announce(_) => {
             (Anyone, Query, AnyPhase, Writes)
         }
-        Request::Attest(_) => (Anyone, Query, AnyPhase, Reads),
+        Request::Attest(_) | Request::ListCheckpoints => (Anyone, Query, AnyPhase, Reads),
         Request::Report { .. } => (Delegates, Query, Active, Writes),
         Request::ListRecords { .. }
         | Request::FetchRecords(_)
         | Request::FetchCompactRecords(_)
+        | Request::FetchChunk { .. }
         | Request::ListLocks { .. }
         | Request::Audit { .. }
         | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),

@@ -398,6 +398,19 @@ impl Validator {
                     Ok(detector.serve_request(client, request).unwrap_or_else(Response::Rejected))
                 });
             }
+            Request::ListCheckpoints => {
+                let files = server.get_archives().checkpoints.list_files();
+                let certificates =
+                    files.iter().map(|file| file.get_certificate().clone()).collect();
+                context
+                    .outbox
+                    .queue_reply_after_commit(permit, Response::Checkpoints(certificates));
+            }
+            Request::FetchChunk { root, index } => {
+                server.queue_query_after_commit(context, permit, move |archives| {
+                    Ok(Response::Chunk(archives.read_chunk(&root, index)?))
+                })
+            }
             Request::GetStatus => {
                 let status = self.get_status();
                 self.context.outbox.queue_reply_after_commit(permit, Response::Status(status));

@@ -1,8 +1,13 @@
 //! Reads the archives, and counts the bytes that one job reads.
 
+use std::sync::Arc;
+
+use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{SlotLocation, TransferLocation, decode_lock_entry};
 use quorumpay_protocol::{
     ArchivePosition, ChainHash, EquivocationProof, LockPosition, RecordId, SignedTransfer, Slot,
+    StateRoot,
+    checkpoint::Chunk,
     codec::get_encoded_length,
     limits::TARGET_LIST_BYTES,
     message::{RecordIds, SlotStatus},
@@ -18,6 +23,7 @@ const MAX_LISTED_ENTRIES: usize = 2048;
 pub(crate) struct Archives {
     pub records: ArchiveReader,
     pub locks: ArchiveReader,
+    pub checkpoints: Arc<CheckpointStore>,
 }
 
 impl Archives {
@@ -74,6 +80,14 @@ impl MeteredArchives {
         let payload = self.archives.records.read_entry(position.0)?.map(|entry| entry.payload);
         self.read_bytes += payload.as_ref().map_or(0, Vec::len);
         Ok(payload)
+    }
+
+    pub fn read_chunk(&mut self, root: &StateRoot, index: u32) -> anyhow::Result<Option<Chunk>> {
+        let file = self.archives.checkpoints.find_file(root);
+        let file = file.filter(|file| index < file.get_checkpoint().get_chunk_count());
+        let chunk = file.map(|file| file.read_chunk(index)).transpose()?;
+        self.read_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.0.len());
+        Ok(chunk)
     }
 
     pub fn read_slot(&mut self, location: SlotLocation) -> anyhow::Result<SlotStatus> {

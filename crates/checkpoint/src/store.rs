@@ -1,0 +1,92 @@
+//! The newest checkpoints in one directory.
+
+use std::{
+    cmp::Reverse,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+use quorumpay_protocol::{Committee, StateRoot, checkpoint::CheckpointCertificate};
+use quorumpay_storage::{Disk, remove_if_present};
+
+use crate::{CheckpointFile, CheckpointWriter, Result, UncertifiedFile};
+
+const NAME_PREFIX: &str = "checkpoint.";
+const TEMPORARY_SUFFIX: &str = ".tmp";
+/// A download that starts just before a new checkpoint is certified has an interval to finish.
+const RETAINED_COUNT: usize = 2;
+
+/// The files `checkpoint.TRANSFER_COUNT` of one disk. Any thread may use it, and queries do no I/O.
+pub struct CheckpointStore {
+    disk: Arc<dyn Disk>,
+    /// Newest first.
+    files: Mutex<Vec<Arc<CheckpointFile>>>,
+    /// Held during the I/O of an insertion.
+    insertion: Mutex<()>,
+    writer_count: AtomicU64,
+}
+
+impl CheckpointStore {
+    /// Removes unfinished files, and skips those that are damaged or belong to another network.
+    pub fn open(disk: Arc<dyn Disk>, committee: &Committee) -> io::Result<Self> {
+        let mut files = Vec::new();
+        for name in disk.list_files()?.iter().filter(|name| name.starts_with(NAME_PREFIX)) {
+            if name.ends_with(TEMPORARY_SUFFIX) {
+                disk.remove_file(name)?;
+                continue;
+            }
+            match CheckpointFile::open(&*disk, name, committee) {
+                Ok(file) => files.push(Arc::new(file)),
+                Err(error) => tracing::warn!(name, %error, "ignoring an unusable checkpoint file"),
+            }
+        }
+        if !files.is_empty() {
+            // A killed process may have renamed a file without a sync.
+            disk.sync_directory()?;
+        }
+        files.sort_by_key(|file| Reverse(file.get_checkpoint().transfer_count));
+        Ok(Self { disk, files: files.into(), insertion: Mutex::default(), writer_count: 0.into() })
+    }
+
+    /// Returns the durable checkpoints, newest first.
+    pub fn list_files(&self) -> Vec<Arc<CheckpointFile>> {
+        self.files.lock().clone()
+    }
+
+    pub fn find_file(&self, root: &StateRoot) -> Option<Arc<CheckpointFile>> {
+        self.files.lock().iter().find(|file| file.get_checkpoint().root == *root).cloned()
+    }
+
+    pub fn create_writer(&self) -> Result<CheckpointWriter> {
+        let number = self.writer_count.fetch_add(1, Relaxed);
+        CheckpointWriter::create(
+            self.disk.clone(),
+            format!("{NAME_PREFIX}{number}{TEMPORARY_SUFFIX}"),
+        )
+    }
+
+    /// Durably stores `rows` with their `certificate`, which the caller has verified, in place of any
+    /// file with the same rows. It then removes all but the two newest files.
+    pub fn insert_file(
+        &self,
+        rows: UncertifiedFile,
+        certificate: CheckpointCertificate,
+    ) -> Result<Arc<CheckpointFile>> {
+        let _insertion = self.insertion.lock();
+        let name = format!("{NAME_PREFIX}{:020}", certificate.checkpoint.transfer_count);
+        let file = Arc::new(rows.certify(certificate, name)?);
+        // The last handle of a removed file frees its blocks, so none is dropped under the lock.
+        let previous = self.list_files();
+        let others = previous.iter().filter(|other| other.name != file.name);
+        let mut files: Vec<_> = others.chain([&file]).cloned().collect();
+        files.sort_by_key(|file| Reverse(file.get_checkpoint().transfer_count));
+        let obsolete = files.split_off(files.len().min(RETAINED_COUNT));
+        *self.files.lock() = files;
+        obsolete.iter().try_for_each(|file| remove_if_present(&*self.disk, &file.name))?;
+        Ok(file)
+    }
+}

@@ -1,0 +1,150 @@
+//! Checkpoint files on a memory disk.
+
+use std::sync::Arc;
+
+use quorumpay_checkpoint::{CheckpointError, CheckpointFile, CheckpointStore, Result};
+use quorumpay_protocol::{
+    AccountState, Address, Amount,
+    checkpoint::{CHUNK_ROWS, Row},
+    testing::TestNetwork,
+};
+use quorumpay_storage::{Disk, MemoryMachine, OpenMode};
+
+struct Fixture {
+    test: TestNetwork,
+    machine: MemoryMachine,
+    disk: Arc<dyn Disk>,
+}
+
+impl Fixture {
+    fn new(seed: u64) -> Self {
+        let machine = MemoryMachine::new(seed);
+        Self { test: TestNetwork::new(4, &[1]), disk: Arc::new(machine.create_disk()), machine }
+    }
+
+    fn open_store(&self) -> CheckpointStore {
+        CheckpointStore::open(self.disk.clone(), self.test.network.get_committee()).unwrap()
+    }
+
+    fn insert_rows(&self, store: &CheckpointStore, rows: &[Row]) -> Result<Arc<CheckpointFile>> {
+        let mut writer = store.create_writer()?;
+        rows.chunks(CHUNK_ROWS).try_for_each(|rows| writer.append_rows(rows))?;
+        store.insert_file(writer.finish()?, self.test.certify_rows(rows))
+    }
+}
+
+/// Builds a state in which each account has sent one transfer.
+fn build_rows(row_count: usize) -> Vec<Row> {
+    let build_row = |number: u64| {
+        let mut row = Row { address: Address([0; 32]), state: AccountState::default() };
+        row.address.0[..8].copy_from_slice(&number.to_be_bytes());
+        (row.state.balance, row.state.next_sequence.0) = (Amount(number), 1);
+        row
+    };
+    (0..row_count as u64).map(build_row).collect()
+}
+
+fn list_transfer_counts(store: &CheckpointStore) -> Vec<u64> {
+    store.list_files().iter().map(|file| file.get_checkpoint().transfer_count).collect()
+}
+
+#[test]
+fn download_accepts_exactly_the_certified_chunks_in_any_order() {
+    let (source, target, rows) = (Fixture::new(1), Fixture::new(2), build_rows(2 * CHUNK_ROWS + 5));
+    let file = source.insert_rows(&source.open_store(), &rows).unwrap();
+    let (store, checkpoint) = (target.open_store(), file.get_checkpoint());
+    let download_chunks = |indexes: &[u32]| {
+        let mut writer = store.create_writer().unwrap();
+        for &index in indexes {
+            let chunk = file.read_chunk(index).unwrap();
+            let mut wrong = [(); 5].map(|()| chunk.clone());
+            wrong[0].rows.0.clear();
+            wrong[1].rows.0.pop();
+            wrong[2].rows.0[20] ^= 1;
+            wrong[3].index ^= 1;
+            wrong[4].path.pop();
+            for wrong in &wrong {
+                let result = writer.insert_chunk(checkpoint, wrong);
+                assert!(matches!(result, Err(CheckpointError::InvalidChunk { .. })));
+            }
+            writer.insert_chunk(checkpoint, &chunk).unwrap();
+        }
+        store.insert_file(writer.finish()?, file.get_certificate().clone())
+    };
+    assert!(matches!(download_chunks(&[0, 1]), Err(CheckpointError::WrongRoot { .. })));
+    assert_eq!(target.disk.list_files().unwrap(), [""; 0]);
+    download_chunks(&[2, 0, 2, 1]).unwrap();
+    let copy = &target.open_store().list_files()[0];
+    assert!((0..3).flat_map(|index| copy.read_rows(index).unwrap()).eq(rows));
+}
+
+#[test]
+fn row_proof_verifies_only_unaltered() {
+    let (fixture, rows) = (Fixture::new(1), build_rows(2 * CHUNK_ROWS + 3));
+    let file = fixture.insert_rows(&fixture.open_store(), &rows).unwrap();
+    for index in [0, CHUNK_ROWS + 7, rows.len() - 1] {
+        let chunk = file.read_chunk((index / CHUNK_ROWS) as u32).unwrap();
+        assert_eq!(chunk.prove_row(&Address([9; 32])), None);
+        let mut proof = chunk.prove_row(&rows[index].address).unwrap();
+        assert_eq!((proof.row, proof.verify(file.get_checkpoint())), (rows[index], Ok(())));
+        proof.row.state.balance.0 += 1;
+        assert!(proof.verify(file.get_checkpoint()).is_err());
+    }
+}
+
+#[test]
+fn store_keeps_the_two_newest_and_an_open_file_outlives_its_removal() {
+    let fixture = Fixture::new(1);
+    let store = fixture.open_store();
+    let files = [1, 3, 2, 3].map(|count| fixture.insert_rows(&store, &build_rows(count)).unwrap());
+    assert_eq!(list_transfer_counts(&store), [3, 2]);
+    assert_eq!(list_transfer_counts(&fixture.open_store()), [3, 2]);
+    assert_eq!(files[0].read_rows(0).unwrap(), build_rows(1));
+}
+
+#[test]
+fn every_flipped_byte_and_truncation_is_detected() {
+    let fixture = Fixture::new(1);
+    let stored = fixture.insert_rows(&fixture.open_store(), &build_rows(3)).unwrap();
+    let read_rows = |committee| {
+        CheckpointFile::open(&*fixture.disk, stored.get_name(), committee)?.read_rows(0)
+    };
+    let (committee, other) = (fixture.test.network.get_committee(), TestNetwork::new(4, &[2]));
+    let result = read_rows(other.network.get_committee());
+    assert!(matches!(result, Err(CheckpointError::InvalidCertificate(_))));
+    let file = fixture.disk.open_file(stored.get_name(), OpenMode::Write).unwrap();
+    let offsets = 0..file.get_length().unwrap();
+    for offset in offsets.clone() {
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+        assert!(read_rows(committee).is_err(), "offset {offset}");
+        file.write_all_at(&byte, offset).unwrap();
+    }
+    assert!(read_rows(committee).is_ok());
+    for length in offsets.rev() {
+        file.set_length(length).unwrap();
+        assert!(read_rows(committee).is_err(), "length {length}");
+    }
+}
+
+#[test]
+fn power_loss_at_any_operation_leaves_only_complete_files() {
+    for operation_count in 0.. {
+        let fixture = Fixture::new(operation_count);
+        let store = fixture.open_store();
+        for count in [1, 2] {
+            fixture.insert_rows(&store, &build_rows(count)).unwrap();
+        }
+        fixture.machine.lose_power_after(operation_count);
+        let is_stored = fixture.insert_rows(&store, &build_rows(3)).is_ok();
+        fixture.machine.power_cycle();
+        let store = fixture.open_store();
+        assert!(store.list_files().iter().all(|file| file.read_rows(0).is_ok()));
+        let counts = list_transfer_counts(&store);
+        assert!(counts.len() >= 2 && counts.len() == fixture.disk.list_files().unwrap().len());
+        if is_stored {
+            return assert_eq!(counts, [3, 2]);
+        }
+    }
+}
