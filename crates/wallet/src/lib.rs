@@ -30,29 +30,17 @@
 //! ```
 
 mod directory;
-mod error;
+mod file_store;
 mod history_client;
 mod key_file;
-mod limits;
-mod machine;
-mod payment;
-mod pending_payment;
 mod query_client;
 mod routes;
-mod store;
 mod wallet;
 mod worker;
 
 pub use directory::WalletDirectory;
-pub use error::WalletError;
+pub use file_store::FileStore;
 pub use key_file::{KeyFile, generate_key};
-pub use limits::MAX_QUEUED_PAYMENTS;
-pub use machine::{
-    Action, ActionResult, Effects, KeyOrigin, Obstacle, Progress, RestorePolicy, RestoreState,
-    StateQuery, StateReply, WalletMachine, initialize_store,
-};
-pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt};
-pub use pending_payment::PendingPayment;
+pub use quorumpay_wallet_core::*;
 pub use routes::RouteRotation;
-pub use store::{FileStore, MemoryStore, Store, WriteBatch};
 pub use wallet::Wallet;

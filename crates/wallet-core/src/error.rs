@@ -113,7 +113,7 @@ impl From<io::Error> for WalletError {
 }
 
 impl WalletError {
-    pub(crate) fn check_version(expected: u32, actual: u32) -> Result<(), Self> {
+    pub fn check_version(expected: u32, actual: u32) -> Result<(), Self> {
         (actual == expected).then_some(()).ok_or(Self::UnsupportedVersion { expected, actual })
     }
 }

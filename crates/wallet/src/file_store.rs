@@ -10,7 +10,7 @@ use quorumpay_storage::{Disk, File, FileLock, OpenMode};
 use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Store, WriteBatch};
+use crate::{Store, WriteBatch};
 
 const FILE_NAME: &str = "state.redb";
 /// Maps a key to a checksum and a value.

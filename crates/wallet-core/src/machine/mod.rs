@@ -128,7 +128,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Returns the key for signing the slot proofs of a state query.
-    pub(crate) fn get_key(&self) -> &SigningKey {
+    pub fn get_key(&self) -> &SigningKey {
         &self.key
     }
 

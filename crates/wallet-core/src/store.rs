@@ -1,10 +1,7 @@
 //! The durable key-value store under a wallet.
 
-mod file;
-
 use std::{collections::BTreeMap, io, sync::Arc};
 
-pub use file::FileStore;
 use parking_lot::Mutex;
 
 /// New values by key. `None` removes the key.

@@ -1,0 +1,164 @@
+//! Runs a [`WalletMachine`] for concurrent callers.
+//!
+//! Each step takes every waiting command and commits once, so concurrent payments share their disk
+//! writes.
+
+use std::{collections::HashMap, time::Duration};
+
+use quorumpay_protocol::{Certificate, limits::MAX_OUTPUTS};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::{
+    Action, ActionResult, Effects, IdempotencyKey, Payment, PaymentStatus, PendingPayment,
+    Progress, Receipt, RestorePolicy, Store, WalletError, WalletHandle, WalletMachine,
+};
+
+/// The commands of one step: enough to fill a transfer. Further callers wait.
+const MAX_STEP_COMMANDS: usize = MAX_OUTPUTS;
+
+type Responder<T> = oneshot::Sender<Result<T, WalletError>>;
+
+pub(crate) enum Command {
+    Enqueue(Vec<Payment>),
+    EnqueueWithDeadline(Payment, Duration),
+    ConfirmRepeats(Vec<IdempotencyKey>),
+    Import(Vec<Certificate>),
+    AcceptMissingHistory,
+    Receive(Box<Certificate>),
+    QueryState,
+    Deliver,
+    Restore(RestorePolicy),
+}
+
+/// A command, and the channel for the payments that it queued.
+pub(crate) type Call = (Command, Responder<Vec<PendingPayment>>);
+
+/// What has arrived for one step.
+pub struct StepInput {
+    calls: Vec<Call>,
+    result: Option<ActionResult>,
+}
+
+/// The outputs of one step, which no caller has seen yet.
+pub struct Step {
+    answers: Vec<(Responder<Vec<PendingPayment>>, Answer)>,
+    effects: Result<Effects, WalletError>,
+}
+
+type Answer = Result<Vec<PendingPayment>, WalletError>;
+
+/// Its owner repeats [`Self::wait_for_input`], [`Self::execute_step`] and [`Self::publish_step`].
+pub struct Dispatcher<S> {
+    machine: WalletMachine<S>,
+    calls: mpsc::Receiver<Call>,
+    progress: watch::Sender<Result<Progress, WalletError>>,
+    waiters: HashMap<IdempotencyKey, Vec<Responder<Receipt>>>,
+}
+
+impl<S: Store> Dispatcher<S> {
+    pub fn new(machine: WalletMachine<S>) -> (Self, WalletHandle) {
+        let (progress, progress_receiver) = watch::channel(Ok(machine.get_progress()));
+        let (call_sender, calls) = mpsc::channel(MAX_STEP_COMMANDS);
+        let validator_count = machine.get_network().get_committee().get_size();
+        let handle =
+            WalletHandle { calls: call_sender, progress: progress_receiver, validator_count };
+        (Self { machine, calls, progress, waiters: HashMap::new() }, handle)
+    }
+
+    pub fn get_machine(&self) -> &WalletMachine<S> {
+        &self.machine
+    }
+
+    /// Waits for a command, the result of `in_flight`, or the machine's next timeout. Returns `None`
+    /// once the handle is dropped.
+    pub async fn wait_for_input<Timer: Future<Output = ()>>(
+        &mut self,
+        in_flight: impl Future<Output = ActionResult>,
+        sleep_until: impl FnOnce(Duration) -> Timer,
+    ) -> Option<StepInput> {
+        let (mut calls, mut result) = (Vec::new(), None);
+        let timeout = self.machine.get_next_timeout();
+        tokio::select! {
+            biased;
+            finished = in_flight => result = Some(finished),
+            count = self.calls.recv_many(&mut calls, MAX_STEP_COMMANDS) => if count == 0 { return None },
+            () = sleep_until(timeout.unwrap_or_default()), if timeout.is_some() => {}
+        }
+        // Payments that arrived along with a certificate join the next transfer.
+        let free_count = MAX_STEP_COMMANDS - calls.len();
+        calls.extend(std::iter::from_fn(|| self.calls.try_recv().ok()).take(free_count));
+        Some(StepInput { calls, result })
+    }
+
+    /// Passes `input` to the machine, and commits.
+    pub fn execute_step(&mut self, now: Duration, input: StepInput) -> Step {
+        // Commands go first: a key that this step finishes must not be queued again in it.
+        let answers = (input.calls.into_iter())
+            .map(|(command, responder)| (responder, self.execute_command(command)))
+            .collect();
+        if let Some(result) = input.result {
+            self.machine.handle_result(now, result);
+        }
+        Step { answers, effects: self.machine.poll(now) }
+    }
+
+    /// Answers the callers, and returns the action to perform. After an error the wallet has stopped.
+    pub fn publish_step(&mut self, step: Step) -> Result<Option<Action>, WalletError> {
+        let Step { answers, effects } = step;
+        // A caller that has stopped waiting has dropped its channel, so send errors are ignored.
+        let progress = effects.as_ref().map(|_| self.machine.get_progress());
+        let _ = self.progress.send(progress.map_err(Clone::clone));
+        let effects = effects?;
+        for (key, result) in effects.results {
+            for waiter in self.waiters.remove(&key).into_iter().flatten() {
+                let _ = waiter.send(result.clone());
+            }
+        }
+        // Last, because `pay_with_deadline` takes an answer as proof that the step's results are sent.
+        for (responder, answer) in answers {
+            let _ = responder.send(answer);
+        }
+        Ok(effects.action)
+    }
+
+    fn execute_command(&mut self, command: Command) -> Result<Vec<PendingPayment>, WalletError> {
+        match command {
+            Command::Enqueue(payments) => {
+                let statuses = self.machine.enqueue(&payments)?;
+                let payments = payments.into_iter().zip(statuses);
+                return Ok(payments
+                    .map(|(payment, status)| self.add_waiter(payment.key, status))
+                    .collect());
+            }
+            Command::EnqueueWithDeadline(payment, deadline) => {
+                let status = self.machine.enqueue_with_deadline(&payment, deadline)?;
+                return Ok(vec![self.add_waiter(payment.key, status)]);
+            }
+            Command::ConfirmRepeats(keys) => self.machine.confirm_repeats(keys),
+            Command::Import(certificates) => {
+                certificates.iter().try_for_each(|each| self.machine.import_certificate(each))?;
+            }
+            Command::AcceptMissingHistory => self.machine.accept_missing_history(),
+            Command::Receive(certificate) => self.machine.receive_certificate(*certificate)?,
+            Command::QueryState => self.machine.request_state_query(),
+            Command::Deliver => self.machine.request_delivery(),
+            Command::Restore(policy) => self.machine.request_restore(policy),
+        }
+        Ok(Vec::new())
+    }
+
+    fn add_waiter(&mut self, key: IdempotencyKey, status: PaymentStatus) -> PendingPayment {
+        let (waiter, result) = oneshot::channel();
+        match status {
+            PaymentStatus::Final(receipt) => drop(waiter.send(Ok(receipt))),
+            PaymentStatus::Indeterminate => drop(waiter.send(Err(WalletError::Indeterminate(key)))),
+            PaymentStatus::Absent | PaymentStatus::Unfinished => {
+                let waiters = self.waiters.entry(key).or_default();
+                // A caller that retries after each timeout would otherwise grow the list.
+                waiters.retain(|waiter| !waiter.is_closed());
+                waiters.push(waiter);
+            }
+        }
+        PendingPayment { result, progress: self.progress.subscribe() }
+    }
+}

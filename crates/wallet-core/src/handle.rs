@@ -1,0 +1,146 @@
+//! The calls of a running wallet.
+
+use std::time::Duration;
+
+use quorumpay_protocol::Certificate;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{
+    IdempotencyKey, Payment, Progress, Receipt, RestorePolicy, RestoreState, WalletError,
+    dispatcher::{Call, Command},
+    pending_payment::{PendingPayment, ProgressReceiver, get_stop_reason},
+};
+
+/// Sends calls to a [`Dispatcher`](crate::Dispatcher). Dropping a future is safe and cancels nothing.
+pub struct WalletHandle {
+    pub(crate) calls: mpsc::Sender<Call>,
+    pub(crate) progress: ProgressReceiver,
+    pub(crate) validator_count: usize,
+}
+
+impl WalletHandle {
+    /// Makes `payment` unless its key is used, and returns the receipt once it is final. The payment
+    /// never expires, even if the caller stops waiting.
+    pub async fn pay(&self, payment: Payment) -> Result<Receipt, WalletError> {
+        self.enqueue(vec![payment]).await?.remove(0).wait_for_receipt().await
+    }
+
+    /// Like [`Self::pay`], but returns after `timer`, which must end when the machine's time has
+    /// reached `deadline`: with [`WalletError::NotSent`] or [`WalletError::Timeout`].
+    #[doc(hidden)]
+    pub async fn pay_with_deadline(
+        &self,
+        payment: Payment,
+        deadline: Duration,
+        timer: impl Future<Output = ()>,
+    ) -> Result<Receipt, WalletError> {
+        let mut pending =
+            self.send_command(Command::EnqueueWithDeadline(payment, deadline)).await?.remove(0);
+        tokio::select! {
+            biased;
+            result = &mut pending.result => return result.map_err(|_| get_stop_reason(&self.progress))?,
+            () = timer => {}
+        }
+        // Any step after the deadline ends the payment if it is unsigned.
+        self.enqueue(Vec::new()).await?;
+        pending
+            .result
+            .try_recv()
+            .unwrap_or_else(|_| Err(WalletError::Timeout(self.get_progress()?.obstacle)))
+    }
+
+    /// Permits the payments with `keys`, which have failed with [`WalletError::PossibleRepeat`], until
+    /// the wallet is closed. It needs the user's explicit confirmation.
+    pub async fn confirm_repeats(&self, keys: Vec<IdempotencyKey>) -> Result<(), WalletError> {
+        self.send_command(Command::ConfirmRepeats(keys)).await.map(drop)
+    }
+
+    /// Queues all of `payments` or none, in one commit, and returns a handle for each.
+    pub async fn enqueue(
+        &self,
+        payments: Vec<Payment>,
+    ) -> Result<Vec<PendingPayment>, WalletError> {
+        self.send_command(Command::Enqueue(payments)).await
+    }
+
+    /// Waits until no payment is unfinished and the proven balance is fresh.
+    pub async fn synchronize(&self) -> Result<Progress, WalletError> {
+        self.wait_for_progress(|progress| progress.unfinished_count == 0).await?;
+        self.send_command(Command::QueryState).await?;
+        let is_usable = |progress: &Progress| progress.restore == RestoreState::NotNeeded;
+        let progress = self
+            .wait_for_progress(|progress| progress.is_state_queried || !is_usable(progress))
+            .await?;
+        Some(progress).filter(is_usable).ok_or(WalletError::NeedsRestore)
+    }
+
+    /// Records the outputs of those certificates that are among [`Progress::missing_sequences`].
+    pub async fn import_certificates(
+        &self,
+        certificates: Vec<Certificate>,
+    ) -> Result<(), WalletError> {
+        self.send_command(Command::Import(certificates)).await.map(drop)
+    }
+
+    /// Forgets the missing transfers, so that a payment that repeats one of theirs is made. It needs
+    /// the user's explicit confirmation.
+    pub async fn accept_missing_history(&self) -> Result<(), WalletError> {
+        self.send_command(Command::AcceptMissingHistory).await.map(drop)
+    }
+
+    /// Finds the account's sequence, and completes the pending transfer if a validator holds one.
+    pub async fn restore_sequence(&self, policy: RestorePolicy) -> Result<Progress, WalletError> {
+        loop {
+            self.send_command(Command::Restore(policy)).await?;
+            let progress = self.wait_for_progress(|progress| match progress.restore {
+                RestoreState::NotNeeded => progress.is_state_queried,
+                RestoreState::Running(_) => false,
+                RestoreState::Needed | RestoreState::Unconfirmed { .. } => true,
+            });
+            let progress = progress.await?;
+            match progress.restore {
+                RestoreState::NotNeeded => return Ok(progress),
+                RestoreState::Unconfirmed { reply_count } => {
+                    let validator_count = self.validator_count;
+                    return Err(WalletError::RestoreUnconfirmed { reply_count, validator_count });
+                }
+                // The state query has only just shown that this copy is outdated.
+                RestoreState::Needed | RestoreState::Running(_) => {}
+            }
+        }
+    }
+
+    /// Stores the certificate of a payment to this account, and waits until a quorum of validators
+    /// has provably applied it.
+    pub async fn receive_certificate(&self, certificate: Certificate) -> Result<(), WalletError> {
+        self.send_command(Command::Receive(certificate.into())).await?;
+        self.deliver_certificates().await
+    }
+
+    /// Waits until a quorum of validators has acknowledged every certificate that the wallet holds.
+    /// A running wallet does that by itself; call this before a process exits.
+    pub async fn deliver_certificates(&self) -> Result<(), WalletError> {
+        self.send_command(Command::Deliver).await?;
+        self.wait_for_progress(|progress| progress.undelivered_count == 0).await.map(drop)
+    }
+
+    /// Returns the durable state, with the reason for any delay.
+    pub fn get_progress(&self) -> Result<Progress, WalletError> {
+        self.progress.borrow().clone()
+    }
+
+    async fn send_command(&self, command: Command) -> Result<Vec<PendingPayment>, WalletError> {
+        let (responder, answer) = oneshot::channel();
+        self.calls.send((command, responder)).await.map_err(|_| get_stop_reason(&self.progress))?;
+        answer.await.map_err(|_| get_stop_reason(&self.progress))?
+    }
+
+    async fn wait_for_progress(
+        &self,
+        is_done: impl Fn(&Progress) -> bool,
+    ) -> Result<Progress, WalletError> {
+        let mut receiver = self.progress.clone();
+        let progress = receiver.wait_for(|progress| progress.as_ref().map_or(true, &is_done)).await;
+        progress.map_err(|_| WalletError::Stopped)?.clone()
+    }
+}

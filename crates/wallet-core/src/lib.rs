@@ -1,0 +1,26 @@
+//! The rules of every QuorumPay wallet: that of the command line, and those of the Rust, Python and
+//! TypeScript SDKs. The crate has no network I/O, files, clock or runtime.
+//!
+//! A [`WalletMachine`] holds the rules, over a [`Store`]. A [`Dispatcher`] runs it for the
+//! concurrent callers of a [`WalletHandle`], and leaves each [`Action`] to its own caller.
+
+mod dispatcher;
+mod error;
+mod handle;
+mod limits;
+mod machine;
+mod payment;
+mod pending_payment;
+mod store;
+
+pub use dispatcher::{Dispatcher, Step, StepInput};
+pub use error::WalletError;
+pub use handle::WalletHandle;
+pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
+pub use machine::{
+    Action, ActionResult, Effects, KeyOrigin, Obstacle, Progress, RestorePolicy, RestoreState,
+    StateQuery, StateReply, WalletMachine, initialize_store,
+};
+pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt};
+pub use pending_payment::PendingPayment;
+pub use store::{MemoryStore, Store, WriteBatch};
