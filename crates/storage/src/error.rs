@@ -61,3 +61,11 @@ impl StorageError {
         Self::Corrupt { file: file.to_owned(), offset }
     }
 }
+
+/// Converts an error with [`StorageError::is_data_loss`] to `None`.
+pub(crate) fn ignore_data_loss<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_data_loss() => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -36,6 +36,7 @@ mod format;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
 mod log;
+mod parity;
 mod retained;
 mod snapshot;
 
@@ -53,4 +54,4 @@ pub use log::{
     RESTORED_MARKER_NAME, Replay, SegmentAllocator, Uncommitted, WATERMARK_NAME,
 };
 pub use retained::RetainedFiles;
-pub use snapshot::{SnapshotReader, SnapshotWriter};
+pub use snapshot::{SnapshotReader, SnapshotWriter, repair_snapshot};

@@ -1,16 +1,22 @@
 //! Snapshots: the caller's state at a commit boundary, as a stream of checksummed chunks.
 //!
 //! A file is an envelope with the log position, padded to [`HEADER_SIZE`], then chunks of
-//! `length: u32`, `checksum: u64` and the bytes, then an end marker. Checksums are chained from the
-//! position's, so reordered chunks are detected. A file gets its final name only once it is durable.
+//! `length: u32`, `checksum: u64` and the bytes, then an end marker and a parity trailer, which
+//! releases up to 0.2.0 omit. Checksums are chained from the position's, so reordered chunks are
+//! detected. A file gets its final name only once it is durable.
+
+use std::sync::Arc;
 
 use crate::disk::{SYNC_STEP_SIZE, list_numbered_files, try_read_at};
+use crate::error::ignore_data_loss;
 use crate::format::{
     Magic, append_encoded, check_payload_size, compute_checksum, decode_envelope, encode_envelope,
     format_numbered_name,
 };
+use crate::parity::{CorrectedFile, Parity};
 use crate::{
-    CommitPosition, Disk, File, MAX_PAYLOAD_SIZE, OpenMode, Result, SegmentAllocator, StorageError,
+    BLOCK_SIZE, CommitPosition, Disk, File, MAX_PAYLOAD_SIZE, OpenMode, Result, SegmentAllocator,
+    StorageError,
 };
 
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot.";
@@ -20,6 +26,8 @@ const HEADER_SIZE: usize = 64;
 const CHUNK_HEADER_SIZE: usize = 12;
 /// The length field of the end marker.
 const END_MARKER: u32 = u32::MAX;
+/// A repair reads the damaged chunk once for each of its blocks, which takes 10 s at this size.
+const MAX_REPAIRED_CHUNK_SIZE: usize = 16 << 20;
 
 fn get_snapshot_name(commit_count: u64) -> String {
     format_numbered_name(SNAPSHOT_PREFIX, commit_count)
@@ -50,6 +58,7 @@ pub struct SnapshotWriter {
     file_length: u64,
     buffer: Vec<u8>,
     checksum: u64,
+    parity: Parity,
 }
 
 impl SnapshotWriter {
@@ -62,7 +71,15 @@ impl SnapshotWriter {
         buffer.resize(HEADER_SIZE, 0);
         let checksum = compute_checksum(0, &buffer);
         let allocator = allocator.clone();
-        let mut writer = Self { allocator, position, file: None, file_length: 0, buffer, checksum };
+        let mut writer = Self {
+            allocator,
+            position,
+            file: None,
+            file_length: 0,
+            buffer,
+            checksum,
+            parity: Parity::new(),
+        };
         writer.file =
             Some(writer.allocator.get_disk().open_file(TEMPORARY_NAME, OpenMode::Create)?);
         Ok(writer)
@@ -78,6 +95,8 @@ impl SnapshotWriter {
     /// Everything that the snapshot refers to, such as archive entries, must already be durable.
     pub fn finish(mut self) -> Result<()> {
         self.append_with_length(END_MARKER, &[])?;
+        self.parity.add_bytes(&self.buffer, self.file_length);
+        self.buffer.extend(self.parity.build_trailer(self.file_length + self.buffer.len() as u64));
         self.write_buffer()?;
         let disk = self.allocator.get_disk();
         disk.rename_file(TEMPORARY_NAME, &get_snapshot_name(self.position.get_commit_count()))?;
@@ -92,6 +111,7 @@ impl SnapshotWriter {
         for part in chunk.chunks(SYNC_STEP_SIZE) {
             self.buffer.extend_from_slice(part);
             if self.buffer.len() >= SYNC_STEP_SIZE {
+                self.parity.add_bytes(&self.buffer, self.file_length);
                 self.write_buffer()?;
             }
         }
@@ -129,12 +149,14 @@ pub struct SnapshotReader {
 }
 
 impl SnapshotReader {
-    pub(crate) fn open_newest(disk: &dyn Disk) -> Result<Option<Self>> {
-        let Some(count) = list_numbered_files(disk, SNAPSHOT_PREFIX)?.pop_last() else {
-            return Ok(None);
-        };
+    /// Opens the newest snapshot on `disk`, if there is one.
+    pub fn open_newest(disk: &dyn Disk) -> Result<Option<Self>> {
+        let newest = open_newest_file(disk, OpenMode::Read)?;
+        newest.map(|(count, file)| Self::from_file(count, file)).transpose()
+    }
+
+    fn from_file(count: u64, file: Box<dyn File>) -> Result<Self> {
         let name = get_snapshot_name(count);
-        let file = disk.open_file(&name, OpenMode::Read)?;
         let mut header = [0; HEADER_SIZE];
         let is_complete = try_read_at(&*file, &mut header, 0)?;
         let position: CommitPosition = decode_envelope(MAGIC, &name, &header)?;
@@ -142,7 +164,7 @@ impl SnapshotReader {
             return Err(StorageError::new_corrupt(&name, 0));
         }
         let (offset, checksum) = (HEADER_SIZE as u64, compute_checksum(0, &header));
-        Ok(Some(Self { name, file, position, offset, checksum, chunk: Vec::new() }))
+        Ok(Self { name, file, position, offset, checksum, chunk: Vec::new() })
     }
 
     /// Returns the log position whose state the snapshot holds.
@@ -175,5 +197,64 @@ impl SnapshotReader {
         }
         (self.offset, self.checksum) = (chunk_end, checksum);
         Ok(Some(&self.chunk))
+    }
+}
+
+/// Returns the newest snapshot's commit count and file.
+fn open_newest_file(disk: &dyn Disk, mode: OpenMode) -> Result<Option<(u64, Box<dyn File>)>> {
+    let Some(count) = list_numbered_files(disk, SNAPSHOT_PREFIX)?.pop_last() else {
+        return Ok(None);
+    };
+    Ok(Some((count, disk.open_file(&get_snapshot_name(count), mode)?)))
+}
+
+/// Rebuilds the one damaged block of the newest snapshot, and returns whether it did. It writes
+/// nothing unless the whole snapshot then passes its checksums.
+pub fn repair_snapshot(disk: &dyn Disk) -> Result<bool> {
+    let Some((count, file)) = open_newest_file(disk, OpenMode::Write)? else { return Ok(false) };
+    let file: Arc<dyn File> = file.into();
+    let mut view = CorrectedFile { file, error_pattern: Parity::new(), block_offset: 0 };
+    let open_reader = |view: &CorrectedFile| {
+        ignore_data_loss(SnapshotReader::from_file(count, Box::new(view.clone())))
+    };
+    // A reader stays before the chunk that has failed. `None` stands for a damaged header.
+    let mut reader = open_reader(&view)?;
+    let mut damaged = 0..1;
+    if let Some(reader) = &mut reader {
+        if verify_remaining_chunks(reader)? {
+            return Ok(false);
+        }
+        let size = Some(reader.chunk.len()).filter(|size| *size <= MAX_REPAIRED_CHUNK_SIZE);
+        damaged = reader.offset..reader.offset + (CHUNK_HEADER_SIZE + size.unwrap_or(0)) as u64;
+    }
+    view.error_pattern = Parity::from_file(&*view.file)?;
+    let first_block = damaged.start - damaged.start % BLOCK_SIZE as u64;
+    for block_offset in (first_block..damaged.end.min(view.get_length()?)).step_by(BLOCK_SIZE) {
+        view.block_offset = block_offset;
+        // Most candidates fail at the damaged chunk. Its checksum also depends on the header.
+        if let Some(reader) = reader.as_mut().filter(|_| block_offset > 0) {
+            reader.file = Box::new(view.clone());
+            if ignore_data_loss(reader.read_chunk())?.is_none() {
+                continue;
+            }
+        }
+        if let Some(mut whole) = open_reader(&view)?
+            && verify_remaining_chunks(&mut whole)?
+        {
+            view.write_correction()?;
+            return Ok(true);
+        } else if block_offset > 0 {
+            break;
+        }
+    }
+    Ok(false)
+}
+
+fn verify_remaining_chunks(reader: &mut SnapshotReader) -> Result<bool> {
+    loop {
+        match ignore_data_loss(reader.read_chunk())? {
+            Some(Some(_)) => {}
+            end => return Ok(end.is_some()),
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use quorumpay_ledger::{ChangeLog, LedgerLoader, LoadError};
 use quorumpay_storage::{
     Archive, CommitPosition, Disk, Inspection, Integrity, Log, LogDisks, RetainedFiles,
-    StorageError,
+    StorageError, repair_snapshot,
 };
 
 pub(crate) const RECORD_ARCHIVE: &str = "records";
@@ -60,6 +60,17 @@ impl Disks {
             }
         }
         self.check_files().map(|()| Vec::new())
+    }
+
+    /// Repeats [`Self::find_intact_files`], which has failed with `error`, if a file could be repaired.
+    pub(crate) fn repair_files(&self, error: OpenError) -> Result<Vec<Directory>, OpenError> {
+        let OpenError::Incomplete { reason, .. } = &error else { return Err(error) };
+        // After a failed repair, as in an absent directory, `error` describes the cause.
+        if !repair_snapshot(&*self.data).unwrap_or(false) {
+            return Err(error);
+        }
+        tracing::warn!(reason, "repaired a damaged file; check the disk");
+        self.find_intact_files()
     }
 
     /// Replaces the files in `directories`, a result of [`Self::find_intact_files`], by the retained ones.

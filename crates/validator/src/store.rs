@@ -95,7 +95,7 @@ impl LedgerStore {
             (load_genesis(), search.join().expect("no file contents panic the search"))
         });
         let genesis = genesis?;
-        match intact_files {
+        match intact_files.or_else(|error| disks.repair_files(error)) {
             Ok(directories) => disks.reinstate_files(&directories)?,
             Err(OpenError::Incomplete { directory, .. }) if loss_policy == LossPolicy::Recover => {
                 disks.retain_files(directory)?

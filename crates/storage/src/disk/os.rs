@@ -5,6 +5,8 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Access, access};
+
 use super::{Disk, File, OpenMode};
 use crate::{Result, StorageError};
 
@@ -27,9 +29,12 @@ impl OsDisk {
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
         let directory = directory.as_ref();
         let directory = std::path::absolute(directory).add_context("resolve", directory)?;
-        let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
         fs::create_dir_all(&directory).add_context("create directory", &directory)?;
-        directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)?;
+        // A killed process may have created any of these without a sync. It cannot have created an
+        // entry in a directory that is read-only for this user.
+        let parents = directory.ancestors().skip(1);
+        let is_writable = |path: &&Path| access(*path, Access::READ_OK | Access::WRITE_OK).is_ok();
+        parents.take_while(is_writable).try_for_each(sync_directory)?;
         Ok(Self { directory })
     }
 }

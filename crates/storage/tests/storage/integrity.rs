@@ -187,8 +187,9 @@ fn every_damaged_byte_of_the_header_or_a_snapshot_is_detected() {
     let fixture = Fixture::new(1);
     write_snapshot(&fixture.create_log(3), &[b"one".to_vec(), vec![], b"two".to_vec()]).unwrap();
     let image = fixture.data.save_image();
-    for name in ["log.header", "snapshot.000000000003"] {
-        for offset in 0..image[name].len() {
+    // No reader uses a snapshot's parity trailer.
+    for (name, trailer_size) in [("log.header", 0), ("snapshot.000000000003", BLOCK_SIZE)] {
+        for offset in 0..image[name].len() - trailer_size {
             let (mut inverted, mut truncated) = (image.clone(), image.clone());
             inverted.get_mut(name).unwrap()[offset] ^= 0xff;
             truncated.get_mut(name).unwrap().truncate(offset);

@@ -7,4 +7,5 @@ mod disk;
 mod fixture;
 mod format;
 mod integrity;
+mod repair;
 mod space;

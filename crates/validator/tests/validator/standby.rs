@@ -80,6 +80,19 @@ fn missing_or_corrupt_file_is_reported_without_any_modification() {
 }
 
 #[test]
+fn flipped_snapshot_bit_is_repaired_without_a_recovery() {
+    let cluster = start_with_every_file();
+    let (data, mut image) = (&cluster.nodes[0].data, cluster.nodes[0].data.save_image());
+    let name = image.keys().rfind(|name| name.starts_with("snapshot.")).unwrap().clone();
+    let expected = image[&name].clone();
+    image.get_mut(&name).unwrap()[80] ^= 4;
+    data.load_image(&image);
+    let status = open_store(&cluster).unwrap().validator.get_status();
+    assert_eq!((status.phase, status.record_count), (Phase::Checking, 1));
+    assert_eq!(data.save_image()[&name], expected);
+}
+
+#[test]
 fn old_truncated_or_foreign_log_is_reported_without_any_modification() {
     let mut cluster = Cluster::start(4, 1);
     let old_copy = cluster.nodes[0].data.save_image();
