@@ -12,7 +12,9 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use quorumpay_protocol::{
     AccountState, Address, Amount, Certificate, Network, PaymentCertificate, Sequence, Signed,
-    SignedTransfer, Slot, access::SlotProof, message::ReadReply,
+    SignedTransfer, Slot,
+    access::SlotProof,
+    message::{ReadReply, ReadRequest},
 };
 use tokio::{
     sync::oneshot,
@@ -128,6 +130,17 @@ impl Client {
         nonce: [u8; 16],
     ) -> Result<Vec<Signed<ReadReply>>, Failure> {
         match self.execute(Operation::ReadSigned { address, sequence, nonce }).await {
+            Reply::SignedAccounts(replies) => Ok(replies),
+            reply => Err(get_failure(&reply)),
+        }
+    }
+
+    /// Returns the verified replies to [`Operation::ReadSignedBatch`].
+    pub async fn read_signed_batch(
+        &self,
+        request: ReadRequest,
+    ) -> Result<Vec<Signed<ReadReply>>, Failure> {
+        match self.execute(Operation::ReadSignedBatch(request)).await {
             Reply::SignedAccounts(replies) => Ok(replies),
             reply => Err(get_failure(&reply)),
         }

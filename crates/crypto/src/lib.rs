@@ -21,6 +21,6 @@ pub use hash_batch::HashBatch;
 pub use quorumpay_ed25519_simd::{CoordinateHint, MISSING_HINT, PreparedSignature, SignedDigest};
 pub use signing::SigningKey;
 pub use verification::{
-    PreparedKeys, find_invalid, find_invalid_with_hints, is_valid_public_key, verify_batch,
-    verify_signature,
+    PreparedKeys, find_invalid, find_invalid_with_hints, has_small_order, is_valid_public_key,
+    verify_batch, verify_signature,
 };

@@ -50,6 +50,24 @@ pub fn is_valid_public_key(public_key: &[u8; 32]) -> bool {
     CompressedEdwardsY(*public_key).decompress().is_some_and(|point| !point.is_small_order())
 }
 
+/// Returns whether `public_key` encodes a point of small order, for which anyone can make valid
+/// signatures. It compares bytes, because decompressing the point costs as much as a verification.
+#[inline]
+pub fn has_small_order(public_key: &[u8; 32]) -> bool {
+    let (halves, _) = public_key.as_chunks();
+    let [low, high] = [halves[0], halves[1]].map(u128::from_le_bytes);
+    // The y coordinate, without the sign of x. p is 2^255 - 19.
+    match high & (u128::MAX >> 1) {
+        0 => low <= 1,
+        // p - 1, and the non-canonical p and p + 1.
+        0x7fffffff_ffffffff_ffffffff_ffffffff => (u128::MAX - 19..=u128::MAX - 17).contains(&low),
+        // The points of order 8.
+        0x05fc536d_880238b1_3933c6d3_05acdfd5 => low == 0xf098eff2_89f4c345_b027b2c2_8f95e826,
+        0x7a03ac92_77fdc74e_c6cc392c_fa53202a => low == 0x0f67100d_760b3cba_4fd84d3d_706a17c7,
+        _ => false,
+    }
+}
+
 impl Backend {
     /// [`verify_batch`] on this backend.
     pub fn verify_batch(self, batch: &[SignedDigest]) -> bool {

@@ -5,7 +5,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_consensus::VerificationKey;
 use quorumpay_crypto::{
     Backend, CoordinateHint, MISSING_HINT, PreparedKeys, PreparedSignature, SignedDigest,
-    SigningKey, find_invalid, is_valid_public_key, verify_batch, verify_signature,
+    SigningKey, find_invalid, has_small_order, is_valid_public_key, verify_batch, verify_signature,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -383,4 +383,17 @@ fn valid_public_keys_decode_and_have_large_order() {
     assert!(is_valid_public_key(&SigningKey::from_seed(&[0; 32]).get_public_key()));
     assert!(!is_valid_public_key(&UNDECODABLE_KEY));
     assert!(!list_small_order_encodings().iter().any(is_valid_public_key));
+}
+
+#[test]
+fn small_order_comparison_matches_exactly_the_small_order_encodings() {
+    let encodings = list_small_order_encodings();
+    for encoding in &encodings {
+        assert!(has_small_order(encoding));
+        for bit in 0..256 {
+            let mut neighbor = *encoding;
+            neighbor[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(has_small_order(&neighbor), encodings.contains(&neighbor));
+        }
+    }
 }

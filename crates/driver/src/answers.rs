@@ -11,8 +11,16 @@ use quorumpay_protocol::{
 use crate::{Failure, Reply, SlotReport, verifier::remove_forged_statements};
 
 pub enum Answers {
-    SignedRead { sequence: Sequence, replies: Statements<ReadReply> },
-    Slot { evidence: SlotEvidence, states: Statements<SlotState> },
+    /// `sequence` is awaited for the first address.
+    SignedRead {
+        address_count: usize,
+        sequence: Option<Sequence>,
+        replies: Statements<ReadReply>,
+    },
+    Slot {
+        evidence: SlotEvidence,
+        states: Statements<SlotState>,
+    },
 }
 
 /// Statements of distinct validators. The first quorum is verified in one batch.
@@ -43,8 +51,9 @@ impl<T: Statement> Statements<T> {
 }
 
 impl Answers {
-    pub fn for_read(request: &ReadRequest, sequence: Sequence) -> Self {
-        Self::SignedRead { sequence, replies: Statements::new(request.compute_hash()) }
+    pub fn for_read(request: &ReadRequest, sequence: Option<Sequence>) -> Self {
+        let replies = Statements::new(request.compute_hash());
+        Self::SignedRead { address_count: request.addresses.len(), sequence, replies }
     }
 
     pub fn for_slot(slot: Slot, nonce: [u8; 16]) -> Self {
@@ -59,8 +68,8 @@ impl Answers {
         response: Response,
     ) -> bool {
         match (self, response) {
-            (Self::SignedRead { replies, .. }, Response::Read(reply))
-                if reply.signer == validator && reply.body.accounts.len() == 1 =>
+            (Self::SignedRead { address_count, replies, .. }, Response::Read(reply))
+                if reply.signer == validator && reply.body.accounts.len() == *address_count =>
             {
                 replies.add_statement(network, reply);
             }
@@ -87,7 +96,10 @@ impl Answers {
     pub fn is_complete(&self, network: &Network) -> bool {
         let committee = network.get_committee();
         match self {
-            Self::SignedRead { sequence, replies } => {
+            Self::SignedRead { sequence: None, .. } => {
+                self.count_verified() >= committee.get_quorum()
+            }
+            Self::SignedRead { sequence: Some(sequence), replies, .. } => {
                 let sequences =
                     replies.verified.iter().map(|reply| reply.body.accounts[0].next_sequence);
                 let match_count = sequences.clone().filter(|next| next == sequence).count();

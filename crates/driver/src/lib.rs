@@ -44,7 +44,9 @@ mod voting;
 pub use candidate::TransferClass;
 pub use config::{DriverConfig, SpareVotes};
 pub use driver::Driver;
-pub use operation::{Operation, VerifiedOperation, build_read_request, verify_operations};
+pub use operation::{
+    Operation, VerifiedOperation, build_read_request, check_address_count, verify_operations,
+};
 pub use output::{BatchStatistics, DriverOutput, RecordStatistics, RequestFrame};
 pub use rate_window::RateWindow;
 pub use reads::compute_medians;

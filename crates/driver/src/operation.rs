@@ -3,14 +3,16 @@
 //! A validator refuses a whole batch for one forged signature, so the driver accepts only
 //! [`VerifiedOperation`]s.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
     Address, Certificate, CoordinateHint, MISSING_HINT, Network, PaymentCertificate,
     SenderSignatures, Sequence, SignedTransfer, Slot, TransferId,
     access::{SlotProof, SlotQuery},
+    codec::build_decode_error,
     compute_transfer_ids,
+    limits::MAX_SIGNED_READ_ADDRESSES,
     message::ReadRequest,
 };
 
@@ -35,6 +37,25 @@ pub enum Operation {
     SubmitCertificate(Box<Certificate>),
     /// The same for the certificate of one output. Validators find the transfer among their locks.
     SubmitPayment(Box<PaymentCertificate>),
+    /// Collects a quorum of signed replies for 1 to [`MAX_SIGNED_READ_ADDRESSES`] addresses. Answered by
+    /// [`Reply::SignedAccounts`].
+    ReadSignedBatch(#[borsh(deserialize_with = "read_bounded_request")] ReadRequest),
+}
+
+fn read_bounded_request(reader: &mut impl io::Read) -> io::Result<ReadRequest> {
+    let request = ReadRequest::deserialize_reader(reader)?;
+    check_address_count(request.addresses.len()).map_err(build_decode_error)?;
+    Ok(request)
+}
+
+/// Fails unless an [`Operation::ReadSignedBatch`] may have `address_count` addresses.
+pub fn check_address_count(address_count: usize) -> Result<(), String> {
+    match address_count {
+        1..=MAX_SIGNED_READ_ADDRESSES => Ok(()),
+        _ => Err(format!(
+            "expected 1 to {MAX_SIGNED_READ_ADDRESSES} addresses, found {address_count}"
+        )),
+    }
 }
 
 impl Operation {
@@ -46,6 +67,18 @@ impl Operation {
             Self::QuerySlot { slot, .. } => &slot.sender,
             Self::SubmitCertificate(certificate) => &certificate.transfer.get_slot().sender,
             Self::SubmitPayment(payment) => &payment.header.slot.sender,
+            Self::ReadSignedBatch(request) => {
+                request.addresses.first().unwrap_or(&Address([0; 32]))
+            }
+        }
+    }
+
+    /// Returns the request whose hash the validators sign, if the operation is a signed read.
+    pub fn to_read_request(&self) -> Option<ReadRequest> {
+        match self {
+            Self::ReadSigned { address, nonce, .. } => Some(build_read_request(*address, *nonce)),
+            Self::ReadSignedBatch(request) => Some(request.clone()),
+            _ => None,
         }
     }
 
@@ -86,7 +119,7 @@ pub(crate) enum Verified {
     },
     ReadSigned {
         request: ReadRequest,
-        sequence: Sequence,
+        sequence: Option<Sequence>,
     },
     QuerySlot {
         query: SlotQuery,
@@ -125,7 +158,11 @@ pub fn verify_operations<T>(
                 Ok(Verified::Read { address, min_sequence })
             }
             Operation::ReadSigned { address, sequence, nonce } => {
-                Ok(Verified::ReadSigned { request: build_read_request(address, nonce), sequence })
+                let request = build_read_request(address, nonce);
+                Ok(Verified::ReadSigned { request, sequence: Some(sequence) })
+            }
+            Operation::ReadSignedBatch(request) => {
+                Ok(Verified::ReadSigned { request, sequence: None })
             }
             Operation::QuerySlot { slot, proof, nonce } => proof
                 .verify(network.get_id(), &slot, now)

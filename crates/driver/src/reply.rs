@@ -4,8 +4,8 @@ use std::{convert::Infallible, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    AccountState, Certificate, CertificateError, HashedRecord, Network, Signed, SignedTransfer,
-    Transfer, TransferId,
+    AccountState, Amount, Certificate, CertificateError, HashedRecord, Network, Signed,
+    SignedTransfer, Transfer, TransferId,
     access::AccessError,
     codec::{read_list, read_validator_list},
     message::{ReadReply, SlotState},
@@ -26,7 +26,7 @@ pub enum Reply<C = CertifiedTransfer> {
     Spendable,
     /// The median of each field over at least 2f + 1 validators. It is unsigned, so a gateway can forge it.
     Account(AccountState),
-    /// Validly signed replies of at least a quorum of distinct validators, each with one account.
+    /// Validly signed replies of at least a quorum of distinct validators, with one account per address.
     SignedAccounts(#[borsh(deserialize_with = "read_validator_list")] Vec<Signed<ReadReply>>),
     Slot(SlotReport),
     /// A quorum of validators has stored the certificate durably. It is unsigned too.
@@ -94,6 +94,15 @@ pub enum Refusal {
     /// Holds the other transfer.
     #[error("the sender has signed another transfer for the same sequence")]
     Equivocation(Box<SignedTransfer>),
+    /// Holds the fee for one account.
+    #[error(
+        "the last output does not pay the network's fee_account the opening fee of {0} for each \
+         recipient without an account, and the allowance for unpaid openings is exhausted; resend \
+         the transfer later"
+    )]
+    OpeningFee(Amount),
+    #[error("a recipient is a key of small order, from which anyone can spend")]
+    SmallOrderRecipient,
 }
 
 /// Why a transfer has no certificate yet.

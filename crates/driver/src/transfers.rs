@@ -171,6 +171,18 @@ impl<T: Clone> Transfers<T> {
                 let outcome = Outcome::Refused(Refusal::InsufficientFunds);
                 return self.attempts.send_outcome(context, &candidate.id, outcome);
             }
+            RefusalReason::OpeningFee => {
+                let refusal = Refusal::OpeningFee(context.network.get_opening_fee().amount);
+                return self.attempts.send_outcome(
+                    context,
+                    &candidate.id,
+                    Outcome::Refused(refusal),
+                );
+            }
+            RefusalReason::SmallOrderRecipient => {
+                let outcome = Outcome::Refused(Refusal::SmallOrderRecipient);
+                return self.attempts.send_outcome(context, &candidate.id, outcome);
+            }
             RefusalReason::AppliedEarlier => {
                 let outcome = Outcome::Pending(PendingReason::OutcomeUnknown);
                 return self.attempts.send_outcome(context, &candidate.id, outcome);

@@ -7,12 +7,13 @@ use lru::LruCache;
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
     Certificate, EquivocationProof, Hash, HashedRecord, Network, Record, Signed, SignedTransfer,
-    Statement, codec, get_certified_indexes, message::ReadReply, verify_votes,
+    Statement, codec, get_certified_indexes,
+    message::{ReadReply, ReadRequest},
+    verify_votes,
 };
 
 use crate::{
     CertifiedTransfer, Failure, Operation, Outcome, Refusal, Reply, SlotReport, ValidatorSet,
-    operation::build_read_request,
 };
 
 /// Remembered batch certificates: a minute of two gateways' batches, in 3 MB.
@@ -83,9 +84,8 @@ impl Verifier {
             (Operation::Read { min_sequence, .. }, Reply::Account(state)) => {
                 state.next_sequence >= *min_sequence
             }
-            (Operation::ReadSigned { address, nonce, .. }, Reply::SignedAccounts(replies)) => {
-                let hash = build_read_request(*address, *nonce).compute_hash();
-                remove_forged_reads(network, &hash, replies);
+            (_, Reply::SignedAccounts(replies)) => {
+                remove_forged_reads(network, &operation.to_read_request()?, replies);
                 replies.len() >= quorum
             }
             (Operation::QuerySlot { slot, nonce, .. }, Reply::Slot(report)) => {
@@ -136,24 +136,27 @@ impl Verifier {
                 other.get_slot() == signed.transfer.get_slot() && *other != signed.transfer
             }
             Outcome::Invalid => signed.verify(network_id).is_none(),
+            Outcome::Refused(Refusal::SmallOrderRecipient) => {
+                signed.transfer.has_small_order_recipient()
+            }
             Outcome::Refused(Refusal::Equivocation(other)) => {
                 EquivocationProof([signed.clone(), (**other).clone()]).verify(network_id)
             }
-            Outcome::Refused(Refusal::InsufficientFunds)
+            Outcome::Refused(Refusal::InsufficientFunds | Refusal::OpeningFee(_))
             | Outcome::Pending(_)
             | Outcome::Overloaded => true,
         }
     }
 }
 
-/// Keeps the validly signed, one-account replies of distinct validators.
+/// Keeps the validly signed replies of distinct validators that have one account per address of `request`.
 pub fn remove_forged_reads(
     network: &Network,
-    request_hash: &Hash,
+    request: &ReadRequest,
     replies: &mut Vec<Signed<ReadReply>>,
 ) {
-    replies.retain(|reply| reply.body.accounts.len() == 1);
-    remove_forged_statements(network, request_hash, replies);
+    replies.retain(|reply| reply.body.accounts.len() == request.addresses.len());
+    remove_forged_statements(network, &request.compute_hash(), replies);
 }
 
 /// Keeps the validly signed statements of distinct validators.

@@ -15,7 +15,7 @@ use memmap2::Mmap;
 use quorumpay_crypto::{SigningKey, sha256};
 use quorumpay_monitor::expectation::LedgerSummary;
 use quorumpay_protocol::{
-    Address, Amount,
+    Address, Amount, OpeningFee,
     genesis::{ACCOUNT_BYTES, GenesisAccount, GenesisSummary, HEADER, write_genesis},
 };
 use rayon::prelude::*;
@@ -99,6 +99,12 @@ impl Accounts {
     /// Derives the key of the account that funds those outside the genesis.
     pub fn derive_funding_key(&self) -> SigningKey {
         derive_key(self.seed, "funding", 0)
+    }
+
+    /// Returns the default fee, payable to the funding account.
+    pub fn derive_opening_fee(&self) -> OpeningFee {
+        let account = Some(Address::from(&self.derive_funding_key()));
+        OpeningFee { amount: OpeningFee::DEFAULT_AMOUNT, account }
     }
 
     pub fn get_genesis_path(&self) -> &Path {

@@ -16,7 +16,7 @@ use quorumpay_client::{
 };
 use quorumpay_gateway::http::HttpConfig;
 use quorumpay_protocol::{
-    AddressPrefix, GatewayEntry, Network, NetworkFile, SigningKey, ValidatorEntry,
+    AddressPrefix, GatewayEntry, Network, NetworkFile, OpeningFee, SigningKey, ValidatorEntry,
     genesis::GenesisSummary,
 };
 use quorumpay_service::{load_key_file, load_or_generate_key_file, write_key_file};
@@ -113,6 +113,7 @@ fn delegate_to_key(
 /// Builds the network file of a test network from each process's public key and `host:port`.
 pub fn build_network_file(
     genesis: GenesisSummary,
+    opening_fee: OpeningFee,
     validators: impl IntoIterator<Item = ([u8; 32], String)>,
     gateways: impl IntoIterator<Item = ([u8; 32], String)>,
 ) -> NetworkFile {
@@ -129,11 +130,14 @@ pub fn build_network_file(
         http_url: None,
         validator: None,
     });
+    let address_prefix = AddressPrefix::new("qpt").expect("the prefix is three lowercase letters");
     NetworkFile {
         version: NetworkFile::VERSION,
         name: "devnet".into(),
-        address_prefix: AddressPrefix::new("qpt").expect("the prefix is three lowercase letters"),
+        address_prefix,
         epoch: 0,
+        fee_account: opening_fee.account.map(|account| address_prefix.format_address(&account)),
+        opening_fee: opening_fee.amount,
         indexers: Vec::new(),
         genesis,
         validators: validators.collect(),

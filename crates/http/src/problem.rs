@@ -43,6 +43,8 @@ pub enum ProblemCode {
     InvalidTransfer,
     InsufficientFunds,
     Equivocation,
+    OpeningFee,
+    SmallOrderRecipient,
     Superseded,
     SequenceGap,
     OutcomeUnknown,
@@ -67,6 +69,8 @@ impl ProblemCode {
             Self::SequenceNotReached
             | Self::InsufficientFunds
             | Self::Equivocation
+            | Self::OpeningFee
+            | Self::SmallOrderRecipient
             | Self::Superseded
             | Self::SequenceGap
             | Self::OutcomeUnknown

@@ -9,6 +9,7 @@ use quorumpay_protocol::{
 };
 
 use crate::{
+    OpeningAllowance,
     applying::{Leaf, RecordApplier, RecordSource},
     batch::HashedBatch,
     error::LoadError,
@@ -81,6 +82,10 @@ impl Ledger {
         }
     }
 
+    pub fn set_opening_allowance(&mut self, allowance: OpeningAllowance) {
+        self.local.opening_allowance = allowance;
+    }
+
     /// Selects the transfers of `batch` whose signatures [`Self::lock_batch`] needs verified.
     pub fn precheck_batch(&self, batch: &Batch) -> PrecheckResult {
         voting::precheck_batch(&self.accounts, batch)
@@ -104,7 +109,8 @@ impl Ledger {
         precheck: &PrecheckResult,
         now: Duration,
     ) -> (IndexSet, Vec<RefusalReason>) {
-        voting::lock_batch(&mut self.accounts, &mut self.local, batch, precheck, now)
+        let fee = self.network.get_opening_fee();
+        voting::lock_batch(&mut self.accounts, &mut self.local, fee, batch, precheck, now)
     }
 
     /// Returns the `reported` locks that [`Self::adopt_locks`] would not ignore: those whose slot is
@@ -120,7 +126,8 @@ impl Ledger {
         reported: &Arc<HashedBatch>,
         now: Duration,
     ) -> Vec<SignedTransfer> {
-        voting::adopt_locks(&mut self.accounts, &mut self.local, reported, now)
+        let fee = self.network.get_opening_fee();
+        voting::adopt_locks(&mut self.accounts, &mut self.local, fee, reported, now)
     }
 
     /// Stores an equivocation proof, if its slot is next and has none yet. `transfers` have verified

@@ -45,6 +45,7 @@ pub use crate::{
         change_log::{ArchiveEntry, ChangeLog, Changes, LockArchiveCursor},
         incarnations::IncarnationTable,
         locks::{LockReader, MAX_RECENT_LOCK_AGE, RecentLock, SlotLocation, TransferLocation},
+        openings::OpeningAllowance,
     },
     replicated::{AccountStore, ResolvedAccounts},
     table::{AccountFinder, get_loader_count},

@@ -5,7 +5,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_protocol::{Batch, IndexSet, PrefixedBatch, SignedTransfer, message::RefusalReason};
+use quorumpay_protocol::{
+    Batch, IndexSet, OpeningFee, PrefixedBatch, SignedTransfer, message::RefusalReason,
+};
 
 use crate::{
     batch::HashedBatch,
@@ -24,6 +26,11 @@ pub struct PrecheckResult {
     pub resolved_accounts: ResolvedAccounts,
     /// For each transfer, the reason to refuse it without verifying its signature.
     refusals: Vec<Option<RefusalReason>>,
+    /// The transfers with a small-order recipient. The thread that verifies the signatures sets it.
+    pub small_order_indexes: IndexSet,
+    /// The transfers that are admitted whatever their recipients, because other validators have locked
+    /// them. The same thread sets it.
+    pub endorsed_indexes: IndexSet,
 }
 
 impl PrecheckResult {
@@ -64,12 +71,14 @@ fn precheck_resolved(
         table.prefetch(group.iter().filter_map(|resolved| resolved.sender));
         refusals.extend(group.iter().map(precheck_transfer));
     }
-    PrecheckResult { resolved_accounts, refusals }
+    let (small_order_indexes, endorsed_indexes) = Default::default();
+    PrecheckResult { resolved_accounts, refusals, small_order_indexes, endorsed_indexes }
 }
 
 pub fn lock_batch(
     accounts: &mut AccountStore,
-    LocalState { locks, log, .. }: &mut LocalState,
+    LocalState { locks, log, opening_allowance, .. }: &mut LocalState,
+    fee: &OpeningFee,
     hashed: &Arc<HashedBatch>,
     precheck: &PrecheckResult,
     now: Duration,
@@ -91,6 +100,20 @@ pub fn lock_batch(
         let decision = decide_vote(resolved.transfer, &hashed.ids[index], &state, &lock);
         match (precheck.refusals[index], decision) {
             (None, VoteDecision::LockAndAccept) => {
+                let refusal = if precheck.endorsed_indexes.contains(index) {
+                    None
+                } else if precheck.small_order_indexes.contains(index) {
+                    Some(RefusalReason::SmallOrderRecipient)
+                } else {
+                    let is_admitted =
+                        opening_allowance.admit_transfer(now, fee, accounts.get_table(), resolved);
+                    (!is_admitted).then_some(RefusalReason::OpeningFee)
+                };
+                if let Some(reason) = refusal {
+                    refused.push(index);
+                    reasons.push(reason);
+                    continue;
+                }
                 let account = sender.expect("a sender with a positive balance has an account");
                 let lock = RecentLock {
                     batch: hashed,
@@ -131,7 +154,8 @@ pub fn select_new_locks(
     locks: &LockTable,
     reported: &HashedBatch,
 ) -> Arc<HashedBatch> {
-    let PrecheckResult { resolved_accounts, refusals } = precheck_batch(accounts, &reported.batch);
+    let PrecheckResult { resolved_accounts, refusals, .. } =
+        precheck_batch(accounts, &reported.batch);
     let resolved = resolved_accounts.attach_transfers(reported.iter_transfers());
     let is_new = |index: &usize| match (refusals[*index], resolved[*index].sender) {
         (Some(RefusalReason::Applied | RefusalReason::AppliedEarlier), _) => false,
@@ -151,11 +175,14 @@ pub fn select_new_locks(
 pub fn adopt_locks(
     accounts: &mut AccountStore,
     local: &mut LocalState,
+    fee: &OpeningFee,
     reported: &Arc<HashedBatch>,
     now: Duration,
 ) -> Vec<SignedTransfer> {
-    let precheck = precheck_batch(accounts, &reported.batch);
-    let (refused, reasons) = lock_batch(accounts, local, reported, &precheck, now);
+    let mut precheck = precheck_batch(accounts, &reported.batch);
+    // A forgotten vote may be in a certificate, so safety requires every reported lock.
+    precheck.endorsed_indexes = (0..reported.ids.len()).collect();
+    let (refused, reasons) = lock_batch(accounts, local, fee, reported, &precheck, now);
     let LocalState { locks, log, .. } = local;
     let mut undecided = Vec::new();
     for (index, reason) in refused.iter().zip(reasons) {
@@ -166,6 +193,9 @@ pub fn adopt_locks(
                 locks.store_conflict(accounts, log, vec![signed], ConflictKind::Abstention)
             }
             RefusalReason::SequenceGap | RefusalReason::InsufficientFunds => undecided.push(signed),
+            RefusalReason::OpeningFee | RefusalReason::SmallOrderRecipient => {
+                unreachable!("every reported lock is endorsed")
+            }
         }
     }
     undecided

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BatchId, CertificateError, CoordinateHint, Domain, Hash, IndexSet, NetworkId, RecordId,
-    SignedTransfer, Transfer, TransferId, codec, compute_transfer_ids,
+    SignedTransfer, Transfer, TransferId, VoteList, codec, compute_transfer_ids,
     limits::{MAX_BATCH_OUTPUTS, MAX_BATCH_TRANSFERS},
     merkle::MerkleTree,
 };
@@ -66,6 +66,8 @@ pub struct PartialBatch {
     pub cover: Vec<Hash>,
     /// One transfer for each of `indexes`, in order.
     pub batch: Arc<Batch>,
+    /// Votes on the same batch. A transfer that f + 1 of them accept is admitted whatever its recipients.
+    pub endorsements: VoteList,
 }
 
 impl PartialBatch {
@@ -77,6 +79,7 @@ impl PartialBatch {
             cover: tree.get_cover(indexes.iter()),
             indexes,
             batch: Arc::new(Batch { transfers }),
+            endorsements: VoteList::default(),
         }
     }
 

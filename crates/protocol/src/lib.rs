@@ -25,6 +25,7 @@ pub mod limits;
 mod merkle;
 pub mod message;
 mod network;
+mod opening_fee;
 mod position;
 mod prefixed_batch;
 mod record;
@@ -51,6 +52,7 @@ pub use hash::{
 pub use incarnation::{Announcement, Incarnation, IncarnationVector};
 pub use index_set::IndexSet;
 pub use network::{GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry};
+pub use opening_fee::OpeningFee;
 pub use position::{ArchivePosition, LockPosition, LogPosition, Sequence};
 pub use prefixed_batch::{KEY_PREFIX_BYTES, KeyPrefix, PrefixedBatch};
 pub use quorumpay_crypto::{CoordinateHint, MISSING_HINT, SigningKey};
@@ -63,5 +65,5 @@ pub use transfer::{
 };
 pub use transfer_error::TransferError;
 pub use transfer_kind::{Nonce, Randomness, Salt, Seed, TransferKind};
-pub use vote::{Vote, VoteBody, get_certified_indexes, verify_votes};
+pub use vote::{Vote, VoteBody, get_certified_indexes, verify_endorsements, verify_votes};
 pub use vote_list::{BatchCertificate, VoteList};

@@ -14,6 +14,8 @@ pub const MAX_BATCH_TRANSFERS: usize = 4096;
 pub const MAX_BATCH_OUTPUTS: usize = 4 * MAX_OUTPUTS;
 /// Items of any other list in a message, so that an [`crate::IndexSet`] can refer to them.
 pub const MAX_LIST_LENGTH: usize = MAX_BATCH_TRANSFERS;
+/// Addresses of one signed read through a gateway: 40 replies then take about 400 KB.
+pub const MAX_SIGNED_READ_ADDRESSES: usize = 1024;
 /// A list of variable-size items ends with the first item that takes it past this size.
 pub const TARGET_LIST_BYTES: usize = 1 << 20;
 /// One frame: [`TARGET_LIST_BYTES`] plus the largest record (2.1 MB of transfers and hashes, and

@@ -232,6 +232,10 @@ pub enum RefusalReason {
     Conflict,
     /// A later slot of the sender is applied too, so `GetCertificate` no longer finds this one.
     AppliedEarlier,
+    /// The transfer opens more accounts than its fee and the validator's allowance cover.
+    OpeningFee,
+    /// A recipient has small order, so anyone could spend the payment.
+    SmallOrderRecipient,
 }
 
 /// What became of one record or batch certificate.

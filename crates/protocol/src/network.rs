@@ -9,12 +9,12 @@ use quorumpay_input::{ConfigError, TomlError, load_toml, parse_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, AddressError, AddressPrefix, Committee, Domain, NetworkId, codec,
+    Address, AddressError, AddressPrefix, Amount, Committee, Domain, NetworkId, OpeningFee, codec,
     genesis::GenesisSummary,
     limits::{MAX_VALIDATORS, MIN_VALIDATORS},
 };
 
-/// The contents of `network.toml`. Endpoints, gateways and indexers are outside the network id.
+/// The contents of `network.toml`. Endpoints, gateways, indexers and the fee are outside the network id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NetworkFile {
@@ -23,6 +23,11 @@ pub struct NetworkFile {
     pub name: String,
     pub address_prefix: AddressPrefix,
     pub epoch: u64,
+    /// The address that receives opening fees. Files from before release 0.3.0 have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fee_account: Option<String>,
+    #[serde(default = "get_default_opening_fee")]
+    pub opening_fee: Amount,
     /// Base URLs of indexers.
     #[serde(default)]
     pub indexers: Vec<String>,
@@ -31,6 +36,10 @@ pub struct NetworkFile {
     pub validators: Vec<ValidatorEntry>,
     #[serde(default)]
     pub gateways: Vec<GatewayEntry>,
+}
+
+fn get_default_opening_fee() -> Amount {
+    OpeningFee::DEFAULT_AMOUNT
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +95,10 @@ pub enum NetworkError {
     RepeatedKey(usize),
     #[error("validators[{0}].public_key is not a valid Ed25519 key")]
     InvalidKey(usize),
+    #[error("fee_account: {0}")]
+    MalformedFeeAccount(AddressError),
+    #[error("fee_account is not a valid Ed25519 key")]
+    InvalidFeeAccount,
 }
 
 /// A validated network file with its id and committee. Share it with an `Arc`.
@@ -93,6 +106,7 @@ pub struct Network {
     file: NetworkFile,
     id: NetworkId,
     committee: Committee,
+    opening_fee: OpeningFee,
 }
 
 impl Network {
@@ -112,9 +126,15 @@ impl Network {
                 return Err(NetworkError::InvalidKey(index));
             }
         }
+        let account = file.fee_account.as_ref().map(|text| file.address_prefix.parse_address(text));
+        let account = account.transpose().map_err(NetworkError::MalformedFeeAccount)?;
+        if account.is_some_and(|account| !quorumpay_crypto::is_valid_public_key(&account.0)) {
+            return Err(NetworkError::InvalidFeeAccount);
+        }
+        let opening_fee = OpeningFee { amount: file.opening_fee, account };
         let identity = (&file.name, file.address_prefix.as_str(), &file.genesis, &keys);
         let id = NetworkId(Domain::Network.hash(&[&codec::encode(&identity)]));
-        Ok(Self { committee: Committee::new(&id, file.epoch, keys), id, file })
+        Ok(Self { committee: Committee::new(&id, file.epoch, keys), id, file, opening_fee })
     }
 
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
@@ -138,6 +158,10 @@ impl Network {
 
     pub fn get_committee(&self) -> &Committee {
         &self.committee
+    }
+
+    pub fn get_opening_fee(&self) -> &OpeningFee {
+        &self.opening_fee
     }
 
     pub fn format_address(&self, address: &Address) -> String {

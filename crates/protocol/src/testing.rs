@@ -25,7 +25,7 @@ pub struct TestNetwork {
 }
 
 impl TestNetwork {
-    /// Builds a network in which account `i` starts with `balances[i]`.
+    /// Builds a network without an opening fee, in which account `i` starts with `balances[i]`.
     pub fn new(validator_count: usize, balances: &[u64]) -> Self {
         let validator_keys: Vec<_> =
             (0..validator_count).map(|index| derive_key("validator", index)).collect();
@@ -44,6 +44,8 @@ impl TestNetwork {
             name: "test".into(),
             address_prefix: AddressPrefix::new("qpt").expect("the prefix is valid"),
             epoch: 0,
+            fee_account: None,
+            opening_fee: Amount::ZERO,
             indexers: Vec::new(),
             genesis: summary,
             validators: validators.collect(),
@@ -51,6 +53,15 @@ impl TestNetwork {
         };
         let network = Arc::new(Network::new(file).expect("validator_count is within the limits"));
         Self { network, validator_keys, genesis }
+    }
+
+    /// Charges `amount` for each opening, payable to the account number `fee_account`.
+    #[must_use]
+    pub fn with_opening_fee(self, amount: Amount, fee_account: usize) -> Self {
+        let fee_account = Some(self.network.format_address(&Self::derive_address(fee_account)));
+        let file =
+            NetworkFile { fee_account, opening_fee: amount, ..self.network.get_file().clone() };
+        Self { network: Arc::new(Network::new(file).expect("the address is a valid key")), ..self }
     }
 
     pub fn derive_account_key(account: usize) -> SigningKey {

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_crypto::{CoordinateHint, HashBatch, SignedDigest, SigningKey};
+use quorumpay_crypto::{CoordinateHint, HashBatch, SignedDigest, SigningKey, has_small_order};
 use smallvec::SmallVec;
 
 use crate::{
@@ -201,6 +201,12 @@ impl Transfer {
         };
         let recipients = outputs.iter_mut().map(|output| &mut output.recipient);
         std::iter::once(&mut self.slot.sender).chain(recipients)
+    }
+
+    /// Returns whether anyone can spend one of the outputs.
+    #[inline]
+    pub fn has_small_order_recipient(&self) -> bool {
+        self.get_outputs().iter().any(|output| has_small_order(&output.recipient.0))
     }
 
     /// Returns the sum of the outputs, which is the debit.

@@ -58,6 +58,20 @@ pub fn verify_votes(
     Ok(get_certified_indexes(committee, leaf_count, votes))
 }
 
+/// Returns the indexes that more than f of `votes` accept, and so an honest validator has locked. Returns
+/// `None` unless the signers are ascending and the signatures valid. The views need not be compatible.
+pub fn verify_endorsements(
+    committee: &Committee,
+    batch_id: &BatchId,
+    leaf_count: u16,
+    votes: &[Vote],
+) -> Option<IndexSet> {
+    let signatures = votes.iter().map(|vote| vote.prepare_signature(committee, batch_id));
+    let is_valid = votes.is_sorted_by(|a, b| a.signer < b.signer)
+        && committee.get_prepared_keys().verify_batch(&signatures.collect::<Option<Vec<_>>>()?);
+    is_valid.then(|| get_accepted_indexes(committee.get_max_faulty() + 1, leaf_count, votes))
+}
+
 /// Checks every rule for the votes of a certificate except their signatures, which it returns.
 pub(crate) fn prepare_votes(
     committee: &Committee,
@@ -103,6 +117,10 @@ pub(crate) fn prepare_quorum<T: Statement>(
 /// Returns the indexes that a quorum of `votes` accepts. It checks neither signers nor signatures.
 /// Its cost follows the runs of the distinct refused sets, and not `leaf_count`.
 pub fn get_certified_indexes(committee: &Committee, leaf_count: u16, votes: &[Vote]) -> IndexSet {
+    get_accepted_indexes(committee.get_quorum(), leaf_count, votes)
+}
+
+fn get_accepted_indexes(min_vote_count: usize, leaf_count: u16, votes: &[Vote]) -> IndexSet {
     let leaf_count = usize::from(leaf_count).min(crate::limits::MAX_BATCH_TRANSFERS);
     let mut vote_counts = BTreeMap::<&IndexSet, isize>::new();
     for vote in votes {
@@ -115,13 +133,13 @@ pub fn get_certified_indexes(committee: &Committee, leaf_count: u16, votes: &[Vo
     }
     // The stable sort merges the ascending sequences.
     changes.sort_by_key(|(index, _)| *index);
-    let mut certified = IndexSet::default();
+    let mut accepted = IndexSet::default();
     let (mut start, mut acceptance_count) = (0, votes.len() as isize);
     for (end, change) in changes.into_iter().take_while(|(index, _)| *index <= leaf_count) {
-        if start < end && acceptance_count >= committee.get_quorum() as isize {
-            certified.push_run(start..end);
+        if start < end && acceptance_count >= min_vote_count as isize {
+            accepted.push_run(start..end);
         }
         (start, acceptance_count) = (end, acceptance_count + change);
     }
-    certified
+    accepted
 }

@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     recovery::Phase,
     testing::TestNetwork,
 };
-use quorumpay_validator::{RequestSource, Role, RoutedResponse};
+use quorumpay_validator::{RequestSource, Role, RoutedResponse, Settings};
 
 use crate::{
     byzantine::{Mutation, ResponseMutator},
@@ -38,8 +38,17 @@ impl Cluster {
 
     /// Creates an active node for each validator of `test`.
     pub fn start(test: TestNetwork) -> Self {
+        Self::start_with_settings(test, |_, _| ())
+    }
+
+    /// [`Self::start`], after `configure` has changed the settings of the node at each index.
+    pub fn start_with_settings(
+        test: TestNetwork,
+        configure: impl Fn(usize, &mut Settings),
+    ) -> Self {
         let mut cluster = Self::create(test);
-        for node in &mut cluster.nodes {
+        for (index, node) in cluster.nodes.iter_mut().enumerate() {
+            configure(index, &mut node.settings);
             node.advance_clock_to(cluster.now);
             node.start();
             node.submit_attestations(&cluster.test);

@@ -26,6 +26,7 @@ pub use machine::{
 };
 pub use maintenance::{Maintenance, SnapshotRequest};
 pub use quorumpay_ledger::MAX_RECENT_LOCK_AGE;
+pub use quorumpay_ledger::OpeningAllowance;
 pub use server::run;
 pub use standby::Standby;
 pub use store::{Committed, LedgerStore, LossPolicy, ValidatorComponents};

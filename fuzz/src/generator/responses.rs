@@ -136,7 +136,15 @@ impl Generator<'_> {
 
     fn generate_reason(&mut self) -> RefusalReason {
         use RefusalReason::*;
-        self.choose_item(&[Applied, SequenceGap, InsufficientFunds, Conflict, AppliedEarlier])
+        self.choose_item(&[
+            Applied,
+            SequenceGap,
+            InsufficientFunds,
+            Conflict,
+            AppliedEarlier,
+            OpeningFee,
+            SmallOrderRecipient,
+        ])
     }
 
     fn generate_apply_result(&mut self) -> ApplyResult {

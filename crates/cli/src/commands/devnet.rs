@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use quorumpay_harness::cluster::{ClusterOptions, LocalCluster, NETWORK_FILE_NAME};
 use quorumpay_protocol::{
-    Amount, Network,
+    Amount, Network, OpeningFee,
     genesis::{GenesisSummary, write_genesis},
     limits::{MAX_VALIDATORS, MIN_VALIDATORS},
 };
@@ -37,6 +37,9 @@ pub struct Arguments {
     /// Listen on consecutive loopback ports from this one, not on free ports.
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
+    /// The fee that the treasury receives for each new account. A later run keeps it [default: 0.01].
+    #[arg(long, value_name = "AMOUNT")]
+    opening_fee: Option<Amount>,
 }
 
 pub(super) fn build_validator_count_parser() -> clap::builder::RangedU64ValueParser<usize> {
@@ -44,7 +47,8 @@ pub(super) fn build_validator_count_parser() -> clap::builder::RangedU64ValuePar
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let options = prepare_network(&arguments.directory, arguments.validators)?;
+    let mut options = prepare_network(&arguments.directory, arguments.validators)?;
+    options.opening_fee.amount = arguments.opening_fee.unwrap_or(options.opening_fee.amount);
     let options = ClusterOptions { base_port: arguments.base_port, indexer_count: 1, ..options };
     let treasury = arguments.directory.join(TREASURY_PATH);
     Runtime::new()?.block_on(async {
@@ -68,7 +72,7 @@ pub(super) fn prepare_network(
     validator_count: Option<usize>,
 ) -> Result<ClusterOptions> {
     let network_path = directory.join(NETWORK_FILE_NAME);
-    let (validator_count, genesis) = if network_path.exists() {
+    let (validator_count, genesis, mut opening_fee) = if network_path.exists() {
         let network = Network::load(&network_path)?;
         let size = network.get_committee().get_size();
         ensure!(
@@ -76,12 +80,23 @@ pub(super) fn prepare_network(
             "{} holds a network of {size} validators: omit --validators, or use another directory",
             directory.display()
         );
-        (size, network.get_file().genesis)
+        (size, network.get_file().genesis, *network.get_opening_fee())
     } else {
-        (validator_count.unwrap_or(DEFAULT_VALIDATOR_COUNT), create_genesis(directory)?)
+        let opening_fee = OpeningFee { amount: OpeningFee::DEFAULT_AMOUNT, account: None };
+        (
+            validator_count.unwrap_or(DEFAULT_VALIDATOR_COUNT),
+            create_genesis(directory)?,
+            opening_fee,
+        )
     };
+    if opening_fee.account.is_none() {
+        let treasury = WalletDirectory::open(directory.join(TREASURY_PATH))?;
+        opening_fee.account = Some(treasury.get_address());
+    }
     let (executable, genesis_path) = (std::env::current_exe()?, directory.join(GENESIS_NAME));
-    Ok(ClusterOptions::new(executable, directory, validator_count, genesis_path, genesis))
+    let options =
+        ClusterOptions::new(executable, directory, validator_count, genesis_path, genesis);
+    Ok(ClusterOptions { opening_fee, ..options })
 }
 
 fn create_genesis(directory: &Path) -> Result<GenesisSummary> {

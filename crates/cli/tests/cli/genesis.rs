@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use quorumpay_protocol::{Address, AddressPrefix};
 use quorumpay_service::write_key_file;
 use serde_json::Value;
 use tokio::net::TcpSocket;
@@ -38,8 +39,9 @@ fn ceremony_creates_a_network_that_settles_payments() {
     }
     let (treasury, shop) = (create_address(&shell, "treasury"), create_address(&shell, "shop"));
     shell.write_file("balances.csv", format!("address,amount\n{treasury},1000\n{shop},5\n"));
-    let network = shell
-        .run_command(&format!("{BUILD} --output-directory devnet 0.toml 1.toml 2.toml 3.toml"));
+    let network = shell.run_command(&format!(
+        "{BUILD} --fee-account {treasury} --output-directory devnet 0.toml 1.toml 2.toml 3.toml"
+    ));
 
     let mut processes = Vec::new();
     for (index, keys) in keys.iter().enumerate() {
@@ -77,12 +79,16 @@ fn network_id_depends_on_keys_and_balances_alone() {
     let (first, second) = (create_address(&shell, "first"), create_address(&shell, "second"));
     shell.write_file("balances.csv", format!("address,amount\n{first},1000\n{second},5\n"));
     let build = format!("{BUILD} --output-directory a 0.toml 1.toml 2.toml 3.toml");
+    assert!(shell.expect_error(3, &build).contains("--fee-account"));
+    let build = format!("{build} --fee-account {first}");
     let id = shell.run_command(&build)["network_id"].clone();
     shell.write_file(
         "balances.csv",
         format!("Amount;Address\r\n5,00;{second}\r\n1.000,00;{first}\r\n"),
     );
-    shell.run_command(&format!("{BUILD} --output-directory b 2.toml 0.toml 3.toml 1.toml"));
+    shell.run_command(&format!(
+        "{BUILD} --fee-account {first} --output-directory b 2.toml 0.toml 3.toml 1.toml"
+    ));
     assert_eq!(shell.read_file("a/network.toml"), shell.read_file("b/network.toml"));
 
     describe_operator(&shell, 0, "moved.example:7000");
@@ -251,4 +257,29 @@ fn update_removes_a_replaced_gateway_key() {
     describe_gateway(&shell, 0, 2);
     shell.run_command(&format!("{UPDATE} 0.toml --previous-gateway none"));
     shell.run_command(&format!("{VERIFY} {DESCRIPTORS}"));
+}
+
+#[test]
+fn set_fee_upgrades_a_network_file_and_keeps_its_id() {
+    let shell = Shell::new();
+    build_with_gateways(&shell);
+    let built = shell.run_command(VERIFY);
+    assert!(shell.read_file("balances.csv").contains(built["fee_account"].as_str().unwrap()));
+    // Earlier releases wrote neither key.
+    let text = shell.read_file("a/network.toml").replace("\nfee_account = ", "\n# ");
+    shell.write_file("a/network.toml", text.replace("\nopening_fee = ", "\n# "));
+    assert_eq!(shell.run_command(VERIFY)["fee_account"], Value::Null);
+
+    let set_fee = "genesis set-fee --network a/network.toml --fee-account";
+    let zero = AddressPrefix::new("qp").unwrap().format_address(&Address([0; 32]));
+    for invalid in [&*zero, "qp1typo"] {
+        assert!(shell.expect_error(3, &format!("{set_fee} {invalid}")).contains("fee_account"));
+    }
+    let account = create_address(&shell, "fees");
+    for (option, fee) in [("", "0.010000"), ("--opening-fee 0.5", "0.500000"), ("", "0.500000")] {
+        shell.run_command(&format!("{set_fee} {account} {option}"));
+        let result = shell.run_command(VERIFY);
+        assert_eq!(result["network_id"], built["network_id"]);
+        assert_eq!([&result["fee_account"], &result["opening_fee"]], [&*account, fee]);
+    }
 }

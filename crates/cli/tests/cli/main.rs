@@ -12,6 +12,7 @@ mod guides;
 mod history;
 mod indexer;
 mod network;
+mod opening_fee;
 mod operations;
 mod outages;
 mod output_files;

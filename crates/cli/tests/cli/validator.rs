@@ -71,7 +71,12 @@ fn start_lone_validator(directory: &TempDir, ports: &mut Ports) -> (Background, 
     let validator_keys: Vec<_> = (0..40).map(|index| derive_key(1, "validator", index)).collect();
     let listen = ports.reserve_address().unwrap();
     let entries = validator_keys.iter().map(|key| (key.get_public_key(), listen.to_string()));
-    let file = build_network_file(keys.network.get_file().genesis, entries, []);
+    let file = build_network_file(
+        keys.network.get_file().genesis,
+        *keys.network.get_opening_fee(),
+        entries,
+        [],
+    );
     let [network, genesis, home, data_directory] =
         ["network.toml", "genesis.bin", "validator", "data"]
             .map(|name| directory.path().join(name));

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use quorumpay_driver::{Driver, DriverConfig, build_read_request, remove_forged_reads};
-use quorumpay_protocol::{Hash, Network};
+use quorumpay_driver::{Driver, DriverConfig};
+use quorumpay_protocol::Network;
 use quorumpay_service::read_unix_time;
 
 use super::backend::Backend;
@@ -16,8 +16,6 @@ use crate::{
 struct Tag {
     caller_tag: u64,
     notify_spendable: bool,
-    /// For a signed read, the context of its signatures.
-    request_hash: Option<Hash>,
 }
 
 pub struct DirectBackend {
@@ -41,14 +39,8 @@ impl Backend for DirectBackend {
     fn submit_operations(&mut self, operations: Vec<TaggedOperation>) {
         self.open_count += operations.len();
         self.unverified.extend(operations.into_iter().map(|(caller_tag, operation)| {
-            let request_hash = match operation {
-                Operation::ReadSigned { address, nonce, .. } => {
-                    Some(build_read_request(address, nonce).compute_hash())
-                }
-                _ => None,
-            };
             let notify_spendable = operation.is_spendable_requested();
-            (Tag { caller_tag, notify_spendable, request_hash }, operation)
+            (Tag { caller_tag, notify_spendable }, operation)
         }));
     }
 
@@ -71,10 +63,7 @@ impl Backend for DirectBackend {
         let mut output = self.driver.poll(now);
         self.links.send_frames(output.frames);
         completions.append(&mut output.completions);
-        let completions = completions.into_iter().map(|Completion { tag, mut reply }| {
-            if let (Reply::SignedAccounts(replies), Some(hash)) = (&mut reply, &tag.request_hash) {
-                remove_forged_reads(&self.network, hash, replies);
-            }
+        let completions = completions.into_iter().map(|Completion { tag, reply }| {
             if !(tag.notify_spendable && matches!(reply, Reply::Outcome(Outcome::Final(_)))) {
                 self.open_count -= 1;
             }

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    HashedRecord, IndexSet, TransferId, ValidatorIndex,
+    HashedRecord, IndexSet, PartialBatch, TransferId, ValidatorIndex, VoteList,
     cost::RequestClass,
     message::{RefusalReason, Request, VoteReply},
 };
@@ -283,7 +283,9 @@ impl OpenBatch {
     fn remove_refused_transfers<T>(&mut self, context: &Context<T>, results: &mut Results) {
         let (committee, leaves) = (context.network.get_committee(), &mut self.leaves);
         self.hints.retain(|&index, hints| {
-            if let Some(reason) = hints.find_confirmed_reason(committee) {
+            if let Some(reason) =
+                hints.find_confirmed_reason(committee, context.peers.get_connected())
+            {
                 leaves.set_state(index, LeafState::Removed, &mut results.open_bytes);
                 // A liar that accepts replays must not have their certificates sent to slow validators.
                 let acceptors = hints.voters - hints.refusers;
@@ -331,7 +333,10 @@ impl OpenBatch {
         results: &mut Results,
     ) -> bool {
         let Context { network, peers, timer, output, .. } = context;
-        let Some(votes) = self.tally.select_votes(network.get_committee(), &indexes, peers) else {
+        let committee = network.get_committee();
+        let Some(votes) =
+            self.tally.select_votes(committee, &indexes, committee.get_quorum(), peers)
+        else {
             return false;
         };
         let signers: ValidatorSet = votes.iter().map(|vote| vote.signer).collect();
@@ -378,13 +383,44 @@ impl OpenBatch {
         let cost = REQUEST_COST_IN_TRANSFERS + open_count;
         let validators = context.peers.withdraw_retries(context.get_time(), candidates, cost);
         self.round.record_request(validators);
-        self.send_open_transfers(context, validators);
+        let endorsed = self.send_endorsements(context, validators);
+        self.send_open_transfers(context, validators - endorsed);
 
         let is_disputed =
             |hints: &Hints| !((hints.applied | hints.conflict) & validators).is_empty();
         let disputed = self.hints.iter().filter(|(_, hints)| is_disputed(hints));
         let disputed = disputed.map(|(index, hints)| (self.leaves.to_candidate(*index), *hints));
         disputes.extend(disputed.take(MAX_DISPUTES_PER_RETRY));
+    }
+
+    /// Asks those of `validators` again that have not admitted a transfer which f + 1 others accept, and
+    /// returns them. Its sender could neither complete nor replace such a transfer.
+    fn send_endorsements<T>(
+        &mut self,
+        context: &mut Context<T>,
+        validators: ValidatorSet,
+    ) -> ValidatorSet {
+        let committee = context.network.get_committee();
+        let (mut indexes, mut recipients) = (IndexSet::default(), ValidatorSet::default());
+        for (index, hints) in &self.hints {
+            let refusers = hints.find_endorsement_recipients(committee) & validators;
+            if !refusers.is_empty() {
+                indexes.push(*index);
+                recipients = recipients | refusers;
+            }
+        }
+        if recipients.is_empty() {
+            return recipients;
+        }
+        let vote_count = committee.get_max_faulty() + 1;
+        let Some(votes) =
+            self.tally.select_votes(committee, &indexes, vote_count, &mut context.peers)
+        else {
+            self.needs_evaluation = true;
+            return ValidatorSet::default();
+        };
+        self.send_partial_request(context, recipients, votes);
+        recipients
     }
 
     fn send_open_transfers<T>(&mut self, context: &mut Context<T>, validators: ValidatorSet) {
@@ -397,9 +433,19 @@ impl OpenBatch {
             self.holders = self.holders | validators;
             return self.request.send_request(context, validators);
         }
+        self.send_partial_request(context, validators, VoteList::default());
+    }
+
+    fn send_partial_request<T>(
+        &mut self,
+        context: &mut Context<T>,
+        validators: ValidatorSet,
+        endorsements: VoteList,
+    ) {
         let indexes: IndexSet = self.leaves.iter_open().collect();
         self.partial_requests.extend(validators.iter().map(|index| (index, indexes.clone())));
-        let request = Request::PartialVote(self.leaves.build_partial_batch(indexes));
+        let partial = PartialBatch { endorsements, ..self.leaves.build_partial_batch(indexes) };
+        let request = Request::PartialVote(partial);
         context.send_request(validators, &EncodedRequest::new(self.request.id, request));
     }
 }

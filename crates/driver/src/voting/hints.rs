@@ -12,6 +12,9 @@ pub struct Hints {
     pub refusers: ValidatorSet,
     pub applied: ValidatorSet,
     pub conflict: ValidatorSet,
+    /// Those that refuse its recipients, and accept it when they are shown f + 1 accepting votes.
+    pub unadmitted: ValidatorSet,
+    small_order_count: usize,
     applied_earlier_count: usize,
     gap_count: usize,
     insufficient_count: usize,
@@ -30,21 +33,44 @@ impl Hints {
             RefusalReason::Conflict => self.conflict.insert(validator),
             RefusalReason::SequenceGap => self.gap_count += 1,
             RefusalReason::InsufficientFunds => self.insufficient_count += 1,
+            RefusalReason::OpeningFee => self.unadmitted.insert(validator),
+            RefusalReason::SmallOrderRecipient => {
+                self.unadmitted.insert(validator);
+                self.small_order_count += 1;
+            }
         }
     }
 
     /// Returns a reason that an honest validator has given. Insufficient funds need a quorum, because a
     /// credit may still be on its way to some.
-    pub fn find_confirmed_reason(&self, committee: &Committee) -> Option<RefusalReason> {
+    /// A refusal of the recipients stands once the `connected` validators cannot give f + 1 acceptances.
+    pub fn find_confirmed_reason(
+        &self,
+        committee: &Committee,
+        connected: ValidatorSet,
+    ) -> Option<RefusalReason> {
         let (quorum, honest_count) = (committee.get_quorum(), committee.get_max_faulty() + 1);
+        let lacks_endorsers = ((self.voters | connected) - self.refusers).len() < honest_count;
+        let unpaid_count = self.unadmitted.len() - self.small_order_count;
         let reasons = [
             (RefusalReason::InsufficientFunds, self.insufficient_count >= quorum),
             (RefusalReason::Applied, self.applied.len() >= honest_count),
             (RefusalReason::AppliedEarlier, self.applied_earlier_count >= honest_count),
             (RefusalReason::Conflict, self.conflict.len() >= honest_count),
             (RefusalReason::SequenceGap, self.gap_count >= honest_count),
+            (RefusalReason::OpeningFee, lacks_endorsers && unpaid_count >= honest_count),
+            (
+                RefusalReason::SmallOrderRecipient,
+                lacks_endorsers && self.small_order_count >= honest_count,
+            ),
         ];
         reasons.into_iter().find_map(|(reason, is_confirmed)| is_confirmed.then_some(reason))
+    }
+
+    /// Returns the validators whose refusal the accepting votes would reverse.
+    pub fn find_endorsement_recipients(&self, committee: &Committee) -> ValidatorSet {
+        let is_endorsed = (self.voters - self.refusers).len() > committee.get_max_faulty();
+        if is_endorsed { self.unadmitted } else { ValidatorSet::default() }
     }
 
     /// Returns the validators that should get the certificate, if the slot turns out to have one.

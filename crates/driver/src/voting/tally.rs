@@ -85,15 +85,16 @@ impl Tally {
         hints
     }
 
-    /// Returns a minimal set of verified votes that certifies `indexes`, each of which a quorum accepts.
+    /// Returns a minimal set of verified votes in which `min_vote_count` accept each of `indexes`.
     /// If a vote is forged, it removes that and returns `None`.
     pub fn select_votes(
         &mut self,
         committee: &Committee,
         indexes: &IndexSet,
+        min_vote_count: usize,
         peers: &mut Peers,
     ) -> Option<VoteList> {
-        let signers = self.choose_signers(indexes, committee.get_quorum());
+        let signers = self.choose_signers(indexes, min_vote_count);
         let mut signatures = Vec::with_capacity(signers.len());
         for ballot in self.ballots.iter_mut().filter(|ballot| signers.contains(ballot.vote.signer))
         {
@@ -125,9 +126,9 @@ impl Tally {
     }
 
     /// Drops each vote that no transfer at `indexes` needs, the least useful first.
-    fn choose_signers(&self, indexes: &IndexSet, quorum: usize) -> ValidatorSet {
+    fn choose_signers(&self, indexes: &IndexSet, min_vote_count: usize) -> ValidatorSet {
         let mut signers = self.get_voters();
-        if signers.len() == quorum {
+        if signers.len() == min_vote_count {
             return signers;
         }
         let mut acceptances = vec![signers.len(); self.leaf_count];
@@ -137,7 +138,9 @@ impl Tally {
         ballots.sort_by_key(|ballot| (ballot.refusals.len(), !ballot.is_verified));
         for Ballot { vote, .. } in ballots.into_iter().rev() {
             let accepted = indexes.iter().filter(|index| !vote.body.refused.contains(*index));
-            if signers.len() > quorum && accepted.clone().all(|index| acceptances[index] > quorum) {
+            if signers.len() > min_vote_count
+                && accepted.clone().all(|index| acceptances[index] > min_vote_count)
+            {
                 accepted.for_each(|index| acceptances[index] -= 1);
                 signers.remove(vote.signer);
             }

@@ -6,6 +6,7 @@ mod delivery;
 mod double_votes;
 mod faults;
 mod hints;
+mod openings;
 mod prefixes;
 mod reads;
 mod simulation;

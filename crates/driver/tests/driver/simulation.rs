@@ -58,7 +58,11 @@ impl Simulation {
 
     pub fn with_config(validator_count: usize, config: DriverConfig) -> Self {
         let test = TestNetwork::new(validator_count, &[INITIAL_BALANCE; ACCOUNT_COUNT]);
-        let mut cluster = Cluster::start(test);
+        Self::from_cluster(Cluster::start(test), config)
+    }
+
+    pub fn from_cluster(mut cluster: Cluster, config: DriverConfig) -> Self {
+        let validator_count = cluster.nodes.len();
         // Longer steps would let a validator's clock run so far ahead that it evicts batches.
         cluster.nodes.iter_mut().for_each(|node| node.poll_interval = to_duration(1));
         let mut simulation = Self {

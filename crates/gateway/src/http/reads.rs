@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{
     Extension, Json,
     extract::{
-        Path, Query,
+        Path, Query, Request, State,
         rejection::{PathRejection, QueryRejection},
     },
     http::{
@@ -20,18 +20,22 @@ use quorumpay_http::{Problem, ProblemCode};
 use quorumpay_protocol::{
     Address, Sequence, Slot,
     access::{AccountQuery, SlotProof},
+    cost::BASE_REQUEST_COST,
 };
 use serde::{Deserialize, Deserializer, de};
 use utoipa::IntoParams;
 
 use super::{
+    api::Api,
     client::{GatewayContext, execute_operation},
     schema::{
         Account, FieldError, Integer, NetworkDescription, SignedAccount, SignedAccounts,
-        SignedTransfer, SlotReport,
+        SignedReadRequest, SignedReads, SignedTransfer, SlotReport,
     },
 };
 
+/// This many addresses cost a validator as much as the signature of a read.
+const ADDRESSES_PER_OPERATION: usize = BASE_REQUEST_COST / size_of::<Address>();
 const NO_STORE: [(HeaderName, &str); 1] = [(CACHE_CONTROL, "no-store")];
 
 #[derive(Deserialize, IntoParams)]
@@ -134,6 +138,32 @@ pub async fn read_signed_account(
         _ => None,
     });
     Ok((NO_STORE, Json(SignedAccounts { replies: replies.await? })))
+}
+
+/// Collect signed reads of several accounts
+///
+/// An account exists, and needs no opening fee, if f + 1 valid replies have a nonzero field for it.
+#[utoipa::path(
+    post,
+    path = "/v1/signed-reads",
+    request_body = SignedReadRequest,
+    responses((status = OK, description = "The validators' replies", body = SignedReads)),
+)]
+pub async fn read_signed_batch(
+    State(api): State<Arc<Api>>,
+    Extension(client): Extension<Arc<GatewayContext>>,
+    request: Request,
+) -> Result<Json<SignedReads>, Problem> {
+    client.charge_operations(1)?;
+    let request: SignedReadRequest = api.bodies.read_json(request).await?;
+    let request = request.parse(client.handle.get_network())?;
+    client.charge_operations(request.addresses.len() / ADDRESSES_PER_OPERATION)?;
+    let replies =
+        execute_operation(&client, Operation::ReadSignedBatch(request), |reply| match reply {
+            Reply::SignedAccounts(replies) => Some(replies.into_iter().map(Into::into).collect()),
+            _ => None,
+        });
+    Ok(Json(SignedReads { replies: replies.await? }))
 }
 
 /// Read a slot

@@ -22,6 +22,7 @@ fn list_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(transfers::get_votes))
         .routes(routes!(reads::read_account))
         .routes(routes!(reads::read_signed_account))
+        .routes(routes!(reads::read_signed_batch))
         .routes(routes!(reads::query_slot))
         .routes(routes!(reads::describe_network))
 }

@@ -214,14 +214,7 @@ async fn execute_transfer(
             let message = format!("signature is not the sender's on network {}", network.get_id());
             TransferResult::Invalid { message }
         }
-        Outcome::Refused(Refusal::InsufficientFunds) => TransferResult::Refused {
-            reason: RefusalCode::InsufficientFunds,
-            conflicting_transfer: None,
-        },
-        Outcome::Refused(Refusal::Equivocation(other)) => TransferResult::Refused {
-            reason: RefusalCode::Equivocation,
-            conflicting_transfer: Some(SignedTransfer::new(network, &other)),
-        },
+        Outcome::Refused(refusal) => TransferResult::from_refusal(network, &refusal),
         Outcome::Pending(reason) => TransferResult::Pending { reason: reason.into() },
         Outcome::Overloaded => TransferResult::Overloaded,
     }
@@ -257,6 +250,13 @@ fn describe_problem(result: &TransferResult) -> Option<Problem> {
         TransferResult::Refused { reason: RefusalCode::Equivocation, .. } => {
             let detail = "the sender has signed `conflicting_transfer` for the same sequence";
             Problem::new(ProblemCode::Equivocation, detail)
+        }
+        TransferResult::Refused { reason: RefusalCode::OpeningFee, opening_fee, .. } => {
+            let fee = opening_fee.map(|fee| fee.0).unwrap_or_default();
+            Problem::new(ProblemCode::OpeningFee, Refusal::OpeningFee(fee))
+        }
+        TransferResult::Refused { reason: RefusalCode::SmallOrderRecipient, .. } => {
+            Problem::new(ProblemCode::SmallOrderRecipient, Refusal::SmallOrderRecipient)
         }
         TransferResult::Pending { reason } => {
             let code = match reason {

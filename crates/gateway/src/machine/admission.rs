@@ -56,9 +56,9 @@ impl Class {
         let (class, fixed_cost) = match operation {
             Operation::Submit { .. } => (Self::Payment, 0),
             Operation::Read { .. } => (Self::Read, 0),
-            Operation::ReadSigned { .. } | Operation::QuerySlot { .. } => {
-                (Self::Query, BASE_REQUEST_COST)
-            }
+            Operation::ReadSigned { .. }
+            | Operation::ReadSignedBatch(_)
+            | Operation::QuerySlot { .. } => (Self::Query, BASE_REQUEST_COST),
             Operation::SubmitCertificate(_) | Operation::SubmitPayment(_) => {
                 (Self::Certificate, BASE_REQUEST_COST)
             }

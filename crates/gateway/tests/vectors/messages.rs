@@ -119,6 +119,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
             indexes: IndexSet::from_iter([1]),
             cover: vec![[6; 32]],
             batch: Batch { transfers: vec![signed.clone()] }.into(),
+            endorsements: certificate.proof.votes[..1].into(),
         }),
         Request::QuerySignedSlot { query: SlotQuery { slot, proof: Some(QUERY) }, nonce: [3; 16] },
         Request::ApplyPayment(certificate.extract_payment(0).unwrap().into()),
@@ -140,8 +141,15 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
     let (id, announcements) = (RecordId([5; 32]), vec![wrap_statement(Incarnation(1))]);
     let mut archive = ArchiveCursor::default();
     archive.advance(&BatchId([4; 32]).compute_record_id(&IndexSet::from_iter([0, 2, 3])));
-    let reasons =
-        vec![Reason::Applied, Reason::SequenceGap, Reason::InsufficientFunds, Reason::Conflict];
+    let reasons = vec![
+        Reason::Applied,
+        Reason::SequenceGap,
+        Reason::InsufficientFunds,
+        Reason::Conflict,
+        Reason::AppliedEarlier,
+        Reason::OpeningFee,
+        Reason::SmallOrderRecipient,
+    ];
     let open = SlotStatus::Open { lock: Some(signed.clone().into()), proof: None };
     let attestation = Attestation {
         phase: Phase::Recovering,
@@ -232,6 +240,8 @@ fn list_replies(
         Outcome::Invalid,
         Outcome::Refused(Refusal::InsufficientFunds),
         Outcome::Refused(Refusal::Equivocation(signed.clone().into())),
+        Outcome::Refused(Refusal::OpeningFee(Amount(10_000))),
+        Outcome::Refused(Refusal::SmallOrderRecipient),
         Outcome::Overloaded,
     ];
     let pending = [NoQuorum, SequenceGap, OutcomeUnknown, Unreachable].map(Outcome::Pending);
@@ -267,6 +277,7 @@ fn message_vectors_are_unchanged() {
         Operation::QuerySlot { slot, proof: QUERY, nonce: [3; 16] },
         Operation::SubmitCertificate(certificate.clone().into()),
         Operation::SubmitPayment(certificate.extract_payment(0).unwrap().into()),
+        Operation::ReadSignedBatch(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
     ];
     let finals = GatewayMessage::Final(FinalTransfers {
         tags: vec![ID],

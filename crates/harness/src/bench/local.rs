@@ -25,6 +25,7 @@ pub async fn run_local(bench: Bench<'_>, executable: &Path, directory: &Path) ->
     let options = ClusterOptions {
         gateway_count: workload.gateway_count,
         keys: KeySource::Seed(workload.seed),
+        opening_fee: accounts.derive_opening_fee(),
         faults: workload.faults.clone(),
         fault_seed: workload.seed,
         max_log_bytes: workload.estimate_log_bytes(),

@@ -111,7 +111,8 @@ pub fn prepare_host(
     };
     let validators = list_members(&options.validators, ProcessId::validator);
     let gateways = list_members(&options.gateways, ProcessId::gateway);
-    let network = Network::new(build_network_file(accounts.get_summary(), validators, gateways))?;
+    let (genesis, opening_fee) = (accounts.get_summary(), accounts.derive_opening_fee());
+    let network = Network::new(build_network_file(genesis, opening_fee, validators, gateways))?;
     write_file(&options.directory.join(NETWORK_FILE_NAME), &network.get_file().to_toml())?;
     let validator_key = derive_validator_key(workload.seed);
     write_credential(&network, &validator_key, &options.directory.join(AUDITOR_KEY_NAME))?;

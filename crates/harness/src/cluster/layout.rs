@@ -180,7 +180,12 @@ impl<'a> Layout<'a> {
         let validators: Vec<_> =
             self.validators.iter().map(&mut describe).collect::<Result<_>>()?;
         let gateways: Vec<_> = self.gateways.iter().map(describe).collect::<Result<_>>()?;
-        let mut file = build_network_file(self.options.genesis, validators, gateways);
+        let mut file = build_network_file(
+            self.options.genesis,
+            self.options.opening_fee,
+            validators,
+            gateways,
+        );
         let scheme = if self.options.http_tls_seed.is_some() { "https" } else { "http" };
         for (index, (entry, address)) in
             file.gateways.iter_mut().zip(&self.http_addresses).enumerate()

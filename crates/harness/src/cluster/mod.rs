@@ -22,7 +22,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
 use quorumpay_client::DelegateCredential;
 use quorumpay_monitor::audit::AUDITOR_KEY_NAME;
-use quorumpay_protocol::{Network, ValidatorIndex, genesis::GenesisSummary};
+use quorumpay_protocol::{Amount, Network, OpeningFee, ValidatorIndex, genesis::GenesisSummary};
 use quorumpay_storage::FileLock;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -70,6 +70,7 @@ pub struct ClusterOptions {
     pub keys: KeySource,
     pub genesis_path: PathBuf,
     pub genesis: GenesisSummary,
+    pub opening_fee: OpeningFee,
     /// The first of consecutive ports: validators, gateways, their HTTP APIs, indexers, and then the
     /// administrative servers. With `None` the kernel chooses free ports.
     pub base_port: Option<u16>,
@@ -88,7 +89,7 @@ pub struct ClusterOptions {
 
 impl ClusterOptions {
     /// Returns the options of a cluster with two gateways, random keys and free ports, and without
-    /// indexers or faults.
+    /// indexers, faults or an opening fee.
     pub fn new(
         executable: impl Into<PathBuf>,
         directory: impl Into<PathBuf>,
@@ -105,6 +106,7 @@ impl ClusterOptions {
             keys: KeySource::Random,
             genesis_path: genesis_path.into(),
             genesis,
+            opening_fee: OpeningFee { amount: Amount::ZERO, account: None },
             base_port: None,
             faults: Vec::new(),
             fault_seed: 0,

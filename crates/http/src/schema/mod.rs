@@ -10,8 +10,8 @@ use std::{fmt::Display, sync::Arc};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_protocol::{self as protocol, Sequence, VoteList, codec};
 pub use reads::{
-    Account, NetworkDescription, SignedAccount, SignedAccounts, SignedSlotState, SlotReport,
-    SlotState,
+    Account, NetworkDescription, SignedAccount, SignedAccounts, SignedRead, SignedReadRequest,
+    SignedReads, SignedSlotState, SlotReport, SlotState,
 };
 use serde::{Deserialize, Serialize};
 pub use transfers::{

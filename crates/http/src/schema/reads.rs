@@ -1,13 +1,14 @@
 //! Accounts, slots and the network description.
 
+use quorumpay_driver::check_address_count;
 use quorumpay_protocol::{
-    AccountState, Network, Signed,
-    message::{self, ReadReply},
+    AccountState, Network, Signed, ValidatorIndex,
+    message::{self, ReadReply, ReadRequest},
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Amount, Bytes32, Integer, Signature, SignedTransfer};
+use super::{Amount, Bytes32, FieldError, Integer, Signature, SignedTransfer};
 
 /// An account that was never credited has zeros.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -59,6 +60,64 @@ impl SignedAccount {
 pub struct SignedAccounts {
     /// The replies of at least a quorum of distinct validators.
     pub replies: Vec<SignedAccount>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedReadRequest {
+    /// 16 random bytes in hexadecimal, which each signature covers.
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
+    pub nonce: [u8; 16],
+    #[schema(min_items = 1, max_items = 1024)]
+    pub addresses: Vec<String>,
+}
+
+impl SignedReadRequest {
+    pub fn new(network: &Network, request: &ReadRequest) -> Self {
+        let addresses = request.addresses.iter().map(|address| network.format_address(address));
+        Self { nonce: request.nonce, addresses: addresses.collect() }
+    }
+
+    pub fn parse(&self, network: &Network) -> Result<ReadRequest, FieldError> {
+        check_address_count(self.addresses.len())
+            .map_err(|error| FieldError::new("addresses", error))?;
+        let addresses = self.addresses.iter().enumerate().map(|(index, text)| {
+            let address = network.parse_address(text);
+            address.map_err(|error| FieldError::new(format_args!("addresses[{index}]"), error))
+        });
+        Ok(ReadRequest { nonce: self.nonce, addresses: addresses.collect::<Result<_, _>>()? })
+    }
+}
+
+/// One validator's signed statement of several accounts. The client verifies the signature.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignedRead {
+    /// The signer's index in the committee.
+    pub validator: u8,
+    /// In the order of the request.
+    pub accounts: Vec<Account>,
+    pub signature: Signature,
+}
+
+impl From<Signed<ReadReply>> for SignedRead {
+    fn from(Signed { signer, body, signature }: Signed<ReadReply>) -> Self {
+        let accounts = body.accounts.into_iter().map(Into::into).collect();
+        Self { validator: signer.0, accounts, signature: Signature(signature) }
+    }
+}
+
+impl From<SignedRead> for Signed<ReadReply> {
+    fn from(SignedRead { validator, accounts, signature }: SignedRead) -> Self {
+        let body = ReadReply { accounts: accounts.into_iter().map(Into::into).collect() };
+        Self { signer: ValidatorIndex(validator), body, signature: signature.0 }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignedReads {
+    /// The replies of at least a quorum of distinct validators.
+    pub replies: Vec<SignedRead>,
 }
 
 /// `locked` means that the validator holds a lock or an equivocation proof for the slot.
@@ -117,6 +176,9 @@ pub struct NetworkDescription {
     pub name: String,
     pub address_prefix: String,
     pub epoch: Integer,
+    /// The address that receives opening fees. The network id covers neither it nor `opening_fee`.
+    pub fee_account: Option<String>,
+    pub opening_fee: Amount,
     pub genesis: Genesis,
     /// The committee, in index order.
     pub validators: Vec<Validator>,
@@ -157,6 +219,8 @@ impl NetworkDescription {
             name: file.name.clone(),
             address_prefix: file.address_prefix.into(),
             epoch: Integer(file.epoch),
+            fee_account: file.fee_account.clone(),
+            opening_fee: Amount(file.opening_fee),
             genesis: Genesis {
                 account_count: Integer(file.genesis.account_count),
                 supply: Amount(file.genesis.supply),

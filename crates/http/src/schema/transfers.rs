@@ -219,6 +219,9 @@ pub enum TransferResult {
         /// With `equivocation`, the other transfer that the sender has signed.
         #[serde(skip_serializing_if = "Option::is_none")]
         conflicting_transfer: Option<SignedTransfer>,
+        /// With `opening_fee`, the fee for each recipient without an account.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        opening_fee: Option<Amount>,
     },
     Pending {
         reason: PendingCode,
@@ -231,6 +234,8 @@ pub enum TransferResult {
 pub enum RefusalCode {
     InsufficientFunds,
     Equivocation,
+    OpeningFee,
+    SmallOrderRecipient,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -262,6 +267,18 @@ impl From<PendingCode> for PendingReason {
 }
 
 impl TransferResult {
+    pub fn from_refusal(network: &Network, refusal: &Refusal) -> Self {
+        let (reason, conflicting_transfer, opening_fee) = match refusal {
+            Refusal::InsufficientFunds => (RefusalCode::InsufficientFunds, None, None),
+            Refusal::Equivocation(other) => {
+                (RefusalCode::Equivocation, Some(SignedTransfer::new(network, other)), None)
+            }
+            Refusal::OpeningFee(fee) => (RefusalCode::OpeningFee, None, Some(Amount(*fee))),
+            Refusal::SmallOrderRecipient => (RefusalCode::SmallOrderRecipient, None, None),
+        };
+        Self::Refused { reason, conflicting_transfer, opening_fee }
+    }
+
     /// Converts the result without verifying its certificate or conflicting transfer.
     pub fn parse(&self, network: &Network) -> Result<Outcome, FieldError> {
         Ok(match self {
@@ -272,6 +289,12 @@ impl TransferResult {
             Self::Invalid { .. } => Outcome::Invalid,
             Self::Refused { conflicting_transfer: Some(other), .. } => {
                 Outcome::Refused(Refusal::Equivocation(other.parse(network)?.into()))
+            }
+            Self::Refused { opening_fee: Some(fee), .. } => {
+                Outcome::Refused(Refusal::OpeningFee(fee.0))
+            }
+            Self::Refused { reason: RefusalCode::SmallOrderRecipient, .. } => {
+                Outcome::Refused(Refusal::SmallOrderRecipient)
             }
             Self::Refused { .. } => Outcome::Refused(Refusal::InsufficientFunds),
             Self::Pending { reason } => Outcome::Pending((*reason).into()),

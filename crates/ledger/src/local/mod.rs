@@ -6,18 +6,20 @@ pub mod decline;
 pub mod deferred;
 pub mod incarnations;
 pub mod locks;
+pub mod openings;
 
 use quorumpay_protocol::NetworkId;
 
 use self::{
     change_log::ChangeLog, decline::DeclinePolicy, deferred::DeferredSet,
-    incarnations::IncarnationTable, locks::LockTable,
+    incarnations::IncarnationTable, locks::LockTable, openings::OpeningAllowance,
 };
 
 pub struct LocalState {
     pub locks: LockTable,
     pub deferred: DeferredSet,
     pub decline_policy: DeclinePolicy,
+    pub opening_allowance: OpeningAllowance,
     pub incarnations: IncarnationTable,
     pub log: ChangeLog,
 }
@@ -28,6 +30,7 @@ impl LocalState {
             locks: LockTable::new(network_id),
             deferred: DeferredSet::default(),
             decline_policy: DeclinePolicy::default(),
+            opening_allowance: OpeningAllowance::default(),
             incarnations: IncarnationTable::default(),
             log: ChangeLog::default(),
         }

@@ -2,6 +2,7 @@
 
 mod apply;
 mod durability;
+mod openings;
 mod report;
 mod support;
 mod vote;

@@ -12,12 +12,14 @@ use quorumpay_protocol::{
 
 use super::mutator::{Context, Mutation, SigningContext};
 
-pub const REFUSAL_REASONS: [RefusalReason; 5] = [
+pub const REFUSAL_REASONS: [RefusalReason; 7] = [
     RefusalReason::Applied,
     RefusalReason::Conflict,
     RefusalReason::InsufficientFunds,
     RefusalReason::SequenceGap,
     RefusalReason::AppliedEarlier,
+    RefusalReason::OpeningFee,
+    RefusalReason::SmallOrderRecipient,
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,5 +1,6 @@
 //! The parameters of one validator.
 
+use quorumpay_ledger::OpeningAllowance;
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_storage::LogConfig;
 
@@ -21,6 +22,7 @@ pub struct Settings {
     pub worker_count: usize,
     pub snapshot_interval_bytes: u64,
     pub min_free_bytes: u64,
+    pub opening_allowance: OpeningAllowance,
     pub log: LogConfig,
 }
 
@@ -34,6 +36,7 @@ impl Settings {
             worker_count: 1,
             snapshot_interval_bytes: interval.max(MIN_SNAPSHOT_INTERVAL_BYTES),
             min_free_bytes: DEFAULT_MIN_FREE_BYTES,
+            opening_allowance: OpeningAllowance::default(),
             log: LogConfig::default(),
         }
     }

@@ -73,7 +73,7 @@ pub struct Validator {
 
 impl Validator {
     pub(crate) fn new(
-        ledger: Ledger,
+        mut ledger: Ledger,
         index: ValidatorIndex,
         settings: Settings,
         stored: StoredComponents,
@@ -81,6 +81,7 @@ impl Validator {
     ) -> Self {
         let StoredComponents { archives, evidence, marker, log_bytes, recorded_incarnation } =
             stored;
+        ledger.set_opening_allowance(settings.opening_allowance);
         let network = ledger.get_network().clone();
         let signer = Arc::new(Signer { network, index, key: settings.key.clone() });
         let double_signing =

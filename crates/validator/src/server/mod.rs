@@ -50,6 +50,12 @@ pub fn run(config: &Config) -> Result<()> {
     init_logging(&config.log)?;
     abort_on_panic();
     let (network, key) = config.load_identity()?;
+    if network.get_file().fee_account.is_none() && network.get_file().opening_fee.0 > 0 {
+        tracing::warn!(
+            "the network file has no fee_account, so accounts open only from the allowance; run \
+             `quorumpay genesis set-fee`"
+        );
+    }
     let config = &config.add_network_gateways(&network);
     let settings = config.build_settings(&network, key);
     let (mut builder, coalescer) =

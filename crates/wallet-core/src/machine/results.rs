@@ -196,8 +196,8 @@ impl<S: Store> WalletMachine<S> {
         nonce: [u8; 16],
         mut replies: Vec<Signed<ReadReply>>,
     ) -> Result<(), Failure> {
-        let request_hash = build_read_request(slot.sender, nonce).compute_hash();
-        remove_forged_reads(&self.network, &request_hash, &mut replies);
+        let request = build_read_request(slot.sender, nonce);
+        remove_forged_reads(&self.network, &request, &mut replies);
         replies.retain(|reply| reply.body.accounts[0].next_sequence > slot.sequence);
         let is_applied = replies.len() >= self.network.get_committee().get_quorum();
         is_applied.then_some(()).ok_or(Failure::SequenceNotReached)

@@ -20,6 +20,8 @@ pub enum Arguments {
     Verify(network::VerifyArguments),
     /// Put an operator's new endpoints and gateway into a network file. The network id stays the same.
     Update(network::UpdateArguments),
+    /// Set the fee account and the opening fee of a network file. The network id stays the same.
+    SetFee(network::SetFeeArguments),
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -29,5 +31,6 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         Arguments::Build(arguments) => network::build_network(arguments, console),
         Arguments::Verify(arguments) => network::verify_network(arguments, console),
         Arguments::Update(arguments) => network::update_network(arguments, console),
+        Arguments::SetFee(arguments) => network::set_fee(arguments, console),
     }
 }

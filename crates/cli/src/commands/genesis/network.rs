@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Context;
 use quorumpay_protocol::{
-    AddressPrefix, GatewayEntry, Network, NetworkFile, NetworkId,
+    AddressPrefix, Amount, GatewayEntry, Network, NetworkFile, NetworkId, OpeningFee,
     genesis::{read_genesis, write_genesis},
 };
 use serde_json::json;
@@ -45,6 +45,12 @@ pub struct BuildArguments {
     /// A CSV or .xlsx file with the columns address and amount.
     #[arg(long, value_name = "FILE")]
     balances: PathBuf,
+    /// Receives opening fees, and pays none. The default is the only account of the balances.
+    #[arg(long, value_name = "ADDRESS")]
+    fee_account: Option<String>,
+    /// The fee for each account that a transfer opens.
+    #[arg(long, value_name = "AMOUNT", default_value_t = OpeningFee::DEFAULT_AMOUNT)]
+    opening_fee: Amount,
     /// The base URL of an indexer. It can be repeated.
     #[arg(long = "indexer", value_name = "URL")]
     indexers: Vec<String>,
@@ -86,6 +92,19 @@ pub struct UpdateArguments {
     previous_gateway: Option<PreviousGateway>,
 }
 
+#[derive(clap::Args)]
+pub struct SetFeeArguments {
+    /// The network file to rewrite.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Receives opening fees, and pays none.
+    #[arg(long, value_name = "ADDRESS")]
+    fee_account: String,
+    /// The fee for each account that a transfer opens. The default is the file's, or else 0.01.
+    #[arg(long, value_name = "AMOUNT")]
+    opening_fee: Option<Amount>,
+}
+
 pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResult {
     let descriptors = load_committee(&arguments.descriptors, &arguments.network_name)?;
     let mut file = NetworkFile {
@@ -93,6 +112,8 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
         name: arguments.network_name,
         address_prefix: arguments.address_prefix,
         epoch: 0,
+        fee_account: arguments.fee_account,
+        opening_fee: arguments.opening_fee,
         indexers: arguments.indexers,
         genesis: Default::default(),
         validators: descriptors.iter().map(|descriptor| descriptor.validator.clone()).collect(),
@@ -107,6 +128,18 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
     let (accounts, table) =
         read_balances(&arguments.balances, &arguments.table, arguments.address_prefix)?;
     console.print_notice(format_args!("read {}{table}", arguments.balances.display()));
+    let mut accounts = accounts.peekable();
+    let first_account = accounts.next();
+    if file.fee_account.is_none() {
+        let (address, _) =
+            first_account.filter(|_| accounts.peek().is_none()).ok_or_else(|| {
+                let message = "the balances have several accounts, so --fee-account must name the \
+                           address that receives opening fees";
+                CommandError::new(ErrorKind::InvalidInput, message)
+            })?;
+        file.fee_account = Some(file.address_prefix.format_address(&address));
+    }
+    let accounts = first_account.into_iter().chain(accounts);
 
     let directory = &arguments.output_directory;
     fs::create_dir_all(directory)
@@ -215,6 +248,15 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
     print_network(&network, Some(("removed", removed.iter().collect())), console)
 }
 
+pub fn set_fee(arguments: SetFeeArguments, console: Console) -> CommandResult {
+    let mut file = Network::load(&arguments.network)?.get_file().clone();
+    file.fee_account = Some(arguments.fee_account);
+    file.opening_fee = arguments.opening_fee.unwrap_or(file.opening_fee);
+    let network = Network::new(file)?;
+    write_network_file(&arguments.network, &network)?;
+    print_network(&network, None, console)
+}
+
 fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
     let mut file = create_temporary_file(path)?;
     file.write_all(network.get_file().to_toml().as_bytes())?;
@@ -246,10 +288,14 @@ fn print_network(
         text += &format!("\nvalidator {index}: {:?} at {:?}", entry.name, entry.endpoint);
     }
     text += &format_gateways("gateway", &file.gateways);
+    let fee_account = file.fee_account.as_deref().unwrap_or("none");
+    text += &format!("\nopening fee {}, fee account {fee_account}", file.opening_fee);
     let mut document = json!({
         "network_id": id,
         "account_count": account_count,
         "supply": supply,
+        "opening_fee": file.opening_fee,
+        "fee_account": file.fee_account,
         "validators": file.validators,
         "gateways": file.gateways,
     });

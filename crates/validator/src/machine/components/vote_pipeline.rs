@@ -127,8 +127,8 @@ impl VotePipeline {
             self.next_dispatch_time =
                 context.now + interval.clamp(MIN_PUBLIC_INTERVAL, MAX_PUBLIC_INTERVAL);
         }
-        let network_id = *context.signer.network.get_id();
-        let work = move || JobResult::Batches(serial, verify_batches(&network_id, staged));
+        let network = context.signer.network.clone();
+        let work = move || JobResult::Batches(serial, verify_batches(&network, staged));
         context.outbox.start_job(Job::new(self.class, work));
     }
 

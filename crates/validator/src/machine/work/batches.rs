@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use quorumpay_ledger::{HashedBatch, PrecheckResult};
 use quorumpay_protocol::{
-    Announcement, Batch, BatchId, BatchTree, CoordinateHint, IndexSet, MISSING_HINT, NetworkId,
+    Announcement, Batch, BatchId, BatchTree, CoordinateHint, IndexSet, MISSING_HINT, Network,
     PartialBatch, PrefixedBatch, SenderSignatures, VoteBody,
     message::{RefusalReason, Rejection, VoteReply},
+    verify_endorsements,
 };
 
 use crate::machine::{admission::AdmissionPermit, signer::Signer};
@@ -63,17 +64,14 @@ impl UnsignedVote {
 }
 
 /// Hashes the batches, and verifies the signatures of all their candidates together.
-pub(crate) fn verify_batches(
-    network_id: &NetworkId,
-    staged: Vec<StagedBatch>,
-) -> Vec<VerifiedBatch> {
+pub(crate) fn verify_batches(network: &Network, staged: Vec<StagedBatch>) -> Vec<VerifiedBatch> {
     let transfer_count =
         staged.iter().map(|staged| staged.request.get_batch().transfers.len()).sum();
     let mut signatures = SenderSignatures::with_capacity(transfer_count);
     let mut signature_hints = Vec::with_capacity(transfer_count);
     let mut ends = Vec::with_capacity(staged.len());
-    let hash_batch = |StagedBatch { permit, request, precheck }| {
-        let hashed_batch = HashedBatch::new(request.get_batch().clone(), network_id);
+    let hash_batch = |StagedBatch { permit, request, mut precheck }| {
+        let hashed_batch = HashedBatch::new(request.get_batch().clone(), network.get_id());
         let HashedBatch { batch, ids } = &*hashed_batch;
         let (tree, partial_indexes, hints) = match request {
             VoteRequest::Whole(_, hints) => (Ok(BatchTree::build(ids)), None, hints),
@@ -84,13 +82,22 @@ pub(crate) fn verify_batches(
             }
             VoteRequest::Partial(partial) => {
                 let tree = partial.build_tree(ids).map_err(|_| Rejection::MalformedBatch);
+                let tree = tree.and_then(|tree| {
+                    precheck.endorsed_indexes = find_endorsed_offsets(network, &partial, &tree)?;
+                    Ok(tree)
+                });
                 (tree, Some(partial.indexes), Vec::new())
             }
         };
+        let mut small_order_indexes = IndexSet::default();
         for index in precheck.iter_candidates().filter(|_| tree.is_ok()) {
             signatures.push_transfer(&batch.transfers[index], &ids[index]);
             signature_hints.push(*hints.get(index).unwrap_or(&MISSING_HINT));
+            if batch.transfers[index].transfer.has_small_order_recipient() {
+                small_order_indexes.push(index);
+            }
         }
+        precheck.small_order_indexes = small_order_indexes;
         ends.push(signatures.get_transfer_count());
         VerifiedBatch { permit, hashed_batch, partial_indexes, precheck, tree }
     };
@@ -100,4 +107,22 @@ pub(crate) fn verify_batches(
             Err(Rejection::InvalidSignature);
     }
     batches
+}
+
+/// Returns the offsets in `partial.batch` of the transfers that f + 1 of its votes accept.
+fn find_endorsed_offsets(
+    network: &Network,
+    partial: &PartialBatch,
+    tree: &BatchTree,
+) -> Result<IndexSet, Rejection> {
+    let PartialBatch { leaf_count, indexes, endorsements, .. } = partial;
+    let endorsed = verify_endorsements(
+        network.get_committee(),
+        &tree.get_batch_id(),
+        *leaf_count,
+        endorsements,
+    )
+    .ok_or(Rejection::InvalidSignature)?;
+    let offsets = indexes.iter().enumerate().filter(|(_, index)| endorsed.contains(*index));
+    Ok(offsets.map(|(offset, _)| offset).collect())
 }

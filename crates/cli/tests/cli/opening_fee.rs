@@ -1,0 +1,156 @@
+//! Which recipients validators admit, and the fee that wallets pay for new ones.
+
+use quorumpay_client::{Outcome, Refusal, Route};
+use quorumpay_gateway::http::schema;
+use quorumpay_harness::cluster::ClusterOptions;
+use quorumpay_protocol::{
+    Address, Amount, Batch, BatchTree, Memo, OpeningFee, Output, PartialBatch, Sequence, Signed,
+    SignedTransfer, Slot, Vote,
+    limits::MAX_OUTPUTS,
+    message::{ReadReply, ReadRequest, RefusalReason, Rejection, Request, Response},
+    testing::TestNetwork,
+};
+use serde_json::{Value, json};
+
+use crate::network::{TestCluster, wait_until};
+
+const FEE: Amount = OpeningFee::DEFAULT_AMOUNT;
+const FEE_ACCOUNT: usize = 3;
+
+/// Starts four validators, with four accounts of 100 coins.
+async fn start_cluster() -> TestCluster {
+    let account = Some(TestNetwork::derive_address(FEE_ACCOUNT));
+    let opening_fee = OpeningFee { amount: FEE, account };
+    let add_fee = |options| ClusterOptions { opening_fee, ..options };
+    TestCluster::start_with_options(4, &[100_000_000; 4], add_fee).await
+}
+
+fn build_output(recipient: Address) -> Output {
+    Output { recipient, amount: Amount(1), memo: Memo::default() }
+}
+
+fn generate_openings(count: usize) -> Vec<Output> {
+    (0..count).map(|_| build_output(Address(rand::random()))).collect()
+}
+
+fn sign_outputs(
+    test: &TestCluster,
+    sender: usize,
+    sequence: u64,
+    outputs: Vec<Output>,
+) -> SignedTransfer {
+    let slot = Slot { sender: TestNetwork::derive_address(sender), sequence: Sequence(sequence) };
+    TestNetwork::build_transfer(sender, slot, outputs)
+        .sign(test.get_network().get_id(), &TestNetwork::derive_account_key(sender))
+}
+
+/// Resends after the statuses that a loaded machine can cause.
+async fn post_json(test: &TestCluster, path: &str, body: Value) -> Value {
+    let url = test.get_network().get_file().gateways[0].http_url.as_ref().unwrap();
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    wait_until(async || {
+        let response = client.post(format!("{url}/v1/{path}")).json(&body).send().await.unwrap();
+        let is_answered = ![429, 504].contains(&response.status().as_u16());
+        is_answered.then_some(response.json().await.unwrap())
+    })
+    .await
+}
+
+async fn post_transfer(test: &TestCluster, transfer: &SignedTransfer) -> Value {
+    post_json(test, "transfers", json!(schema::SignedTransfer::new(test.get_network(), transfer)))
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_coin_cannot_open_a_million_accounts() {
+    let test = start_cluster().await;
+    let sign_openings =
+        |sender, sequence| sign_outputs(&test, sender, sequence, generate_openings(MAX_OUTPUTS));
+    test.settle_transfer(sign_openings(0, 0)).await;
+    test.assert_converges(1).await;
+    let client = test.connect_client(Route::Direct);
+    for _ in 0..1_000_000 / MAX_OUTPUTS {
+        let outcome = client.submit(sign_openings(0, 1)).await;
+        assert_eq!(outcome, Outcome::Refused(Refusal::OpeningFee(FEE)));
+    }
+    let problem = post_transfer(&test, &sign_openings(2, 0)).await;
+    assert_eq!([&problem["reason"], &problem["opening_fee"]], ["opening_fee", "0.010000"]);
+    assert!(problem["detail"].as_str().unwrap().contains("opening fee of 0.010000"), "{problem}");
+
+    let mut paid = generate_openings(MAX_OUTPUTS - 1);
+    let fee = test.get_network().get_opening_fee();
+    paid.extend(fee.build_output(&TestNetwork::derive_address(1), paid.len()));
+    test.settle_transfer(sign_outputs(&test, 1, 0, paid)).await;
+    test.settle_transfer(sign_openings(FEE_ACCOUNT, 0)).await;
+    test.assert_converges(3).await;
+    assert_eq!(test.wait_for_status(0, |_| true).await.account_count, 4 + 3 * 4096 - 1);
+    assert_eq!(test.read_balances::<4>(0).await[FEE_ACCOUNT], 100_000_000 + 4095 * FEE.0 - 4096);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relays_complete_an_unpaid_opening_that_half_of_the_validators_locked() {
+    let test = start_cluster().await;
+    // Each of these gets one lock, which is too few to complete, and exhausts that allowance.
+    for index in [1, 2] {
+        let transfer = sign_outputs(&test, index, 0, generate_openings(MAX_OUTPUTS));
+        assert_eq!(test.request_vote(index, &transfer).await.reasons, []);
+    }
+    // Neither of the other two validators then has the allowance for those.
+    let transfer = sign_outputs(&test, 0, 0, generate_openings(1000));
+    let [first, second] =
+        [test.request_vote(0, &transfer).await.vote, test.request_vote(3, &transfer).await.vote];
+
+    let batch = Batch { transfers: vec![transfer] };
+    let tree = BatchTree::build(&batch.compute_ids(test.get_network().get_id()));
+    let send_endorsements = async |votes: Vec<Vote>| {
+        let partial = PartialBatch::new(&batch, &tree, [0].into_iter().collect());
+        let partial = PartialBatch { endorsements: votes.into(), ..partial };
+        test.send_request(1, Request::PartialVote(partial)).await
+    };
+    let response = send_endorsements(vec![first.clone()]).await;
+    assert!(
+        matches!(response, Response::Vote(reply) if reply.reasons == [RefusalReason::OpeningFee])
+    );
+    for invalid in [first.clone(), Vote { signature: first.signature, ..second }] {
+        let response = send_endorsements(vec![first.clone(), invalid]).await;
+        assert_eq!(response, Response::Rejected(Rejection::InvalidSignature));
+    }
+    test.assert_converges(1).await;
+    assert_eq!(test.wait_for_status(1, |_| true).await.account_count, 1004);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_order_recipient_is_refused_and_its_old_certificate_stays_valid() {
+    let test = start_cluster().await;
+    let outputs = [TestNetwork::derive_address(2), Address([0; 32])].map(build_output);
+    let [old, new] = [0, 1].map(|sender| sign_outputs(&test, sender, 0, outputs.to_vec()));
+    test.apply_transfer(0, &old).await;
+    test.assert_converges(1).await;
+    assert_eq!(post_transfer(&test, &old).await["result"], "final");
+    assert_eq!(post_transfer(&test, &new).await["reason"], "small_order_recipient");
+    // Nothing is locked, so the slot is still usable.
+    test.settle_transfer(test.keys.sign_transfer(1, 0, &[(2, 1)])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn http_api_collects_signed_reads_of_several_accounts() {
+    let test = start_cluster().await;
+    let network = test.get_network();
+    let read_accounts = async |accounts: std::ops::Range<usize>| {
+        let addresses = accounts.map(TestNetwork::derive_address).collect();
+        let request = ReadRequest { nonce: [7; 16], addresses };
+        let body = json!(schema::SignedReadRequest::new(network, &request));
+        (request, post_json(&test, "signed-reads", body).await)
+    };
+    let (request, body) = read_accounts(3..1027).await;
+    let reads: schema::SignedReads = serde_json::from_value(body).unwrap();
+    assert!(reads.replies.len() >= 3);
+    for reply in reads.replies.into_iter().map(Signed::<ReadReply>::from) {
+        assert!(reply.verify(network.get_committee(), &request.compute_hash()));
+        assert_eq!([0, 1].map(|index| reply.body.accounts[index].balance.0), [100_000_000, 0]);
+    }
+    for accounts in [0..0, 0..1025] {
+        let (_, problem) = read_accounts(accounts).await;
+        assert!(problem["detail"].as_str().unwrap().contains("1 to 1024 addresses"), "{problem}");
+    }
+}

@@ -1,0 +1,71 @@
+//! The opening fee is 10, and account 1 receives it. Accounts from 10 on are not in the genesis.
+
+use std::time::Duration;
+
+use quorumpay_ledger::{Ledger, OpeningAllowance};
+use quorumpay_protocol::{Amount, message::RefusalReason::OpeningFee, testing::TestNetwork};
+
+use crate::support::{apply_batch, create_ledger, hash_batch, vote_on};
+
+fn create_fixture(burst_count: u32, fee_account: usize) -> (TestNetwork, Ledger) {
+    let network = TestNetwork::new(4, &[100; 10]).with_opening_fee(Amount(10), fee_account);
+    let mut ledger = create_ledger(&network);
+    ledger.set_opening_allowance(OpeningAllowance::new(burst_count, Duration::from_secs(10)));
+    (network, ledger)
+}
+
+#[test]
+fn last_output_must_pay_for_each_distinct_new_recipient() {
+    let cases: [(_, _, &[_], _); 10] = [
+        (1, 0, &[(2, 1), (3, 1)], None),
+        (1, 0, &[(10, 1)], Some(OpeningFee)),
+        (1, 0, &[(10, 1), (1, 10)], None),
+        (1, 0, &[(10, 1), (10, 1), (2, 1), (1, 10)], None),
+        (1, 0, &[(10, 1), (11, 1), (1, 19)], Some(OpeningFee)),
+        (1, 0, &[(10, 1), (11, 1), (1, 20)], None),
+        (1, 0, &[(1, 10), (10, 10)], Some(OpeningFee)),
+        (1, 0, &[(10, 1), (2, 10)], Some(OpeningFee)),
+        (1, 1, &[(10, 1), (11, 1)], None),
+        (20, 0, &[(10, 1), (20, 10)], None),
+    ];
+    for (fee_account, sender, outputs, expected) in cases {
+        let (network, mut ledger) = create_fixture(0, fee_account);
+        let transfer = network.sign_transfer(sender, 0, outputs);
+        assert_eq!(vote_on(&mut ledger, &[transfer]), [expected], "{outputs:?}");
+        assert_eq!(ledger.get_counts().locks, u64::from(expected.is_none()));
+    }
+}
+
+#[test]
+fn allowance_is_charged_once_per_lock_and_refills_up_to_its_burst() {
+    let (network, mut ledger) = create_fixture(2, 1);
+    let mut is_accepted = |time_s, sender, outputs: &[_]| {
+        let hashed = hash_batch(&ledger, &[network.sign_transfer(sender, 0, outputs)]);
+        let precheck = ledger.precheck_batch(&hashed.batch);
+        ledger.lock_batch(&hashed, &precheck, Duration::from_secs(time_s)).0.is_empty()
+    };
+    assert!(is_accepted(0, 0, &[(10, 1), (11, 1), (1, 10)]));
+    assert!(!is_accepted(0, 2, &[(12, 1), (13, 1)]));
+    assert!(is_accepted(0, 3, &[(14, 1)]));
+    assert!(is_accepted(0, 3, &[(14, 1)]));
+    assert!(!is_accepted(19, 2, &[(12, 1), (13, 1)]));
+    assert!(is_accepted(20, 2, &[(12, 1), (13, 1)]));
+    assert!(!is_accepted(9999, 4, &[(15, 1), (16, 1), (17, 1)]));
+}
+
+#[test]
+fn account_that_opens_after_the_precheck_needs_no_fee() {
+    let (network, mut ledger) = create_fixture(0, 1);
+    let hashed = hash_batch(&ledger, &[network.sign_transfer(0, 0, &[(10, 1)])]);
+    let precheck = ledger.precheck_batch(&hashed.batch);
+    apply_batch(&network, &mut ledger, &[network.sign_transfer(2, 0, &[(10, 1)])]);
+    assert_eq!(ledger.lock_batch(&hashed, &precheck, Duration::ZERO).1, []);
+}
+
+#[test]
+fn recovery_adopts_an_unpaid_lock_without_an_allowance() {
+    let (network, mut ledger) = create_fixture(0, 1);
+    let unpaid = [network.sign_transfer(0, 0, &[(10, 1)])];
+    assert_eq!(ledger.adopt_locks(&hash_batch(&ledger, &unpaid), Duration::ZERO), []);
+    assert_eq!(vote_on(&mut ledger, &unpaid), [None]);
+}
