@@ -7,7 +7,9 @@
 //!    newer snapshot exists, so the copy is complete unless one has appeared; then it starts again.
 //! 3. It verifies and copies the snapshot.
 //! 4. It copies the archives. The entries that the snapshot counts were written before step 1 and
-//!    never change. A partial tail beyond them is truncated when the archive is opened.
+//!    never change. A partial tail beyond them is truncated when the archive is opened. Each
+//!    archive's start is copied last, so it covers the segments that were pruned meanwhile. The caller
+//!    checks that it has not passed the snapshot.
 //! 5. It writes a manifest with each file's checksum. A backup without one is incomplete.
 //!
 //! The watermark is never copied, and a restore marks its log, so that log is always `Lost`.
@@ -19,7 +21,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::archive::ArchiveNames;
 use crate::disk::{
-    copy_prefix, discard_files, open_required, read_required, replace_file, visit_contents,
+    copy_prefix, discard_files, open_if_present, open_required, read_required, replace_file,
+    visit_contents,
 };
 use crate::format::{Magic, compute_checksum, decode_envelope, encode_envelope};
 use crate::log::{
@@ -80,11 +83,13 @@ pub fn create_backup(
         copy_file(&*snapshot.file, destination, &snapshot.name)?;
     }
     for &(disk, archive_name) in archives {
-        let ArchiveNames { prefix, index, .. } = ArchiveNames::new(archive_name);
-        copy_file(&*open_required(disk, &index, OpenMode::Read)?, destination, &index)?;
-        for name in disk.list_files()?.iter().filter(|&n| n.starts_with(&prefix) && *n != index) {
-            copy_file(&*open_required(disk, name, OpenMode::Read)?, destination, name)?;
+        let ArchiveNames { prefix, head, .. } = ArchiveNames::new(archive_name);
+        for name in disk.list_files()?.iter().filter(|&n| n.starts_with(&prefix) && *n != head) {
+            if let Some(file) = open_if_present(disk, name, OpenMode::Read)? {
+                copy_file(&*file, destination, name)?;
+            }
         }
+        copy_file(&*open_required(disk, &head, OpenMode::Read)?, destination, &head)?;
     }
     destination.sync_directory()?;
     let names = destination.list_files()?;

@@ -30,6 +30,14 @@ pub enum StorageError {
     /// An archive lacks entries that a snapshot recorded as durable.
     #[error("archive {name} has {actual_count} entries, expected at least {expected_count}")]
     ArchiveTooShort { name: String, expected_count: u64, actual_count: u64 },
+    /// An archive has pruned the last entry that a snapshot recorded, so that snapshot is outdated.
+    #[error(
+        "archive {name} has pruned {pruned_count} entries, expected fewer than {expected_count}"
+    )]
+    ArchiveTooNew { name: String, expected_count: u64, pruned_count: u64 },
+    /// An archive's entry was deleted on purpose.
+    #[error("archive entry {number} is pruned")]
+    Pruned { number: u64 },
     /// A payload exceeds [`MAX_PAYLOAD_SIZE`](crate::MAX_PAYLOAD_SIZE).
     #[error("payload of {0} bytes exceeds the limit of {limit}", limit = crate::MAX_PAYLOAD_SIZE)]
     PayloadTooLarge(usize),
@@ -48,7 +56,13 @@ pub enum StorageError {
 impl StorageError {
     /// Whether stored data is proven missing or damaged, so that a retry cannot succeed.
     pub fn is_data_loss(&self) -> bool {
-        matches!(self, Self::Missing(_) | Self::Corrupt { .. } | Self::ArchiveTooShort { .. })
+        matches!(
+            self,
+            Self::Missing(_)
+                | Self::Corrupt { .. }
+                | Self::ArchiveTooShort { .. }
+                | Self::ArchiveTooNew { .. }
+        )
     }
 
     /// Whether the file system or the user's quota is full.

@@ -1,6 +1,6 @@
 //! Operations on a validator's directories: checks, initialization, backup and restore.
 
-use std::{fs::File, path::Path};
+use std::{fs::File, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumpay_protocol::genesis::{GenesisError, read_genesis};
@@ -78,9 +78,10 @@ pub fn initialize(config: &Config, max_log_bytes: u64) -> Result<()> {
 pub fn create_backup(config: &Config, destination: &Path) -> Result<BackupSummary> {
     let disks = Directories::new(config)?.get_disks();
     let (data, path) = (config.data_directory.display(), destination.display());
-    let destination = OsDisk::open(destination)?;
+    let destination = Arc::new(OsDisk::open(destination)?);
     ensure!(destination.list_files()?.is_empty(), "the destination {path} is not empty");
-    quorumpay_storage::create_backup(&disks.data, &disks.get_archives(), &destination)
+    disks
+        .create_backup(destination)
         .with_context(|| format!("cannot back up `data_directory` {data} into {path}"))
 }
 

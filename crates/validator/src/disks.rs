@@ -4,8 +4,8 @@ use std::{io, sync::Arc};
 
 use quorumpay_ledger::{ChangeLog, LedgerLoader, LoadError};
 use quorumpay_storage::{
-    Archive, CommitPosition, Disk, Inspection, Integrity, Log, LogDisks, RetainedFiles,
-    StorageError, repair_snapshot,
+    Archive, BackupSummary, CommitPosition, Disk, Inspection, Integrity, Log, LogDisks,
+    RetainedFiles, StorageError, repair_snapshot,
 };
 
 pub(crate) const RECORD_ARCHIVE: &str = "records";
@@ -34,6 +34,24 @@ impl Disks {
 
     pub(crate) fn get_archives(&self) -> [(&dyn Disk, &'static str); 2] {
         [(&*self.archive, RECORD_ARCHIVE), (&*self.archive, LOCK_ARCHIVE)]
+    }
+
+    /// Copies the files of a validator, which may be running, into the empty directory `destination`.
+    pub(crate) fn create_backup(
+        &self,
+        destination: Arc<dyn Disk>,
+    ) -> anyhow::Result<BackupSummary> {
+        let summary =
+            quorumpay_storage::create_backup(&self.data, &self.get_archives(), &*destination)?;
+        let [data, archive, watermark] = [(); 3].map(|()| destination.clone());
+        let copy = Self { data, archive, watermark };
+        if let Err(error) =
+            copy.check_snapshot_archives(Log::inspect(&copy.get_log_disks())?.first_chunk)
+        {
+            destination.list_files()?.iter().try_for_each(|name| destination.remove_file(name))?;
+            anyhow::bail!("{error}; repeat the backup if the validator has pruned meanwhile");
+        }
+        Ok(summary)
     }
 
     /// Succeeds if the directories hold the watermark's log and its archives, and returns those
@@ -152,6 +170,10 @@ impl Disks {
                 self.read_archive_chain(name, 0)?;
             }
         }
+        self.check_snapshot_archives(first_chunk)
+    }
+
+    fn check_snapshot_archives(&self, first_chunk: Option<Vec<u8>>) -> Result<(), OpenError> {
         let snapshot_log =
             first_chunk.as_deref().map(LedgerLoader::read_snapshot_log).transpose()?;
         self.check_archives(&snapshot_log.unwrap_or_default()).map(drop)

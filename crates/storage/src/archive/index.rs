@@ -1,12 +1,12 @@
 //! The archive's file names and index format.
 //!
-//! The index is an array of [`RECORD_SIZE`]-byte records. The first is an envelope with the format
-//! version, and record N + 1 describes entry N. Data files hold the bare payloads.
+//! An index file is an array of [`RECORD_SIZE`]-byte records. The first is an envelope with the format
+//! version, and each other describes one entry. Data files hold the bare payloads.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::MAX_PAYLOAD_SIZE;
 use crate::format::{Magic, append_encoded, compute_checksum, format_numbered_name};
-use crate::{MAX_PAYLOAD_SIZE, Result, StorageError};
 
 pub(super) const MAGIC: Magic = *b"QPAR";
 pub(super) const RECORD_SIZE: usize = 96;
@@ -16,7 +16,9 @@ const BODY_SIZE: usize = RECORD_SIZE - size_of::<u64>();
 pub(crate) struct ArchiveNames {
     /// The prefix of every file of the archive, and of no other.
     pub(crate) prefix: String,
-    pub(crate) index: String,
+    /// The index of the first segment or, once that is pruned, the archive's start. It always exists.
+    pub(crate) head: String,
+    pub(super) index_prefix: String,
     pub(super) data_prefix: String,
 }
 
@@ -24,7 +26,19 @@ impl ArchiveNames {
     pub(crate) fn new(name: &str) -> Self {
         assert!(!name.contains(['.', '/']), "archive name {name:?} contains '.' or '/'");
         let prefix = format!("archive.{name}.");
-        Self { index: format!("{prefix}index"), data_prefix: format!("{prefix}data."), prefix }
+        Self {
+            head: format!("{prefix}index"),
+            index_prefix: format!("{prefix}index."),
+            data_prefix: format!("{prefix}data."),
+            prefix,
+        }
+    }
+
+    pub(super) fn get_index_name(&self, first_entry: u64) -> String {
+        match first_entry {
+            0 => self.head.clone(),
+            _ => format_numbered_name(&self.index_prefix, first_entry),
+        }
     }
 
     pub(super) fn get_data_name(&self, file_number: u32) -> String {
@@ -48,9 +62,9 @@ pub(super) struct IndexRecord {
     pub(super) payload_checksum: u64,
 }
 
-/// Returns the offset in the index of the record of entry `number`.
-pub(super) fn get_record_offset(number: u64) -> u64 {
-    (number + 1) * RECORD_SIZE as u64
+/// Returns the offset in an index file of the record that follows `entry_count` others.
+pub(super) fn get_record_offset(entry_count: u64) -> u64 {
+    (entry_count + 1) * RECORD_SIZE as u64
 }
 
 impl IndexRecord {
@@ -61,14 +75,12 @@ impl IndexRecord {
         output.extend(compute_checksum(number, &output[start..]).to_le_bytes());
     }
 
-    pub(super) fn decode(number: u64, bytes: &[u8; RECORD_SIZE], file: &str) -> Result<Self> {
-        let (record, checksum): (Self, u64) = borsh::from_slice(bytes)?;
-        if checksum != compute_checksum(number, &bytes[..BODY_SIZE])
-            || record.payload_length as usize > MAX_PAYLOAD_SIZE
-        {
-            return Err(StorageError::new_corrupt(file, get_record_offset(number)));
-        }
-        Ok(record)
+    /// Returns `None` if `bytes` are corrupt.
+    pub(super) fn decode(number: u64, bytes: &[u8; RECORD_SIZE]) -> Option<Self> {
+        let (record, checksum): (Self, u64) = borsh::from_slice(bytes).ok()?;
+        let is_intact = checksum == compute_checksum(number, &bytes[..BODY_SIZE])
+            && record.payload_length as usize <= MAX_PAYLOAD_SIZE;
+        is_intact.then_some(record)
     }
 
     pub(super) fn get_end(&self) -> DataLocation {

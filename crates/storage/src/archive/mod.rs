@@ -1,28 +1,27 @@
-//! An append-only sequence of numbered entries, in constant memory.
+//! An append-only sequence of numbered entries, whose oldest segments can be pruned.
 //!
 //! The archive is never synced on the commit path, because its tail can be recomputed: a snapshot
 //! records how many entries were durable, [`Archive::open`] truncates to that count, and the
 //! caller's log replay appends the rest again.
 
 mod index;
+mod layout;
 mod reader;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use parking_lot::Mutex;
-
 pub(crate) use index::ArchiveNames;
 use index::{DataLocation, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
-use reader::ArchiveState;
+use layout::Layout;
+pub use layout::{ArchiveStart, Segment};
 pub use reader::{ArchiveEntry, ArchiveReader};
+use reader::{ArchiveState, SegmentFiles};
 
-use crate::disk::{
-    copy_prefix, discard_files, list_numbered_files, open_if_present, open_required, visit_contents,
-};
-use crate::format::{check_payload_size, compute_checksum, decode_envelope, encode_envelope};
-use crate::{Disk, File, OpenMode, Result, StorageError};
+use crate::disk::{copy_prefix, discard_files, open_required, visit_contents};
+use crate::format::{check_payload_size, compute_checksum, encode_envelope};
+use crate::{Disk, OpenMode, Result};
 
 /// A year at 10 MB/s is 73,000 files, and a file is far below any file system's size limit.
 const DEFAULT_DATA_FILE_SIZE: u64 = 4 << 30;
@@ -33,38 +32,53 @@ const COPY_NAME: &str = "archive-copy.tmp";
 pub struct Archive {
     reader: ArchiveReader,
     data_file_size: u64,
-    /// The last data file that exists.
-    data_file: Option<Arc<dyn File>>,
-    /// Where the next payload goes, unless it starts a new file.
+    /// The files of the last segment that exists.
+    files: Option<Arc<SegmentFiles>>,
+    /// Where the next payload goes, unless it starts a new segment.
     end: DataLocation,
-    unflushed_records: Vec<u8>,
-    /// One run of payloads for each data file.
-    unflushed_data: VecDeque<(DataLocation, Vec<u8>)>,
+    length: u64,
+    unflushed: VecDeque<UnflushedRun>,
+}
+
+/// Consecutive entries of one segment.
+struct UnflushedRun {
+    first_entry: u64,
+    start: DataLocation,
+    records: Vec<u8>,
+    payloads: Vec<u8>,
 }
 
 impl Archive {
     /// Opens the archive `name`, which contains no '.' or '/', and truncates it to `durable_count`
     /// entries. With a count of 0, the archive need not exist.
     ///
-    /// Verifies the last entry and that all data files exist. An archive that is short or damaged
+    /// Verifies the last entry and that all files exist. An archive that is short or damaged
     /// gives an error with [`StorageError::is_data_loss`], and is not modified.
     pub fn open(disk: Arc<dyn Disk>, name: &str, durable_count: u64) -> Result<Self> {
-        let names = ArchiveNames::new(name);
-        let index = match durable_count {
-            0 => create_index(&*disk, &names)?,
-            _ => open_index(&*disk, &names, name, durable_count, OpenMode::Write)?,
+        let (reader, end) = match durable_count {
+            0 => (create_empty(disk, name)?, DataLocation::default()),
+            _ => open_verified(disk, name, durable_count)
+                .map(|(reader, last)| (reader, last.get_end()))?,
         };
-        let reader = create_reader(disk, names, index, durable_count);
-        let mut archive = Self {
+        let ArchiveState { disk, names, layout, written_files, .. } = &*reader.0;
+        let mut files = None;
+        if let Some(Segment { entries, byte_count, .. }) = layout.lock().segments.back_mut() {
+            let last =
+                SegmentFiles::open(&reader.0, entries.start, end.file_number, OpenMode::Write)?;
+            *byte_count -= last.data.get_length()? - end.offset;
+            last.data.set_length(end.offset)?;
+            last.index.set_length(get_record_offset(entries.end - entries.start))?;
+            written_files.lock().push(files.insert(Arc::new(last)).clone());
+        }
+        layout.lock().remove_other_files(&**disk, names)?;
+        Ok(Self {
             reader,
             data_file_size: DEFAULT_DATA_FILE_SIZE,
-            data_file: None,
-            end: DataLocation::default(),
-            unflushed_records: Vec::new(),
-            unflushed_data: VecDeque::new(),
-        };
-        archive.truncate_files(durable_count)?;
-        Ok(archive)
+            files,
+            end,
+            length: durable_count,
+            unflushed: VecDeque::new(),
+        })
     }
 
     /// Makes the checks of [`Self::open`] without modifying anything, and returns the chain of entry
@@ -74,30 +88,29 @@ impl Archive {
         name: &str,
         durable_count: u64,
     ) -> Result<Option<[u8; 32]>> {
-        let names = ArchiveNames::new(name);
-        if durable_count == 0 {
-            return open_required(&*disk, &names.index, OpenMode::Read).map(|_| None);
+        match durable_count {
+            0 => open_required(&*disk, &ArchiveNames::new(name).head, OpenMode::Read).map(|_| None),
+            _ => open_verified(disk, name, durable_count).map(|(_, last)| Some(last.chain)),
         }
-        let index = open_index(&*disk, &names, name, durable_count, OpenMode::Read)?;
-        let last = verify_last_entry(&create_reader(disk, names, index, durable_count))?;
-        Ok(last.map(|record| record.chain))
     }
 
-    /// Makes the file contents that a killed writer has left durable. The index and the last data file
-    /// are rewritten, because a sync alone skips the pages of a failed `fdatasync`.
+    /// Makes the file contents that a killed writer has left durable. The last segment is rewritten,
+    /// because a sync alone skips the pages of a failed `fdatasync`.
     pub fn sync_files(disk: &dyn Disk, name: &str) -> Result<()> {
         let names = ArchiveNames::new(name);
-        let mut file_names = disk.list_files()?;
-        file_names.retain(|name| name.starts_with(&names.data_prefix));
-        for name in file_names.pop().into_iter().chain([names.index]) {
-            let Some(file) = open_if_present(disk, &name, OpenMode::Write)? else { continue };
-            visit_contents(&*file, file.get_length()?, |bytes, offset| {
-                file.write_all_at(bytes, offset)
-            })?;
-            file.sync()?;
-        }
-        for name in file_names {
-            disk.open_file(&name, OpenMode::Write)?.sync()?;
+        let file_names = disk.list_files()?;
+        for prefix in [&names.data_prefix, &names.head] {
+            let matching = (file_names.iter())
+                .filter(|name| name.starts_with(prefix) && !name.ends_with(".tmp"));
+            for (age, name) in matching.rev().enumerate() {
+                let file = disk.open_file(name, OpenMode::Write)?;
+                if age == 0 {
+                    visit_contents(&*file, file.get_length()?, |bytes, offset| {
+                        file.write_all_at(bytes, offset)
+                    })?;
+                }
+                file.sync()?;
+            }
         }
         Ok(())
     }
@@ -108,20 +121,22 @@ impl Archive {
     pub fn detach(disk: Arc<dyn Disk>, name: &str, durable_count: u64) -> Result<()> {
         let names = ArchiveNames::new(name);
         if durable_count == 0 {
-            return Ok(crate::replace_file(&*disk, &names.index, &encode_envelope(MAGIC, &()))?);
+            return Ok(crate::replace_file(&*disk, &names.head, &encode_envelope(MAGIC, &()))?);
         }
-        let index = open_index(&*disk, &names, name, durable_count, OpenMode::Read)?;
-        let reader = create_reader(disk, names, index, durable_count);
-        let end = verify_last_entry(&reader)?.expect("`durable_count` is positive").get_end();
-        let ArchiveState { disk, names, .. } = &*reader.0;
-        for file_number in 0..end.file_number {
-            disk.open_file(&names.get_data_name(file_number), OpenMode::Write)?.sync()?;
+        let (reader, last) = open_verified(disk.clone(), name, durable_count)?;
+        let (segments, end) = (reader.list_segments(), last.get_end());
+        let entries = &segments.last().expect("`durable_count` is positive").entries;
+        let copies = [
+            (names.get_index_name(entries.start), get_record_offset(entries.end - entries.start)),
+            (names.get_data_name(end.file_number), end.offset),
+        ];
+        for name in segments.iter().flat_map(|segment| segment.iter_file_names(&names)) {
+            if copies.iter().all(|(copied, _)| *copied != name) {
+                disk.open_file(&name, OpenMode::Write)?.sync()?;
+            }
         }
-        for (name, length) in [
-            (&names.index, get_record_offset(durable_count)),
-            (&names.get_data_name(end.file_number), end.offset),
-        ] {
-            copy_prefix(&*disk.open_file(name, OpenMode::Read)?, length, &**disk, COPY_NAME)?;
+        for (ref name, length) in copies {
+            copy_prefix(&*disk.open_file(name, OpenMode::Read)?, length, &*disk, COPY_NAME)?;
             disk.rename_file(COPY_NAME, name)?;
             disk.sync_directory()?;
         }
@@ -134,29 +149,7 @@ impl Archive {
         Self::open(disk, name, 0)
     }
 
-    fn truncate_files(&mut self, entry_count: u64) -> Result<()> {
-        let shared = &*self.reader.0;
-        let ArchiveState { disk, names, .. } = shared;
-        let file_numbers = list_numbered_files(&**disk, &names.data_prefix)?;
-        let mut file_count = 0;
-        if let Some(last) = verify_last_entry(&self.reader)? {
-            self.end = last.get_end();
-            file_count = self.end.file_number.saturating_add(1);
-            let file =
-                disk.open_file(&names.get_data_name(self.end.file_number), OpenMode::Write)?;
-            file.set_length(self.end.offset)?;
-            shared.written_files.lock().push(self.data_file.insert(file.into()).clone());
-        }
-        shared.index.set_length(get_record_offset(entry_count))?;
-        for &file_number in file_numbers.range(u64::from(file_count)..=u32::MAX.into()) {
-            disk.remove_file(&names.get_data_name(file_number as u32))?;
-        }
-        shared.file_count.store(file_count, SeqCst);
-        *shared.synced_file_count.lock() = Some(file_count);
-        Ok(())
-    }
-
-    /// Sets the size in bytes at which a new data file starts. The default is 4 GiB.
+    /// Sets the size of a data file at which a new segment starts. The default is 4 GiB.
     pub fn set_data_file_size(&mut self, data_file_size: u64) {
         self.data_file_size = data_file_size;
     }
@@ -168,7 +161,7 @@ impl Archive {
 
     /// Returns the number of entries, unflushed ones included.
     pub fn get_length(&self) -> u64 {
-        self.reader.get_length() + (self.unflushed_records.len() / RECORD_SIZE) as u64
+        self.length
     }
 
     /// Buffers an entry, without I/O, and returns its number.
@@ -178,111 +171,74 @@ impl Archive {
         if start.offset >= self.data_file_size.max(1) {
             start = DataLocation { file_number: start.file_number + 1, offset: 0 };
         }
-        match self.unflushed_data.back_mut() {
-            Some((run_start, bytes)) if run_start.file_number == start.file_number => {
-                bytes.extend_from_slice(payload);
-            }
-            _ => self.unflushed_data.push_back((start, payload.to_vec())),
+        let number = self.length;
+        if self.unflushed.back().is_none_or(|run| run.start.file_number != start.file_number) {
+            let (records, payloads) = (Vec::new(), Vec::new());
+            self.unflushed.push_back(UnflushedRun {
+                first_entry: number,
+                start,
+                records,
+                payloads,
+            });
         }
+        let run = self.unflushed.back_mut().expect("a run was found or added");
         let payload_checksum = compute_checksum(0, payload);
         let record = IndexRecord { id, chain, start, payload_length, payload_checksum };
-        let number = self.get_length();
-        record.encode(number, &mut self.unflushed_records);
+        record.encode(number, &mut run.records);
+        run.payloads.extend_from_slice(payload);
         self.end = record.get_end();
+        self.length += 1;
         Ok(number)
     }
 
     /// Makes the buffered entries visible to readers, with one write per file and no sync. After
     /// an error, such as a full disk, they stay buffered and the call may be repeated.
     pub fn flush(&mut self) -> Result<()> {
-        if self.unflushed_records.is_empty() {
-            return Ok(());
-        }
         let shared = &*self.reader.0;
-        while let Some((start, bytes)) = self.unflushed_data.front() {
-            let file = match &mut self.data_file {
-                Some(file) if start.file_number < shared.file_count.load(SeqCst) => file,
-                data_file => {
-                    let name = shared.names.get_data_name(start.file_number);
-                    let file =
-                        data_file.insert(shared.disk.open_file(&name, OpenMode::Create)?.into());
-                    shared.written_files.lock().push(file.clone());
-                    shared.file_count.store(start.file_number + 1, SeqCst);
-                    file
-                }
+        while let Some(UnflushedRun { first_entry, start, records, payloads }) =
+            self.unflushed.front()
+        {
+            let files = match &mut self.files {
+                Some(files) if files.file_number == start.file_number => files,
+                files => files.insert(shared.create_segment(*first_entry, start.file_number)?),
             };
-            file.write_all_at(bytes, start.offset)?;
-            shared.unsynced_bytes.fetch_add(bytes.len() as u64, SeqCst);
-            self.unflushed_data.pop_front();
+            files.data.write_all_at(payloads, start.offset)?;
+            files
+                .index
+                .write_all_at(records, get_record_offset(first_entry - files.first_entry))?;
+            let byte_count = (records.len() + payloads.len()) as u64;
+            shared.unsynced_bytes.fetch_add(byte_count, SeqCst);
+            let mut layout = shared.layout.lock();
+            let segment = layout.segments.back_mut().expect("the last segment is never pruned");
+            segment.entries.end += (records.len() / RECORD_SIZE) as u64;
+            segment.byte_count += byte_count;
+            self.unflushed.pop_front();
         }
-        let offset = get_record_offset(self.reader.get_length());
-        shared.index.write_all_at(&self.unflushed_records, offset)?;
-        shared.unsynced_bytes.fetch_add(self.unflushed_records.len() as u64, SeqCst);
-        shared.length.store(self.get_length(), SeqCst);
-        self.unflushed_records.clear();
+        shared.length.store(self.length, SeqCst);
         Ok(())
     }
 }
 
-fn create_reader(
-    disk: Arc<dyn Disk>,
-    names: ArchiveNames,
-    index: Box<dyn File>,
-    durable_count: u64,
-) -> ArchiveReader {
-    ArchiveReader(Arc::new(ArchiveState {
-        disk,
-        names,
-        index,
-        length: durable_count.into(),
-        file_count: 0.into(),
-        written_files: Mutex::default(),
-        last_read_file: Mutex::new(None),
-        unsynced_bytes: 0.into(),
-        synced_file_count: Mutex::new(Some(0)),
-    }))
-}
-
-/// Returns the record of the last entry, if its payload is intact and every data file up to it exists.
-fn verify_last_entry(reader: &ArchiveReader) -> Result<Option<IndexRecord>> {
-    let Some(last) = reader.read_records(reader.get_length().saturating_sub(1), 1)?.pop() else {
-        return Ok(None);
-    };
-    reader.read_payload(&last)?;
-    let ArchiveState { disk, names, .. } = &*reader.0;
-    let file_numbers = list_numbered_files(&**disk, &names.data_prefix)?;
-    match (0..=last.start.file_number).find(|&number| !file_numbers.contains(&number.into())) {
-        Some(gap) => Err(StorageError::Missing(names.get_data_name(gap))),
-        None => Ok(Some(last)),
-    }
-}
-
-/// The name is made durable, so that a missing index always means a missing directory or a loss.
-fn create_index(disk: &dyn Disk, names: &ArchiveNames) -> Result<Box<dyn File>> {
-    let index = disk.open_file(&names.index, OpenMode::Create)?;
-    index.write_all_at(&encode_envelope(MAGIC, &()), 0)?;
+/// The head's name is made durable, so that a missing one always means a missing directory or a loss.
+fn create_empty(disk: Arc<dyn Disk>, name: &str) -> Result<ArchiveReader> {
+    let names = ArchiveNames::new(name);
+    disk.open_file(&names.head, OpenMode::Create)?.write_all_at(&encode_envelope(MAGIC, &()), 0)?;
     disk.sync_directory()?;
-    Ok(index)
+    Ok(ArchiveReader::new(disk, names, Layout::default(), 0))
 }
 
-fn open_index(
-    disk: &dyn Disk,
-    names: &ArchiveNames,
+/// Returns a reader of the first `entry_count` entries and the record of the last, if that entry is
+/// intact and every file exists. `entry_count` is positive.
+fn open_verified(
+    disk: Arc<dyn Disk>,
     name: &str,
-    expected_count: u64,
-    mode: OpenMode,
-) -> Result<Box<dyn File>> {
-    let index = open_required(disk, &names.index, mode)?;
-    let actual_count = (index.get_length()? / RECORD_SIZE as u64).saturating_sub(1);
-    if actual_count < expected_count {
-        return Err(StorageError::ArchiveTooShort {
-            name: name.into(),
-            expected_count,
-            actual_count,
-        });
-    }
-    let mut header = [0; RECORD_SIZE];
-    index.read_exact_at(&mut header, 0)?;
-    decode_envelope::<()>(MAGIC, &names.index, &header)?;
-    Ok(index)
+    entry_count: u64,
+) -> Result<(ArchiveReader, IndexRecord)> {
+    let layout = Layout::find_indexes(&*disk, name, entry_count)?;
+    let reader = ArchiveReader::new(disk, ArchiveNames::new(name), layout, entry_count);
+    let last = reader.read_records(entry_count - 1, 1)?.remove(0);
+    reader.read_payload(&last)?;
+    let ArchiveState { disk, names, layout, .. } = &*reader.0;
+    layout.lock().add_data_files(&**disk, names, last.start.file_number.saturating_add(1))?;
+    Ok((reader, last))
 }

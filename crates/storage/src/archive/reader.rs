@@ -1,13 +1,14 @@
-//! Concurrent reads and syncs of an archive.
+//! Concurrent reads, syncs and pruning of an archive.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
-use super::index::{ArchiveNames, IndexRecord, RECORD_SIZE, get_record_offset};
+use super::index::{ArchiveNames, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
+use super::layout::{ArchiveStart, Layout, Segment};
 use crate::disk::{SYNC_STEP_SIZE, open_required, try_read_at};
-use crate::format::compute_checksum;
+use crate::format::{compute_checksum, encode_envelope};
 use crate::{Disk, File, OpenMode, Result, StorageError};
 
 /// One entry of an archive.
@@ -21,32 +22,167 @@ pub struct ArchiveEntry {
     pub payload: Vec<u8>,
 }
 
+/// The writer's handles of one segment.
+pub(super) struct SegmentFiles {
+    pub(super) first_entry: u64,
+    pub(super) file_number: u32,
+    pub(super) index: Box<dyn File>,
+    pub(super) data: Box<dyn File>,
+}
+
+impl SegmentFiles {
+    pub(super) fn open(
+        ArchiveState { disk, names, .. }: &ArchiveState,
+        first_entry: u64,
+        file_number: u32,
+        mode: OpenMode,
+    ) -> Result<Self> {
+        let data = disk.open_file(&names.get_data_name(file_number), mode)?;
+        let index = disk.open_file(&names.get_index_name(first_entry), mode)?;
+        Ok(Self { first_entry, file_number, index, data })
+    }
+}
+
+/// The file of the last read, with its number. Opening it costs more than a small read, and a single
+/// handle keeps the number of descriptors independent of history.
+#[derive(Default)]
+struct FileCache(Mutex<Option<(u64, Arc<dyn File>)>>);
+
+impl FileCache {
+    fn open_file(
+        &self,
+        disk: &dyn Disk,
+        number: u64,
+        get_name: impl FnOnce() -> String,
+    ) -> Result<Arc<dyn File>> {
+        if let Some((cached_number, file)) = &*self.0.lock()
+            && *cached_number == number
+        {
+            return Ok(file.clone());
+        }
+        let file: Arc<dyn File> = open_required(disk, &get_name(), OpenMode::Read)?.into();
+        *self.0.lock() = Some((number, file.clone()));
+        Ok(file)
+    }
+}
+
 pub(super) struct ArchiveState {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) names: ArchiveNames,
-    pub(super) index: Box<dyn File>,
-    /// The number of flushed entries.
+    pub(super) layout: Mutex<Layout>,
+    /// The number of flushed entries, pruned ones included.
     pub(super) length: AtomicU64,
-    /// The data files below this number exist.
-    pub(super) file_count: AtomicU32,
-    /// The writer's handles of the data files that may have unsynced writes, in file order. Linux
-    /// guarantees to report a write-back error only on descriptors that were open when it occurred.
-    pub(super) written_files: Mutex<Vec<Arc<dyn File>>>,
-    /// The data file of the last read, with its number. Opening it costs more than a small read, and
-    /// a single handle keeps the number of descriptors independent of history.
-    pub(super) last_read_file: Mutex<Option<(u32, Arc<dyn File>)>>,
+    /// The segments that may have unsynced writes, in order. Linux guarantees to report a write-back
+    /// error only on descriptors that were open when it occurred.
+    pub(super) written_files: Mutex<Vec<Arc<SegmentFiles>>>,
     pub(super) unsynced_bytes: AtomicU64,
-    /// The value of `file_count` at the last sync, or `None` after a failed sync.
-    pub(super) synced_file_count: Mutex<Option<u32>>,
+    index_cache: FileCache,
+    data_cache: FileCache,
+    /// The number of data files whose names are durable, or `None` after a failed sync.
+    synced_file_count: Mutex<Option<u32>>,
+}
+
+impl ArchiveState {
+    pub(super) fn create_segment(
+        &self,
+        first_entry: u64,
+        file_number: u32,
+    ) -> Result<Arc<SegmentFiles>> {
+        let files = Arc::new(SegmentFiles::open(self, first_entry, file_number, OpenMode::Create)?);
+        files.index.write_all_at(&encode_envelope(MAGIC, &()), 0)?;
+        self.written_files.lock().push(files.clone());
+        self.layout.lock().segments.push_back(Segment {
+            entries: first_entry..first_entry,
+            byte_count: get_record_offset(0),
+            data_files: file_number..file_number + 1,
+        });
+        Ok(files)
+    }
 }
 
 /// Reads the flushed entries of an [`Archive`](super::Archive) from any thread, without blocking
-/// its writer. Every read verifies checksums and reports damage as [`StorageError::Corrupt`].
+/// its writer. Every read verifies checksums and reports damage as [`StorageError::Corrupt`], and a
+/// pruned entry as [`StorageError::Pruned`].
 #[derive(Clone)]
 pub struct ArchiveReader(pub(super) Arc<ArchiveState>);
 
 impl ArchiveReader {
-    /// Returns the number of flushed entries.
+    pub(super) fn new(
+        disk: Arc<dyn Disk>,
+        names: ArchiveNames,
+        layout: Layout,
+        length: u64,
+    ) -> Self {
+        Self(Arc::new(ArchiveState {
+            disk,
+            names,
+            layout: layout.into(),
+            length: length.into(),
+            written_files: Mutex::default(),
+            unsynced_bytes: 0.into(),
+            index_cache: FileCache::default(),
+            data_cache: FileCache::default(),
+            synced_file_count: Mutex::new(Some(0)),
+        }))
+    }
+
+    /// Returns the first entry that is not pruned.
+    pub fn get_start(&self) -> ArchiveStart {
+        self.0.layout.lock().start
+    }
+
+    /// Returns the segments, oldest first. Only the last can still grow.
+    pub fn list_segments(&self) -> Vec<Segment> {
+        let length = self.get_length();
+        let mut segments = Vec::from(self.0.layout.lock().segments.clone());
+        segments.retain_mut(|Segment { entries, .. }| {
+            entries.end = entries.end.min(length);
+            !entries.is_empty()
+        });
+        segments
+    }
+
+    /// Returns the size of all segments.
+    pub fn get_byte_count(&self) -> u64 {
+        self.0.layout.lock().segments.iter().map(|segment| segment.byte_count).sum()
+    }
+
+    /// Deletes the oldest segment if all its entries are below `end`, stores `tag` in the new start,
+    /// and returns whether it did. Only one thread prunes an archive.
+    ///
+    /// Entry `end` must be durable, and counted by each later [`Archive::open`](super::Archive::open).
+    pub fn prune(&self, end: u64, tag: u64) -> Result<bool> {
+        let ArchiveState { disk, names, layout, index_cache, data_cache, .. } = &*self.0;
+        let oldest = layout.lock().segments.front().cloned();
+        let is_prunable = |segment: &Segment| segment.entries.end <= end && end < self.get_length();
+        let Some(segment) = oldest.filter(is_prunable) else { return Ok(false) };
+        let number = segment.entries.end;
+        let start = ArchiveStart { number, chain: self.read_records(number - 1, 1)?[0].chain, tag };
+        start.write(&**disk, names)?;
+        {
+            let mut layout = layout.lock();
+            layout.start = start;
+            layout.segments.pop_front();
+        }
+        // An open handle would keep the space allocated.
+        let _handles = [index_cache, data_cache].map(|cache| cache.0.lock().take());
+        for name in segment.iter_file_names(names).filter(|name| *name != names.head) {
+            disk.remove_file(&name)?;
+        }
+        Ok(true)
+    }
+
+    /// Returns the chain of the entries below `number`, which is at most the length.
+    pub fn read_chain(&self, number: u64) -> Result<[u8; 32]> {
+        let previous = number.checked_sub(1).map(|previous| self.read_records(previous, 1));
+        match (self.get_start(), previous) {
+            (start, _) if start.number == number => Ok(start.chain),
+            (_, Some(records)) => Ok(records?[0].chain),
+            (_, None) => Err(StorageError::Pruned { number }),
+        }
+    }
+
+    /// Returns the number of flushed entries, pruned ones included.
     pub fn get_length(&self) -> u64 {
         self.0.length.load(SeqCst)
     }
@@ -60,7 +196,8 @@ impl ArchiveReader {
     /// Returns entry `number`, counted from 0, or `None` if it is not flushed.
     pub fn read_entry(&self, number: u64) -> Result<Option<ArchiveEntry>> {
         let Some(record) = self.read_records(number, 1)?.pop() else { return Ok(None) };
-        let payload = self.read_payload(&record)?;
+        let payload =
+            self.read_payload(&record).map_err(|error| self.detect_pruning(number, error))?;
         Ok(Some(ArchiveEntry { id: record.id, chain: record.chain, payload }))
     }
 
@@ -89,7 +226,9 @@ impl ArchiveReader {
             records.truncate(last_index + 1);
         }
         for records in records.chunk_by(is_adjacent) {
-            let bytes = self.read_adjacent_payloads(records)?;
+            let bytes = self
+                .read_adjacent_payloads(records)
+                .map_err(|error| self.detect_pruning(start, error))?;
             split_payloads(records, &bytes).try_for_each(|(_, payload)| visit(payload))?;
         }
         Ok(())
@@ -108,16 +247,15 @@ impl ArchiveReader {
     /// Makes every entry that was flushed before this call durable. After a failure, all later
     /// syncs fail until the archive is reopened.
     pub fn sync(&self) -> Result<()> {
-        let ArchiveState { disk, index, written_files, .. } = &*self.0;
+        let ArchiveState { disk, written_files, .. } = &*self.0;
         let mut synced_file_count = self.0.synced_file_count.lock();
         let old_count = synced_file_count.take().ok_or(StorageError::Poisoned("archive"))?;
         self.0.unsynced_bytes.store(0, SeqCst);
-        let new_count = self.0.file_count.load(SeqCst);
         let files = written_files.lock().clone();
-        files.iter().try_for_each(|file| file.sync())?;
-        // The last file may receive more writes.
+        files.iter().try_for_each(|files| files.data.sync().and_then(|()| files.index.sync()))?;
+        // The last segment may receive more writes.
         written_files.lock().drain(..files.len().saturating_sub(1));
-        index.sync()?;
+        let new_count = files.last().map_or(0, |files| files.file_number + 1);
         if new_count > old_count {
             disk.sync_directory()?;
         }
@@ -126,17 +264,45 @@ impl ArchiveReader {
     }
 
     pub(super) fn read_records(&self, start: u64, limit: usize) -> Result<Vec<IndexRecord>> {
-        let ArchiveState { names, index, .. } = &*self.0;
-        let record_count = self.get_length().saturating_sub(start).min(limit as u64) as usize;
-        let mut records = vec![[0; RECORD_SIZE]; record_count];
-        if record_count > 0 {
-            let offset = get_record_offset(start);
-            if !try_read_at(&**index, records.as_flattened_mut(), offset)? {
-                return Err(StorageError::new_corrupt(&names.index, offset));
-            }
+        let end = self.get_length().min(start.saturating_add(limit as u64));
+        let mut records = Vec::new();
+        while let number = start + records.len() as u64
+            && number < end
+        {
+            self.read_segment_records(number, end, &mut records)
+                .map_err(|error| self.detect_pruning(number, error))?;
         }
-        let numbered = records.iter().zip(start..);
-        numbered.map(|(bytes, number)| IndexRecord::decode(number, bytes, &names.index)).collect()
+        Ok(records)
+    }
+
+    /// Appends the records from entry `start` to `end`, or to the end of that entry's segment.
+    fn read_segment_records(
+        &self,
+        start: u64,
+        end: u64,
+        output: &mut Vec<IndexRecord>,
+    ) -> Result<()> {
+        let ArchiveState { disk, names, layout, index_cache, .. } = &*self.0;
+        let entries = layout.lock().find_segment(start)?.entries.clone();
+        let get_name = || names.get_index_name(entries.start);
+        let new_corrupt = |number| {
+            StorageError::new_corrupt(&get_name(), get_record_offset(number - entries.start))
+        };
+        let index = index_cache.open_file(&**disk, entries.start, get_name)?;
+        let mut records = vec![[0; RECORD_SIZE]; (end.min(entries.end) - start) as usize];
+        let offset = get_record_offset(start - entries.start);
+        if !try_read_at(&*index, records.as_flattened_mut(), offset)? {
+            return Err(new_corrupt(start));
+        }
+        for (bytes, number) in records.iter().zip(start..) {
+            output.push(IndexRecord::decode(number, bytes).ok_or_else(|| new_corrupt(number))?);
+        }
+        Ok(())
+    }
+
+    /// Replaces the `error` of a read of entry `number` if the entry has been pruned meanwhile.
+    fn detect_pruning(&self, number: u64, error: StorageError) -> StorageError {
+        if number < self.get_start().number { StorageError::Pruned { number } } else { error }
     }
 
     pub(super) fn read_payload(&self, record: &IndexRecord) -> Result<Vec<u8>> {
@@ -146,10 +312,10 @@ impl ArchiveReader {
     /// Returns the concatenated payloads of `records`, which is not empty.
     fn read_adjacent_payloads(&self, records: &[IndexRecord]) -> Result<Vec<u8>> {
         let start = &records[0].start;
-        let file = self.open_data_file(start.file_number)?;
-        let new_corrupt = |offset| {
-            StorageError::new_corrupt(&self.0.names.get_data_name(start.file_number), offset)
-        };
+        let get_name = || self.0.names.get_data_name(start.file_number);
+        let file =
+            self.0.data_cache.open_file(&*self.0.disk, start.file_number.into(), get_name)?;
+        let new_corrupt = |offset| StorageError::new_corrupt(&get_name(), offset);
         let mut bytes = vec![0; records.iter().map(|record| record.payload_length as usize).sum()];
         if !try_read_at(&*file, &mut bytes, start.offset)? {
             return Err(new_corrupt(start.offset));
@@ -160,19 +326,6 @@ impl ArchiveReader {
             }
         }
         Ok(bytes)
-    }
-
-    fn open_data_file(&self, file_number: u32) -> Result<Arc<dyn File>> {
-        let ArchiveState { disk, names, last_read_file, .. } = &*self.0;
-        if let Some((number, file)) = &*last_read_file.lock()
-            && *number == file_number
-        {
-            return Ok(file.clone());
-        }
-        let file: Arc<dyn File> =
-            open_required(&**disk, &names.get_data_name(file_number), OpenMode::Read)?.into();
-        *last_read_file.lock() = Some((file_number, file.clone()));
-        Ok(file)
     }
 }
 

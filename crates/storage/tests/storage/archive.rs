@@ -71,7 +71,7 @@ fn corrupt_entry_is_an_error_for_that_entry_alone() {
     let fixture = Fixture::new(1);
     let reader = create_archive(&fixture).get_reader();
     fixture.data.corrupt_byte(FIRST_DATA_FILE, 10);
-    fixture.data.corrupt_byte("archive.a.index", 3 * 96 + 40);
+    fixture.data.corrupt_byte("archive.a.index.000000000002", 96 + 40);
     let is_corrupt =
         |number| matches!(reader.read_entry(number), Err(StorageError::Corrupt { .. }));
     assert_eq!([0, 1, 2, 3].map(is_corrupt), [true, false, true, false]);
@@ -111,4 +111,72 @@ fn failed_sync_is_never_followed_by_a_successful_one() {
     fixture.data.fail_next_sync();
     expect_error(reader.sync());
     assert!(matches!(expect_error(reader.sync()), StorageError::Poisoned(_)));
+}
+
+fn read_suffix(reader: &ArchiveReader) -> Vec<Vec<u8>> {
+    let numbers = reader.get_start().number..reader.get_length();
+    numbers.map(|number| reader.read_entry(number).unwrap().unwrap().payload).collect()
+}
+
+/// Returns a synced archive of 12 entries in 4 segments, and its payloads.
+fn create_segments(fixture: &Fixture) -> (Archive, Vec<Vec<u8>>) {
+    let payloads: Vec<_> = (0..12).map(|byte| vec![byte; 2000]).collect();
+    let mut archive = open_archive(fixture, 0).unwrap();
+    append_payloads(&mut archive, &payloads).unwrap();
+    archive.get_reader().sync().unwrap();
+    (archive, payloads)
+}
+
+#[test]
+fn pruning_deletes_only_whole_segments_below_the_end() {
+    let fixture = Fixture::new(1);
+    let (archive, payloads) = create_segments(&fixture);
+    let reader = archive.get_reader();
+    let (chain, byte_count) = (reader.read_chain(6).unwrap(), reader.get_byte_count());
+    assert_eq!([(); 3].map(|()| reader.prune(8, 77).unwrap()), [true, true, false]);
+
+    for reader in [reader, open_archive(&fixture, 12).unwrap().get_reader()] {
+        assert_eq!(reader.get_start(), ArchiveStart { number: 6, chain, tag: 77 });
+        assert_eq!(
+            (reader.read_chain(6).unwrap(), reader.get_byte_count()),
+            (chain, byte_count / 2)
+        );
+        assert_eq!(read_suffix(&reader), payloads[6..]);
+        assert_eq!(reader.read_index(7, 4).unwrap().len(), 4);
+        assert!(matches!(reader.read_entry(5), Err(StorageError::Pruned { number: 5 })));
+        assert!(matches!(reader.read_chain(5), Err(StorageError::Pruned { .. })));
+    }
+    assert!(!fixture.data.save_image().contains_key(FIRST_DATA_FILE));
+    assert!(matches!(expect_error(open_archive(&fixture, 6)), StorageError::ArchiveTooNew { .. }));
+}
+
+#[test]
+fn any_missing_file_of_a_pruned_archive_is_data_loss() {
+    let fixture = Fixture::new(1);
+    assert!(create_segments(&fixture).0.get_reader().prune(3, 0).unwrap());
+    let image = fixture.data.save_image();
+    let names: Vec<_> = image.keys().filter(|name| name.starts_with("archive.")).collect();
+    assert_eq!(names.len(), 7);
+    for name in names {
+        fixture.data.load_image(&image);
+        fixture.data.remove_file(name).unwrap();
+        assert!(expect_error(open_archive(&fixture, 12)).is_data_loss(), "{name}");
+    }
+}
+
+#[test]
+fn power_loss_at_any_step_of_pruning_leaves_a_suffix() {
+    for (seed, operation_count) in (0..8).flat_map(|seed| (0..16).map(move |count| (seed, count))) {
+        let fixture = Fixture::new(seed);
+        let (archive, payloads) = create_segments(&fixture);
+        fixture.machine.lose_power_after(operation_count);
+        while archive.get_reader().prune(6, 1).unwrap_or(false) {}
+        fixture.machine.power_cycle();
+        let reader = open_archive(&fixture, 12).unwrap().get_reader();
+        let start = reader.get_start().number as usize;
+        assert!(start <= 6);
+        assert_eq!(read_suffix(&reader), payloads[start..]);
+        let has_first_file = fixture.data.save_image().contains_key(FIRST_DATA_FILE);
+        assert_eq!(has_first_file, start == 0);
+    }
 }
