@@ -95,7 +95,9 @@ pub fn generate_ledger_seeds() -> Vec<Vec<u8>> {
     use_ledger(&mut ledger, vec![TEST.sign_transfer(0, 1, &[(1, 1)])]);
     let changes = ledger.take_changes();
     ledger.start_snapshot();
-    let chunk = ledger.continue_snapshot().expect("a snapshot has a chunk");
+    let mut chunk = ledger.continue_snapshot(0).expect("a snapshot has a chunk");
+    // The rows of the base may also end another chunk, without their version byte.
+    chunk.extend(ledger.continue_snapshot(0).into_iter().flatten().skip(1));
     let next = TEST.certify_batch(&[TEST.sign_transfer(1, 1, &[(2, 9)])]);
     let next = next.compute_hashes(TEST.network.get_id()).expect("the record is valid");
     ledger.apply_record(&next, RecordSource::Live);

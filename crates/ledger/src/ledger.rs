@@ -213,13 +213,15 @@ impl Ledger {
     }
 
     /// Returns the next chunk of the snapshot in progress, or `None` once it is complete.
-    pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
+    /// The snapshot inherits `base_row_count` rows, and [`crate::count_base_rows`] identifies the chunks
+    /// that add to them. With 0, the chunks are self-contained.
+    pub fn continue_snapshot(&mut self, base_row_count: u64) -> Option<Vec<u8>> {
         let writer = self.snapshot.as_mut()?;
-        let chunk = writer.write_chunk(&mut self.accounts, &mut self.local.locks);
-        if writer.is_complete() {
+        let chunk = writer.write_chunk(&mut self.accounts, &mut self.local.locks, base_row_count);
+        if chunk.is_none() {
             self.snapshot = None;
         }
-        Some(chunk)
+        chunk
     }
 
     pub(crate) fn create_applier(&mut self) -> RecordApplier<'_> {

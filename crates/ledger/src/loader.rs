@@ -21,7 +21,7 @@ use crate::{
     },
     replicated::ResolvedTransfer,
     rules::{ApplyDecision, LockState},
-    snapshot::{AccountRow, Header, SnapshotItem},
+    snapshot::{AccountRow, Header, SnapshotItem, read_base_rows},
     table::PREFETCH_GROUP_LENGTH,
 };
 
@@ -34,12 +34,14 @@ const MAX_COUNTER: u64 = 1 << 63;
 pub struct LedgerLoader {
     ledger: Ledger,
     postponed_locks: VecDeque<LoggedLocks>,
+    /// Those of the snapshot, until its addresses are loaded.
+    deferred_records: Vec<Record>,
 }
 
 impl LedgerLoader {
     /// `genesis` is the result of [`Ledger::from_genesis`].
     pub fn new(genesis: Ledger) -> Self {
-        Self { ledger: genesis, postponed_locks: VecDeque::new() }
+        Self { ledger: genesis, postponed_locks: VecDeque::new(), deferred_records: Vec::new() }
     }
 
     pub fn get_log(&self) -> &ChangeLog {
@@ -81,18 +83,24 @@ impl LedgerLoader {
                 SnapshotItem::ArchivedSlot(account, slot) => {
                     local.locks.set_archived_slot(accounts, check_index(account)?, *slot);
                 }
-                SnapshotItem::EndOfAccounts => {
-                    accounts.index_loaded_accounts()?;
-                    self.load_account_rows(&mut rows);
+                SnapshotItem::EndOfAccounts => accounts.index_loaded_accounts()?,
+                SnapshotItem::BaseRows(first) => {
+                    accounts.load_base_rows(first, read_base_rows(&mut bytes)?)?;
                 }
                 SnapshotItem::RecentLock(sender, transfer) => {
                     senders.push(check_index(sender)?);
                     locked_transfers.push(*transfer);
                 }
-                SnapshotItem::Deferred(record) => self.restore_deferred_record(*record)?,
+                SnapshotItem::Deferred(record) => self.deferred_records.push(*record),
             }
         }
         self.load_account_rows(&mut rows);
+        if self.ledger.accounts.get_table().count_unloaded_accounts() == 0 {
+            self.ledger.accounts.index_loaded_accounts()?;
+            for record in std::mem::take(&mut self.deferred_records) {
+                self.restore_deferred_record(record)?;
+            }
+        }
         self.restore_locks(locked_transfers, &senders)
     }
 
@@ -132,6 +140,9 @@ impl LedgerLoader {
 
     fn load_header(&mut self, header: Header) -> Result<(), LoadError> {
         self.check_network_id(header.network_id)?;
+        if self.ledger.accounts.get_table().is_loading() {
+            return Err(std::io::Error::other("the snapshot has two headers").into());
+        }
         self.ledger.accounts.load_counts(header.account_count, header.applied_count);
         self.ledger.local.log = ChangeLog::from_end_positions(header.end_positions);
         self.ledger.local.incarnations = header.incarnations;

@@ -1,42 +1,50 @@
 //! The snapshot format, and a writer whose snapshot is exact for one log position although the
-//! ledger changes between its steps. Accounts that are as the genesis file has them are left out.
+//! ledger changes between its steps.
+//!
+//! An account that was opened after the genesis has a row in the snapshot's **base**, which is written once
+//! and extends the genesis file: its address, and its balance while it has had one credit and no debit.
+//! The snapshot leaves out the accounts that are still as the genesis file or the inherited base has them.
 
-use std::{mem, sync::Arc};
+use std::{io, mem, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    AccountState, Address, HashedRecord, NetworkId, Record, Sequence, SignedTransfer,
+    AccountState, Address, Amount, HashedRecord, NetworkId, Record, Sequence, SignedTransfer,
     codec::{self, read_varint, write_varint},
     compact::AccountIndex,
 };
 
 use crate::{
-    format::FORMAT_VERSION,
+    format::{FORMAT_VERSION, strip_version},
     local::{
         LocalState,
         change_log::EndPositions,
         incarnations::IncarnationTable,
         locks::{ArchivedSlot, LockTable, RecentLock},
     },
-    replicated::{AccountStore, ScanProgress},
-    table::Flag,
+    replicated::{AccountStore, ROWS_PER_STEP, ScanProgress},
+    table::{AccountTable, Flag},
 };
 
 /// A step stops adding locks and deferred records at this size.
 const CHUNK_BYTES: usize = 256 << 10;
+/// An address and a balance.
+const BASE_ROW_BYTES: usize = 40;
 
 /// A chunk is the version byte and then any number of these. The header comes first.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum SnapshotItem {
     Header(Box<Header>),
     Account(AccountRow),
-    /// No account follows. Each later chunk repeats it.
+    /// Format 1 only: no address follows. Each later chunk repeats it.
     EndOfAccounts,
     RecentLock(AccountIndex, Box<SignedTransfer>),
     Deferred(Box<Record>),
-    /// The address of an account that the genesis lacks.
+    /// Format 1 only: the address of an account that the genesis lacks.
     Address(AccountIndex, Address),
     ArchivedSlot(AccountIndex, Box<ArchivedSlot>),
+    /// The rest of the chunk is rows of the base, from this account.
+    BaseRows(AccountIndex),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -58,12 +66,32 @@ pub struct AccountRow {
     pub last_record: u64,
 }
 
-/// The local state that a snapshot in progress has yet to write.
+/// Returns the number of rows in a `chunk` that belongs to the base, or `None` for any other chunk.
+pub fn count_base_rows(chunk: &[u8]) -> Option<u32> {
+    let mut bytes = strip_version(chunk).ok()?;
+    let is_base = matches!(SnapshotItem::deserialize(&mut bytes), Ok(SnapshotItem::BaseRows(_)));
+    is_base.then_some((bytes.len() / BASE_ROW_BYTES) as u32)
+}
+
+/// Consumes the `bytes` that follow [`SnapshotItem::BaseRows`].
+pub fn read_base_rows<'a>(
+    bytes: &mut &'a [u8],
+) -> io::Result<impl ExactSizeIterator<Item = (Address, Amount)> + use<'a>> {
+    let (rows, []) = mem::take(bytes).as_chunks::<BASE_ROW_BYTES>() else {
+        return Err(io::Error::other("a chunk of the snapshot's base ends inside a row"));
+    };
+    Ok(rows.iter().map(|row| {
+        let (address, balance) = row.first_chunk().zip(row.last_chunk()).expect("a row holds both");
+        (Address(*address), Amount(u64::from_le_bytes(*balance)))
+    }))
+}
+
+/// What a snapshot in progress has yet to write, besides the accounts of the scan.
 pub struct SnapshotWriter {
     header: Option<Box<Header>>,
     recent_locks: Vec<RecentLock>,
     deferred_records: Vec<Arc<HashedRecord>>,
-    is_complete: bool,
+    unwritten_base: Range<u32>,
 }
 
 impl SnapshotWriter {
@@ -81,30 +109,49 @@ impl SnapshotWriter {
             header: Some(header.into()),
             recent_locks: local.locks.iter_recent_locks().map(RecentLock::into_owned).collect(),
             deferred_records: local.deferred.iter_records().cloned().collect(),
-            is_complete: false,
+            unwritten_base: accounts.get_genesis_count()..accounts.get_table().len(),
         }
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.is_complete
-    }
-
-    pub fn write_chunk(&mut self, accounts: &mut AccountStore, locks: &mut LockTable) -> Vec<u8> {
+    /// Returns `None` once the snapshot is complete. It inherits `base_row_count` rows.
+    pub fn write_chunk(
+        &mut self,
+        accounts: &mut AccountStore,
+        locks: &mut LockTable,
+        base_row_count: u64,
+    ) -> Option<Vec<u8>> {
+        let inherited_end = u32::try_from(u64::from(accounts.get_genesis_count()) + base_row_count)
+            .ok()
+            .filter(|end| *end <= self.unwritten_base.end)
+            .expect("the base has no more accounts than the ledger");
+        self.unwritten_base.start = self.unwritten_base.start.max(inherited_end);
         let mut chunk = vec![FORMAT_VERSION];
         if let Some(header) = self.header.take() {
             codec::encode_into(&SnapshotItem::Header(header), &mut chunk);
         }
-        // Locks and deferred records follow the accounts, because loading them needs the accounts.
-        if write_accounts(accounts, locks, &mut chunk) == ScanProgress::Complete {
-            codec::encode_into(&SnapshotItem::EndOfAccounts, &mut chunk);
-            while !self.is_complete && chunk.len() < CHUNK_BYTES {
-                match self.take_local_item() {
-                    Some(item) => codec::encode_into(&item, &mut chunk),
-                    None => self.is_complete = true,
-                }
-            }
+        if write_accounts(accounts, locks, inherited_end, &mut chunk) != ScanProgress::Complete {
+            return Some(chunk);
         }
-        chunk
+        while chunk.len() < CHUNK_BYTES
+            && let Some(item) = self.take_local_item()
+        {
+            codec::encode_into(&item, &mut chunk);
+        }
+        if chunk.len() > 1 { Some(chunk) } else { self.write_base_chunk(accounts.get_table()) }
+    }
+
+    /// The balances may be newer than the snapshot. That is harmless: this snapshot has the state of each
+    /// of these accounts, and so has every later one if the balance has changed.
+    fn write_base_chunk(&mut self, table: &AccountTable) -> Option<Vec<u8>> {
+        let first = AccountIndex(self.unwritten_base.clone().next()?);
+        let accounts = self.unwritten_base.by_ref().take(ROWS_PER_STEP).map(AccountIndex);
+        let mut chunk = codec::encode(&(FORMAT_VERSION, SnapshotItem::BaseRows(first)));
+        chunk.reserve_exact(accounts.len() * BASE_ROW_BYTES);
+        for account in accounts {
+            chunk.extend_from_slice(&table.get_address(account).0);
+            chunk.extend_from_slice(&table[account].balance.to_le_bytes());
+        }
+        Some(chunk)
     }
 
     fn take_local_item(&mut self) -> Option<SnapshotItem> {
@@ -121,16 +168,17 @@ impl SnapshotWriter {
 fn write_accounts(
     accounts: &mut AccountStore,
     locks: &mut LockTable,
+    inherited_end: u32,
     chunk: &mut Vec<u8>,
 ) -> ScanProgress {
     let genesis_count = accounts.get_genesis_count();
     let mut previous_index = 0;
-    let progress = accounts.continue_scan(|index, address, account| {
-        if index.0 >= genesis_count {
-            codec::encode_into(&SnapshotItem::Address(index, *address), chunk);
-        }
+    let progress = accounts.continue_scan(|index, _, account| {
         let state = account.get_state();
-        if state.next_sequence > Sequence::ZERO || state.credit_count > 0 {
+        let is_unchanged = index.0 < inherited_end
+            && state.next_sequence == Sequence::ZERO
+            && state.credit_count == u64::from(index.0 >= genesis_count);
+        if !is_unchanged {
             let index_delta = index.0.wrapping_sub(mem::replace(&mut previous_index, index.0));
             let row = AccountRow { index_delta, state, last_record: account.get_last_record().0 };
             codec::encode_into(&SnapshotItem::Account(row), chunk);

@@ -5,7 +5,7 @@
 //! 1. It opens the newest snapshot. The handle survives the removal of the file.
 //! 2. It copies the intact frames after the snapshot. Their segments are recycled only after a
 //!    newer snapshot exists, so the copy is complete unless one has appeared; then it starts again.
-//! 3. It verifies and copies the snapshot.
+//! 3. It verifies and copies the snapshot and its base.
 //! 4. It copies the archives. The entries that the snapshot counts were written before step 1 and
 //!    never change. A partial tail beyond them is truncated when the archive is opened. Each
 //!    archive's start is copied last, so it covers the segments that were pruned meanwhile. The caller
@@ -78,9 +78,8 @@ pub fn create_backup(
     }
     let (snapshot, end) = copy_log(data, destination)?;
     copy_file(&*open_required(&**data, HEADER_NAME, OpenMode::Read)?, destination, HEADER_NAME)?;
-    if let Some(mut snapshot) = snapshot {
-        while snapshot.read_chunk()?.is_some() {}
-        copy_file(&*snapshot.file, destination, &snapshot.name)?;
+    if let Some(snapshot) = snapshot {
+        snapshot.visit_files(|file, name| copy_file(file, destination, name))?;
     }
     for &(disk, archive_name) in archives {
         let ArchiveNames { prefix, head, .. } = ArchiveNames::new(archive_name);
@@ -152,9 +151,9 @@ fn copy_log(
     destination: &dyn Disk,
 ) -> Result<(Option<SnapshotReader>, CommitPosition)> {
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let attempt = open_start(&**data).and_then(|(snapshot, start)| {
+        let attempt = open_start(data).and_then(|(snapshot, start)| {
             let end = copy_frames(data, start, destination)?;
-            Ok((open_start(&**data)?.1 == start).then_some((snapshot, end)))
+            Ok((open_start(data)?.1 == start).then_some((snapshot, end)))
         });
         match attempt {
             Ok(Some(result)) => return Ok(result),

@@ -30,6 +30,7 @@
 
 mod archive;
 mod backup;
+mod chunk_file;
 mod disk;
 mod error;
 mod format;

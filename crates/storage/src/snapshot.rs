@@ -1,46 +1,56 @@
-//! Snapshots: the caller's state at a commit boundary, as a stream of checksummed chunks.
+//! Snapshots: the caller's state at a commit boundary, as a stream of chunks.
 //!
-//! A file is an envelope with the log position, padded to [`HEADER_SIZE`], then chunks of
-//! `length: u32`, `checksum: u64` and the bytes, then an end marker and a parity trailer, which
-//! releases up to 0.2.0 omit. Checksums are chained from the position's, so reordered chunks are
-//! detected. A file gets its final name only once it is durable.
+//! Rows that never change go to the **base**, which a snapshot inherits from the previous one and extends.
+//! The base is a list of immutable files, its **parts**, which the snapshot's footer names. A file gets its
+//! final name only once it is durable, and a part before the snapshot that names it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::disk::{SYNC_STEP_SIZE, list_numbered_files, try_read_at};
-use crate::error::ignore_data_loss;
-use crate::format::{
-    Magic, append_encoded, check_payload_size, compute_checksum, decode_envelope, encode_envelope,
-    format_numbered_name,
-};
-use crate::parity::{CorrectedFile, Parity};
-use crate::{
-    BLOCK_SIZE, CommitPosition, Disk, File, MAX_PAYLOAD_SIZE, OpenMode, Result, SegmentAllocator,
-    StorageError,
-};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::chunk_file::{ChunkFileReader, ChunkFileWriter, repair_file};
+use crate::disk::{list_numbered_files, open_if_present, open_required};
+use crate::format::{Magic, format_numbered_name};
+use crate::{CommitPosition, Disk, File, OpenMode, Result, SegmentAllocator, StorageError};
 
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot.";
+const PART_PREFIX: &str = "snapshot.base.";
 const TEMPORARY_NAME: &str = "snapshot.tmp";
+const TEMPORARY_PART_NAME: &str = "snapshot.base.tmp";
 const MAGIC: Magic = *b"QPSN";
-const HEADER_SIZE: usize = 64;
-const CHUNK_HEADER_SIZE: usize = 12;
-/// The length field of the end marker.
-const END_MARKER: u32 = u32::MAX;
-/// A repair reads the damaged chunk once for each of its blocks, which takes 10 s at this size.
-const MAX_REPAIRED_CHUNK_SIZE: usize = 16 << 20;
+const PART_MAGIC: Magic = *b"QPSB";
+
+/// An entry of a snapshot's footer.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Part {
+    number: u64,
+    row_count: u32,
+    byte_count: u64,
+    checksum: u64,
+}
 
 fn get_snapshot_name(commit_count: u64) -> String {
     format_numbered_name(SNAPSHOT_PREFIX, commit_count)
 }
 
-fn chain_checksum(previous: u64, length: u32, chunk: &[u8]) -> u64 {
-    compute_checksum(previous ^ u64::from(length), chunk)
+fn get_part_name(number: u64) -> String {
+    format_numbered_name(PART_PREFIX, number)
+}
+
+fn decode_parts(snapshot: &ChunkFileReader) -> Result<Vec<Part>> {
+    match &snapshot.footer[..] {
+        [] => Ok(Vec::new()),
+        footer => borsh::from_slice(footer).map_err(|_| snapshot.build_corruption_error()),
+    }
 }
 
 /// Removes an unfinished snapshot and the snapshots before `position`.
 pub(crate) fn remove_obsolete_snapshots(disk: &dyn Disk, position: CommitPosition) -> Result<()> {
-    if disk.list_files()?.iter().any(|name| name == TEMPORARY_NAME) {
-        disk.remove_file(TEMPORARY_NAME)?;
+    for name in disk.list_files()? {
+        if [TEMPORARY_NAME, TEMPORARY_PART_NAME].contains(&&*name) {
+            disk.remove_file(&name)?;
+        }
     }
     for &count in list_numbered_files(disk, SNAPSHOT_PREFIX)?.range(..position.get_commit_count()) {
         disk.remove_file(&get_snapshot_name(count))?;
@@ -51,14 +61,12 @@ pub(crate) fn remove_obsolete_snapshots(disk: &dyn Disk, position: CommitPositio
 /// Writes one snapshot. Dropping it before [`Self::finish`] abandons the snapshot and frees its
 /// space; that is also the only way to continue after an error.
 pub struct SnapshotWriter {
-    allocator: SegmentAllocator,
     position: CommitPosition,
-    /// `None` after a failed write or sync.
-    file: Option<Box<dyn File>>,
-    file_length: u64,
-    buffer: Vec<u8>,
-    checksum: u64,
-    parity: Parity,
+    file: ChunkFileWriter,
+    parts: Vec<Part>,
+    /// With its row count.
+    new_part: Option<(ChunkFileWriter, u32)>,
+    guard: WriterGuard,
 }
 
 impl SnapshotWriter {
@@ -67,104 +75,157 @@ impl SnapshotWriter {
         if allocator.set_snapshot_in_progress(true) {
             return Err(StorageError::SnapshotInProgress);
         }
-        let mut buffer = encode_envelope(MAGIC, &position);
-        buffer.resize(HEADER_SIZE, 0);
-        let checksum = compute_checksum(0, &buffer);
-        let allocator = allocator.clone();
-        let mut writer = Self {
-            allocator,
-            position,
-            file: None,
-            file_length: 0,
-            buffer,
-            checksum,
-            parity: Parity::new(),
+        let (guard, disk) = (WriterGuard(allocator.clone()), allocator.get_disk());
+        let mut parts = match read_newest_parts(disk) {
+            // A crash may have left a part that no snapshot names.
+            Ok(parts) => remove_unused_parts(disk, &parts).map(|()| parts)?,
+            Err(error) if error.is_data_loss() => Vec::new(),
+            Err(error) => return Err(error),
         };
-        writer.file =
-            Some(writer.allocator.get_disk().open_file(TEMPORARY_NAME, OpenMode::Create)?);
-        Ok(writer)
+        // A small last part is written again with the new rows, which bounds the number of files.
+        parts.pop_if(|part| part.byte_count < allocator.get_segment_size());
+        let file = ChunkFileWriter::create(disk, TEMPORARY_NAME, MAGIC, &position)?;
+        Ok(Self { position, file, parts, new_part: None, guard })
     }
 
-    /// Appends a chunk, which the reader returns unchanged. Blocks while full buffers are synced,
-    /// so dirty pages never accumulate.
+    /// Returns the number of rows that the snapshot inherits. The caller appends the later ones.
+    pub fn get_base_row_count(&self) -> u64 {
+        self.parts.iter().map(|part| u64::from(part.row_count)).sum()
+    }
+
+    /// Makes the snapshot inherit no row, which replaces a damaged base. It precedes the first append.
+    pub fn discard_base(&mut self) {
+        self.parts.clear();
+    }
+
+    /// Appends a chunk, which the reader returns unchanged.
     pub fn append(&mut self, chunk: &[u8]) -> Result<()> {
-        self.append_with_length(check_payload_size(chunk)?, chunk)
+        self.file.append_chunk(chunk)
+    }
+
+    /// Appends a chunk of `row_count` rows to the base.
+    pub fn append_to_base(&mut self, chunk: &[u8], row_count: u32) -> Result<()> {
+        let (part, part_row_count) = match &mut self.new_part {
+            Some(part) => part,
+            None => {
+                let disk = self.guard.0.get_disk();
+                let part = ChunkFileWriter::create(disk, TEMPORARY_PART_NAME, PART_MAGIC, &())?;
+                self.new_part.insert((part, 0))
+            }
+        };
+        *part_row_count += row_count;
+        part.append_chunk(chunk)
     }
 
     /// Makes the snapshot durable, removes the older ones and releases the log segments before it.
     /// Everything that the snapshot refers to, such as archive entries, must already be durable.
     pub fn finish(mut self) -> Result<()> {
-        self.append_with_length(END_MARKER, &[])?;
-        self.parity.add_bytes(&self.buffer, self.file_length);
-        self.buffer.extend(self.parity.build_trailer(self.file_length + self.buffer.len() as u64));
-        self.write_buffer()?;
-        let disk = self.allocator.get_disk();
+        let disk = self.guard.0.get_disk();
+        if let Some((mut part, row_count)) = self.new_part {
+            let number = list_numbered_files(disk, PART_PREFIX)?
+                .last()
+                .map_or(0, |last| last.saturating_add(1));
+            let checksum = part.finish()?;
+            disk.rename_file(TEMPORARY_PART_NAME, &get_part_name(number))?;
+            disk.sync_directory()?;
+            self.parts.push(Part { number, row_count, byte_count: part.get_length(), checksum });
+        }
+        if !self.parts.is_empty() {
+            self.file.append_footer(&borsh::to_vec(&self.parts)?)?;
+        }
+        self.file.finish()?;
         disk.rename_file(TEMPORARY_NAME, &get_snapshot_name(self.position.get_commit_count()))?;
         disk.sync_directory()?;
-        self.allocator.release_segments(self.position.segment);
-        remove_obsolete_snapshots(disk, self.position)
-    }
-
-    fn append_with_length(&mut self, length: u32, chunk: &[u8]) -> Result<()> {
-        self.checksum = chain_checksum(self.checksum, length, chunk);
-        append_encoded(&mut self.buffer, &(length, self.checksum));
-        for part in chunk.chunks(SYNC_STEP_SIZE) {
-            self.buffer.extend_from_slice(part);
-            if self.buffer.len() >= SYNC_STEP_SIZE {
-                self.parity.add_bytes(&self.buffer, self.file_length);
-                self.write_buffer()?;
-            }
-        }
-        Ok(())
-    }
-
-    fn write_buffer(&mut self) -> Result<()> {
-        let file = self.file.take().ok_or(StorageError::Poisoned("snapshot writer"))?;
-        file.write_all_at(&self.buffer, self.file_length)?;
-        file.sync()?;
-        self.file = Some(file);
-        self.file_length += self.buffer.len() as u64;
-        self.buffer.clear();
-        Ok(())
+        self.guard.0.release_segments(self.position.segment);
+        remove_obsolete_snapshots(disk, self.position)?;
+        remove_unused_parts(disk, &self.parts)
     }
 }
 
-impl Drop for SnapshotWriter {
+fn remove_unused_parts(disk: &dyn Disk, used: &[Part]) -> Result<()> {
+    for number in list_numbered_files(disk, PART_PREFIX)? {
+        if used.iter().all(|part| part.number != number) {
+            disk.remove_file(&get_part_name(number))?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the parts of the newest snapshot, and checks that their files exist.
+fn read_newest_parts(disk: &dyn Disk) -> Result<Vec<Part>> {
+    let Some((mut snapshot, _)) = open_newest_file(disk)? else { return Ok(Vec::new()) };
+    snapshot.skip_chunks()?;
+    let parts = decode_parts(&snapshot)?;
+    for part in &parts {
+        open_required(disk, &get_part_name(part.number), OpenMode::Read)?;
+    }
+    Ok(parts)
+}
+
+fn open_newest_file(disk: &dyn Disk) -> Result<Option<(ChunkFileReader, CommitPosition)>> {
+    let Some(count) = list_numbered_files(disk, SNAPSHOT_PREFIX)?.pop_last() else {
+        return Ok(None);
+    };
+    let name = get_snapshot_name(count);
+    let file = disk.open_file(&name, OpenMode::Read)?;
+    let (reader, position) = ChunkFileReader::open::<CommitPosition>(name, file, MAGIC)?;
+    if position.get_commit_count() != count {
+        return Err(StorageError::new_corrupt(&reader.name, 0));
+    }
+    Ok(Some((reader, position)))
+}
+
+/// Owns the temporary files, and excludes a second writer.
+struct WriterGuard(SegmentAllocator);
+
+impl Drop for WriterGuard {
     fn drop(&mut self) {
         // A finished snapshot has no temporary file. If the removal fails for another reason, the
         // next snapshot or the next `Log::open` reclaims the space.
-        let _ = self.allocator.get_disk().remove_file(TEMPORARY_NAME);
-        self.allocator.set_snapshot_in_progress(false);
+        for name in [TEMPORARY_NAME, TEMPORARY_PART_NAME] {
+            let _ = self.0.get_disk().remove_file(name);
+        }
+        self.0.set_snapshot_in_progress(false);
     }
 }
 
-/// Streams the chunks of a snapshot.
+/// Streams the chunks of a snapshot, and then those of its base. A newer snapshot may finish meanwhile.
 pub struct SnapshotReader {
-    pub(crate) name: String,
-    pub(crate) file: Box<dyn File>,
     position: CommitPosition,
-    offset: u64,
-    checksum: u64,
-    chunk: Vec<u8>,
+    file: ChunkFileReader,
+    disk: Arc<dyn Disk>,
+    /// The parts that a newer snapshot may remove, by number.
+    pinned_files: BTreeMap<u64, Box<dyn File>>,
+    /// `None` until the footer has been read.
+    unopened_parts: Option<std::vec::IntoIter<Part>>,
+    /// With its expected checksum.
+    part: Option<(ChunkFileReader, u64)>,
 }
 
 impl SnapshotReader {
     /// Opens the newest snapshot on `disk`, if there is one.
-    pub fn open_newest(disk: &dyn Disk) -> Result<Option<Self>> {
-        let newest = open_newest_file(disk, OpenMode::Read)?;
-        newest.map(|(count, file)| Self::from_file(count, file)).transpose()
-    }
-
-    fn from_file(count: u64, file: Box<dyn File>) -> Result<Self> {
-        let name = get_snapshot_name(count);
-        let mut header = [0; HEADER_SIZE];
-        let is_complete = try_read_at(&*file, &mut header, 0)?;
-        let position: CommitPosition = decode_envelope(MAGIC, &name, &header)?;
-        if !is_complete || position.get_commit_count() != count {
-            return Err(StorageError::new_corrupt(&name, 0));
+    pub fn open_newest(disk: &Arc<dyn Disk>) -> Result<Option<Self>> {
+        loop {
+            let Some((file, position)) = open_newest_file(&**disk)? else { return Ok(None) };
+            // Only its last part can be replaced, and only the replacement can have a higher number.
+            let mut pinned_files = BTreeMap::new();
+            for number in list_numbered_files(&**disk, PART_PREFIX)?.into_iter().rev().take(2) {
+                let part = open_if_present(&**disk, &get_part_name(number), OpenMode::Read)?;
+                pinned_files.extend(part.map(|part| (number, part)));
+            }
+            // A snapshot is removed before its parts.
+            if open_if_present(&**disk, &file.name, OpenMode::Read)?.is_some() {
+                let disk = disk.clone();
+                return Ok(Some(Self {
+                    position,
+                    file,
+                    disk,
+                    pinned_files,
+                    unopened_parts: None,
+                    part: None,
+                }));
+            }
         }
-        let (offset, checksum) = (HEADER_SIZE as u64, compute_checksum(0, &header));
-        Ok(Self { name, file, position, offset, checksum, chunk: Vec::new() })
     }
 
     /// Returns the log position whose state the snapshot holds.
@@ -175,86 +236,71 @@ impl SnapshotReader {
     /// Returns the next chunk, or `None` after the last. A damaged or truncated file gives
     /// [`StorageError::Corrupt`].
     pub fn read_chunk(&mut self) -> Result<Option<&[u8]>> {
-        let new_corrupt = || StorageError::new_corrupt(&self.name, self.offset);
-        let mut header = [0; CHUNK_HEADER_SIZE];
-        if !try_read_at(&*self.file, &mut header, self.offset)? {
-            return Err(new_corrupt());
-        }
-        let (length, checksum): (u32, u64) = borsh::from_slice(&header)?;
-        let chunk_size = if length == END_MARKER { 0 } else { length as usize };
-        let chunk_offset = self.offset + CHUNK_HEADER_SIZE as u64;
-        let chunk_end = chunk_offset + chunk_size as u64;
-        if chunk_size > MAX_PAYLOAD_SIZE || chunk_end > self.file.get_length()? {
-            return Err(new_corrupt());
-        }
-        self.chunk.resize(chunk_size, 0);
-        self.file.read_exact_at(&mut self.chunk, chunk_offset)?;
-        if chain_checksum(self.checksum, length, &self.chunk) != checksum {
-            return Err(new_corrupt());
-        }
-        if length == END_MARKER {
-            return Ok(None);
-        }
-        (self.offset, self.checksum) = (chunk_end, checksum);
-        Ok(Some(&self.chunk))
-    }
-}
-
-/// Returns the newest snapshot's commit count and file.
-fn open_newest_file(disk: &dyn Disk, mode: OpenMode) -> Result<Option<(u64, Box<dyn File>)>> {
-    let Some(count) = list_numbered_files(disk, SNAPSHOT_PREFIX)?.pop_last() else {
-        return Ok(None);
-    };
-    Ok(Some((count, disk.open_file(&get_snapshot_name(count), mode)?)))
-}
-
-/// Rebuilds the one damaged block of the newest snapshot, and returns whether it did. It writes
-/// nothing unless the whole snapshot then passes its checksums.
-pub fn repair_snapshot(disk: &dyn Disk) -> Result<bool> {
-    let Some((count, file)) = open_newest_file(disk, OpenMode::Write)? else { return Ok(false) };
-    let file: Arc<dyn File> = file.into();
-    let mut view = CorrectedFile { file, error_pattern: Parity::new(), block_offset: 0 };
-    let open_reader = |view: &CorrectedFile| {
-        ignore_data_loss(SnapshotReader::from_file(count, Box::new(view.clone())))
-    };
-    // A reader stays before the chunk that has failed. `None` stands for a damaged header.
-    let mut reader = open_reader(&view)?;
-    let mut damaged = 0..1;
-    if let Some(reader) = &mut reader {
-        if verify_remaining_chunks(reader)? {
-            return Ok(false);
-        }
-        let size = Some(reader.chunk.len()).filter(|size| *size <= MAX_REPAIRED_CHUNK_SIZE);
-        damaged = reader.offset..reader.offset + (CHUNK_HEADER_SIZE + size.unwrap_or(0)) as u64;
-    }
-    view.error_pattern = Parity::from_file(&*view.file)?;
-    let first_block = damaged.start - damaged.start % BLOCK_SIZE as u64;
-    for block_offset in (first_block..damaged.end.min(view.get_length()?)).step_by(BLOCK_SIZE) {
-        view.block_offset = block_offset;
-        // Most candidates fail at the damaged chunk. Its checksum also depends on the header.
-        if let Some(reader) = reader.as_mut().filter(|_| block_offset > 0) {
-            reader.file = Box::new(view.clone());
-            if ignore_data_loss(reader.read_chunk())?.is_none() {
-                continue;
+        while !self.read_from_current_file()? {
+            if !self.open_next_part()? {
+                return Ok(None);
             }
         }
-        if let Some(mut whole) = open_reader(&view)?
-            && verify_remaining_chunks(&mut whole)?
-        {
-            view.write_correction()?;
-            return Ok(true);
-        } else if block_offset > 0 {
-            break;
+        Ok(Some(&self.get_current_file().chunk))
+    }
+
+    /// Verifies each file of the snapshot, and then passes it to `visit` with its name.
+    pub(crate) fn visit_files(
+        mut self,
+        mut visit: impl FnMut(&dyn File, &str) -> Result<()>,
+    ) -> Result<()> {
+        loop {
+            while self.read_from_current_file()? {}
+            let current = self.get_current_file();
+            visit(&*current.file, &current.name)?;
+            if !self.open_next_part()? {
+                return Ok(());
+            }
         }
     }
-    Ok(false)
+
+    fn get_current_file(&self) -> &ChunkFileReader {
+        self.part.as_ref().map_or(&self.file, |(part, _)| part)
+    }
+
+    fn read_from_current_file(&mut self) -> Result<bool> {
+        let Some((part, checksum)) = &mut self.part else {
+            return self.file.read_chunk();
+        };
+        match part.read_chunk()? {
+            false if part.checksum != *checksum => Err(part.build_corruption_error()),
+            has_chunk => Ok(has_chunk),
+        }
+    }
+
+    /// Returns false after the last part.
+    fn open_next_part(&mut self) -> Result<bool> {
+        let parts = match &mut self.unopened_parts {
+            Some(parts) => parts,
+            None => self.unopened_parts.insert(decode_parts(&self.file)?.into_iter()),
+        };
+        let Some(&Part { number, checksum, .. }) = parts.as_slice().first() else {
+            return Ok(false);
+        };
+        let name = get_part_name(number);
+        let file = match self.pinned_files.remove(&number) {
+            Some(file) => file,
+            None => open_required(&*self.disk, &name, OpenMode::Read)?,
+        };
+        self.part = Some((ChunkFileReader::open::<()>(name, file, PART_MAGIC)?.0, checksum));
+        parts.next();
+        Ok(true)
+    }
 }
 
-fn verify_remaining_chunks(reader: &mut SnapshotReader) -> Result<bool> {
-    loop {
-        match ignore_data_loss(reader.read_chunk())? {
-            Some(Some(_)) => {}
-            end => return Ok(end.is_some()),
-        }
+/// Rebuilds one damaged block in each file of the newest snapshot, and returns whether it did for any.
+pub fn repair_snapshot(disk: &dyn Disk) -> Result<bool> {
+    let Some(count) = list_numbered_files(disk, SNAPSHOT_PREFIX)?.pop_last() else {
+        return Ok(false);
+    };
+    let mut is_repaired = repair_file::<CommitPosition>(disk, &get_snapshot_name(count), MAGIC)?;
+    for number in list_numbered_files(disk, PART_PREFIX)? {
+        is_repaired |= repair_file::<()>(disk, &get_part_name(number), PART_MAGIC)?;
     }
+    Ok(is_repaired)
 }

@@ -21,7 +21,9 @@ pub fn run_until_idle(
                 validator.handle_event(now, Event::Committed);
                 if let Some(request) = committed.snapshot {
                     maintenance.start_snapshot(request)?;
-                    while let Some(chunk) = validator.continue_snapshot() {
+                    while let Some(chunk) =
+                        validator.continue_snapshot(maintenance.get_base_row_count())
+                    {
                         maintenance.write_snapshot(Some(&chunk))?;
                     }
                     maintenance.write_snapshot(None)?;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use quorumpay_ledger::count_base_rows;
 use quorumpay_storage::{
     ArchiveReader, CommitPosition, Disk, SegmentAllocator, SnapshotWriter, StorageError,
 };
@@ -75,6 +76,11 @@ impl Maintenance {
         Ok(())
     }
 
+    /// Returns the argument of [`crate::Validator::continue_snapshot`].
+    pub fn get_base_row_count(&self) -> u64 {
+        self.snapshot.as_ref().map_or(0, |(writer, _)| writer.get_base_row_count())
+    }
+
     /// Appends a chunk, or completes the snapshot. A snapshot that fills the disk is abandoned, and
     /// the log keeps its segments until a later one succeeds.
     pub fn write_snapshot(&mut self, chunk: Option<&[u8]>) -> Result<(), StorageError> {
@@ -82,7 +88,11 @@ impl Maintenance {
         if self.is_disk_full()? {
             tracing::warn!("abandoned a snapshot because the disk is full");
         } else if let Some(chunk) = chunk {
-            self.snapshot = ignore_full_disk(writer.append(chunk))?.map(|()| (writer, request));
+            let result = match count_base_rows(chunk) {
+                Some(row_count) => writer.append_to_base(chunk, row_count),
+                None => writer.append(chunk),
+            };
+            self.snapshot = ignore_full_disk(result)?.map(|()| (writer, request));
         } else if request.archives.iter().all(|(archive, length)| archive.get_length() >= *length) {
             request.archives.iter().try_for_each(|(archive, _)| archive.sync())?;
             if ignore_full_disk(writer.finish())?.is_some() {

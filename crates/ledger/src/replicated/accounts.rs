@@ -170,10 +170,34 @@ impl AccountStore {
         Ok(Self { genesis_count: table.len(), table, applied_count: 0, scan: Scan::default() })
     }
 
-    /// Takes the counts of a snapshot's header. Each new account then needs [`Self::load_address`].
+    /// Takes the counts of a snapshot's header. Each new account then needs its address.
     pub(crate) fn load_counts(&mut self, account_count: u32, applied_count: u64) {
-        self.table.grow(account_count);
+        self.table.start_loading(account_count);
+        self.table.map_rows(account_count);
         self.applied_count = applied_count;
+    }
+
+    /// Loads `rows` of a snapshot's base, from the account `first`. One that has no state yet gets the
+    /// balance of its row as its only credit.
+    pub(crate) fn load_base_rows(
+        &mut self,
+        first: AccountIndex,
+        rows: impl ExactSizeIterator<Item = (Address, Amount)>,
+    ) -> Result<(), Inconsistency> {
+        let expected = self.table.get_address_reader().len()..self.table.len();
+        if first.0 != expected.start || rows.len() > expected.len() {
+            return Err(Inconsistency::UnexpectedBaseRows {
+                first,
+                row_count: rows.len(),
+                expected,
+            });
+        }
+        self.table.load_accounts(rows, |account, balance| {
+            if account.get_state() == AccountState::default() {
+                account.add_credit(balance);
+            }
+        });
+        Ok(())
     }
 
     pub(crate) fn load_address(
@@ -186,7 +210,7 @@ impl AccountStore {
 
     /// Makes the loaded accounts findable, unless an address occurs twice.
     pub(crate) fn index_loaded_accounts(&mut self) -> Result<(), LoadError> {
-        self.table.index_loaded_accounts()
+        self.table.finish_loading()
     }
 
     /// Checks that every account is indexed, that the balances add up to `supply`, and that the

@@ -8,4 +8,7 @@ mod resolved;
 mod scan;
 
 pub use self::{accounts::AccountStore, resolved::ResolvedAccounts};
-pub(crate) use self::{resolved::ResolvedTransfer, scan::ScanProgress};
+pub(crate) use self::{
+    resolved::ResolvedTransfer,
+    scan::{ROWS_PER_STEP, ScanProgress},
+};

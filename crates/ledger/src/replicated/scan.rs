@@ -10,7 +10,7 @@ use quorumpay_protocol::{Address, compact::AccountIndex};
 use crate::table::{Account, AccountTable, Flag};
 
 /// The most rows, and the most copies, that one step visits: 1 MB of the table, at most 0.3 ms.
-const ROWS_PER_STEP: usize = 1 << 14;
+pub const ROWS_PER_STEP: usize = 1 << 14;
 
 /// What remains after a step of the scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

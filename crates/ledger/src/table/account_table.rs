@@ -2,11 +2,12 @@
 
 use std::{
     io::Read,
-    ops::{Index, IndexMut, Range},
+    ops::{Index, IndexMut},
+    sync::mpsc::Receiver,
 };
 
 use quorumpay_protocol::{
-    Address,
+    Address, Amount,
     compact::AccountIndex,
     genesis::{GenesisSummary, read_genesis},
 };
@@ -14,7 +15,7 @@ use quorumpay_protocol::{
 use super::{
     account::Account,
     finder::{AddressHasher, IndexView},
-    index::{AccountRun, HashIndex},
+    index::{AccountRun, BulkInsertion, HashIndex},
     memory::{Block, PREFETCH_GROUP_LENGTH, prefetch},
     parallel::get_loader_count,
     rows::{AddressReader, ROWS_PER_BLOCK, Rows},
@@ -24,13 +25,16 @@ use crate::error::{Inconsistency, LoadError};
 /// Below this, huge pages would cost more memory and zeroing than they save in TLB misses.
 const MIN_HUGE_PAGE_ACCOUNTS: usize = 1 << 15;
 /// Accounts that are handed to the builders of the index at once: 16 KB of hashes.
-const RUN_LENGTH: u32 = 4096;
+const RUN_LENGTH: usize = 4096;
 
 pub struct AccountTable {
     /// The accounts whose addresses are not published are being loaded, and are not in `index` yet.
     rows: Rows,
     length: u32,
     index: HashIndex,
+    /// Present from [`Self::start_loading`] to [`Self::finish_loading`].
+    insertion: Option<BulkInsertion>,
+    prefaulted_blocks: Option<Receiver<Block<u8>>>,
     hasher: AddressHasher,
     is_huge: bool,
 }
@@ -40,35 +44,28 @@ impl AccountTable {
     pub fn from_genesis(genesis: impl Read, summary: &GenesisSummary) -> Result<Self, LoadError> {
         let count = summary.account_count as usize;
         let mut table = Self::with_capacity(count);
-        let thread_count = get_loader_count(count);
-        let mut prefaulted = (thread_count > 1)
-            .then(|| Block::prefault(count.div_ceil(ROWS_PER_BLOCK), thread_count));
-        let Self { rows, length, index, hasher, is_huge } = &mut table;
-        let collisions = index.insert_many(0..count as u32, |insert_run| {
-            Ok(read_genesis(genesis, summary, |chunk| {
-                // The index has no room for more, and such a file fails its check at the end.
-                let chunk = &chunk[..chunk.len().min(count - *length as usize)];
-                let accounts = *length..*length + chunk.len() as u32;
-                *length = accounts.end;
-                while rows.get_capacity() < accounts.end as usize {
-                    let block = prefaulted.as_mut().and_then(Iterator::next);
-                    rows.push_block(block.unwrap_or_else(|| Block::new(*is_huge)));
-                }
-                for (account, (address, balance)) in accounts.clone().map(AccountIndex).zip(chunk) {
-                    rows.set_address(account, *address);
-                    rows[account].balance = balance.0;
-                }
-                insert_run(publish_run(rows, hasher, accounts));
-            })?)
+        table.start_loading(count as u32);
+        read_genesis(genesis, summary, |chunk| {
+            // The table has no room for more, and such a file fails its check at the end.
+            let chunk = &chunk[..chunk.len().min(table.count_unloaded_accounts() as usize)];
+            table.load_accounts(chunk.iter().copied(), |account, balance| {
+                account.balance = balance.0
+            });
         })?;
-        table.insert_collisions(collisions)?;
+        table.finish_loading()?;
         Ok(table)
     }
 
     fn with_capacity(capacity: usize) -> Self {
-        let is_huge = capacity >= MIN_HUGE_PAGE_ACCOUNTS;
-        let index = HashIndex::with_capacity(capacity);
-        Self { rows: Rows::default(), length: 0, index, hasher: Default::default(), is_huge }
+        Self {
+            rows: Rows::default(),
+            length: 0,
+            index: HashIndex::with_capacity(capacity),
+            insertion: None,
+            prefaulted_blocks: None,
+            hasher: AddressHasher::default(),
+            is_huge: capacity >= MIN_HUGE_PAGE_ACCOUNTS,
+        }
     }
 
     pub fn len(&self) -> u32 {
@@ -125,7 +122,8 @@ impl AccountTable {
     pub fn find_or_create(&mut self, address: &Address) -> AccountIndex {
         self.get_view().find_address(address).unwrap_or_else(|hash| {
             let account = AccountIndex(self.length);
-            self.grow(self.length + 1);
+            self.length += 1;
+            self.map_rows(self.length);
             self.rows.set_address(account, *address);
             self.rows.publish_addresses(self.length);
             self.index.insert(hash, account);
@@ -133,13 +131,62 @@ impl AccountTable {
         })
     }
 
-    /// Appends accounts up to a total of `length`. A loader then calls [`Self::load_address`] for
-    /// each, and [`Self::index_loaded_accounts`].
-    pub fn grow(&mut self, length: u32) {
+    /// Makes the rows below `length` accessible.
+    #[inline]
+    pub fn map_rows(&mut self, length: u32) {
         while self.rows.get_capacity() < length as usize {
-            self.rows.push_block(Block::new(self.is_huge || self.rows.get_capacity() > 0));
+            let is_huge = self.is_huge || self.rows.get_capacity() > 0;
+            let block = self.prefaulted_blocks.as_ref().and_then(|blocks| blocks.recv().ok());
+            self.rows.push_block(block.unwrap_or_else(|| Block::new(is_huge)));
         }
+    }
+}
+
+/// Loading, in which other threads fault in the memory and build the index of a large table.
+impl AccountTable {
+    /// Appends accounts up to a total of `length`. Each needs [`Self::load_accounts`], or
+    /// [`Self::map_rows`] and [`Self::load_address`], before [`Self::finish_loading`].
+    pub fn start_loading(&mut self, length: u32) {
+        assert!(self.insertion.is_none(), "the table is already being loaded");
+        let indexed_count = self.length;
         self.length = self.length.max(length);
+        let new_count = (self.length - indexed_count) as usize;
+        let thread_count = get_loader_count(new_count);
+        if thread_count > 1 {
+            let block_count = (length as usize - self.rows.get_capacity()).div_ceil(ROWS_PER_BLOCK);
+            self.prefaulted_blocks = Some(Block::prefault(block_count, thread_count));
+        }
+        if self.index.has_capacity(length as usize) {
+            self.insertion = Some(BulkInsertion::start(&self.index, new_count));
+        } else {
+            self.index = HashIndex::with_capacity(self.length as usize);
+            self.insertion = Some(BulkInsertion::start(&self.index, self.length as usize));
+            self.index_accounts(0, indexed_count);
+        }
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.insertion.is_some()
+    }
+
+    pub fn count_unloaded_accounts(&self) -> u32 {
+        self.length - self.get_address_reader().len()
+    }
+
+    /// Sets the addresses of the next unloaded accounts, and passes each row to `load_balance`.
+    pub fn load_accounts(
+        &mut self,
+        accounts: impl ExactSizeIterator<Item = (Address, Amount)>,
+        load_balance: impl Fn(&mut Account, Amount),
+    ) {
+        let start = self.get_address_reader().len();
+        let end = start + accounts.len() as u32;
+        self.map_rows(end);
+        for (account, (address, balance)) in (start..end).map(AccountIndex).zip(accounts) {
+            self.rows.set_address(account, address);
+            load_balance(&mut self.rows[account], balance);
+        }
+        self.index_accounts(start, end);
     }
 
     /// Sets the address of an account that is being loaded.
@@ -156,21 +203,10 @@ impl AccountTable {
     }
 
     /// Makes the loaded accounts findable, unless an address occurs twice.
-    pub fn index_loaded_accounts(&mut self) -> Result<(), LoadError> {
-        let accounts = self.get_address_reader().len()..self.length;
-        let collisions = self.index.insert_many(accounts.clone(), |insert_run| {
-            for start in accounts.step_by(RUN_LENGTH as usize) {
-                let end = start.saturating_add(RUN_LENGTH).min(self.length);
-                insert_run(publish_run(&mut self.rows, &self.hasher, start..end));
-            }
-            Ok(())
-        })?;
-        self.insert_collisions(collisions)
-    }
-
-    /// Indexes loaded `accounts` whose prefix an older account has, unless an address occurs twice.
-    fn insert_collisions(&mut self, accounts: Vec<AccountIndex>) -> Result<(), LoadError> {
-        for account in accounts {
+    pub fn finish_loading(&mut self) -> Result<(), LoadError> {
+        self.index_accounts(self.get_address_reader().len(), self.length);
+        let Some(insertion) = self.insertion.take() else { return Ok(()) };
+        for account in insertion.finish(&mut self.index).map_err(LoadError::RepeatedAddress)? {
             let address = self.get_address(account);
             match self.get_view().find_address(address) {
                 Ok(_) => return Err(LoadError::RepeatedAddress(*address)),
@@ -179,14 +215,19 @@ impl AccountTable {
         }
         Ok(())
     }
-}
 
-fn publish_run(rows: &mut Rows, hasher: &AddressHasher, accounts: Range<u32>) -> AccountRun {
-    rows.publish_addresses(accounts.end);
-    let (first, addresses) = (AccountIndex(accounts.start), rows.get_address_reader().clone());
-    let hashes =
-        accounts.map(|index| hasher.hash_prefix(addresses.get_address(AccountIndex(index))));
-    AccountRun { first, hashes: hashes.collect(), addresses }
+    fn index_accounts(&mut self, start: u32, end: u32) {
+        self.rows.publish_addresses(end);
+        for first in (start..end).step_by(RUN_LENGTH) {
+            let addresses = self.get_address_reader().clone();
+            let accounts = (first..end).take(RUN_LENGTH).map(AccountIndex);
+            let hashes =
+                accounts.map(|account| self.hasher.hash_prefix(addresses.get_address(account)));
+            let run =
+                AccountRun { first: AccountIndex(first), hashes: hashes.collect(), addresses };
+            self.insertion.as_mut().expect("the table is being loaded").insert_run(run);
+        }
+    }
 }
 
 impl Index<AccountIndex> for AccountTable {
@@ -232,10 +273,9 @@ mod tests {
         let summary = write_genesis(accounts, &mut genesis).unwrap();
         let mut table = AccountTable::from_genesis(&genesis[..], &summary).unwrap();
         // As a snapshot adds accounts, which here exceed the capacity of the index.
-        table.grow(2 * COUNT);
-        (COUNT..2 * COUNT)
-            .for_each(|n| table.load_address(AccountIndex(n), make_address(n)).unwrap());
-        table.index_loaded_accounts().unwrap();
+        table.start_loading(2 * COUNT);
+        table.load_accounts((COUNT..2 * COUNT).map(|n| (make_address(n), Amount(1))), |_, _| {});
+        table.finish_loading().unwrap();
         for number in (0..2 * COUNT).step_by(7) {
             assert_eq!(table.find(&make_address(number)), Some(AccountIndex(number)));
         }
@@ -243,9 +283,9 @@ mod tests {
             table.get_view().find_many([(&make_address(32), true)]),
             [Some(AccountIndex(0))]
         );
-        table.grow(2 * COUNT + 1);
-        table.load_address(AccountIndex(2 * COUNT), make_address(5)).unwrap();
-        let result = table.index_loaded_accounts();
+        table.start_loading(2 * COUNT + 1);
+        table.load_accounts([(make_address(5), Amount(1))].into_iter(), |_, _| {});
+        let result = table.finish_loading();
         assert!(
             matches!(result, Err(LoadError::RepeatedAddress(address)) if address == make_address(5))
         );

@@ -6,17 +6,16 @@
 //! A clone shares the slots, and only reads them. An entry never moves within a shard and a split fills two
 //! new ones, so a clone keeps finding every entry that was inserted before it was made.
 
-use std::{ops::Range, sync::atomic::Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, Zeroable};
 use quorumpay_protocol::{Address, compact::AccountIndex};
 
 use super::{
     memory::{AtomicBlock, Block, PREFETCH_GROUP_LENGTH, prefetch},
-    parallel::{broadcast_items, get_loader_count},
+    parallel::{Broadcast, get_loader_count},
     rows::AddressReader,
 };
-use crate::error::LoadError;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -109,7 +108,7 @@ fn get_prefix(hash: u32, depth: u32) -> usize {
     (u64::from(hash) >> (32 - depth)) as usize
 }
 
-/// Consecutive accounts for [`HashIndex::insert_many`].
+/// Consecutive accounts for a [`BulkInsertion`].
 pub struct AccountRun {
     pub first: AccountIndex,
     /// The hash of each prefix.
@@ -119,9 +118,11 @@ pub struct AccountRun {
 }
 
 /// Fills some shards, a group of entries at a time, which is several times faster than in random order.
-struct ShardBuilder<'a> {
+struct ShardBuilder {
+    /// Only its directory is used.
+    index: HashIndex,
     first_shard: usize,
-    shards: &'a mut [Shard],
+    shards: Vec<Shard>,
     /// For each of `shards`, the entries that it has yet to receive.
     groups: Vec<Vec<Entry>>,
     collisions: Vec<AccountIndex>,
@@ -129,13 +130,13 @@ struct ShardBuilder<'a> {
     addresses: Result<AddressReader, Address>,
 }
 
-impl ShardBuilder<'_> {
-    fn insert_run(&mut self, run: &AccountRun, find_shard: impl Fn(u32) -> usize) {
+impl ShardBuilder {
+    fn insert_run(&mut self, run: &AccountRun) {
         if self.addresses.is_err() {
             return;
         }
         let result = (run.first.0..).zip(&run.hashes).try_for_each(|(account, &hash)| {
-            let offset = find_shard(hash).wrapping_sub(self.first_shard);
+            let offset = self.index.find_shard(hash).wrapping_sub(self.first_shard);
             let Some(group) = self.groups.get_mut(offset) else { return Ok(()) };
             group.push(Entry { hash, account: account + 1 });
             match group.len() {
@@ -148,13 +149,48 @@ impl ShardBuilder<'_> {
         self.addresses = result.map(|()| run.addresses.clone());
     }
 
-    fn finish(mut self) -> Result<Vec<AccountIndex>, Address> {
+    fn finish(mut self) -> Result<(Vec<Shard>, Vec<AccountIndex>), Address> {
         let addresses = self.addresses?;
         let mut rest = self.shards.iter_mut().zip(&mut self.groups);
         rest.try_for_each(|(shard, group)| {
             shard.insert_distinct(group, &addresses, &mut self.collisions)
         })?;
-        Ok(self.collisions)
+        Ok((self.shards, self.collisions))
+    }
+}
+
+/// Inserts runs of accounts on other threads. Until [`Self::finish`], nothing else may insert.
+pub struct BulkInsertion(Broadcast<ShardBuilder, AccountRun>);
+
+impl BulkInsertion {
+    /// `index` has the capacity for `account_count` more accounts.
+    pub fn start(index: &HashIndex, account_count: usize) -> Self {
+        let builder_count = (get_loader_count(account_count) - 1).max(1);
+        let part_length = index.shards.len().div_ceil(builder_count);
+        let parts = index.shards.chunks(part_length).zip((0..).step_by(part_length));
+        let builders = parts.map(|(shards, first_shard)| ShardBuilder {
+            index: index.clone(),
+            first_shard,
+            groups: vec![Vec::new(); shards.len()],
+            shards: shards.to_vec(),
+            collisions: Vec::new(),
+            addresses: Ok(AddressReader::default()),
+        });
+        Self(Broadcast::start(builders.collect(), ShardBuilder::insert_run))
+    }
+
+    /// `run` follows all inserted accounts.
+    pub fn insert_run(&mut self, run: AccountRun) {
+        self.0.send_item(run);
+    }
+
+    /// Returns the accounts that it has not inserted, because an earlier one has the same prefix, or else
+    /// an address that occurs twice.
+    pub fn finish(self, index: &mut HashIndex) -> Result<Vec<AccountIndex>, Address> {
+        let results = self.0.finish().into_iter().map(ShardBuilder::finish);
+        let (shards, collisions): (Vec<_>, Vec<_>) = results.collect::<Result<_, _>>()?;
+        index.shards = shards.concat();
+        Ok(collisions.concat())
     }
 }
 
@@ -173,6 +209,7 @@ impl HashIndex {
         let shards = match get_loader_count(capacity) {
             1 => (0..shard_count).map(|_| Shard::new(depth)).collect(),
             thread_count => Block::prefault(shard_count, thread_count)
+                .into_iter()
                 .map(|slots| Shard { slots: slots.into(), length: 0, depth })
                 .collect(),
         };
@@ -207,40 +244,9 @@ impl HashIndex {
         }
     }
 
-    /// Inserts the runs that `produce` emits, while it runs on this thread. They are within `accounts`,
-    /// which follow all inserted ones. An error of `produce` comes before a repeated address.
-    /// Returns the accounts that it has not inserted, because an earlier one has the same prefix.
-    pub fn insert_many(
-        &mut self,
-        accounts: Range<u32>,
-        produce: impl FnOnce(&mut dyn FnMut(AccountRun)) -> Result<(), LoadError>,
-    ) -> Result<Vec<AccountIndex>, LoadError> {
-        // A shard may end up slightly above its maximum length, and then splits at its next insertion.
-        let is_too_small = |shard: &Shard| accounts.end as usize >> shard.depth > MAX_SHARD_LENGTH;
-        while let Some(shard) = self.shards.iter().position(is_too_small) {
-            self.split_shard(shard);
-        }
-        let builder_count = (get_loader_count(accounts.len()) - 1).max(1);
-        let part_length = self.shards.len().div_ceil(builder_count);
-        let parts = self.shards.chunks_mut(part_length).zip((0..).step_by(part_length));
-        let mut builders: Vec<_> = parts
-            .map(|(shards, first_shard)| ShardBuilder {
-                first_shard,
-                groups: vec![Vec::new(); shards.len()],
-                shards,
-                collisions: Vec::new(),
-                addresses: Ok(AddressReader::default()),
-            })
-            .collect();
-        let find_shard = |hash| self.directory[get_prefix(hash, self.depth)] as usize;
-        broadcast_items(
-            &mut builders,
-            |builder, run| builder.insert_run(run, find_shard),
-            produce,
-        )?;
-        let collisions: Result<Vec<_>, _> =
-            builders.into_iter().map(ShardBuilder::finish).collect();
-        Ok(collisions.map_err(LoadError::RepeatedAddress)?.concat())
+    /// A shard may still end up slightly above its maximum length, and then splits at its next insertion.
+    pub fn has_capacity(&self, account_count: usize) -> bool {
+        self.shards.iter().all(|shard| account_count >> shard.depth <= MAX_SHARD_LENGTH)
     }
 
     #[cold]

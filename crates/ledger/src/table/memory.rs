@@ -46,7 +46,7 @@ impl<T: Pod> Block<T> {
 impl<T: Pod + Send> Block<T> {
     /// Yields `count` huge blocks, whose pages `thread_count` threads fault in ahead of the caller.
     /// In a virtual machine, those faults take up to 3 s per GB.
-    pub fn prefault(count: usize, thread_count: usize) -> impl Iterator<Item = Self> {
+    pub fn prefault(count: usize, thread_count: usize) -> mpsc::Receiver<Self> {
         // The kernel merges adjacent mappings, which waits for every fault in them. Mapping between
         // the faults would therefore let only one thread fault at a time.
         let mut parts: Vec<Vec<Self>> = (0..thread_count).map(|_| Vec::new()).collect();
@@ -61,7 +61,7 @@ impl<T: Pod + Send> Block<T> {
                 })
             });
         }
-        receiver.into_iter()
+        receiver
     }
 }
 

@@ -2,8 +2,11 @@
 
 use std::{
     num::NonZero,
-    sync::{Arc, mpsc},
-    thread,
+    sync::{
+        Arc,
+        mpsc::{SyncSender, sync_channel},
+    },
+    thread::{self, JoinHandle},
 };
 
 /// A smaller table loads in under a second on one thread.
@@ -22,28 +25,47 @@ pub fn get_loader_count(account_count: usize) -> usize {
     thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS)
 }
 
-/// Calls `consume` for each of `consumers` with each item that `produce` emits, and returns the result
-/// of `produce`. Each consumer has its own thread, unless it is the only one.
-pub fn broadcast_items<C: Send, T: Send + Sync, R>(
-    consumers: &mut [C],
-    consume: impl Fn(&mut C, &T) + Copy + Send,
-    produce: impl FnOnce(&mut dyn FnMut(T)) -> R,
-) -> R {
-    if let [consumer] = consumers {
-        return produce(&mut |item| consume(consumer, &item));
-    }
-    thread::scope(|scope| {
-        let mut senders = Vec::new();
-        for consumer in consumers {
-            let (sender, items) = mpsc::sync_channel::<Arc<T>>(QUEUE_CAPACITY);
-            scope.spawn(move || items.iter().for_each(|item| consume(consumer, &item)));
-            senders.push(sender);
+/// Consumers that each receive every item. Each has its own thread, unless it is the only one.
+pub enum Broadcast<C, T> {
+    Inline(C, fn(&mut C, &T)),
+    Threads(Vec<(SyncSender<Arc<T>>, JoinHandle<C>)>),
+}
+
+impl<C: Send + 'static, T: Send + Sync + 'static> Broadcast<C, T> {
+    pub fn start(mut consumers: Vec<C>, consume: fn(&mut C, &T)) -> Self {
+        if consumers.len() == 1 {
+            return Self::Inline(consumers.remove(0), consume);
         }
-        produce(&mut move |item| {
-            let item = Arc::new(item);
-            for sender in &senders {
-                sender.send(item.clone()).expect("a consumer does not panic");
+        let spawn_consumer = |mut consumer: C| {
+            let (sender, items) = sync_channel::<Arc<T>>(QUEUE_CAPACITY);
+            let handle = thread::spawn(move || {
+                items.iter().for_each(|item| consume(&mut consumer, &item));
+                consumer
+            });
+            (sender, handle)
+        };
+        Self::Threads(consumers.into_iter().map(spawn_consumer).collect())
+    }
+
+    pub fn send_item(&mut self, item: T) {
+        match self {
+            Self::Inline(consumer, consume) => consume(consumer, &item),
+            Self::Threads(threads) => {
+                let item = Arc::new(item);
+                for (sender, _) in threads {
+                    sender.send(item.clone()).expect("a consumer does not panic");
+                }
             }
-        })
-    })
+        }
+    }
+
+    /// Returns the consumers, once they have consumed every item.
+    pub fn finish(self) -> Vec<C> {
+        match self {
+            Self::Inline(consumer, _) => vec![consumer],
+            Self::Threads(threads) => (threads.into_iter().map(|(_, handle)| handle))
+                .map(|handle| handle.join().expect("a consumer does not panic"))
+                .collect(),
+        }
+    }
 }

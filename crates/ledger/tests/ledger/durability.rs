@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use quorumpay_ledger::{Inconsistency, Ledger, LedgerLoader, LoadError, RecordSource};
+use quorumpay_ledger::{
+    Inconsistency, Ledger, LedgerLoader, LoadError, RecordSource, SnapshotRows, count_base_rows,
+};
 use quorumpay_protocol::{
     Address, Amount, Network, NetworkFile, SignedTransfer, genesis::write_genesis,
     testing::TestNetwork,
@@ -76,7 +78,7 @@ fn snapshot_taken_during_changes_equals_the_log_up_to_its_start() {
             if step == start {
                 ledger.start_snapshot();
             } else if step % 4 == 0 {
-                chunks.extend(ledger.continue_snapshot());
+                chunks.extend(ledger.continue_snapshot(0));
             }
             probes.shuffle(&mut rng);
             vote_on(&mut ledger, &probes[..20]);
@@ -85,7 +87,7 @@ fn snapshot_taken_during_changes_equals_the_log_up_to_its_start() {
             ledger.apply_record(&certify_batch(&network, &[transfer]), RecordSource::Live);
             log.push(ledger.take_changes().log);
         }
-        chunks.extend(std::iter::from_fn(|| ledger.continue_snapshot()));
+        chunks.extend(std::iter::from_fn(|| ledger.continue_snapshot(0)));
         assert!(chunks.len() > 3);
 
         let rebuild = |chunks: &[Vec<u8>], log: &[Vec<u8>]| {
@@ -115,7 +117,7 @@ fn deferred_transfers_are_released_after_restarts_from_snapshots_and_logs() {
             log.push(ledger.take_changes().log);
             if rng.random_ratio(1, 4) {
                 ledger.start_snapshot();
-                chunks = std::iter::from_fn(|| ledger.continue_snapshot()).collect();
+                chunks = std::iter::from_fn(|| ledger.continue_snapshot(0)).collect();
                 log.clear();
             }
             if rng.random_ratio(1, 4) {
@@ -138,30 +140,94 @@ fn foreign_genesis_and_unknown_version_are_errors() {
     ));
 }
 
-/// Returns a snapshot after a payment of 5 to a new account, and the offset of that account's address.
-fn build_chunk_with_new_account(network: &TestNetwork) -> (Vec<u8>, usize) {
+/// Returns the chunk of a snapshot after a payment of 5 to a new account, and the chunk of its inherited base.
+fn build_chunks_with_new_account(network: &TestNetwork) -> [Vec<u8>; 2] {
     let mut source = create_ledger(network);
     apply_batch(network, &mut source, &[network.sign_transfer(0, 0, &[(1, 5)])]);
     source.take_changes();
-    source.start_snapshot();
-    let chunk = source.continue_snapshot().unwrap();
-    let recipient = TestNetwork::derive_address(1).0;
-    let offset = chunk.windows(32).position(|bytes| bytes == recipient).unwrap();
-    (chunk, offset)
+    let base = take_snapshot(&mut source, 0).remove(1);
+    let [chunk] = take_snapshot(&mut source, 1).try_into().unwrap();
+    [chunk, base]
+}
+
+fn take_snapshot(ledger: &mut Ledger, base_row_count: u32) -> Vec<Vec<u8>> {
+    ledger.start_snapshot();
+    std::iter::from_fn(|| ledger.continue_snapshot(base_row_count.into())).collect()
+}
+
+fn load_snapshot(network: &TestNetwork, chunks: &[Vec<u8>]) -> Result<(), LoadError> {
+    let mut loader = create_loader(network);
+    chunks.iter().try_for_each(|chunk| loader.load_snapshot_chunk(chunk))?;
+    loader.check_snapshot()
+}
+
+#[test]
+fn snapshot_size_does_not_grow_with_unchanged_accounts_outside_the_genesis() {
+    let network = TestNetwork::new(4, &[1 << 20]);
+    let [small, large] = [2, 100].map(|opened_count| {
+        let mut ledger = create_ledger(&network);
+        let outputs: Vec<_> = (1..=opened_count).map(|recipient| (recipient, 5)).collect();
+        apply_batch(&network, &mut ledger, &[network.sign_transfer(0, 0, &outputs)]);
+        apply_batch(&network, &mut ledger, &[network.sign_transfer(1, 0, &[(2, 1)])]);
+        ledger.take_changes();
+        take_snapshot(&mut ledger, opened_count as u32).concat().len()
+    });
+    assert_eq!(small, large);
+}
+
+#[test]
+fn snapshots_that_share_a_base_are_exact_although_accounts_change_between_their_steps() {
+    const OPENED_COUNT: usize = 60;
+    let network = TestNetwork::new(4, &[1 << 40]);
+    for seed in 0..20 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut model = Model::new(&[1 << 40], OPENED_COUNT);
+        let (mut ledger, mut base) = (create_ledger(&network), Vec::<Vec<u8>>::new());
+        for _ in 0..12 {
+            // Storage drops a small last part, and that of an abandoned snapshot.
+            base.pop_if(|_| rng.random_ratio(1, 3));
+            let row_count: u32 = base.iter().filter_map(|chunk| count_base_rows(chunk)).sum();
+            let (mut expected, mut chunks) = (model.states.clone(), Vec::new());
+            ledger.take_changes();
+            ledger.start_snapshot();
+            loop {
+                apply_batch(&network, &mut ledger, &[model.generate_transfer(&network, &mut rng)]);
+                match ledger.continue_snapshot(row_count.into()) {
+                    Some(chunk) if count_base_rows(&chunk).is_some() => base.push(chunk),
+                    Some(chunk) => chunks.push(chunk),
+                    None => break,
+                }
+            }
+            chunks.extend(base.clone());
+            assert_eq!(
+                read_states(&rebuild_ledger(&network, &chunks, &[]), OPENED_COUNT),
+                expected
+            );
+
+            let (mut rows, mut states) = (SnapshotRows::default(), Vec::new());
+            for chunk in &chunks {
+                rows.read_chunk(chunk, |_, state| states.push(state)).unwrap();
+            }
+            expected.retain(|state| state.credit_count + state.next_sequence.0 > 0);
+            for states in [&mut states, &mut expected] {
+                states
+                    .sort_by_key(|state| (state.balance, state.next_sequence, state.credit_count));
+            }
+            assert_eq!(states, expected, "seed {seed}");
+        }
+    }
 }
 
 #[test]
 fn snapshot_with_another_supply_is_an_error() {
     let network = TestNetwork::new(4, &[100]);
-    let (mut chunk, address_offset) = build_chunk_with_new_account(&network);
-    // The balance of a new account follows its address, and the tag and index delta of its row.
-    let offset = address_offset + 34;
+    let mut chunks = build_chunks_with_new_account(&network);
+    // The base ends with the account's balance.
+    let offset = chunks[1].len() - 8;
 
     let results = [5, 6].map(|balance| {
-        chunk[offset] = balance;
-        let mut loader = create_loader(&network);
-        loader.load_snapshot_chunk(&chunk).unwrap();
-        loader.check_snapshot()
+        chunks[1][offset] = balance;
+        load_snapshot(&network, &chunks)
     });
     assert!(matches!(results, [Ok(()), Err(LoadError::Inconsistent(_))]), "{results:?}");
     let message = results[1].as_ref().unwrap_err().to_string();
@@ -218,21 +284,35 @@ fn snapshot_is_exact_when_more_rows_change_than_one_step_writes() {
     for batch in transfers.chunks(2000) {
         apply_batch(&network, &mut ledger, batch);
     }
-    let chunks: Vec<_> = std::iter::from_fn(|| ledger.continue_snapshot()).collect();
-    assert_eq!((ledger.get_counts().locks, chunks.len()), (0, 3));
+    let chunks: Vec<_> = std::iter::from_fn(|| ledger.continue_snapshot(0)).collect();
+    assert_eq!((ledger.get_counts().locks, chunks.len()), (0, 2));
     assert_eq!(summarize_ledger(&rebuild_ledger(&network, &chunks, &[])), expected);
+}
+
+#[test]
+fn snapshot_whose_base_is_missing_truncated_or_repeated_is_an_error() {
+    let network = TestNetwork::new(4, &[100]);
+    let [chunk, base] = build_chunks_with_new_account(&network);
+    for (rest, expected) in [
+        (vec![], "1 of its 2 accounts"),
+        (vec![base[..base.len() - 1].to_vec()], "ends inside a row"),
+        (vec![base.clone(), base], "expected accounts 2..2"),
+        (vec![chunk.clone()], "two headers"),
+    ] {
+        let error = load_snapshot(&network, &[vec![chunk.clone()], rest].concat()).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
 }
 
 #[test]
 fn snapshot_address_for_a_genesis_or_absent_account_is_an_error() {
     let network = TestNetwork::new(4, &[100]);
-    let (mut chunk, address_offset) = build_chunk_with_new_account(&network);
-    // The index of a new account precedes its address.
-    let offset = address_offset - 1;
+    let mut chunks = build_chunks_with_new_account(&network);
 
     let results = [0, 1, 2].map(|index| {
-        chunk[offset] = index;
-        create_loader(&network).load_snapshot_chunk(&chunk)
+        // The index of the first row follows the version and the tag.
+        chunks[1][2] = index;
+        load_snapshot(&network, &chunks)
     });
     use LoadError::Inconsistent;
     assert!(matches!(results, [Err(Inconsistent(_)), Ok(()), Err(Inconsistent(_))]), "{results:?}");

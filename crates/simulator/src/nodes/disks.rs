@@ -130,7 +130,7 @@ impl SimulatedDisks {
     pub fn has_snapshot(&self) -> bool {
         let names = self.data.list_files().unwrap_or_default();
         names.iter().any(|name| {
-            name.starts_with("snapshot.") && name.ends_with(|c: char| c.is_ascii_digit())
+            name.strip_prefix("snapshot.").is_some_and(|number| number.parse::<u64>().is_ok())
         })
     }
 

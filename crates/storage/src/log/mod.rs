@@ -12,6 +12,8 @@ mod replay;
 mod segments;
 mod watermark;
 
+use std::sync::Arc;
+
 pub use config::{LogConfig, LogDisks};
 pub use durable::{Durable, Uncommitted};
 pub(crate) use frame::FrameReader;
@@ -20,6 +22,7 @@ pub use replay::{Inspection, Integrity, LossReason, Replay};
 pub use segments::SegmentAllocator;
 pub(crate) use segments::get_segment_name;
 pub use watermark::WATERMARK_NAME;
+
 use watermark::{StoredWatermark, Watermark, WatermarkWriter, read_watermark};
 
 use crate::disk::{
@@ -212,8 +215,8 @@ impl Log {
 }
 
 /// Returns the newest snapshot and the position at which replay starts. Modifies nothing.
-pub(crate) fn open_start(disk: &dyn Disk) -> Result<(Option<SnapshotReader>, CommitPosition)> {
-    let initial = CommitPosition::new_initial(read_log_id(disk)?);
+pub(crate) fn open_start(disk: &Arc<dyn Disk>) -> Result<(Option<SnapshotReader>, CommitPosition)> {
+    let initial = CommitPosition::new_initial(read_log_id(&**disk)?);
     let snapshot = SnapshotReader::open_newest(disk)?;
     let start = snapshot.as_ref().map_or(initial, SnapshotReader::get_position);
     Ok((snapshot, start))

@@ -93,12 +93,12 @@ impl Log {
     /// lead to. It modifies nothing, and the log's writer may be running.
     pub fn inspect(disks: &LogDisks) -> Result<Inspection> {
         loop {
-            let (snapshot, start) = open_start(&*disks.data)?;
+            let (snapshot, start) = open_start(&disks.data)?;
             // The frames come first, because the snapshot's handle survives a newer snapshot.
             let mut replay = Replay::start(disks, LogConfig::default(), 0, start)?;
             while replay.read_payload()?.is_some() {}
             let loss = replay.find_loss(replay.frames.get_position());
-            if loss.is_some() && open_start(&*disks.data)?.1 != start {
+            if loss.is_some() && open_start(&disks.data)?.1 != start {
                 continue;
             }
             let mut first_chunk = None;
@@ -126,7 +126,7 @@ impl Log {
         // A killed process may have left renames that are visible but not durable.
         disks.data.sync_directory()?;
         disks.watermark.sync_directory()?;
-        let (snapshot, start) = open_start(&*disks.data)?;
+        let (snapshot, start) = open_start(&disks.data)?;
         Ok((snapshot, Replay::start(disks, config, nonce, start)?))
     }
 }

@@ -174,6 +174,10 @@ impl SegmentAllocator {
         &*self.0.disk
     }
 
+    pub(crate) fn get_segment_size(&self) -> u64 {
+        self.0.config.segment_size
+    }
+
     /// Allows the reuse of the segments below `first_required`.
     pub(crate) fn release_segments(&self, first_required: u64) {
         self.0.first_required.fetch_max(first_required, SeqCst);

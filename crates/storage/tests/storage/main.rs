@@ -2,6 +2,7 @@
 
 mod archive;
 mod backup;
+mod base;
 mod crash;
 mod disk;
 mod fixture;

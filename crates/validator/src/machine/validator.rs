@@ -182,8 +182,8 @@ impl Validator {
     }
 
     /// Performs one step of the snapshot that a commit has started. See [`crate::Maintenance`].
-    pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
-        let chunk = self.context.ledger.continue_snapshot();
+    pub fn continue_snapshot(&mut self, base_row_count: u64) -> Option<Vec<u8>> {
+        let chunk = self.context.ledger.continue_snapshot(base_row_count);
         self.context.outbox.group_commit.is_snapshot_running = chunk.is_some();
         chunk
     }

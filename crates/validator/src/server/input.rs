@@ -19,7 +19,9 @@ pub enum Input {
     Request(IncomingRequest, Option<ReceiptTimer>),
     Event(Event),
     /// Asks for the next chunk of the snapshot in progress.
-    ContinueSnapshot,
+    ContinueSnapshot {
+        base_row_count: u64,
+    },
     Stop,
 }
 

@@ -56,8 +56,8 @@ impl StateTask {
                         self.validator.handle_event(now, Event::Request(request));
                     }
                     Input::Event(event) => self.validator.handle_event(now, event),
-                    Input::ContinueSnapshot => {
-                        self.chunks.send(self.validator.continue_snapshot()).ok();
+                    Input::ContinueSnapshot { base_row_count } => {
+                        self.chunks.send(self.validator.continue_snapshot(base_row_count)).ok();
                     }
                     Input::Stop => stop_deadline = Some(now + DRAIN_TIMEOUT),
                 }

@@ -163,8 +163,10 @@ fn run_maintenance(
         }
         let has_segment_work = maintenance.prepare_files()?;
         if is_snapshot_running {
+            let input =
+                Input::ContinueSnapshot { base_row_count: maintenance.get_base_row_count() };
             // Either call fails only once the state machine has stopped.
-            let Ok(()) = inbox.blocking_send(Input::ContinueSnapshot) else { return Ok(()) };
+            let Ok(()) = inbox.blocking_send(input) else { return Ok(()) };
             let Ok(chunk) = chunks.recv() else { return Ok(()) };
             maintenance.write_snapshot(chunk.as_deref())?;
             is_snapshot_running = chunk.is_some();

@@ -445,7 +445,7 @@ impl Process {
         let is_disk_full = maintenance.is_disk_full()?;
         let has_segment_work = maintenance.prepare_files()?;
         if self.is_snapshot_running {
-            let chunk = validator.continue_snapshot();
+            let chunk = validator.continue_snapshot(maintenance.get_base_row_count());
             maintenance.write_snapshot(chunk.as_deref())?;
             self.is_snapshot_running = chunk.is_some();
         } else if let Some(request) = self.snapshot_request.take() {
