@@ -261,6 +261,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: quorumpay_exporter_errors_total{instance="bad"}
+        values: 0+4x30
+    alert_rule_test:
+      - {alertname: QuorumPayExportFailing, eval_time: 10m}
+      - alertname: QuorumPayExportFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The exporter has been failing for 15 minutes.
+
+  - interval: 1m
+    input_series:
       - series: quorumpay_indexer_delegation_expiry_time_seconds{instance="bad"}
         values: 1209900x30
     alert_rule_test:

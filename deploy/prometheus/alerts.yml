@@ -126,3 +126,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The indexer's delegation expires within two weeks.
+
+      - alert: QuorumPayExportFailing
+        expr: increase(quorumpay_exporter_errors_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The exporter has been failing for 15 minutes.

@@ -20,3 +20,6 @@ scrape_configs:
   - job_name: quorumpay-indexer
     static_configs:
       - targets: ["127.0.0.1:9703"]
+  - job_name: quorumpay-exporter
+    static_configs:
+      - targets: ["127.0.0.1:9704"]

@@ -65,6 +65,7 @@ impl Request {
             | Self::GetDelegation { .. }
             | Self::ListCheckpoints
             | Self::FetchChunk { .. }
+            | Self::AcknowledgeRecords(_)
             | Self::DoubleSigning(_) => RequestClass::Query,
         }
     }
@@ -116,6 +117,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::Authorize(_)
         | Request::GetDelegation { .. }
         | Request::ListCheckpoints
+        | Request::AcknowledgeRecords(_)
         | Request::DoubleSigning(_) => 0,
     }
 }

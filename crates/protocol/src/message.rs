@@ -113,6 +113,9 @@ pub enum Request {
     ListCheckpoints,
     /// Reads one chunk of the checkpoint with `root`. Answered by [`Response::Chunk`].
     FetchChunk { root: StateRoot, index: u32 },
+    /// States that the client has durably stored the archive's records before this position. It has an
+    /// effect only from a key in the validator's `history_keys`. Answered by [`Response::Done`].
+    AcknowledgeRecords(ArchivePosition),
 }
 
 impl Request {

@@ -57,6 +57,10 @@ pub struct Config {
     /// Listed gateways share the reserved capacity.
     #[serde(default)]
     pub gateway_keys: Vec<PublicKey>,
+    /// The keys of the operator's exporters and indexers. They read the archives without a delegation,
+    /// and the validator prunes only the records that all of them have, unless its disk would fill.
+    #[serde(default)]
+    pub history_keys: Vec<PublicKey>,
     /// Threads that verify the batches of listed gateways. With 0, the thread of the connections
     /// does that, and runs the state machine too. The default is the number of cores, or 0 for one.
     pub worker_threads: Option<usize>,
@@ -101,7 +105,10 @@ impl Config {
             self.network.display()
         );
         let gateway_keys = self.gateway_keys.iter().map(|key| ("gateway_keys", key));
-        for (name, PublicKey(listed)) in gateway_keys.chain([("relay_key", &self.relay_key)]) {
+        let history_keys = self.history_keys.iter().map(|key| ("history_keys", key));
+        for (name, PublicKey(listed)) in
+            gateway_keys.chain(history_keys).chain([("relay_key", &self.relay_key)])
+        {
             ensure!(
                 quorumpay_crypto::is_valid_public_key(listed),
                 "configuration key `{name}`: {} is a placeholder or no valid public key; expected the \

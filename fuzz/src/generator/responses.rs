@@ -98,6 +98,7 @@ impl Generator<'_> {
             | Request::Audit { .. }
             | Request::ListCheckpoints
             | Request::FetchChunk { .. }
+            | Request::AcknowledgeRecords(_)
             | Request::Authorize(_)
             | Request::GetDelegation { .. } => self.generate_rejection(),
         }

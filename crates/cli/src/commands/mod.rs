@@ -12,6 +12,7 @@ mod delegation;
 mod demo;
 #[cfg(feature = "testnet")]
 mod devnet;
+mod exporter;
 mod gateway;
 mod genesis;
 mod indexer;
@@ -35,6 +36,9 @@ pub enum Command {
     Gateway(gateway::Arguments),
     /// Run an indexer, which serves account history, certificates and feeds of incoming payments.
     Indexer(indexer::Arguments),
+    /// Run an exporter, which keeps a validator's history beyond its pruning, or verify an export.
+    #[command(subcommand)]
+    Exporter(exporter::Arguments),
     /// Create a wallet, pay, and run a payroll.
     #[command(subcommand)]
     Wallet(wallet::Arguments),
@@ -73,6 +77,7 @@ impl Command {
             Self::Validator(arguments) => validator::run(arguments, console),
             Self::Gateway(arguments) => gateway::run(arguments),
             Self::Indexer(arguments) => indexer::run(arguments),
+            Self::Exporter(arguments) => exporter::run(arguments, console),
             Self::Wallet(arguments) => wallet::run(arguments, console),
             Self::Certificate(arguments) => certificate::run(arguments, console),
             Self::Genesis(arguments) => genesis::run(arguments, console),

@@ -7,6 +7,7 @@ mod bench;
 mod byzantine;
 mod devnet;
 mod exhaustion;
+mod export;
 mod genesis;
 mod guides;
 mod history;

@@ -84,6 +84,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::FetchChunk { .. }
         | Request::ListLocks { .. }
         | Request::Audit { .. }
+        | Request::AcknowledgeRecords(_)
         | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),
         Request::GetDelegation { .. } => (OwnRelay, Query, AnyPhase, Reads),
         Request::Recover(input) => match input {

@@ -384,8 +384,8 @@ impl Validator {
                 }
             }
             Request::Recover(input) => recovery.handle_input(context, permit, input),
-            // The client's role shows that the server has accepted the delegation.
-            Request::Authorize(_) => {
+            // The connection's session has handled these.
+            Request::Authorize(_) | Request::AcknowledgeRecords(_) => {
                 context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
             }
             Request::GetDelegation { public_key } => {

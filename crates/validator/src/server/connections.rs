@@ -60,8 +60,8 @@ impl Connections {
         let mut options =
             ListenerOptions::new(ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES));
         options.connection.max_queued_bytes = MAX_QUEUED_REPLY_BYTES;
-        options.listed_keys =
-            config.gateway_keys.iter().chain([&config.relay_key]).map(|key| key.0).collect();
+        let listed_keys = config.gateway_keys.iter().chain(&config.history_keys);
+        options.listed_keys = listed_keys.chain([&config.relay_key]).map(|key| key.0).collect();
         let gateway_keys = config.gateway_keys.iter().filter(|key| **key != config.relay_key);
         options.runtimes = gateway_keys.map(|key| (key.0, gateway_runtime.clone())).collect();
         let open_file_limit =
@@ -91,12 +91,18 @@ impl Connections {
                         (Role::Relay, ClientId::Validator(own_index))
                     }
                     Some(index) => (Role::Gateway, ClientId::Gateway(index)),
+                    None if key.is_some_and(|key| config.history_keys.contains(&key)) => {
+                        (Role::Delegate, ClientId::Validator(own_index))
+                    }
                     None => (Role::Public, ClientId::Address(identify_source(peer_address.ip()))),
                 };
             let client = RequestSource { connection, role, client };
             self.senders.insert_sender(client, sender);
             let session = Session::new(client, peer_key, pools.clone());
-            let inbox = if role == Role::Public { &inboxes.unlisted } else { &inboxes.main };
+            let inbox = match role {
+                Role::Public | Role::Delegate => &inboxes.unlisted,
+                Role::Gateway | Role::Relay => &inboxes.main,
+            };
             let (connections, inbox) = (self.clone(), inbox.clone());
             let runtime = if role == Role::Gateway { gateway_runtime } else { &Handle::current() };
             runtime.spawn(async move {

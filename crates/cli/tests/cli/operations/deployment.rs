@@ -24,7 +24,7 @@ use crate::{
 };
 
 pub const HOST_COUNT: usize = 4;
-pub const ROLES: [&str; 4] = ["validator", "relay", "gateway", "indexer"];
+pub const ROLES: [&str; 5] = ["validator", "relay", "gateway", "indexer", "exporter"];
 /// The roles that every host runs.
 const HOST_ROLES: [&str; 3] = ["validator", "relay", "gateway"];
 /// The funded wallets.
@@ -61,15 +61,25 @@ impl Deployment {
 
     /// Creates a key, and has the operator of host 0 sign a delegation for it.
     fn create_delegate(&self, key_path: &std::path::Path) {
-        fs::create_dir_all(key_path.parent().unwrap()).unwrap();
-        let key =
-            self.shell.run_command(&format!("delegation keygen --key {}", key_path.display()));
         self.shell.run_command(&format!(
             "delegation sign {NETWORK} --validator-key {} --public-key {} --output {}",
             self.get_configured_path(0, "validator", "key").display(),
-            key["public_key"].as_str().unwrap(),
+            self.create_key(key_path),
             key_path.with_extension("delegation").display()
         ));
+    }
+
+    /// Creates the key of the host's exporter, and lists it at the validator.
+    pub fn install_exporter(self, host: usize) -> Self {
+        let key_path = self.get_configured_path(host, "exporter", "key");
+        self.set_config_value(host, "validator", "history_keys", vec![self.create_key(&key_path)]);
+        self
+    }
+
+    fn create_key(&self, path: &std::path::Path) -> String {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        let key = self.shell.run_command(&format!("delegation keygen --key {}", path.display()));
+        key["public_key"].as_str().unwrap().into()
     }
 
     /// Initializes and starts the installed hosts, and waits until every validator votes.
@@ -104,7 +114,9 @@ impl Deployment {
         self.set_config_value(host, "validator", "relay_key", keys["relay_key"].as_str().unwrap());
         let [endpoint, gateway_endpoint] =
             ["validator", "gateway"].map(|role| self.read_config(host, role)["listen"].clone());
-        self.set_config_value(host, "relay", "validator_endpoint", endpoint.clone());
+        for role in ["relay", "exporter"] {
+            self.set_config_value(host, role, "validator_endpoint", endpoint.clone());
+        }
         self.shell.run_command(&format!(
             "genesis describe --key-directory {key_directory} --network-name example --name host{host} \
              --endpoint {} --gateway-endpoint {} --output host{host}.descriptor",
@@ -146,7 +158,9 @@ impl Deployment {
             self.shell.run_command(&format!("genesis verify {NETWORK} host{host}.descriptor"));
         let mut validators = network["validators"].as_array().unwrap().iter();
         let index = validators.position(|entry| entry["name"] == format!("host{host}")).unwrap();
-        self.set_config_value(host, "relay", "validator", index as i64);
+        for role in ["relay", "exporter"] {
+            self.set_config_value(host, role, "validator", index as i64);
+        }
     }
 
     pub fn read_config(&self, host: usize, role: &str) -> Table {

@@ -7,6 +7,7 @@ use super::{
     payments::Payments,
     read_repository_file,
 };
+use crate::network::wait_until;
 
 /// Returns the metrics that `text` names in full, with each histogram series as its histogram.
 fn find_full_names(text: &str) -> BTreeSet<String> {
@@ -30,10 +31,16 @@ fn find_table_names(page: &str, role: &str) -> BTreeSet<String> {
 
 #[tokio::test]
 async fn every_named_metric_is_exported_and_every_exported_one_is_documented() {
-    let mut deployment = Deployment::install().start().await;
+    let mut deployment = Deployment::install().install_exporter(0).start().await;
+    deployment.start_process(0, "exporter");
     deployment.start_process(0, "indexer");
     Payments::start(&deployment).finish(&deployment).await;
     deployment.wait_for_metric(0, "indexer", "commit_seconds_count", |count| count > 0.0).await;
+    wait_until(async || {
+        let page = deployment.fetch_page(0, "exporter", "/metrics").await.ok()?;
+        (page.contains("lag_records") && page.contains("checkpoint_time")).then_some(())
+    })
+    .await;
     let mut exported = BTreeSet::new();
     for role in ROLES {
         assert_eq!(deployment.fetch_page(0, role, "/health").await.unwrap(), "ok\n");
@@ -46,6 +53,7 @@ async fn every_named_metric_is_exported_and_every_exported_one_is_documented() {
 
     let mut documented = find_table_names("docs/operations.md", "validator");
     documented.extend(find_table_names("docs/operations.md", "relay"));
+    documented.extend(find_table_names("docs/history.md", "exporter"));
     documented.extend(find_table_names("docs/gateway.md", "gateway"));
     documented.extend(find_full_names(&read_repository_file("docs/indexer.md")));
     documented.extend(find_full_names(&read_repository_file("docs/operations.md")));

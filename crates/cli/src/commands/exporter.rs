@@ -1,0 +1,48 @@
+//! `quorumpay exporter`.
+
+use std::{fmt::Write, path::PathBuf};
+
+use quorumpay_export::{Config, Discontinuity, ExportSummary, verify_export};
+
+use crate::{console::Console, error::CommandResult};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Copy a validator's records and checkpoints to a directory or an S3-compatible store.
+    Run(ConfigArgument),
+    /// Verify every exported record and checkpoint, and list where records may be missing.
+    Verify(ConfigArgument),
+}
+
+#[derive(clap::Args)]
+pub struct ConfigArgument {
+    /// The exporter's configuration file.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    match arguments {
+        Arguments::Run(argument) => Ok(quorumpay_export::run(&Config::load(&argument.config)?)?),
+        Arguments::Verify(argument) => {
+            let summary = verify_export(&Config::load(&argument.config)?)?;
+            Ok(console.print_result(&summary, describe_summary(&summary))?)
+        }
+    }
+}
+
+fn describe_summary(summary: &ExportSummary) -> String {
+    let ExportSummary { segment_count, transfer_count, checkpoint_count, .. } = summary;
+    let mut text = format!(
+        "verified {transfer_count} transfers in {segment_count} segments, and {checkpoint_count} checkpoints"
+    );
+    for Discontinuity { segment_number, previous_end, start } in &summary.discontinuities {
+        write!(
+            text,
+            "\nrecords may be missing before segment {segment_number}: it starts at archive position \
+             {start}, and does not continue position {previous_end}"
+        )
+        .expect("writing to a string cannot fail");
+    }
+    text
+}

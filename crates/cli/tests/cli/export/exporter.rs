@@ -1,0 +1,80 @@
+//! An exporter process for validator 0.
+
+use std::{fs, net::SocketAddr};
+
+use quorumpay_harness::cluster::{Ports, fetch_page, sum_metric};
+use serde_json::Value;
+
+use crate::{
+    network::{TestCluster, wait_until},
+    shell::{Background, Shell},
+};
+
+pub const VERIFY_COMMAND: &str = "exporter verify --config exporter.toml";
+
+pub struct Exporter {
+    process: Option<Background>,
+    pub shell: Shell,
+    pub public_key: String,
+    admin_address: SocketAddr,
+    _ports: Ports,
+}
+
+impl Exporter {
+    /// Creates the key.
+    pub fn new() -> Self {
+        let (shell, mut ports) = (Shell::new(), Ports::new(None));
+        let key = shell.run_command("delegation keygen --key exporter.key");
+        let (public_key, admin_address) =
+            (key["public_key"].as_str().unwrap().into(), ports.reserve_address().unwrap());
+        Self { process: None, shell, public_key, admin_address, _ports: ports }
+    }
+
+    /// Returns the configuration of a store in the directory `name`.
+    pub fn build_store_table(&self, name: &str) -> toml::Table {
+        toml::toml! { location = (self.shell.get_path(name).display().to_string()) }
+    }
+
+    pub fn start(&mut self, test: &TestCluster, store: &toml::Table) {
+        self.kill();
+        fs::copy(test.cluster.get_network_path(), self.shell.get_path("network.toml")).unwrap();
+        let config = toml::toml! {
+            network = "network.toml"
+            key = "exporter.key"
+            validator = 0
+            segment_interval_s = 0
+            checkpoint_interval_s = 0
+            store = (store.clone())
+            admin.listen = (self.admin_address.to_string())
+        };
+        self.shell.write_file("exporter.toml", config.to_string());
+        self.process = Some(self.shell.spawn_command("exporter run --config exporter.toml"));
+    }
+
+    pub fn kill(&mut self) {
+        self.process = None;
+    }
+
+    /// Waits until the export verifies with `transfer_count` transfers, and returns its summary.
+    pub async fn wait_for_transfers(&self, transfer_count: u64) -> Value {
+        wait_until(async || fetch_page(self.admin_address, "/ready").await.ok()).await;
+        let has_count =
+            |summary: &Value| summary["transfer_count"].as_u64() >= Some(transfer_count);
+        let summary =
+            wait_until(async || Some(self.shell.run_command(VERIFY_COMMAND)).filter(has_count))
+                .await;
+        assert_eq!(summary["transfer_count"], transfer_count);
+        summary
+    }
+
+    /// Waits until the exporter is not ready for a reason that contains `expected`.
+    pub async fn wait_for_failure(&self, expected: &str) {
+        wait_until(async || {
+            let error = fetch_page(self.admin_address, "/ready").await.err()?;
+            format!("{error:#}").contains(expected).then_some(())
+        })
+        .await;
+        let metrics = fetch_page(self.admin_address, "/metrics").await.unwrap();
+        assert!(sum_metric(&metrics, "quorumpay_exporter_errors_total") > 0.0);
+    }
+}

@@ -1,0 +1,109 @@
+//! `quorumpay exporter`.
+
+mod exporter;
+mod s3_server;
+
+use std::{fs, ops::Range};
+
+use quorumpay_client::Route;
+use serde_json::json;
+
+use self::{
+    exporter::{Exporter, VERIFY_COMMAND},
+    s3_server::S3Server,
+};
+use crate::network::{TestCluster, settle_transfer};
+
+const MERCHANT: usize = 1;
+const BALANCE: u64 = 1_000_000_000;
+
+/// Has account 0 pay the merchant, who is not in the genesis, `sequence + 1` in each of `sequences`.
+async fn pay_merchant(test: &TestCluster, sequences: Range<u64>) {
+    let client = test.connect_client(Route::Gateways);
+    for sequence in sequences {
+        let transfer = test.keys.sign_transfer(0, sequence, &[(MERCHANT, sequence + 1)]);
+        settle_transfer(&client, transfer).await;
+    }
+}
+
+async fn add_history_key(test: &TestCluster, public_key: &str) {
+    let validator = test.get_validator(0);
+    validator.terminate().await.unwrap();
+    let path = validator.get_setup().get_config_path();
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    config.insert("history_keys".into(), vec![public_key].into());
+    fs::write(path, config.to_string()).unwrap();
+    validator.start().unwrap();
+    test.cluster.wait_until_ready().await.unwrap();
+}
+
+/// Exports 40 transfers to `store`, with a kill after every five.
+async fn export_across_kills(exporter: &mut Exporter, store: &toml::Table) -> TestCluster {
+    let test = TestCluster::start(&[BALANCE]).await;
+    exporter.start(&test, store);
+    exporter.wait_for_failure(&format!("`history_keys` lacks {}", exporter.public_key)).await;
+    add_history_key(&test, &exporter.public_key).await;
+    for start in (0..40).step_by(5) {
+        pay_merchant(&test, start..start + 5).await;
+        if start % 10 == 0 {
+            exporter.wait_for_transfers(start + 5).await;
+        }
+        exporter.start(&test, store);
+    }
+    assert_eq!(exporter.wait_for_transfers(40).await["discontinuities"], json!([]));
+    test
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_export_has_each_transfer_once_and_verifies_alone() {
+    let mut exporter = Exporter::new();
+    let store = exporter.build_store_table("export");
+    export_across_kills(&mut exporter, &store).await.cluster.stop().await.unwrap();
+    exporter.kill();
+
+    let (shell, name) = (&exporter.shell, "export/records/00000000/000000000001");
+    assert_eq!(shell.run_command(VERIFY_COMMAND)["transfer_count"], 40);
+    let intact = fs::read(shell.get_path(name)).unwrap();
+    let flip_bit =
+        |index: usize| [&intact[..index], &[intact[index] ^ 1], &intact[index + 1..]].concat();
+    let last_index = intact.len() - 1;
+    for damaged in [flip_bit(50), flip_bit(last_index - 1), intact[..last_index].into(), vec![]] {
+        shell.write_file(name, damaged);
+        let message = shell.expect_error(1, VERIFY_COMMAND);
+        assert!(message.contains(&format!("{name} is corrupt")), "{message}");
+    }
+    fs::remove_file(shell.get_path(name)).unwrap();
+    assert_eq!(shell.run_command(VERIFY_COMMAND)["discontinuities"][0]["segment_number"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SeaweedFS, which scripts/test installs"]
+async fn s3_export_has_each_transfer_once_and_resumes_after_refused_credentials() {
+    let (server, mut exporter) = (S3Server::start().await, Exporter::new());
+    let store = server.build_store_table("validator-0");
+    let test = export_across_kills(&mut exporter, &store).await;
+
+    let mut refused_store = store.clone();
+    refused_store.insert("access_key_id".into(), "unknown".into());
+    exporter.start(&test, &refused_store);
+    exporter.wait_for_failure("cannot list s3://history/validator-0").await;
+    pay_merchant(&test, 40..45).await;
+    exporter.start(&test, &store);
+    assert_eq!(exporter.wait_for_transfers(45).await["discontinuities"], json!([]));
+    test.cluster.stop().await.unwrap();
+}
+
+#[test]
+fn unusable_store_is_refused_before_any_request() {
+    let shell = Exporter::new().shell;
+    for (store, expected) in [
+        (r#"location = "s3://history""#, "expected either `access_key_id`"),
+        (r#"location = "ftp://history""#, "expected a directory or s3://"),
+        (r#"location = "absent""#, "absent"),
+    ] {
+        let config = format!("network = 'n'\nkey = 'k'\nvalidator = 0\n[store]\n{store}");
+        shell.write_file("exporter.toml", config);
+        let message = shell.expect_error(1, VERIFY_COMMAND);
+        assert!(message.contains(expected), "{message}");
+    }
+}

@@ -1,0 +1,23 @@
+//! The export: a validator's records and checkpoints in a directory or an S3-compatible store, where
+//! they outlive its pruning. Each object verifies against the network file alone.
+//!
+//! ```text
+//! validator --> exporter --> records/GROUP/NUMBER                  --> indexer, `exporter verify`
+//!                            checkpoints/TRANSFER_COUNT/{INDEX,certificate}
+//! ```
+
+mod checkpoints;
+mod config;
+mod records;
+mod segment;
+mod server;
+mod source;
+mod store;
+mod verify;
+
+pub use config::Config;
+pub use segment::{InvalidSegment, SegmentStore};
+pub use server::run;
+pub use source::Source;
+pub use store::{ObjectStore, StoreConfig};
+pub use verify::{Discontinuity, ExportSummary, verify_export};

@@ -1,0 +1,179 @@
+//! A directory or an S3-compatible bucket.
+
+use std::{
+    fs::DirBuilder,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use object_store::{
+    ClientOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    aws::{AmazonS3Builder, Checksum},
+    local::LocalFileSystem,
+    prefix::PrefixStore,
+};
+use quorumpay_service::{read_file, resolve_path};
+use quorumpay_storage::OsDisk;
+use serde::{Deserialize, Serialize};
+
+/// The largest object takes this long at 2 Mbit/s.
+const REQUEST_TIMEOUT: Duration = Duration::from_mins(5);
+/// Callers retry without limit, and report each failure. So the client's own retries stay short.
+const MAX_RETRY_COUNT: usize = 2;
+const MAX_SECRET_BYTES: usize = 4096;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreConfig {
+    /// A directory, or `s3://BUCKET/PREFIX`.
+    pub location: String,
+    /// The URL of an S3-compatible server: that of Amazon S3.
+    pub endpoint: Option<String>,
+    /// The bucket's region: `us-east-1`.
+    pub region: Option<String>,
+    pub access_key_id: Option<String>,
+    pub secret_access_key_file: Option<PathBuf>,
+    /// Whether credentials come from the `AWS_*` variables, or else from the instance's role: false.
+    #[serde(default)]
+    pub use_environment_credentials: bool,
+}
+
+impl StoreConfig {
+    /// Resolves the paths against the directory of the configuration file `config_path`.
+    #[must_use]
+    pub fn resolve_paths(mut self, config_path: &Path) -> Self {
+        if !self.location.contains("://") {
+            self.location = resolve_path(config_path, self.location.as_ref()).display().to_string();
+        }
+        let file = self.secret_access_key_file.map(|file| resolve_path(config_path, &file));
+        Self { secret_access_key_file: file, ..self }
+    }
+
+    fn build_s3_client(&self, bucket: &str) -> Result<impl object_store::ObjectStore> {
+        let credentials = (&self.access_key_id, &self.secret_access_key_file);
+        let mut builder = match (credentials, self.use_environment_credentials) {
+            ((None, None), true) => AmazonS3Builder::from_env(),
+            ((Some(key_id), Some(path)), false) => {
+                let secret = read_file(path, MAX_SECRET_BYTES).with_context(|| {
+                    format!("cannot read `secret_access_key_file` {}", path.display())
+                })?;
+                let secret = str::from_utf8(&secret).context("`secret_access_key_file`")?.trim();
+                AmazonS3Builder::new().with_access_key_id(key_id).with_secret_access_key(secret)
+            }
+            _ => bail!(
+                "expected either `access_key_id` and `secret_access_key_file`, or \
+                 `use_environment_credentials = true`"
+            ),
+        };
+        if let Some(endpoint) = &self.endpoint {
+            let url = url::Url::parse(endpoint);
+            ensure!(
+                url.is_ok_and(|url| matches!(url.scheme(), "http" | "https")),
+                "`endpoint` is {endpoint:?}, expected an https:// or http:// URL"
+            );
+            builder = builder.with_endpoint(endpoint);
+        }
+        if let Some(region) = &self.region {
+            builder = builder.with_region(region);
+        }
+        let options = ClientOptions::new().with_allow_http(true).with_timeout(REQUEST_TIMEOUT);
+        Ok(builder
+            .with_bucket_name(bucket)
+            .with_client_options(options)
+            // A bucket with Object Lock refuses an upload without a checksum.
+            .with_checksum_algorithm(Checksum::SHA256)
+            .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() })
+            .build()?)
+    }
+}
+
+/// Named objects. Each write is atomic, and durable when it returns.
+#[derive(Clone)]
+pub struct ObjectStore {
+    objects: Arc<dyn object_store::ObjectStore>,
+    location: Arc<str>,
+}
+
+impl ObjectStore {
+    /// Opens the store for a writer. A new directory is private to its owner and group, and its parent
+    /// must exist, so that an unmounted volume is noticed.
+    pub fn open_or_create(config: &StoreConfig) -> Result<Self> {
+        let location = &config.location;
+        if !location.contains("://") {
+            if !Path::new(location).exists() {
+                let result = DirBuilder::new().mode(0o750).create(location);
+                result.with_context(|| format!("cannot create the directory {location}"))?;
+            }
+            // This makes the directory's name durable.
+            OsDisk::open(location)?;
+        }
+        Self::open(config)
+    }
+
+    /// Opens an existing directory, or prepares the client of a bucket without sending a request.
+    pub fn open(config: &StoreConfig) -> Result<Self> {
+        let location = config.location.trim_end_matches('/');
+        let objects: Arc<dyn object_store::ObjectStore> = match location.split_once("://") {
+            None => Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true)),
+            Some(("s3", path)) => {
+                let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+                Arc::new(PrefixStore::new(config.build_s3_client(bucket)?, prefix))
+            }
+            Some(_) => {
+                bail!("`location` is {location:?}, expected a directory or s3://BUCKET/PREFIX")
+            }
+        };
+        Ok(Self { objects, location: location.into() })
+    }
+
+    pub fn get_location(&self) -> &str {
+        &self.location
+    }
+
+    /// Creates or replaces the object `name`.
+    pub async fn write_object(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        self.put_object(name, bytes.into(), PutMode::Overwrite).await
+    }
+
+    /// Creates the object `name` from consecutive `parts`, and fails if it exists.
+    pub async fn create_object(&self, name: &str, parts: Vec<Vec<u8>>) -> Result<()> {
+        self.put_object(name, parts.into_iter().map(Bytes::from).collect(), PutMode::Create).await
+    }
+
+    async fn put_object(&self, name: &str, payload: PutPayload, mode: PutMode) -> Result<()> {
+        let result = self.objects.put_opts(&name.into(), payload, mode.into()).await;
+        result.map(drop).with_context(|| self.describe_failure("write", name))
+    }
+
+    /// Returns the object `name`, or `None` if it does not exist.
+    pub async fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
+        match async { self.objects.get(&name.into()).await?.bytes().await }.await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            result => result.map(Some).with_context(|| self.describe_failure("read", name)),
+        }
+    }
+
+    /// Returns up to `length` bytes from the start of the object `name`.
+    pub(crate) async fn read_prefix(&self, name: &str, length: u64) -> Result<Bytes> {
+        let result = self.objects.get_range(&name.into(), 0..length).await;
+        result.with_context(|| self.describe_failure("read", name))
+    }
+
+    /// Returns the sorted numbers that name the objects and subdirectories of `directory`.
+    pub(crate) async fn list_numbers(&self, directory: &str) -> Result<Vec<u64>> {
+        let list = self.objects.list_with_delimiter(Some(&directory.into())).await;
+        let list = list.with_context(|| self.describe_failure("list", directory))?;
+        let paths = list.objects.iter().map(|object| &object.location).chain(&list.common_prefixes);
+        let mut numbers: Vec<_> = paths.filter_map(|path| path.filename()?.parse().ok()).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    fn describe_failure(&self, operation: &str, name: &str) -> String {
+        format!("cannot {operation} {}/{name}", self.location)
+    }
+}

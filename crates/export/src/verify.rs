@@ -1,0 +1,53 @@
+//! Verifies a whole export without any validator.
+
+use anyhow::{Context, Result};
+use quorumpay_protocol::recovery::ArchiveCursor;
+use serde::Serialize;
+
+use crate::{Config, ObjectStore, SegmentStore, checkpoints::verify_checkpoints};
+
+#[derive(Debug, Default, Serialize)]
+pub struct ExportSummary {
+    pub segment_count: u64,
+    pub record_count: u64,
+    /// A transfer can count again after a discontinuity.
+    pub transfer_count: u64,
+    pub checkpoint_count: u64,
+    pub discontinuities: Vec<Discontinuity>,
+}
+
+/// A segment that does not continue the archive of the previous one. Records may be missing there.
+#[derive(Debug, Serialize)]
+pub struct Discontinuity {
+    pub segment_number: u64,
+    /// The archive positions after the previous segment, and at the start of this one.
+    pub previous_end: u64,
+    pub start: u64,
+}
+
+/// Reads every object of `config.store`, and fails at the first invalid one.
+pub fn verify_export(config: &Config) -> Result<ExportSummary> {
+    let objects = ObjectStore::open(&config.store).context("configuration table `store`")?;
+    let store = SegmentStore { objects, network: config.load_network()?.into() };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (mut summary, mut end) = (ExportSummary::default(), ArchiveCursor::default());
+        let mut next_number = 0;
+        while let numbers @ [.., last] = &store.list_segments(next_number).await?[..] {
+            for &segment_number in numbers {
+                let (header, records) = store.read_segment(segment_number).await?;
+                summary.discontinuities.extend((header.start != end).then_some(Discontinuity {
+                    segment_number,
+                    previous_end: end.position.0,
+                    start: header.start.position.0,
+                }));
+                end = header.compute_end();
+                summary.segment_count += 1;
+                summary.record_count += records.len() as u64;
+                summary.transfer_count += records.iter().map(|r| r.ids.len() as u64).sum::<u64>();
+            }
+            next_number = last + 1;
+        }
+        summary.checkpoint_count = verify_checkpoints(&store.objects, &store.network).await?;
+        Ok(summary)
+    })
+}
