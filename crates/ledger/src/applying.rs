@@ -108,7 +108,12 @@ impl<'a> RecordApplier<'a> {
         accounts.debit_account(sender, transfer, log.get_archive_cursor().position);
         locks.clear_slot(accounts, sender);
         deferred.handle_debit(accounts, sender, transfer.get_slot(), &mut self.retry_queue);
-        for (output, recipient) in transfer.get_outputs().iter().zip(resolved.recipients) {
+        let outputs = transfer.get_outputs().iter().zip(resolved.recipients);
+        if outputs.len() > 1 {
+            let unresolved = outputs.clone().filter(|(_, recipient)| recipient.is_none());
+            accounts.get_table().prefetch_index(unresolved.map(|(output, _)| &output.recipient));
+        }
+        for (output, recipient) in outputs {
             let recipient = match *recipient {
                 Some(recipient) => recipient,
                 None => {

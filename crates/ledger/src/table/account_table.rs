@@ -15,7 +15,7 @@ use quorumpay_protocol::{
 use super::{
     account::Account,
     finder::{AddressHasher, IndexView},
-    index::{AccountRun, BulkInsertion, HashIndex},
+    index::{AccountRun, BulkInsertion, HashIndex, Splits},
     memory::{Block, PREFETCH_GROUP_LENGTH, prefetch},
     parallel::get_loader_count,
     rows::{AddressReader, ROWS_PER_BLOCK, Rows},
@@ -32,8 +32,10 @@ pub struct AccountTable {
     rows: Rows,
     length: u32,
     index: HashIndex,
+    splits: Splits,
     /// Present from [`Self::start_loading`] to [`Self::finish_loading`].
     insertion: Option<BulkInsertion>,
+    /// The next blocks of `rows`. The first touch of a block takes up to 6 ms in a virtual machine.
     prefaulted_blocks: Option<Receiver<Block<u8>>>,
     hasher: AddressHasher,
     is_huge: bool,
@@ -61,6 +63,7 @@ impl AccountTable {
             rows: Rows::default(),
             length: 0,
             index: HashIndex::with_capacity(capacity),
+            splits: Splits::default(),
             insertion: None,
             prefaulted_blocks: None,
             hasher: AddressHasher::default(),
@@ -104,6 +107,11 @@ impl AccountTable {
         prefetch(accounts.into_iter().map(|account| &self[account]));
     }
 
+    /// Loads the index slots of `addresses` into the cache.
+    pub fn prefetch_index<'a>(&self, addresses: impl Iterator<Item = &'a Address>) {
+        self.index.prefetch(addresses.map(|address| self.hasher.hash_prefix(address)));
+    }
+
     /// Returns `read` of each of `accounts` that exists.
     pub fn read_many<T>(
         &self,
@@ -126,7 +134,7 @@ impl AccountTable {
             self.map_rows(self.length);
             self.rows.set_address(account, *address);
             self.rows.publish_addresses(self.length);
-            self.index.insert(hash, account);
+            self.index.insert(hash, account, &mut self.splits);
             account
         })
     }
@@ -135,9 +143,16 @@ impl AccountTable {
     #[inline]
     pub fn map_rows(&mut self, length: u32) {
         while self.rows.get_capacity() < length as usize {
-            let is_huge = self.is_huge || self.rows.get_capacity() > 0;
+            self.start_prefaulting();
             let block = self.prefaulted_blocks.as_ref().and_then(|blocks| blocks.recv().ok());
-            self.rows.push_block(block.unwrap_or_else(|| Block::new(is_huge)));
+            self.rows.push_block(block.unwrap_or_else(|| Block::new(self.is_huge)));
+        }
+    }
+
+    /// Starts no thread for a table within its first block.
+    fn start_prefaulting(&mut self) {
+        if self.length as usize > ROWS_PER_BLOCK {
+            self.prefaulted_blocks.get_or_insert_with(Block::prefault_on_demand);
         }
     }
 }
@@ -148,6 +163,7 @@ impl AccountTable {
     /// [`Self::map_rows`] and [`Self::load_address`], before [`Self::finish_loading`].
     pub fn start_loading(&mut self, length: u32) {
         assert!(self.insertion.is_none(), "the table is already being loaded");
+        self.splits = Splits::default();
         let indexed_count = self.length;
         self.length = self.length.max(length);
         let new_count = (self.length - indexed_count) as usize;
@@ -206,11 +222,13 @@ impl AccountTable {
     pub fn finish_loading(&mut self) -> Result<(), LoadError> {
         self.index_accounts(self.get_address_reader().len(), self.length);
         let Some(insertion) = self.insertion.take() else { return Ok(()) };
+        self.prefaulted_blocks = None;
+        self.start_prefaulting();
         for account in insertion.finish(&mut self.index).map_err(LoadError::RepeatedAddress)? {
             let address = self.get_address(account);
             match self.get_view().find_address(address) {
                 Ok(_) => return Err(LoadError::RepeatedAddress(*address)),
-                Err(hash) => self.index.insert(hash, account),
+                Err(hash) => self.index.insert(hash, account, &mut self.splits),
             }
         }
         Ok(())

@@ -1,12 +1,16 @@
 //! A multimap from 32-bit hashes to account indexes that grows without a pause.
 //!
 //! It uses extendible hashing: the high bits of a hash select a shard through a directory, and the
-//! low bits a slot for linear probing. A shard that fills up splits alone, in about a millisecond.
+//! low bits a slot for linear probing. A shard that fills up splits alone, on another thread.
 //!
 //! A clone shares the slots, and only reads them. An entry never moves within a shard and a split fills two
 //! new ones, so a clone keeps finding every entry that was inserted before it was made.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{
+    collections::BTreeMap,
+    sync::atomic::Ordering::Relaxed,
+    thread::{self, JoinHandle},
+};
 
 use bytemuck::{Pod, Zeroable};
 use quorumpay_protocol::{Address, compact::AccountIndex};
@@ -28,6 +32,8 @@ struct Entry {
 const SLOT_COUNT: usize = Block::<Entry>::LENGTH;
 /// At a load of 3/4, a successful probe reads 2.5 slots on average, mostly in one cache line.
 const MAX_SHARD_LENGTH: usize = SLOT_COUNT / 4 * 3;
+/// A shard waits for its split at a load of 13/16, where an insertion reads 15 slots on average.
+const MAX_SPLITTING_SHARD_LENGTH: usize = SLOT_COUNT / 16 * 13;
 /// Entries that a bulk insertion collects for a shard before it visits that shard: 64 KB.
 const BULK_GROUP_LENGTH: usize = 1 << 13;
 
@@ -101,7 +107,31 @@ impl Shard {
         self.slots[slot].store(bytemuck::cast(entry), Relaxed);
         self.length += 1;
     }
+
+    /// Copies the entries into two new shards. It may miss those that are inserted meanwhile.
+    fn split_entries(&self) -> [Self; 2] {
+        let mut halves = [(); 2].map(|()| Self::new(self.depth + 1));
+        let entries = (0..SLOT_COUNT).map(|slot| self.get_entry(slot));
+        for entry in entries.filter(|entry| entry.account != 0) {
+            select_half(&mut halves, entry).insert(entry);
+        }
+        halves
+    }
 }
+
+fn select_half(halves: &mut [Shard; 2], entry: Entry) -> &mut Shard {
+    &mut halves[get_prefix(entry.hash, halves[0].depth) & 1]
+}
+
+struct Split {
+    halves: JoinHandle<[Shard; 2]>,
+    /// What the full shard has received since the split started.
+    late_entries: Vec<Entry>,
+}
+
+/// The splits in progress of one index, by shard. Dropping them loses no entry.
+#[derive(Default)]
+pub struct Splits(BTreeMap<usize, Split>);
 
 #[inline]
 fn get_prefix(hash: u32, depth: u32) -> usize {
@@ -236,11 +266,11 @@ impl HashIndex {
     }
 
     #[inline]
-    pub fn insert(&mut self, hash: u32, account: AccountIndex) {
-        let shard = self.find_shard(hash);
-        self.shards[shard].insert(Entry { hash, account: account.0 + 1 });
+    pub fn insert(&mut self, hash: u32, account: AccountIndex, splits: &mut Splits) {
+        let (shard, entry) = (self.find_shard(hash), Entry { hash, account: account.0 + 1 });
+        self.shards[shard].insert(entry);
         if self.shards[shard].length > MAX_SHARD_LENGTH {
-            self.split_shard(shard);
+            self.continue_split(shard, entry, splits);
         }
     }
 
@@ -250,24 +280,39 @@ impl HashIndex {
     }
 
     #[cold]
-    fn split_shard(&mut self, shard: usize) {
+    fn continue_split(&mut self, shard: usize, inserted: Entry, Splits(splits): &mut Splits) {
+        let full = &self.shards[shard];
+        let split = splits.entry(shard).or_insert_with(|| {
+            let full = full.clone();
+            Split { halves: thread::spawn(move || full.split_entries()), late_entries: Vec::new() }
+        });
+        split.late_entries.push(inserted);
+        if (split.halves.is_finished() || full.length > MAX_SPLITTING_SHARD_LENGTH)
+            && let Some(Split { halves, late_entries }) = splits.remove(&shard)
+        {
+            let mut halves = halves.join().expect("a split does not panic");
+            for entry in late_entries {
+                let half = select_half(&mut halves, entry);
+                if !half.iter_candidates(entry.hash).any(|account| account.0 + 1 == entry.account) {
+                    half.insert(entry);
+                }
+            }
+            self.replace_shard(shard, halves);
+        }
+    }
+
+    fn replace_shard(&mut self, shard: usize, [low, high]: [Shard; 2]) {
         let depth = self.shards[shard].depth + 1;
         if depth > self.depth {
             self.directory = self.directory.iter().flat_map(|shard| [*shard; 2]).collect();
             self.depth = depth;
         }
-        let full = std::mem::replace(&mut self.shards[shard], Shard::new(depth));
+        self.shards[shard] = low;
         for (prefix, target) in self.directory.iter_mut().enumerate() {
             if *target as usize == shard && (prefix >> (self.depth - depth)) & 1 == 1 {
                 *target = self.shards.len() as u32;
             }
         }
-        self.shards.push(Shard::new(depth));
-        for entry in
-            (0..SLOT_COUNT).map(|slot| full.get_entry(slot)).filter(|entry| entry.account != 0)
-        {
-            let shard = self.find_shard(entry.hash);
-            self.shards[shard].insert(entry);
-        }
+        self.shards.push(high);
     }
 }

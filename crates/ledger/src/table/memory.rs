@@ -55,13 +55,22 @@ impl<T: Pod + Send> Block<T> {
         for part in parts {
             let sender = sender.clone();
             thread::spawn(move || {
-                part.into_iter().try_for_each(|mut block| {
-                    block.memory.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
-                    sender.send(block)
-                })
+                part.into_iter().try_for_each(|block| sender.send(block.fault_in()))
             });
         }
         receiver
+    }
+
+    /// Yields huge blocks without end, two of which a thread keeps faulted in.
+    pub fn prefault_on_demand() -> mpsc::Receiver<Self> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        thread::spawn(move || while sender.send(Self::new(true).fault_in()).is_ok() {});
+        receiver
+    }
+
+    fn fault_in(mut self) -> Self {
+        self.memory.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
+        self
     }
 }
 
