@@ -134,6 +134,10 @@ impl Config {
         let interval =
             self.snapshot_interval_bytes.map_or(settings.snapshot_interval_bytes, NonZero::get);
         settings.snapshot_interval_bytes = interval;
+        settings.scales_snapshot_interval = self.snapshot_interval_bytes.is_none();
+        // 1 GiB is the scaled interval of 67 million accounts. Only segments that were used are kept.
+        let interval =
+            if settings.scales_snapshot_interval { interval.max(1 << 30) } else { interval };
         // The log also grows while a snapshot is written.
         settings.log.recycled_segment_limit = interval.div_ceil(settings.log.segment_size) * 2;
         settings

@@ -14,6 +14,7 @@ use rand::Rng;
 use super::{
     durable::{CommitBarrier, CommitCounter, CommitToken},
     effect::{Action, Commit, WatermarkUpdate},
+    settings::SnapshotInterval,
 };
 
 /// The longest time from one sync to the next while anything waits.
@@ -31,7 +32,7 @@ pub(crate) struct GroupCommit {
     /// When the oldest withheld vote for a listed gateway was signed.
     first_vote_time: Option<Duration>,
     last_sync_time: Option<Duration>,
-    snapshot_interval_bytes: u64,
+    snapshot_interval: SnapshotInterval,
     /// Log bytes since the start of the last snapshot, plus its jitter.
     log_bytes: u64,
     /// Stays true until the host has taken the end of the snapshot.
@@ -39,15 +40,15 @@ pub(crate) struct GroupCommit {
 }
 
 impl GroupCommit {
-    pub fn new(log_bytes: u64, snapshot_interval_bytes: u64, rng: &mut impl Rng) -> Self {
+    pub fn new(log_bytes: u64, snapshot_interval: SnapshotInterval, rng: &mut impl Rng) -> Self {
         Self {
             commits: CommitCounter::default(),
             withheld: Uncommitted::default(),
             withheld_cost: 0,
             first_vote_time: None,
             last_sync_time: None,
-            snapshot_interval_bytes,
-            log_bytes: log_bytes + sample_snapshot_jitter(snapshot_interval_bytes, rng),
+            snapshot_interval,
+            log_bytes: log_bytes + sample_snapshot_jitter(snapshot_interval.get_bytes(0), rng),
             is_snapshot_running: false,
         }
     }
@@ -113,14 +114,15 @@ impl GroupCommit {
             self.last_sync_time = Some(now);
             self.log_bytes += changes.log.len() as u64;
         }
+        let interval_bytes = self.snapshot_interval.get_bytes(ledger.get_counts().accounts);
         let starts_snapshot = needs_sync
-            && self.log_bytes >= self.snapshot_interval_bytes
+            && self.log_bytes >= interval_bytes
             && !self.is_snapshot_running
             && !is_disk_full;
         if starts_snapshot {
             ledger.start_snapshot();
             self.is_snapshot_running = true;
-            self.log_bytes = sample_snapshot_jitter(self.snapshot_interval_bytes, rng);
+            self.log_bytes = sample_snapshot_jitter(interval_bytes, rng);
         }
         Commit { changes, actions: mem::take(&mut self.withheld), starts_snapshot, watermark }
     }

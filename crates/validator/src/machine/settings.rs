@@ -21,6 +21,8 @@ pub struct Settings {
     /// every class but the first at least one.
     pub worker_count: usize,
     pub snapshot_interval_bytes: u64,
+    /// Whether accounts that are opened later lengthen the interval, as those of the genesis do.
+    pub scales_snapshot_interval: bool,
     pub min_free_bytes: u64,
     pub opening_allowance: OpeningAllowance,
     pub log: LogConfig,
@@ -35,6 +37,7 @@ impl Settings {
             key,
             worker_count: 1,
             snapshot_interval_bytes: interval.max(MIN_SNAPSHOT_INTERVAL_BYTES),
+            scales_snapshot_interval: false,
             min_free_bytes: DEFAULT_MIN_FREE_BYTES,
             opening_allowance: OpeningAllowance::default(),
             log: LogConfig::default(),
@@ -51,5 +54,24 @@ impl Settings {
             | TrafficClass::Query
             | TrafficClass::PublicQuery => self.worker_count.div_ceil(4).max(1),
         }
+    }
+}
+
+/// The log bytes between two snapshots.
+#[derive(Clone, Copy)]
+pub(crate) struct SnapshotInterval {
+    min_bytes: u64,
+    bytes_per_account: u64,
+}
+
+impl SnapshotInterval {
+    pub fn new(settings: &Settings) -> Self {
+        let bytes_per_account =
+            if settings.scales_snapshot_interval { SNAPSHOT_INTERVAL_BYTES_PER_ACCOUNT } else { 0 };
+        Self { min_bytes: settings.snapshot_interval_bytes, bytes_per_account }
+    }
+
+    pub fn get_bytes(self, account_count: u64) -> u64 {
+        self.min_bytes.max(account_count * self.bytes_per_account)
     }
 }

@@ -35,7 +35,7 @@ use super::{
     job::{Completion, JobResult},
     policy::{Availability, RequestKind},
     scheduler::{Scheduler, Step, Task},
-    settings::Settings,
+    settings::{Settings, SnapshotInterval},
     shared_finder::SharedAccountFinder,
     signer::Signer,
     work::{archives::Archives, batches::VoteRequest, certificates::PendingCertificate},
@@ -87,7 +87,7 @@ impl Validator {
         let double_signing =
             DoubleSigningDetector::new(signer.clone(), evidence, marker.clone(), rng.random());
         let outbox =
-            Outbox::new(GroupCommit::new(log_bytes, settings.snapshot_interval_bytes, &mut rng));
+            Outbox::new(GroupCommit::new(log_bytes, SnapshotInterval::new(&settings), &mut rng));
         let mut context =
             Context { now: Duration::ZERO, unix_time: None, ledger, signer, rng, outbox };
         Self {

@@ -161,3 +161,25 @@ fn validator_whose_key_signed_the_highest_incarnation_keeps_recovering() {
     assert_eq!(cluster.get_phase(0), Phase::Recovering);
     assert_eq!(cluster.request_vote(0, &cluster.sign_transfer(0, 1)), None);
 }
+
+#[test]
+fn opened_accounts_lengthen_a_scaled_snapshot_interval() {
+    let has_new_snapshot = [false, true].map(|is_scaled| {
+        let mut cluster = Cluster::start(4, 2);
+        let settings = &mut cluster.nodes[0].settings;
+        (settings.snapshot_interval_bytes, settings.scales_snapshot_interval) = (1, is_scaled);
+        cluster.restart_node(0);
+        let openings: Vec<_> = (2..90).map(|recipient| (recipient, 1)).collect();
+        let [before, after] = [(0, &openings[..]), (1, &openings[..1])].map(|(sender, outputs)| {
+            let record =
+                cluster.test.certify_batch(&[cluster.test.sign_transfer(sender, 0, outputs)]);
+            cluster.send_request(0, Request::Apply(vec![record.encode()]));
+            let names = cluster.nodes[0].data.save_image().into_keys();
+            names.filter(|name| name.starts_with("snapshot.")).collect::<Vec<_>>()
+        });
+        cluster.restart_node(0);
+        assert_eq!((before.len(), cluster.get_status(0).account_count), (2, 90));
+        before != after
+    });
+    assert_eq!(has_new_snapshot, [true, false]);
+}
