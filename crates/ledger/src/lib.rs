@@ -15,7 +15,7 @@
 //! | `local` | state that depends on what this validator received, and in which order |
 //! | `voting`, `applying`, `snapshot`, `converter` | operations that span components |
 //! | `ledger` | the owner of the components |
-//! | `loader`, `snapshot_rows` | snapshot loading and log replay; reading only a snapshot's accounts |
+//! | `loader` | snapshot loading and log replay |
 
 mod applying;
 mod batch;
@@ -28,7 +28,6 @@ mod local;
 mod replicated;
 mod rules;
 mod snapshot;
-mod snapshot_rows;
 mod table;
 mod voting;
 
@@ -50,7 +49,6 @@ pub use crate::{
     },
     replicated::{AccountStore, ResolvedAccounts},
     snapshot::count_base_rows,
-    snapshot_rows::SnapshotRows,
     table::{AccountFinder, get_loader_count},
     voting::PrecheckResult,
 };

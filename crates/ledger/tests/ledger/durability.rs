@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use quorumpay_ledger::{
-    Inconsistency, Ledger, LedgerLoader, LoadError, RecordSource, SnapshotRows, count_base_rows,
+    Inconsistency, Ledger, LedgerLoader, LoadError, RecordSource, count_base_rows,
 };
 use quorumpay_protocol::{
     Address, Amount, Network, NetworkFile, SignedTransfer, genesis::write_genesis,
@@ -187,7 +187,7 @@ fn snapshots_that_share_a_base_are_exact_although_accounts_change_between_their_
             // Storage drops a small last part, and that of an abandoned snapshot.
             base.pop_if(|_| rng.random_ratio(1, 3));
             let row_count: u32 = base.iter().filter_map(|chunk| count_base_rows(chunk)).sum();
-            let (mut expected, mut chunks) = (model.states.clone(), Vec::new());
+            let (expected, mut chunks) = (model.states.clone(), Vec::new());
             ledger.take_changes();
             ledger.start_snapshot();
             loop {
@@ -203,17 +203,6 @@ fn snapshots_that_share_a_base_are_exact_although_accounts_change_between_their_
                 read_states(&rebuild_ledger(&network, &chunks, &[]), OPENED_COUNT),
                 expected
             );
-
-            let (mut rows, mut states) = (SnapshotRows::default(), Vec::new());
-            for chunk in &chunks {
-                rows.read_chunk(chunk, |_, state| states.push(state)).unwrap();
-            }
-            expected.retain(|state| state.credit_count + state.next_sequence.0 > 0);
-            for states in [&mut states, &mut expected] {
-                states
-                    .sort_by_key(|state| (state.balance, state.next_sequence, state.credit_count));
-            }
-            assert_eq!(states, expected, "seed {seed}");
         }
     }
 }
