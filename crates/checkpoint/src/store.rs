@@ -20,7 +20,7 @@ const TEMPORARY_SUFFIX: &str = ".tmp";
 /// A download that starts just before a new checkpoint is certified has an interval to finish.
 const RETAINED_COUNT: usize = 2;
 
-/// The files `checkpoint.TRANSFER_COUNT` of one disk. Any thread may use it, and queries do no I/O.
+/// The files `checkpoint.TRANSFER_COUNT` of one disk. Any thread may use it, and finding a file needs no I/O.
 pub struct CheckpointStore {
     disk: Arc<dyn Disk>,
     /// Newest first.
@@ -59,6 +59,10 @@ impl CheckpointStore {
 
     pub fn find_file(&self, root: &StateRoot) -> Option<Arc<CheckpointFile>> {
         self.files.lock().iter().find(|file| file.get_checkpoint().root == *root).cloned()
+    }
+
+    pub fn get_free_bytes(&self) -> io::Result<u64> {
+        self.disk.get_free_bytes()
     }
 
     pub fn create_writer(&self) -> Result<CheckpointWriter> {

@@ -16,10 +16,12 @@
 //! | `voting`, `applying`, `snapshot`, `converter` | operations that span components |
 //! | `ledger` | the owner of the components |
 //! | `loader` | snapshot loading and log replay |
+//! | `cut` | the accounts at a checkpoint |
 
 mod applying;
 mod batch;
 mod converter;
+mod cut;
 mod error;
 mod format;
 mod ledger;
@@ -37,6 +39,7 @@ pub use crate::{
     applying::RecordSource,
     batch::HashedBatch,
     converter::RecordConverter,
+    cut::{CutError, CutState, RowSorter},
     error::{Inconsistency, LoadError},
     format::decode_lock_entry,
     ledger::{Counts, Ledger},

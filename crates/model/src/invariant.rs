@@ -13,3 +13,5 @@ pub const ACKNOWLEDGMENT: &str = "every acknowledged certificate is settled or d
 /// Checked while no retry is pending.
 pub const CONVERGENCE: &str = "the accounts depend only on the set of delivered certificates";
 pub const REPLAY: &str = "the checkpoint and the archive reproduce the accounts";
+
+pub const CHECKPOINT_ORDER: &str = "one of two certified checkpoints includes the other";

@@ -1,6 +1,6 @@
 //! Explicit-state models of the protocol, checked with [`stateright`]. The crate root models voting
-//! and disk-loss recovery for one slot, and [`ledger`] models the apply rules. Releases, signer
-//! changes and checkpoints are designs that the product does not implement
+//! and disk-loss recovery for one slot, [`ledger`] the apply rules, and [`checkpoint`] the signing of
+//! checkpoints. Releases and signer changes are designs that the product does not implement
 //! (journal/release-model.md).
 //!
 //! A dishonest owner has signed the transfers and releases of a [`Scenario`] for one slot. The
@@ -44,6 +44,7 @@
 
 mod action;
 mod checker;
+pub mod checkpoint;
 mod config;
 mod index_set;
 pub mod invariant;

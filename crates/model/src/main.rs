@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
+use quorumpay_model::checkpoint::{SigningModel, check_signing};
 use quorumpay_model::ledger::{self, LedgerModel, check_ledger};
 use quorumpay_model::{Config, ConfigError, Outcome, Protocol, Scenario, Search, check_model};
 
@@ -34,6 +35,8 @@ struct Arguments {
 enum Command {
     /// Checks that every order of applying a set of certificates gives the same accounts.
     Ledger(ledger::Config),
+    /// Checks that one of two certified checkpoints includes the other, across disk losses.
+    Checkpoint(SigningModel),
 }
 
 fn main() -> ExitCode {
@@ -47,6 +50,9 @@ fn run_check(arguments: Arguments) -> Result<ExitCode, ConfigError> {
     Ok(match command {
         Some(Command::Ledger(config)) => {
             print_outcome(check_ledger(LedgerModel::new(config)?, search, thread_count), start_time)
+        }
+        Some(Command::Checkpoint(model)) => {
+            print_outcome(check_signing(model, search, thread_count), start_time)
         }
         None => {
             let protocol = Protocol::with_scenario(config, scenario)?;

@@ -64,6 +64,8 @@ impl Request {
             | Self::Authorize(_)
             | Self::GetDelegation { .. }
             | Self::ListCheckpoints
+            | Self::GetCheckpointProgress
+            | Self::AdvanceCheckpoint(_)
             | Self::FetchChunk { .. }
             | Self::AcknowledgeRecords(_)
             | Self::DoubleSigning(_) => RequestClass::Query,
@@ -118,6 +120,8 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::GetDelegation { .. }
         | Request::ListCheckpoints
         | Request::AcknowledgeRecords(_)
+        | Request::GetCheckpointProgress
+        | Request::AdvanceCheckpoint(_)
         | Request::DoubleSigning(_) => 0,
     }
 }

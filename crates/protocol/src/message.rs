@@ -14,7 +14,9 @@ use crate::{
     IndexSet, LockPosition, PartialBatch, PaymentCertificate, PrefixedBatch, RecordId, Signed,
     SignedTransfer, Slot, StateRoot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
-    checkpoint::{CheckpointCertificate, Chunk},
+    checkpoint::{
+        CheckpointCertificate, CheckpointInput, CheckpointProgress, CheckpointTask, Chunk,
+    },
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
     evidence::{DoubleSigningRequest, Evidence, Heartbeat},
@@ -116,6 +118,10 @@ pub enum Request {
     /// States that the client has durably stored the archive's records before this position. It has an
     /// effect only from a key in the validator's `history_keys`. Answered by [`Response::Done`].
     AcknowledgeRecords(ArchivePosition),
+    /// Answered by [`Response::CheckpointProgress`].
+    GetCheckpointProgress,
+    /// Accepted from the validator's own relay only. Answered by [`Response::CheckpointTask`].
+    AdvanceCheckpoint(CheckpointInput),
 }
 
 impl Request {
@@ -181,6 +187,8 @@ pub enum Response {
     Checkpoints(#[borsh(deserialize_with = "read_list")] Vec<CheckpointCertificate>),
     /// `None` if the validator does not, or no longer, hold the chunk.
     Chunk(Option<Chunk>),
+    CheckpointProgress(Box<CheckpointProgress>),
+    CheckpointTask(Box<CheckpointTask>),
 }
 
 /// Why a validator did not serve a request.

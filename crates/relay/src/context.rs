@@ -134,7 +134,10 @@ impl<K> Context<K> {
         }
         let has_large_response = matches!(
             request,
-            Request::ListRecords { .. } | Request::FetchCompactRecords(_) | Request::Report { .. }
+            Request::ListRecords { .. }
+                | Request::FetchRecords(_)
+                | Request::FetchCompactRecords(_)
+                | Request::Report { .. }
         );
         let state = RequestState { kind: kind.into(), send_time: now, has_large_response };
         self.requests.insert_request(id, validator, deadline, state);

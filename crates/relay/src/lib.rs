@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `recovery` | carries the messages of the validator's start-up check and of its recovery |
 //! | `catch_up` | hands it the records of other validators' archives that it lacks |
+//! | `checkpoints` | carries cuts to it, and collects the signatures of checkpoints |
 //! | `abandoned` | completes its old locks, or proves that their sender equivocated |
 //!
 //! [`Relay`] is the deterministic state machine, and [`run`] the process around it. No safety
@@ -11,6 +12,7 @@
 
 mod abandoned;
 mod catch_up;
+mod checkpoints;
 mod config;
 mod context;
 mod cursors;

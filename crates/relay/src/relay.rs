@@ -12,6 +12,7 @@ use crate::{
     CatchUpCursors, Statistics,
     abandoned::{self, StaleLockResolver},
     catch_up::{self, CatchUp},
+    checkpoints::{self, CheckpointCollector},
     context::{Context, FIRST_REQUEST_ID, Options, OutgoingFrame, RequestResult},
     double_signing::{self, DoubleSigningMonitor},
     recovery::{self, RecoveryClient},
@@ -23,6 +24,7 @@ enum RequestKind {
     CatchUp(catch_up::RequestKind),
     Abandoned(abandoned::RequestKind),
     DoubleSigning(double_signing::RequestKind),
+    Checkpoint(checkpoints::RequestKind),
 }
 
 /// One validator's relay, without I/O.
@@ -35,6 +37,7 @@ pub struct Relay {
     catch_up: CatchUp,
     resolver: StaleLockResolver,
     double_signing: DoubleSigningMonitor,
+    checkpoints: CheckpointCollector,
 }
 
 impl Relay {
@@ -45,6 +48,7 @@ impl Relay {
             recovery: RecoveryClient::new(&context),
             catch_up: CatchUp::new(&mut context, cursors),
             double_signing: DoubleSigningMonitor::default(),
+            checkpoints: CheckpointCollector::default(),
             resolver: StaleLockResolver::new(&mut context),
             context,
         }
@@ -105,6 +109,7 @@ impl Relay {
             self.recovery.poll(context, |peer, end| self.catch_up.is_approaching(peer, end, now));
             if self.recovery.is_validator_active() {
                 self.resolver.poll_locks(context);
+                self.checkpoints.poll(context);
             }
         }
         self.resolver.poll_driver(context);
@@ -152,6 +157,7 @@ impl Relay {
         self.recovery = RecoveryClient::new(&self.context);
         self.catch_up = CatchUp::new(&mut self.context, cursors);
         self.double_signing = DoubleSigningMonitor::default();
+        self.checkpoints = CheckpointCollector::default();
         self.resolver.restart(&self.context);
     }
 
@@ -168,6 +174,7 @@ impl Relay {
             RequestKind::DoubleSigning(kind) => {
                 self.double_signing.handle_reply(context, kind, reply)
             }
+            RequestKind::Checkpoint(kind) => self.checkpoints.handle_reply(context, kind, reply),
             RequestKind::Abandoned(kind) => self.resolver.handle_reply(context, kind, reply),
             RequestKind::CatchUp(kind) => {
                 if self.catch_up.handle_reply(context, kind, reply).is_err() {
@@ -200,5 +207,11 @@ impl From<abandoned::RequestKind> for RequestKind {
 impl From<double_signing::RequestKind> for RequestKind {
     fn from(kind: double_signing::RequestKind) -> Self {
         Self::DoubleSigning(kind)
+    }
+}
+
+impl From<checkpoints::RequestKind> for RequestKind {
+    fn from(kind: checkpoints::RequestKind) -> Self {
+        Self::Checkpoint(kind)
     }
 }

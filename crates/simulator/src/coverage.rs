@@ -21,6 +21,7 @@ pub enum Counter {
     CrashesInSnapshot,
     CrashesInStartUp,
     CrashesInRecovery,
+    CrashesInCheckpoint,
     FailedSyncs,
     DiskFullRejections,
     WipedDisks,
@@ -39,6 +40,10 @@ pub enum Counter {
     ReportedLocks,
     Abstentions,
     CertifiedTransfers,
+    CertifiedCheckpoints,
+    /// Signatures for a cut that lacks transfers which the signer has applied.
+    CheckpointsBehindLedger,
+    CheckpointsAfterRecovery,
     Deferrals,
     DeclinedRecords,
     CheckedReads,

@@ -140,6 +140,11 @@ impl Clock {
         Self { offset: START_TIME + random.draw_ms(0..MAX_CLOCK_SKEW_MS) }
     }
 
+    /// Draws a clock that NTP keeps within 50 ms of the others.
+    pub fn draw_synchronized(random: &mut Random) -> Self {
+        Self { offset: START_TIME + random.draw_ms(0..50) }
+    }
+
     pub fn get_time(&self, scheduler: &Scheduler) -> Duration {
         scheduler.now + self.offset
     }

@@ -43,6 +43,9 @@ pub struct Scenario {
     pub is_directed: bool,
     pub fault_period: Duration,
     pub gateway_count: usize,
+    pub checkpoint_interval: Duration,
+    /// Whether the validators' clocks agree, which only the liveness of checkpoints needs.
+    pub has_synchronized_clocks: bool,
 }
 
 impl Scenario {
@@ -86,6 +89,8 @@ impl Scenario {
             is_directed,
             fault_period: random.draw_ms(1000..if validator_count > 10 { 3000 } else { 6000 }),
             gateway_count: random.random_range(1..=3),
+            checkpoint_interval: Duration::from_secs(random.draw_item(&[1, 1, 2])),
+            has_synchronized_clocks: random.random_ratio(3, 4),
         }
     }
 

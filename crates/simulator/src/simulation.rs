@@ -321,6 +321,13 @@ impl Simulation {
             let supply = ledger.get_accounts().compute_audit_page(0, 0, None).balance_sum;
             let is_conserved = supply == scenario.network.get_file().genesis.supply;
             require!(is_conserved, LedgerRules, "validator {index} has a supply of {supply}");
+            let count = checker.checkpoints.get_certified_transfer_count();
+            let is_certified = count == ledger.get_counts().applied_transfers;
+            require!(
+                is_certified || !scenario.has_synchronized_clocks,
+                Liveness,
+                "the newest checkpoint has only {count} transfers"
+            );
         }
         Ok(())
     }

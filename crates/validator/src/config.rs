@@ -5,6 +5,7 @@ use std::{
     num::NonZero,
     path::{Path, PathBuf},
     thread::available_parallelism,
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -66,6 +67,9 @@ pub struct Config {
     pub worker_threads: Option<usize>,
     /// The log size between two snapshots. The default grows with the number of accounts.
     pub snapshot_interval_bytes: Option<NonZero<u64>>,
+    /// The time between two checkpoints. The default is 600. A value below 60 also shortens the turns, and
+    /// so must be the same at all validators.
+    pub checkpoint_interval_s: Option<NonZero<u64>>,
     /// The validator stops voting and applying while a disk has less free space than this.
     pub min_free_bytes: Option<u64>,
     #[serde(default)]
@@ -131,6 +135,9 @@ impl Config {
         let core_count = available_parallelism().map_or(1, NonZero::get);
         settings.worker_count = self.worker_threads.unwrap_or(choose_worker_count(core_count));
         settings.min_free_bytes = self.min_free_bytes.unwrap_or(settings.min_free_bytes);
+        if let Some(seconds) = self.checkpoint_interval_s {
+            settings.checkpoint_interval = Duration::from_secs(seconds.get());
+        }
         let interval =
             self.snapshot_interval_bytes.map_or(settings.snapshot_interval_bytes, NonZero::get);
         settings.snapshot_interval_bytes = interval;

@@ -97,6 +97,8 @@ impl Generator<'_> {
             Request::GetStatus
             | Request::Audit { .. }
             | Request::ListCheckpoints
+            | Request::GetCheckpointProgress
+            | Request::AdvanceCheckpoint(_)
             | Request::FetchChunk { .. }
             | Request::AcknowledgeRecords(_)
             | Request::Authorize(_)

@@ -44,6 +44,10 @@ impl AccountFinder {
     pub(crate) fn get_view(&self) -> IndexView<'_> {
         IndexView { index: &self.index, hasher: &self.hasher, addresses: &self.addresses }
     }
+
+    pub(crate) fn get_addresses(&self) -> &AddressReader {
+        &self.addresses
+    }
 }
 
 /// The lookups of a table or of an [`AccountFinder`].

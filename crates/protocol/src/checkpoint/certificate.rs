@@ -30,6 +30,13 @@ pub struct Checkpoint {
     pub root: StateRoot,
 }
 
+impl Checkpoint {
+    /// Compares two certified checkpoints. Several turns can certify the same rows.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        (self.transfer_count, self.time_s) > (other.transfer_count, other.time_s)
+    }
+}
+
 /// The signer's view, which fences a signature that a validator forgot when it lost its disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignerView(pub IncarnationVector);

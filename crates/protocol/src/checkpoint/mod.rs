@@ -2,10 +2,15 @@
 
 mod certificate;
 mod rows;
+mod signing;
 
 pub use self::{
     certificate::{
         Checkpoint, CheckpointCertificate, CheckpointSignature, CheckpointVersion, SignerView,
     },
     rows::{CHUNK_ROWS, Chunk, ChunkError, ChunkTree, EncodedRows, Row, RowProof},
+    signing::{
+        CheckpointInput, CheckpointProgress, CheckpointTask, CheckpointVote, Cut, CutAnswer,
+        CutQuery,
+    },
 };

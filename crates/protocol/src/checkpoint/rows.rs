@@ -62,6 +62,10 @@ impl EncodedRows {
         Self(bytes)
     }
 
+    pub fn decode(&self) -> Result<Vec<Row>, ChunkError> {
+        Ok(self.decode_tree()?.0)
+    }
+
     /// Returns the root of the chunk's subtree.
     pub fn compute_root(&self) -> Result<Hash, ChunkError> {
         Ok(self.decode_tree()?.1.get_root())

@@ -3,6 +3,7 @@
 
 mod abandoned;
 mod catch_up;
+mod checkpoints;
 mod cluster;
 mod double_signing;
 mod faulty_peers;

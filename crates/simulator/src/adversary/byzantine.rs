@@ -7,8 +7,8 @@ use quorumpay_protocol::{
     message::{ApplyResult, Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_testkit::byzantine::{
-    IdListMutation, Mutation, REFUSAL_REASONS, ReadMutation, RecordMutation, ReportMutation,
-    SigningContext, VoteMutation, corrupt_signature,
+    CheckpointMutation, IdListMutation, Mutation, REFUSAL_REASONS, ReadMutation, RecordMutation,
+    ReportMutation, SigningContext, VoteMutation, corrupt_signature,
 };
 use quorumpay_validator::RoutedResponse;
 use rand::Rng;
@@ -167,9 +167,10 @@ pub fn tamper_with_response(
         (0, Response::RecordIds(_)) => &IdListMutation::Reverse,
         (1, Response::RecordIds(_)) => &IdListMutation::OmitAll,
         (2, Response::RecordIds(_)) => &IdListMutation::AppendRandomId,
-        (0, Response::CompactRecords(_)) => &RecordMutation::Shuffle,
-        (1, Response::CompactRecords(_)) => &RecordMutation::Truncate(0),
-        (2, Response::CompactRecords(_)) => &RecordMutation::FlipBit,
+        (0, Response::CompactRecords(_) | Response::Records(_)) => &RecordMutation::Shuffle,
+        (1, Response::CompactRecords(_) | Response::Records(_)) => &RecordMutation::Truncate(0),
+        (2, Response::CompactRecords(_) | Response::Records(_)) => &RecordMutation::FlipBit,
+        (index @ 0..6, Response::CheckpointProgress(_)) => &CheckpointMutation::ALL[index],
         _ => return,
     };
     let mutator = scenario.create_mutator(validator);

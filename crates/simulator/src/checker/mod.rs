@@ -1,6 +1,7 @@
 //! The invariants. The checker sees every signed transfer, every vote and read that leaves an honest
 //! validator, and every record that one applies. It has its own implementation of each rule.
 
+mod checkpoints;
 mod history;
 mod reads;
 mod votes;
@@ -16,6 +17,7 @@ use quorumpay_protocol::{
 };
 
 use self::{
+    checkpoints::CheckpointChecker,
     history::{History, StateId},
     votes::SlotVotes,
 };
@@ -45,6 +47,8 @@ pub enum Invariant {
     Durability,
     #[error("a wallet signs one transfer per slot, and pays each key exactly once")]
     ExactlyOnce,
+    #[error("a checkpoint is the state after certified transfers, and includes all earlier ones")]
+    Checkpoints,
     #[error("honest payments complete, and honest validators converge")]
     Liveness,
     #[error("no input panics a process")]
@@ -117,6 +121,7 @@ pub struct Checker {
     validators: Vec<ValidatorState>,
     /// The certified output of each idempotency key, which a wallet's payment has as its memo.
     payments: HashMap<Memo, (TransferId, usize)>,
+    pub checkpoints: CheckpointChecker,
     pub coverage: Coverage,
 }
 
@@ -138,6 +143,7 @@ impl Checker {
             slots: BTreeMap::new(),
             validators: validators.map(create_state).collect(),
             payments: HashMap::default(),
+            checkpoints: CheckpointChecker::new(scenario),
             coverage: Coverage::default(),
         }
     }
@@ -236,6 +242,7 @@ impl Checker {
         }
         require!(state.votes.has_quorum(id), QuorumOfVotes, "{id} is certified without them");
         self.coverage.increment(Counter::CertifiedTransfers);
+        self.checkpoints.record_transfer(transfer);
         for (index, output) in transfer.get_outputs().iter().enumerate() {
             if !output.memo.as_bytes().is_empty() {
                 let other = self.payments.insert(output.memo.clone(), (id, index));
@@ -332,6 +339,7 @@ impl Checker {
         let abstentions = accounts.iter().filter(|(_, transfers)| transfers.len() > 1);
         self.coverage.add(Counter::Abstentions, abstentions.count() as u64);
         self.coverage.increment(Counter::RecoveriesCompleted);
+        self.checkpoints.record_recovery(validator, ledger);
         Ok(())
     }
 

@@ -5,6 +5,7 @@
 //! a response without a validator. Callers decide only which mutation to apply, and when.
 
 mod archive;
+mod checkpoints;
 mod mutator;
 mod reads;
 mod recovery;
@@ -13,6 +14,7 @@ mod votes;
 
 pub use self::{
     archive::{IdListMutation, LockListMutation, RecordMutation},
+    checkpoints::CheckpointMutation,
     mutator::{Context, Interceptor, Mutation, ResponseMutator, SigningContext, corrupt_signature},
     reads::ReadMutation,
     recovery::{AttestationMutation, ReportMutation},

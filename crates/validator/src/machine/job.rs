@@ -13,6 +13,7 @@ use super::{
     work::{
         batches::{UnsignedVote, VerifiedBatch},
         certificates::VerifiedRecord,
+        checkpoint_builder::CheckpointResult,
     },
 };
 
@@ -41,6 +42,12 @@ impl Job {
 
 pub struct Completion(pub(super) TrafficClass, pub(super) JobResult);
 
+impl Completion {
+    pub fn is_checkpoint_step(&self) -> bool {
+        matches!(self.1, JobResult::Checkpoint(_))
+    }
+}
+
 pub(crate) enum JobResult {
     /// The batches of the verification with this serial number.
     Batches(u64, Vec<VerifiedBatch>),
@@ -51,6 +58,7 @@ pub(crate) enum JobResult {
     /// The ids in the validator's own archive.
     ArchivedIds(Vec<RecordId>),
     Resume(Task),
+    Checkpoint(CheckpointResult),
     /// The result of a job of the archive server, its client, and the bytes that it has read.
     Query(Box<JobResult>, ClientId, usize),
     /// Votes whose locks are durable at the barrier.

@@ -86,7 +86,10 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::Audit { .. }
         | Request::AcknowledgeRecords(_)
         | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),
-        Request::GetDelegation { .. } => (OwnRelay, Query, AnyPhase, Reads),
+        Request::GetCheckpointProgress => (Delegates, Query, Active, Reads),
+        Request::GetDelegation { .. } | Request::AdvanceCheckpoint(_) => {
+            (OwnRelay, Query, AnyPhase, Reads)
+        }
         Request::Recover(input) => match input {
             // Evidence of a rollback is recorded even in the space that `min_free_bytes` reserves.
             RecoveryInput::Poll | RecoveryInput::Attestation(_) => {

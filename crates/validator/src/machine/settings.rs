@@ -1,5 +1,7 @@
 //! The parameters of one validator.
 
+use std::time::Duration;
+
 use quorumpay_ledger::OpeningAllowance;
 use quorumpay_protocol::{Network, SigningKey};
 use quorumpay_storage::LogConfig;
@@ -13,6 +15,9 @@ const SNAPSHOT_INTERVAL_BYTES_PER_ACCOUNT: u64 = 16;
 /// Covers what the admitted requests can still write after the disk is found full, plus a second
 /// of the highest write rate, which is longer than the time between two checks.
 const DEFAULT_MIN_FREE_BYTES: u64 = 256 << 20;
+/// A validator with an empty disk replays up to this much history, which at 200,000 transfers per second
+/// takes about a minute. Checkpoints of 40 million accounts then write 3 MB/s on average.
+const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -23,6 +28,8 @@ pub struct Settings {
     pub snapshot_interval_bytes: u64,
     /// Whether accounts that are opened later lengthen the interval, as those of the genesis do.
     pub scales_snapshot_interval: bool,
+    /// Above zero.
+    pub checkpoint_interval: Duration,
     pub min_free_bytes: u64,
     pub opening_allowance: OpeningAllowance,
     pub log: LogConfig,
@@ -38,6 +45,7 @@ impl Settings {
             worker_count: 1,
             snapshot_interval_bytes: interval.max(MIN_SNAPSHOT_INTERVAL_BYTES),
             scales_snapshot_interval: false,
+            checkpoint_interval: DEFAULT_CHECKPOINT_INTERVAL,
             min_free_bytes: DEFAULT_MIN_FREE_BYTES,
             opening_allowance: OpeningAllowance::default(),
             log: LogConfig::default(),

@@ -17,6 +17,7 @@ use super::{
     components::{
         archive_server::ArchiveServer,
         certificate_pipeline::{CertificatePipeline, queue_compact_records, queue_records},
+        checkpoints::CheckpointSigner,
         double_signing::{DoubleSigningDetector, DuplicateMarker, EvidenceStore},
         lock_queries::{
             filter_locks, list_locks, query_signed_slot, query_slots, store_proofs, submit_proofs,
@@ -66,6 +67,7 @@ pub struct Validator {
     recovery: Recovery,
     report_server: ReportServer,
     archive_server: ArchiveServer,
+    checkpoints: CheckpointSigner,
     double_signing: Arc<DoubleSigningDetector>,
     is_disk_full: bool,
     housekeeping_time: Duration,
@@ -104,6 +106,7 @@ impl Validator {
                 .map(|class| VotePipeline::new(class, settings.get_worker_count(class))),
             certificate_pipeline: CertificatePipeline::default(),
             report_server: ReportServer::default(),
+            checkpoints: CheckpointSigner::new(archives.clone(), &settings),
             archive_server: ArchiveServer::new(archives),
             double_signing: Arc::new(double_signing),
             is_disk_full: false,
@@ -142,6 +145,10 @@ impl Validator {
         if self.archive_server.dispatch_queries(&mut self.context.outbox) {
             return true;
         }
+        if now >= self.checkpoints.get_step_time() {
+            let availability = self.get_availability();
+            self.checkpoints.run_step(&mut self.context, availability);
+        }
         match self.scheduler.select_step(now >= self.housekeeping_time) {
             Some(Step::Task(task)) => self.run_task(task),
             Some(Step::Housekeeping) => self.run_housekeeping(),
@@ -178,7 +185,8 @@ impl Validator {
         let pipelines = self.vote_pipelines.iter();
         let dispatch_times =
             pipelines.filter_map(|pipeline| pipeline.get_dispatch_time(&self.scheduler));
-        dispatch_times.chain(self.get_commit_time()).fold(self.housekeeping_time, Duration::min)
+        let background_time = self.housekeeping_time.min(self.checkpoints.get_step_time());
+        dispatch_times.chain(self.get_commit_time()).fold(background_time, Duration::min)
     }
 
     /// Performs one step of the snapshot that a commit has started. See [`crate::Maintenance`].
@@ -412,6 +420,16 @@ impl Validator {
                     Ok(Response::Chunk(archives.read_chunk(&root, index)?))
                 })
             }
+            Request::GetCheckpointProgress => {
+                let progress = self.checkpoints.get_progress().clone().into();
+                context
+                    .outbox
+                    .queue_reply_after_commit(permit, Response::CheckpointProgress(progress));
+            }
+            Request::AdvanceCheckpoint(input) => {
+                let task = self.checkpoints.handle_input(context, input).into();
+                context.outbox.queue_reply_after_commit(permit, Response::CheckpointTask(task));
+            }
             Request::GetStatus => {
                 let status = self.get_status();
                 self.context.outbox.queue_reply_after_commit(permit, Response::Status(status));
@@ -448,6 +466,9 @@ impl Validator {
                 self.scheduler.push_records(permit, Some(vec![Some(*record)]));
             }
             JobResult::ArchivedIds(ids) => recovery.add_archived_ids(ids),
+            JobResult::Checkpoint(result) => {
+                self.checkpoints.handle_result(context, availability, result)
+            }
             JobResult::Resume(task) => self.scheduler.push_back(task),
             JobResult::Query(result, connection, read_bytes) => {
                 self.archive_server.finish_query(class, connection, read_bytes);

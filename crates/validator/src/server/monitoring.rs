@@ -19,7 +19,9 @@ use crate::{
 /// sample, so an alert would otherwise miss the first event.
 pub fn register_counters() {
     for name in [
+        "quorumpay_validator_abandoned_checkpoint_turns_total",
         "quorumpay_validator_archive_read_errors_total",
+        "quorumpay_validator_certified_checkpoints_total",
         "quorumpay_validator_declined_requests_total",
         "quorumpay_validator_refused_transfers_total",
         "quorumpay_validator_rehashed_transfers_total",

@@ -1,6 +1,7 @@
 //! One validator's machine. It does the work of the server's threads, each piece after a random delay,
 //! so jobs, commits and snapshot steps finish in any order and a crash can fall between any two.
 
+mod checkpoints;
 mod replies;
 mod standby;
 mod wrong_path;
@@ -9,7 +10,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use quorumpay_protocol::{
-    Incarnation, codec,
+    Incarnation,
+    checkpoint::CheckpointInput,
+    codec,
     message::{Envelope, Request},
     recovery::Phase,
 };
@@ -198,6 +201,7 @@ impl Host {
         let settings = Settings {
             worker_count: random.random_range(1..=4),
             snapshot_interval_bytes: random.draw_item(&[200, 2000, 20_000]),
+            checkpoint_interval: scenario.checkpoint_interval,
             min_free_bytes: MIN_FREE_BYTES,
             log: LogConfig {
                 segment_size: BLOCK_SIZE as u64 * random.draw_item(&[1, 3, 8]),
@@ -243,7 +247,10 @@ impl Host {
         }
         self.process = Some(Process {
             parts,
-            clock: Clock::draw(&mut scheduler.random),
+            clock: match scenario.has_synchronized_clocks {
+                true => Clock::draw_synchronized(&mut scheduler.random),
+                false => Clock::draw(&mut scheduler.random),
+            },
             snapshot_request: None,
             is_snapshot_running: false,
             was_recovering: false,
@@ -280,6 +287,13 @@ impl Host {
                 .or_default()
                 .push(request.body.clone());
         }
+        if let Request::AdvanceCheckpoint(CheckpointInput::Certificate(certificate)) = &request.body
+        {
+            let Environment { checker, scheduler, .. } = environment;
+            checker
+                .checkpoints
+                .check_certified(&certificate.checkpoint, &mut scheduler.coverage)?;
+        }
         let frame_bytes = codec::get_encoded_length(&request);
         let network = process.parts.validator.get_ledger().get_network();
         let mut request = validator::IncomingRequest::new(network, client, request, frame_bytes);
@@ -297,8 +311,14 @@ impl Host {
             _ if start_count != self.start_count => Ok(()),
             HostEvent::Start => self.start_process(environment, LossPolicy::Refuse),
             HostEvent::RunJob(job) => {
-                self.schedule_event(environment, self.job_delay, HostEvent::CompleteJob(job.run()));
-                Ok(())
+                let completion = job.run();
+                let is_checkpoint_step = completion.is_checkpoint_step();
+                self.schedule_event(
+                    environment,
+                    self.job_delay,
+                    HostEvent::CompleteJob(completion),
+                );
+                if is_checkpoint_step { self.observe_checkpoint_job(environment) } else { Ok(()) }
             }
             HostEvent::CompleteJob(completion) => {
                 self.deliver_event(environment, validator::Event::Completed(completion))

@@ -70,6 +70,15 @@ impl Host {
                 self.highest_announced =
                     own.map(|announced| announced.body).fold(self.highest_announced, Ord::max);
             }
+            (_, Response::CheckpointProgress(progress)) => {
+                if let Some(vote) = &progress.vote {
+                    checker.checkpoints.check_vote(
+                        vote,
+                        process.parts.validator.get_ledger(),
+                        coverage,
+                    )?;
+                }
+            }
             (_, Response::Task(RecoveryTask::Idle)) => {
                 let status = process.parts.validator.get_status();
                 if status.phase == Phase::Active {

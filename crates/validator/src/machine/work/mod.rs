@@ -3,5 +3,7 @@
 pub(super) mod archives;
 pub(super) mod batches;
 pub(super) mod certificates;
+pub(super) mod checkpoint_builder;
+mod cut_reader;
 pub(super) mod pages;
 pub(super) mod proofs;

@@ -1,0 +1,164 @@
+//! The signing rules of checkpoints, and the order of the certified ones.
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use quorumpay_ledger::Ledger;
+use quorumpay_protocol::{
+    AccountState, Address, Amount, Incarnation, Sequence, StateRoot, Transfer, ValidatorIndex,
+    checkpoint::{Checkpoint, CheckpointVote, Row},
+};
+
+use super::{Checked, require};
+use crate::{Counter, Coverage, scenario::Scenario};
+
+/// Each account's next sequence, in the order of the scenario.
+type Cut = Vec<Sequence>;
+
+fn includes_cut(cut: &Cut, other: &Cut) -> bool {
+    cut.iter().zip(other).all(|(sequence, other)| sequence >= other)
+}
+
+pub struct CheckpointChecker {
+    addresses: Vec<Address>,
+    genesis_balances: Vec<u64>,
+    certified_transfers: Vec<Transfer>,
+    /// The cuts of the rows that validators have written.
+    cuts: HashMap<StateRoot, Cut>,
+    /// What the next signature of a validator in one incarnation must include.
+    lower_bounds: HashMap<(ValidatorIndex, Incarnation), Cut>,
+    checked_signatures: HashSet<[u8; 64]>,
+    /// By transfer count.
+    certified_roots: BTreeMap<u64, StateRoot>,
+}
+
+impl CheckpointChecker {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            addresses: scenario.addresses.clone(),
+            genesis_balances: scenario.balances.clone(),
+            certified_transfers: Vec::new(),
+            cuts: HashMap::default(),
+            lower_bounds: HashMap::default(),
+            checked_signatures: HashSet::default(),
+            certified_roots: BTreeMap::new(),
+        }
+    }
+
+    pub fn record_transfer(&mut self, transfer: &Transfer) {
+        self.certified_transfers.push(transfer.clone());
+    }
+
+    pub fn record_recovery(&mut self, validator: ValidatorIndex, ledger: &Ledger) {
+        let incarnation = ledger.get_incarnations().get_incarnation(validator);
+        self.lower_bounds.insert((validator, incarnation), self.read_cut(ledger));
+    }
+
+    /// Checks that `rows` are the result of exactly the certified transfers below their sequences.
+    pub fn check_rows(&mut self, root: StateRoot, rows: &[Row]) -> Checked {
+        let sequences: HashMap<_, _> =
+            rows.iter().map(|row| (row.address, row.state.next_sequence)).collect();
+        let get_sequence = |address| sequences.get(address).copied().unwrap_or_default();
+        let build_state =
+            |units: &u64| AccountState { balance: Amount(*units), ..Default::default() };
+        let mut states: BTreeMap<_, _> = self
+            .addresses
+            .iter()
+            .copied()
+            .zip(self.genesis_balances.iter().map(build_state))
+            .collect();
+        for transfer in &self.certified_transfers {
+            let slot = transfer.get_slot();
+            if slot.sequence < get_sequence(&slot.sender) {
+                let sender = states.entry(slot.sender).or_default();
+                sender.balance.0 = sender.balance.0.wrapping_sub(transfer.get_total().0);
+                sender.next_sequence += 1;
+                for output in transfer.get_outputs() {
+                    let recipient = states.entry(output.recipient).or_default();
+                    recipient.balance.0 = recipient.balance.0.wrapping_add(output.amount.0);
+                    recipient.credit_count += 1;
+                }
+            }
+        }
+        states.retain(|_, state| *state != AccountState::default());
+        let is_funded = states.values().all(|state| state.balance.0.cast_signed() >= 0);
+        let expected =
+            Vec::from_iter(states.into_iter().map(|(address, state)| Row { address, state }));
+        require!(
+            is_funded && rows == expected,
+            Checkpoints,
+            "the rows are {rows:?}, expected {expected:?}"
+        );
+        self.cuts.insert(root, self.addresses.iter().map(get_sequence).collect());
+        Ok(())
+    }
+
+    /// Checks a signature as it leaves the honest validator with `ledger`.
+    pub fn check_vote(
+        &mut self,
+        vote: &CheckpointVote,
+        ledger: &Ledger,
+        coverage: &mut Coverage,
+    ) -> Checked {
+        let CheckpointVote { checkpoint, signature, .. } = vote;
+        if !self.checked_signatures.insert(signature.signature) {
+            return Ok(());
+        }
+        let (signer, applied) = (signature.signer, self.read_cut(ledger));
+        require!(
+            self.cuts.contains_key(&checkpoint.root),
+            Checkpoints,
+            "validator {signer} signed {checkpoint:?} without its rows"
+        );
+        let (cut, incarnation) =
+            (&self.cuts[&checkpoint.root], signature.body.0.get_incarnation(signer));
+        let lower_bound =
+            self.lower_bounds.insert((signer, incarnation), cut.clone()).unwrap_or_default();
+        require!(
+            includes_cut(&applied, cut)
+                && includes_cut(cut, &lower_bound)
+                && checkpoint.transfer_count == cut.iter().map(|sequence| sequence.0).sum::<u64>(),
+            Checkpoints,
+            "validator {signer} signed {checkpoint:?} for {cut:?}, expected a cut from {lower_bound:?} to {applied:?}"
+        );
+        coverage.add(Counter::CheckpointsBehindLedger, (*cut != applied).into());
+        coverage.add(Counter::CheckpointsAfterRecovery, (incarnation > Incarnation(0)).into());
+        Ok(())
+    }
+
+    /// Checks a checkpoint for which a relay has assembled or accepted a certificate.
+    pub fn check_certified(&mut self, checkpoint: &Checkpoint, coverage: &mut Coverage) -> Checked {
+        if self.certified_roots.get(&checkpoint.transfer_count) == Some(&checkpoint.root) {
+            return Ok(());
+        }
+        require!(
+            self.cuts.contains_key(&checkpoint.root),
+            Checkpoints,
+            "no validator computed {checkpoint:?}"
+        );
+        let cut = &self.cuts[&checkpoint.root];
+        for other in self.certified_roots.values().map(|root| &self.cuts[root]) {
+            require!(
+                includes_cut(cut, other) || includes_cut(other, cut),
+                Checkpoints,
+                "{cut:?} and {other:?} are both certified"
+            );
+        }
+        self.certified_roots.insert(checkpoint.transfer_count, checkpoint.root);
+        coverage.increment(Counter::CertifiedCheckpoints);
+        Ok(())
+    }
+
+    pub fn get_certified_transfer_count(&self) -> u64 {
+        self.certified_roots.last_key_value().map_or(0, |(count, _)| *count)
+    }
+
+    fn read_cut(&self, ledger: &Ledger) -> Cut {
+        ledger
+            .get_accounts()
+            .read_states(&self.addresses)
+            .iter()
+            .map(|state| state.next_sequence)
+            .collect()
+    }
+}

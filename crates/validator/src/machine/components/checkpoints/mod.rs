@@ -1,0 +1,329 @@
+//! Publishes cuts, signs checkpoints, and stores their certificates (docs/checkpoints.md).
+//!
+//! A validator signs a cut that it has applied, and that includes its **base**: its own state at the
+//! start of the turn. It takes a base only while active, and signs once with it, in the same
+//! incarnation. Its state is durable before a signature leaves, so each cut includes all that it has
+//! signed before and all that a recovery gave it, without a stored record of its signatures.
+//! `quorumpay_model::checkpoint` shows that these rules order all certified checkpoints.
+
+mod attempt;
+mod turn;
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use metrics::{counter, gauge};
+use quorumpay_protocol::{
+    Incarnation,
+    checkpoint::{
+        Checkpoint, CheckpointCertificate, CheckpointInput, CheckpointProgress, CheckpointTask,
+        CheckpointVote, Cut, SignerView,
+    },
+};
+
+use self::{attempt::Attempt, turn::Turn};
+use crate::machine::{
+    client::TrafficClass,
+    context::Context,
+    job::{Job, JobResult},
+    policy::Availability,
+    settings::Settings,
+    work::{
+        archives::Archives,
+        checkpoint_builder::{CheckpointResult, ComputedRows},
+    },
+};
+
+/// The longest time between two looks at the clock, the phase and the transfer count.
+const MAX_STEP_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the relay polls during a turn. A checkpoint waits for about ten of those polls.
+const POLLS_PER_TURN: u32 = 32;
+const MAX_POLL_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) struct CheckpointSigner {
+    archives: Archives,
+    interval: Duration,
+    min_free_bytes: u64,
+    step_time: Duration,
+    /// The Unix time of the first step. A network without a checkpoint counts intervals from it.
+    start_time: Option<Duration>,
+    due_since: Option<Duration>,
+    /// The last turn in which the validator took a base, and its incarnation then.
+    joined: Option<(Turn, Incarnation)>,
+    attempt: Option<Attempt>,
+    attempt_serial: u64,
+    /// The rows of `progress.vote`.
+    signed_rows: Option<Box<ComputedRows>>,
+    progress: CheckpointProgress,
+}
+
+impl CheckpointSigner {
+    pub fn new(archives: Archives, settings: &Settings) -> Self {
+        Self {
+            archives,
+            interval: settings.checkpoint_interval,
+            min_free_bytes: settings.min_free_bytes,
+            step_time: Duration::ZERO,
+            start_time: None,
+            due_since: None,
+            joined: None,
+            attempt: None,
+            attempt_serial: 0,
+            signed_rows: None,
+            progress: CheckpointProgress::default(),
+        }
+    }
+
+    /// Returns when [`Self::run_step`] is due.
+    pub fn get_step_time(&self) -> Duration {
+        self.attempt
+            .as_ref()
+            .and_then(Attempt::get_step_time)
+            .map_or(self.step_time, |time| time.min(self.step_time))
+    }
+
+    pub fn run_step(&mut self, context: &mut Context, availability: Availability) {
+        if context.now >= self.step_time {
+            self.follow_schedule(context, availability);
+        } else if let Some(attempt) = &mut self.attempt
+            && let Some(builder) =
+                attempt.run_step(context.now, &context.ledger, &self.archives, self.min_free_bytes)
+        {
+            let serial = self.attempt_serial;
+            start_job(context, move || CheckpointResult::Step(serial, builder.run_step()));
+        }
+    }
+
+    /// The caller reveals it only after a commit.
+    pub fn get_progress(&self) -> &CheckpointProgress {
+        &self.progress
+    }
+
+    pub fn handle_input(
+        &mut self,
+        context: &mut Context,
+        input: CheckpointInput,
+    ) -> CheckpointTask {
+        match input {
+            CheckpointInput::Poll => {}
+            CheckpointInput::Answer(publisher, answer) => {
+                let attempt =
+                    self.attempt.as_mut().filter(|attempt| attempt.get_publisher() == publisher);
+                if let Some(Err(error)) =
+                    attempt.map(|attempt| attempt.handle_answer(context.get_unix_time(), answer))
+                {
+                    self.abandon_attempt(context, error);
+                }
+            }
+            CheckpointInput::Certificate(certificate) => {
+                let network = context.signer.network.clone();
+                start_job(context, move || match certificate.verify(network.get_committee()) {
+                    Ok(()) => CheckpointResult::Verified(certificate.into()),
+                    Err(_) => CheckpointResult::None,
+                });
+            }
+        }
+        self.build_task(context)
+    }
+
+    pub fn handle_result(
+        &mut self,
+        context: &mut Context,
+        availability: Availability,
+        result: CheckpointResult,
+    ) {
+        match result {
+            CheckpointResult::Step(serial, progress) => {
+                self.check_availability(context, availability);
+                match (self.attempt.as_mut().filter(|_| serial == self.attempt_serial), progress) {
+                    (Some(attempt), Ok(progress)) => {
+                        if let Some(rows) = attempt.handle_progress(progress) {
+                            self.sign_rows(context, rows);
+                        }
+                    }
+                    (Some(_), Err(error)) => self.abandon_attempt(context, error),
+                    (None, progress) => drop_on_worker(context, progress.ok()),
+                }
+            }
+            CheckpointResult::Verified(certificate) => {
+                self.record_certificate(context, &certificate)
+            }
+            CheckpointResult::Stored(
+                Checkpoint { transfer_count, row_count, root, .. },
+                covered_end,
+            ) => {
+                tracing::info!(transfer_count, row_count, %root, %covered_end, "stored a certified checkpoint");
+                counter!("quorumpay_validator_certified_checkpoints_total").increment(1);
+            }
+            CheckpointResult::None => {}
+        }
+    }
+
+    /// Ends the attempt of a past turn, joins the current one, and publishes a cut.
+    fn follow_schedule(&mut self, context: &mut Context, availability: Availability) {
+        let (unix_time, turn) = (context.get_unix_time(), self.find_turn(context));
+        self.start_time.get_or_insert(unix_time);
+        if let Some(file) = self.archives.checkpoints.list_files().first() {
+            gauge!("quorumpay_validator_checkpoint_timestamp_seconds")
+                .set(file.get_checkpoint().time_s as f64);
+            self.record_certificate(context, file.get_certificate());
+        }
+        let is_due = self.is_due(context, turn);
+        self.due_since = is_due.then(|| self.due_since.unwrap_or(context.now));
+        let overdue =
+            self.due_since.map_or(Duration::ZERO, |time| context.now.saturating_sub(time));
+        gauge!("quorumpay_validator_checkpoint_overdue_seconds").set(overdue);
+
+        self.check_availability(context, availability);
+        let has_joined = self.joined.is_some_and(|(joined, _)| joined == turn);
+        // A validator that is slower than the quorum finishes, so that it holds the checkpoint too.
+        let is_certified = self.attempt.as_ref().and_then(Attempt::get_transfer_count)
+            == Some(self.get_certified_count());
+        if !has_joined && (is_due || !is_certified) && self.attempt.is_some() {
+            self.abandon_attempt(context, anyhow!("the turn has ended"));
+        }
+        if !has_joined {
+            self.progress.cut = None;
+        }
+        if is_due && availability.can_write() {
+            if !has_joined {
+                self.joined = Some((turn, get_own_incarnation(context)));
+                self.attempt = Some(Attempt::new(turn, &context.ledger));
+                self.attempt_serial += 1;
+            }
+            if unix_time >= turn.publishing_time && !availability.is_catching_up {
+                self.progress.cut.get_or_insert(Cut {
+                    turn_start_ms: turn.get_start_ms(),
+                    archive_end: context.ledger.get_log().get_archive_cursor().position,
+                    transfer_count: context.ledger.get_counts().applied_transfers,
+                });
+            }
+        }
+        self.step_time =
+            context.now + turn.get_time_to_next_event(unix_time).min(MAX_STEP_INTERVAL);
+    }
+
+    fn find_turn(&self, context: &Context) -> Turn {
+        let validator_count = context.signer.network.get_committee().get_size();
+        Turn::new(
+            context.get_unix_time(),
+            self.interval,
+            context.ledger.get_counts().accounts,
+            validator_count,
+        )
+    }
+
+    fn get_certified_count(&self) -> u64 {
+        self.progress.certificate.as_ref().map_or(0, |newest| newest.checkpoint.transfer_count)
+    }
+
+    /// Returns whether the newest checkpoint lacks a transfer, and is from an earlier interval than `turn`.
+    fn is_due(&self, context: &Context, turn: Turn) -> bool {
+        let newest = self.progress.certificate.as_ref();
+        let last_time =
+            newest.map(|newest| Duration::from_secs(newest.checkpoint.time_s)).or(self.start_time);
+        let count_intervals = |time: Duration| time.as_nanos() / self.interval.as_nanos();
+        context.ledger.get_counts().applied_transfers > self.get_certified_count()
+            && last_time.is_some_and(|time| count_intervals(time) < count_intervals(turn.start))
+    }
+
+    /// Ends an attempt whose base a recovery has outdated, or that would write to a full disk.
+    fn check_availability(&mut self, context: &mut Context, availability: Availability) {
+        let has_recovered =
+            self.joined.is_some_and(|(_, incarnation)| incarnation != get_own_incarnation(context));
+        if self.attempt.is_some() && (has_recovered || !availability.can_write()) {
+            self.abandon_attempt(
+                context,
+                anyhow!("the validator is not active, or its disk is full"),
+            );
+        }
+    }
+
+    fn abandon_attempt(&mut self, context: &mut Context, reason: anyhow::Error) {
+        let Some(attempt) = self.attempt.take() else { return };
+        let (publisher, transfer_count) = (attempt.get_publisher(), attempt.get_transfer_count());
+        tracing::info!(%publisher, transfer_count, "signed no checkpoint in this turn: {reason:#}");
+        counter!("quorumpay_validator_abandoned_checkpoint_turns_total").increment(1);
+        drop_on_worker(context, Some(attempt));
+    }
+
+    fn sign_rows(&mut self, context: &mut Context, rows: Box<ComputedRows>) {
+        self.attempt = None;
+        let (checkpoint, incarnations) = (rows.checkpoint, context.ledger.get_incarnations());
+        let signature =
+            context.signer.sign_statement(&checkpoint, SignerView(incarnations.get_view()));
+        let announcements = incarnations.get_announcements();
+        self.progress.vote = Some(CheckpointVote { checkpoint, signature, announcements });
+        drop_on_worker(context, self.signed_rows.replace(rows));
+        self.store_certified_rows(context);
+    }
+
+    fn record_certificate(&mut self, context: &mut Context, certificate: &CheckpointCertificate) {
+        if self
+            .progress
+            .certificate
+            .as_ref()
+            .is_none_or(|newest| certificate.checkpoint.is_newer_than(&newest.checkpoint))
+        {
+            self.progress.certificate = Some(certificate.clone());
+            self.store_certified_rows(context);
+        }
+    }
+
+    /// Stores the signed rows if the newest certificate is theirs, and drops them if it has passed them.
+    fn store_certified_rows(&mut self, context: &mut Context) {
+        let certified_count = self.get_certified_count();
+        let rows =
+            self.signed_rows.take_if(|rows| rows.checkpoint.transfer_count <= certified_count);
+        let Some((rows, certificate)) = rows.zip(self.progress.certificate.clone()) else { return };
+        self.progress.vote = None;
+        if rows.checkpoint.root != certificate.checkpoint.root {
+            return drop_on_worker(context, Some(rows));
+        }
+        let store = self.archives.checkpoints.clone();
+        start_job(context, move || match store.insert_file(rows.file, certificate) {
+            Ok(_) => CheckpointResult::Stored(rows.checkpoint, rows.covered_end),
+            Err(error) => {
+                tracing::warn!(%error, "cannot store a certified checkpoint");
+                CheckpointResult::None
+            }
+        });
+    }
+
+    fn build_task(&self, context: &Context) -> CheckpointTask {
+        let (unix_time, turn) = (context.get_unix_time(), self.find_turn(context));
+        let attempt = self.attempt.as_ref();
+        let signed = self.progress.vote.as_ref().map(|vote| vote.checkpoint);
+        let is_due = self.is_due(context, turn);
+        let poll_delay = match is_due || attempt.is_some() {
+            true => ((turn.end - turn.start) / POLLS_PER_TURN).min(MAX_POLL_DELAY),
+            false => turn.end - unix_time,
+        };
+        CheckpointTask {
+            poll_delay_ms: poll_delay.as_millis() as u32,
+            is_due,
+            signed,
+            query: attempt
+                .and_then(|attempt| Some((attempt.get_publisher(), attempt.get_query(unix_time)?))),
+        }
+    }
+}
+
+fn get_own_incarnation(context: &Context) -> Incarnation {
+    context.ledger.get_incarnations().get_incarnation(context.signer.index)
+}
+
+/// Runs `work` on the workers of the own relay, which have the lowest priority.
+fn start_job(context: &mut Context, work: impl FnOnce() -> CheckpointResult + Send + 'static) {
+    context.outbox.start_job(Job::new(TrafficClass::Relay, || JobResult::Checkpoint(work())));
+}
+
+/// Freeing a copy of the accounts or removing a file takes too long for the state thread.
+fn drop_on_worker(context: &mut Context, value: Option<impl Send + 'static>) {
+    if value.is_some() {
+        start_job(context, || {
+            drop(value);
+            CheckpointResult::None
+        });
+    }
+}

@@ -1,0 +1,96 @@
+//! The schedule of publishers. Validators derive it from their clocks, and no safety rule depends on it.
+
+use std::time::Duration;
+
+use quorumpay_protocol::ValidatorIndex;
+
+/// The part of a turn that does not depend on the number of accounts: the publishing delay, and twice
+/// that for clock errors and round trips.
+const MAX_FIXED_DURATION: Duration = Duration::from_secs(30);
+/// A cut must include what each signer had applied at the start of the turn. A relay takes 2 s to list
+/// 39 peers, and the rest tolerates clock errors.
+const MAX_PUBLISHING_DELAY: Duration = Duration::from_secs(10);
+/// A row of 45 bytes takes 1.4 µs at the paced write rate, and copying and sorting it 0.3 µs.
+const DURATION_PER_ACCOUNT: Duration = Duration::from_nanos(2500);
+/// Fewer accounts than this do not lengthen a turn.
+const ACCOUNT_GROUP_SIZE: u32 = 1 << 16;
+
+/// The time for one attempt at a checkpoint. Every validator publishes a cut, and signs that of the first
+/// one that has any, in an order that starts at the next validator in each turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Turn {
+    number: u64,
+    validator_count: usize,
+    /// This and the other times count from the Unix epoch.
+    pub start: Duration,
+    pub publishing_time: Duration,
+    pub end: Duration,
+}
+
+impl Turn {
+    /// Returns the turn at `unix_time`.
+    pub fn new(
+        unix_time: Duration,
+        interval: Duration,
+        account_count: u64,
+        validator_count: usize,
+    ) -> Self {
+        // Three significant bits change so rarely that validators agree although their counts differ.
+        let group_count = (account_count / u64::from(ACCOUNT_GROUP_SIZE)) as u32;
+        let group_count = group_count.next_multiple_of(group_count.next_power_of_two().div_ceil(8));
+        let duration = (interval / 2).min(MAX_FIXED_DURATION)
+            + DURATION_PER_ACCOUNT * ACCOUNT_GROUP_SIZE * group_count;
+        let duration_ms = (duration.as_millis() as u64).max(1);
+        let number = unix_time.as_millis() as u64 / duration_ms;
+        let [start, end] =
+            [number, number + 1].map(|number| Duration::from_millis(number * duration_ms));
+        Self {
+            number,
+            validator_count,
+            start,
+            publishing_time: start + (duration / 3).min(MAX_PUBLISHING_DELAY),
+            end,
+        }
+    }
+
+    pub fn get_publisher(&self, skipped_count: usize) -> ValidatorIndex {
+        ValidatorIndex(((self.number as usize + skipped_count) % self.validator_count) as u8)
+    }
+
+    /// Returns until when signers wait for a publisher whose clock may be behind.
+    pub fn get_publishing_deadline(&self) -> Duration {
+        self.publishing_time + (self.publishing_time - self.start) / 2
+    }
+
+    /// Returns the time from `unix_time` to the publishing time, or after that to the end.
+    pub fn get_time_to_next_event(&self, unix_time: Duration) -> Duration {
+        let event_time =
+            if unix_time < self.publishing_time { self.publishing_time } else { self.end };
+        event_time.saturating_sub(unix_time)
+    }
+
+    pub fn get_start_ms(&self) -> u64 {
+        self.start.as_millis() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find_turn(interval_s: u64, account_count: u64) -> Turn {
+        Turn::new(
+            Duration::from_secs(1_800_000_000),
+            Duration::from_secs(interval_s),
+            account_count,
+            40,
+        )
+    }
+
+    #[test]
+    fn duration_follows_the_account_count_and_not_a_long_interval() {
+        let turns = [1000, 1_000_000, 40_000_000].map(|count| find_turn(600, count));
+        assert_eq!(turns.map(|turn| (turn.end - turn.start).as_secs()), [30, 32, 134]);
+        assert_eq!(find_turn(60, 39_000_000), find_turn(86_400, 41_000_000));
+    }
+}
