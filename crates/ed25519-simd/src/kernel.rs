@@ -73,6 +73,33 @@ impl Kernel {
     }
 }
 
+/// These run in variable time and erase no secret, so their keys must protect nothing.
+#[cfg(feature = "disposable-keys")]
+impl Kernel {
+    /// Returns the public key of each RFC 8032 seed.
+    pub fn derive_disposable_keys(self, seeds: &[[u8; 32]]) -> Vec<[u8; 32]> {
+        // SAFETY: `self` proves that the CPU has the target features.
+        unsafe {
+            match self.0 {
+                InstructionSet::Avx2 => avx2::common::signing::derive_public_keys(seeds),
+                InstructionSet::Ifma => ifma::common::signing::derive_public_keys(seeds),
+            }
+        }
+    }
+
+    /// Sets the signature of `batch[i]`. It is valid if its public key is that of `seeds[i]`.
+    pub fn sign_with_disposable_keys(self, seeds: &[[u8; 32]], batch: &mut [SignedDigest]) {
+        assert_eq!(seeds.len(), batch.len(), "each signature needs one seed");
+        // SAFETY: `self` proves that the CPU has the target features.
+        unsafe {
+            match self.0 {
+                InstructionSet::Avx2 => avx2::common::signing::sign_batch(seeds, batch),
+                InstructionSet::Ifma => ifma::common::signing::sign_batch(seeds, batch),
+            }
+        }
+    }
+}
+
 /// Precomputed multiples of a fixed set of public keys: 2.5 KiB per key.
 pub struct KeyTable(Table);
 

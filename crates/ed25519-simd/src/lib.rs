@@ -11,6 +11,7 @@
 //! | `kernel` | CPU detection and the entry points |
 //! | `common::batch` | one random linear combination of many verification equations |
 //! | `common::individual` | eight independent verification equations |
+//! | `common::signing` | signing for a load generator, with the feature `disposable-keys` |
 //! | `common::msm` | multi-scalar multiplication: Pippenger's and Straus's methods |
 //! | `common::{point, decompress}` | curve arithmetic and decoding |
 //! | `common::{scalar, challenge, sha512}` | arithmetic modulo `L`, and the scalar `k` |

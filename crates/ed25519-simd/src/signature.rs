@@ -37,6 +37,10 @@ impl PreparedSignature {
     }
 }
 
+/// `L = 2^252 + 27742317777372353535851937790883648493`, as 64-bit words.
+#[cfg(target_arch = "x86_64")]
+pub(crate) const ORDER_WORDS: [u64; 4] = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60];
+
 #[cfg(target_arch = "x86_64")]
 impl SignedDigest {
     /// The encoded point `R`.
@@ -51,8 +55,6 @@ impl SignedDigest {
 
     /// Returns whether `s < L`.
     pub(crate) fn has_canonical_response(&self) -> bool {
-        /// `L = 2^252 + 27742317777372353535851937790883648493`, as 64-bit words.
-        const ORDER_WORDS: [u64; 4] = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60];
         let words: [u64; 4] = bytemuck::cast(*self.get_response());
         words.iter().rev().lt(ORDER_WORDS.iter().rev())
     }

@@ -20,10 +20,15 @@ use quorumpay_protocol::{
 };
 use rayon::prelude::*;
 
-use crate::{disposable_key::DisposableKey, workload::Workload};
+use crate::{
+    disposable_key::{Seed, derive_public_keys},
+    workload::Workload,
+};
 
-/// Accounts derived per parallel pass: 10 MB of memory, and 60 ms on 32 cores.
+/// Accounts derived per parallel pass: 10 MB of memory.
 const CHUNK_ACCOUNTS: u32 = 1 << 18;
+/// Accounts that one thread derives together. Their points take 40 KB, which fits its cache.
+const GROUP_ACCOUNTS: usize = 256;
 
 /// Derives a secret seed. It protects nothing: `seed` is public.
 pub fn derive_secret(seed: u64, role: &str, index: u64) -> [u8; 32] {
@@ -135,9 +140,8 @@ impl Accounts {
     }
 
     /// Returns the key of an account without deriving its public key.
-    pub fn get_key(&self, index: u32) -> DisposableKey {
-        let secret = derive_secret(self.seed, "account", index.into());
-        DisposableKey::new(secret, self.get_address(index))
+    pub(crate) fn derive_seed(&self, index: u32) -> Seed {
+        derive_secret(self.seed, "account", index.into())
     }
 
     /// Derives the key with its public key, which costs as much as a signature.
@@ -154,9 +158,11 @@ impl Accounts {
 }
 
 fn create_genesis(workload: &Workload, path: &Path) -> Result<GenesisSummary> {
-    let derive_account = |index: u32| -> GenesisAccount {
-        let key = derive_key(workload.seed, "account", index.into());
-        (Address::from(&key), Amount(workload.get_genesis_balance(index)))
+    let derive_accounts = |indexes: Vec<u32>| {
+        let seeds =
+            indexes.iter().map(|&index| derive_secret(workload.seed, "account", index.into()));
+        let keys = derive_public_keys(&Vec::from_iter(seeds)).into_iter().zip(indexes);
+        keys.map(|(key, index)| (Address(key), Amount(workload.get_genesis_balance(index))))
     };
     // One thread hashes and writes a chunk while the pool derives the next.
     let (sender, receiver) = std::sync::mpsc::sync_channel::<Vec<GenesisAccount>>(1);
@@ -164,7 +170,8 @@ fn create_genesis(workload: &Workload, path: &Path) -> Result<GenesisSummary> {
         scope.spawn(move || {
             (0..workload.account_count).step_by(CHUNK_ACCOUNTS as usize).try_for_each(|start| {
                 let end = start.saturating_add(CHUNK_ACCOUNTS).min(workload.account_count);
-                sender.send((start..end).into_par_iter().map(derive_account).collect())
+                let groups = (start..end).into_par_iter().chunks(GROUP_ACCOUNTS);
+                sender.send(groups.flat_map_iter(derive_accounts).collect())
             })
         });
         write_genesis_file(path, receiver.into_iter().flatten())

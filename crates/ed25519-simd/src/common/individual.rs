@@ -61,7 +61,7 @@ fn check_equations(group: &[SignedDigest], base_multiples: &MultipleTable) -> Ma
 /// Recodes the window at bit `offset` of 256-bit two's complement scalars. An `s` that reads as
 /// negative is not canonical, and is rejected separately.
 #[inline(always)]
-fn extract_digits(words: &[Vector; 4], offset: usize) -> Digits {
+pub(super) fn extract_digits(words: &[Vector; 4], offset: usize) -> Digits {
     let bits = match offset {
         0 => words[0] << 1,
         _ => extract_bits(words, offset - 1, WINDOW_BITS as usize + 1),

@@ -12,6 +12,8 @@ mod msm;
 mod point;
 mod scalar;
 mod sha512;
+#[cfg(feature = "disposable-keys")]
+pub mod signing;
 #[cfg(test)]
 pub mod tests;
 mod words;

@@ -231,6 +231,34 @@ impl Point {
         Self { x, y, z, t }
     }
 
+    /// Returns the canonical encodings of `points`, with one inversion for all of them.
+    #[cfg(feature = "disposable-keys")]
+    #[apply(vectorized)]
+    pub fn encode_all(points: &[Self]) -> Vec<[[u8; 32]; LANE_COUNT]> {
+        use super::{element::raise_to_p_minus_5_over_8, vector::transpose_columns};
+
+        let (mut product, mut prefix_products) = (Element::ONE, Vec::with_capacity(points.len()));
+        for point in points {
+            prefix_products.push(product);
+            product = (product * point.z.reduce()).reduce();
+        }
+        // The inverse is the power p - 2 = 8 * (p - 5) / 8 + 3.
+        let [mut inverse] = raise_to_p_minus_5_over_8(&[product]);
+        for factor in [Element::ONE, product, product] {
+            inverse = (inverse.square().reduce() * factor).reduce();
+        }
+        let mut encodings = vec![[[0; 32]; LANE_COUNT]; points.len()];
+        for (index, point) in points.iter().enumerate().rev() {
+            let z_inverse = (inverse * prefix_products[index]).reduce();
+            inverse = (inverse * point.z.reduce()).reduce();
+            let odd_x = (point.x.reduce() * z_inverse).reduce().test_odd();
+            let mut words = (point.y.reduce() * z_inverse).reduce().to_words();
+            words[3] = words[3].blend(odd_x, words[3] | 1 << 63);
+            encodings[index] = cast(transpose_columns(words));
+        }
+        encodings
+    }
+
     /// Loads lane `i` from `points[indices[i]]`.
     #[inline(always)]
     pub fn gather(points: &[PackedPoint], indices: &Vector) -> Self {

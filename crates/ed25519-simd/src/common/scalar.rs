@@ -28,9 +28,9 @@ type Limbs = [Vector; 5];
 pub struct Multiplier(Limbs);
 
 impl Multiplier {
-    /// Prepares the 128-bit little-endian integers `words`.
+    /// Prepares the little-endian integers `words`, which are below `2^255`.
     #[apply(vectorized)]
-    pub fn new(words: [Vector; 2]) -> Self {
+    pub fn new<const WORD_COUNT: usize>(words: [Vector; WORD_COUNT]) -> Self {
         let factor = limbs!(i => extract_bits(&words, 52 * i, 52));
         Self(multiply_limbs(factor, limbs!(i => Vector::splat(MONTGOMERY_RADIX_CUBED[i]))))
     }
@@ -55,7 +55,7 @@ pub fn reduce_wide(words: &[Vector; 8]) -> [Vector; 4] {
     Multiplier::new([Vector::splat(1), Vector::ZERO]).multiply(words)
 }
 
-/// Returns `a * b / M` modulo `L`, below `2^254`, for `a` and `b` below `2^254`.
+/// Returns `a * b / M` modulo `L`, below `2^254`, for `a` and `b` below `2^255`.
 #[inline(always)]
 fn multiply_limbs(a: Limbs, b: Limbs) -> Limbs {
     let mut columns = [Vector::ZERO; 10];

@@ -1,4 +1,4 @@
-//! SHA-512 (FIPS 180-4) of eight 96-byte messages, one per lane. Each message pads to one block.
+//! SHA-512 (FIPS 180-4) of eight short messages, one per lane. Each message pads to one block.
 
 use macro_rules_attribute::apply;
 
@@ -35,15 +35,16 @@ const ROUND_CONSTANTS: [u64; 80] = [
     0x4cc5d4becb3e42b6, 0x597f299cfc657e2a, 0x5fcb6fab3ad6faec, 0x6c44198c4a475817,
 ];
 
-/// Hashes the concatenation of three 32-byte `parts`. Input and output are little-endian words.
+/// Hashes the concatenation of 1 to 3 32-byte `parts`. Input and output are little-endian words.
 #[apply(vectorized)]
-pub fn hash_96_bytes(parts: &[[Vector; 4]; 3]) -> [Vector; 8] {
+pub fn hash_parts<const PART_COUNT: usize>(parts: &[[Vector; 4]; PART_COUNT]) -> [Vector; 8] {
+    const { assert!(PART_COUNT <= 3) };
     let mut schedule = [Vector::ZERO; 80];
     for (scheduled, word) in schedule.iter_mut().zip(parts.as_flattened()) {
         *scheduled = word.swap_bytes();
     }
-    schedule[12] = Vector::splat(1 << 63);
-    schedule[15] = Vector::splat(96 * 8);
+    schedule[4 * PART_COUNT] = Vector::splat(1 << 63);
+    schedule[15] = Vector::splat(256 * PART_COUNT as u64);
 
     let mut state = unroll!(i in [0, 1, 2, 3, 4, 5, 6, 7] => Vector::splat(INITIAL_STATE[i]));
     for round in 0..80 {

@@ -20,7 +20,7 @@ use super::field::format::{LIMB_OFFSETS, Limb, MAX_ELEMENT_EXCESS, MAX_PRODUCT_E
 use super::field::{Element, Unreduced};
 use super::msm::{self, Buckets};
 use super::scalar::Multiplier;
-use super::sha512::hash_96_bytes;
+use super::sha512::hash_parts;
 use super::vector::Vector;
 use crate::lanes::LANE_COUNT;
 use crate::test_runner::Test;
@@ -161,7 +161,7 @@ kernel_test! {
 kernel_test! {
     fn sha512_matches_the_library(rng) {
         let words: [Vector; 12] = from_fn(|_| Vector::from_lanes(rng.random()));
-        let digests = hash_96_bytes(&cast(words));
+        let digests = hash_parts::<3>(&cast(words));
         for lane in 0..LANE_COUNT {
             let message = words.map(|word| word.as_lanes()[lane]);
             let digest = digests.map(|word| word.as_lanes()[lane]);

@@ -22,7 +22,7 @@ use super::{
     timer::Timer,
 };
 use crate::{
-    disposable_key::DisposableKey,
+    disposable_key::sign_transfer,
     history::Event,
     report::Measurements,
     workload::{Traffic, TrafficKind},
@@ -194,7 +194,7 @@ impl<'a> Attacker<'a> {
         let mut outputs =
             Outputs::from_iter((0..output_count).map(|_| self.outputs.draw_output(random).0));
         let mut slot = self.plan.sender_states.get_next_slot(sender);
-        let mut key = accounts.get_key(sender);
+        let mut seed = accounts.derive_seed(sender);
         match self.traffic.kind {
             TrafficKind::Overdraft => {
                 // No credit can fund more than the supply, so the transfer never becomes valid.
@@ -205,10 +205,10 @@ impl<'a> Attacker<'a> {
                 slot.sequence.0 += random.random_range(SEQUENCE_GAPS)
             }
             // A well-formed signature by another key, so that the verifier does all of its work.
-            _ => key = DisposableKey::new(random.random(), slot.sender),
+            _ => seed = random.random(),
         }
         let signed =
-            key.sign_transfer(self.plan.network.get_id(), build_transfer(slot, outputs, random));
+            sign_transfer(self.plan.network.get_id(), &seed, build_transfer(slot, outputs, random));
         self.recorder.record_initial_state(sender);
         self.recorder.record_event(|| Event::Sent { signed: signed.clone(), is_honest: false });
         signed

@@ -27,6 +27,7 @@ use super::{
     votes::{Acceptances, VoteClient, VoteResult},
 };
 use crate::{
+    disposable_key::sign_transfer,
     history::Event,
     report::Measurements,
     workload::{DRAIN, TrafficKind},
@@ -305,8 +306,8 @@ fn sign_conflict(plan: &Plan, arrival: &Arrival, position: usize) -> (SignedTran
     // Distinct amounts make the transfers conflict, whatever the source's selectors are.
     output.amount.0 += position as u64;
     let transfer = Transfer::new(plan.get_attacked_slot(arrival.sender), [output]);
-    let key = plan.accounts.get_key(arrival.sender);
-    (key.sign_transfer(plan.network.get_id(), transfer.expect("the output is valid")), recipient)
+    let seed = plan.accounts.derive_seed(arrival.sender);
+    (sign_transfer(plan.network.get_id(), &seed, transfer.expect("the output is valid")), recipient)
 }
 
 /// Divides `validators` into consecutive groups with the relative sizes in `split`.

@@ -2,12 +2,15 @@
 
 use std::{collections::hash_map::Entry, time::Duration};
 
-use quorumpay_protocol::{Address, Outputs, Sequence, SigningKey, Slot, limits::MAX_OUTPUTS};
+use quorumpay_protocol::{
+    Address, Outputs, Sequence, SignedTransfer, SigningKey, Slot, limits::MAX_OUTPUTS,
+};
 use rand::Rng;
 use smallvec::SmallVec;
 
 use super::Worker;
 use crate::{
+    disposable_key::sign_transfers,
     generator::{
         MAX_BACKLOG,
         job::{Payment, Task},
@@ -91,7 +94,7 @@ impl Worker<'_> {
         self.start_payment(arrival, count, now)
     }
 
-    /// Signs the next transfer of `arrival`'s sender, for an arrival that has `count` outputs or
+    /// Builds the next transfer of `arrival`'s sender, for an arrival that has `count` outputs or
     /// hops left. Returns false if it ends the arrival instead.
     pub(super) fn start_payment(&mut self, arrival: Arrival, count: u32, now: Duration) -> bool {
         if now > self.plan.get_drain_end() {
@@ -119,40 +122,33 @@ impl Worker<'_> {
         for (account, output) in recipients.iter().zip(transfer.get_outputs()) {
             self.plan.sender_states.add_signed_credit(*account, output.amount);
         }
-        let key = self.plan.accounts.get_key(arrival.sender);
         let payment = Payment {
-            signed: key.sign_transfer(self.plan.network.get_id(), transfer),
+            signed: SignedTransfer { transfer, signature: [0; 64] },
             sender: Some(arrival.sender),
             recipients,
             remaining_count: count - output_count,
             recipient_key,
             notify_spendable: self.draw_spendable_sample(&arrival),
         };
-        self.submit_payment(arrival, payment, now);
+        self.unsigned.push((self.plan.accounts.derive_seed(arrival.sender), arrival, payment));
         true
     }
 
     /// Spends all that `previous`, a final hop of a chain, paid to the account of `key`.
-    pub(super) fn start_hop(
-        &mut self,
-        arrival: Arrival,
-        previous: &Payment,
-        key: &SigningKey,
-        now: Duration,
-    ) {
+    pub(super) fn start_hop(&mut self, arrival: Arrival, previous: &Payment, key: &SigningKey) {
         let mut outputs = Outputs::from(previous.signed.transfer.get_outputs());
         let recipient_key = Some(self.redirect_to_new_account(&mut outputs));
         let slot = Slot { sender: Address::from(key), sequence: Sequence::ZERO };
         let transfer = build_transfer(slot, outputs, &mut self.random);
         let payment = Payment {
-            signed: transfer.sign(self.plan.network.get_id(), key),
+            signed: SignedTransfer { transfer, signature: [0; 64] },
             sender: None,
             recipients: SmallVec::new(),
             remaining_count: previous.remaining_count - 1,
             recipient_key,
             notify_spendable: false,
         };
-        self.submit_payment(arrival, payment, now);
+        self.unsigned.push((*key.get_seed(), arrival, payment));
     }
 
     fn redirect_to_new_account(&mut self, outputs: &mut Outputs) -> Box<SigningKey> {
@@ -161,11 +157,22 @@ impl Worker<'_> {
         Box::new(key)
     }
 
-    fn submit_payment(&mut self, arrival: Arrival, payment: Payment, now: Duration) {
-        self.recorder
-            .record_event(|| Event::Sent { signed: payment.signed.clone(), is_honest: true });
-        self.open_payment_count += 1;
-        self.start_job(arrival, Task::Payment(payment), now);
+    /// Signs all transfers that were built since the last call as one batch, and starts their jobs.
+    pub(super) fn submit_payments(&mut self, now: Duration) {
+        if self.unsigned.is_empty() {
+            return;
+        }
+        let mut payments = std::mem::take(&mut self.unsigned);
+        let (seeds, mut transfers): (Vec<_>, Vec<_>) =
+            payments.iter_mut().map(|(seed, _, payment)| (*seed, &mut payment.signed)).unzip();
+        sign_transfers(self.plan.network.get_id(), &seeds, &mut transfers);
+        for (_, arrival, payment) in payments.drain(..) {
+            self.recorder
+                .record_event(|| Event::Sent { signed: payment.signed.clone(), is_honest: true });
+            self.open_payment_count += 1;
+            self.start_job(arrival, Task::Payment(payment), now);
+        }
+        self.unsigned = payments;
     }
 }
 

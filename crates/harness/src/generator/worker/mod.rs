@@ -29,7 +29,7 @@ use super::{
     schedule::{Arrival, Random, Schedule, create_random},
     timer::Timer,
 };
-use crate::{report::Measurements, workload::TrafficKind};
+use crate::{disposable_key::Seed, report::Measurements, workload::TrafficKind};
 
 /// After the drain, the run fails if no open transfer becomes final for this long.
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -56,6 +56,8 @@ pub struct Worker<'a> {
     /// The tags of the jobs that a gateway has shed, and that their client resends.
     shed_tags: mpsc::UnboundedReceiver<u64>,
     abandoned_generator: Option<AbandonedTransferGenerator>,
+    /// The payments of this iteration of the event loop, which lack their signatures.
+    unsigned: Vec<(Seed, Arrival, Payment)>,
     jobs: HashMap<u64, Job>,
     next_tag: u64,
     retries: RetryQueue,
@@ -107,6 +109,7 @@ impl<'a> Worker<'a> {
             shed_tags,
             abandoned_generator: abandons
                 .then(|| AbandonedTransferGenerator::connect(plan.network.clone())),
+            unsigned: Vec::new(),
             jobs: HashMap::default(),
             next_tag: 0,
             retries: RetryQueue::default(),
@@ -144,6 +147,7 @@ impl<'a> Worker<'a> {
                 self.recorder.sample_connections(now, &self.connections);
                 self.recorder.publish_if_due(now)?;
             }
+            self.submit_payments(now);
             self.connections.flush();
             let times = [self.schedule.get_next_time(), self.retries.get_next_time()];
             deadline = choose_round_time(round_time, times);

@@ -134,7 +134,7 @@ impl Worker<'_> {
         } else if payment.remaining_count == 0 {
             self.recorder.record_result(&arrival, ArrivalResult::Completed, now);
         } else if let Some(key) = &payment.recipient_key {
-            self.start_hop(arrival, payment, key, now);
+            self.start_hop(arrival, payment, key);
         } else {
             is_sender_busy = self.start_payment(arrival, payment.remaining_count, now);
         }
