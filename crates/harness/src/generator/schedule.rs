@@ -4,7 +4,7 @@
 //! whose sender it owns. That costs tens of nanoseconds per arrival and thread, and makes the
 //! traffic independent of how it is partitioned, even with one hot sender.
 
-use std::{ops::Range, str::FromStr, time::Duration};
+use std::{collections::VecDeque, ops::Range, str::FromStr, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
@@ -19,6 +19,8 @@ use crate::{
 
 /// Draws of a sender before the source falls back on its first account that is not excluded.
 const MAX_SENDER_DRAWS: usize = 1024;
+/// Arrivals that are drawn together, in about 15 us. The cache misses of their owners' lookups overlap.
+const BLOCK_LENGTH: usize = 256;
 /// Keeps the product of shards and threads within 32 bits.
 const MAX_SHARDS: u32 = 1 << 16;
 
@@ -141,6 +143,8 @@ impl ArrivalProcess<'_> {
 pub struct Schedule<'a> {
     streams: Vec<ArrivalProcess<'a>>,
     is_owned: Box<dyn Fn(u32) -> bool + 'a>,
+    /// The owned arrivals of the last block.
+    upcoming: VecDeque<Arrival>,
     warmup_s: f64,
     duration_s: f64,
     /// The sources that ended early because they had no unused sender left.
@@ -177,6 +181,7 @@ impl<'a> Schedule<'a> {
         Self {
             streams,
             is_owned: Box::new(is_owned),
+            upcoming: VecDeque::new(),
             warmup_s,
             duration_s,
             exhausted_sources: Vec::new(),
@@ -185,29 +190,36 @@ impl<'a> Schedule<'a> {
 
     /// Returns a time that is not after the next arrival, or `None` after the last.
     pub fn get_next_time(&self) -> Option<Duration> {
+        if let Some(arrival) = self.upcoming.front() {
+            return Some(arrival.time);
+        }
         let next_s = self.streams.iter().map(|stream| stream.next_s).fold(f64::INFINITY, f64::min);
         Duration::try_from_secs_f64(next_s + self.warmup_s).ok()
     }
 
     /// Removes the next arrival if its time is not after `now`.
     pub fn pop_due(&mut self, now: Duration) -> Option<Arrival> {
-        let now_s = now.as_secs_f64() - self.warmup_s;
+        while self.upcoming.is_empty() && self.get_next_time()? <= now {
+            let block =
+                Vec::from_iter(std::iter::from_fn(|| self.draw_arrival()).take(BLOCK_LENGTH));
+            let flags = Vec::from_iter(block.iter().map(|arrival| (self.is_owned)(arrival.sender)));
+            let owned = block.into_iter().zip(flags).filter(|(_, is_owned)| *is_owned);
+            self.upcoming.extend(owned.map(|(arrival, _)| arrival));
+        }
+        self.upcoming.pop_front_if(|arrival| arrival.time <= now)
+    }
+
+    /// Draws the next arrival of any sender.
+    fn draw_arrival(&mut self) -> Option<Arrival> {
         loop {
             let stream = self.streams.iter_mut().min_by(|a, b| a.next_s.total_cmp(&b.next_s))?;
-            let time_s = stream.next_s;
-            if time_s > now_s {
-                return None;
-            }
-            let Some(sender) = stream.draw_sender() else {
-                stream.next_s = f64::INFINITY;
-                self.exhausted_sources.push(stream.source);
-                continue;
-            };
-            stream.draw_next_arrival(self.duration_s);
-            if (self.is_owned)(sender) {
-                let time = Duration::from_secs_f64(time_s + self.warmup_s);
+            let time = Duration::try_from_secs_f64(stream.next_s + self.warmup_s).ok()?;
+            if let Some(sender) = stream.draw_sender() {
+                stream.draw_next_arrival(self.duration_s);
                 return Some(Arrival { source: stream.source, time, sender });
             }
+            stream.next_s = f64::INFINITY;
+            self.exhausted_sources.push(stream.source);
         }
     }
 }
