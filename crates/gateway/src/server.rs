@@ -119,7 +119,7 @@ impl Gateway {
         let accept = accept_connections(listener, handle.clone(), draining.clone());
         let http = config.http.as_ref().map(|config| {
             let (handle, _context) = (handle.clone(), http_runtime.enter());
-            HttpListener::bind(config, build_router(config)?, move || handle.create_client())
+            HttpListener::bind(config, build_router(config), move || handle.create_client())
         });
         let mut http = http.transpose()?;
         if let Some((http, pool)) = http.as_mut().zip(shared_pool) {

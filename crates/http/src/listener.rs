@@ -28,11 +28,14 @@ use tokio_util::{
     io::{InspectReader, InspectWriter},
     sync::CancellationToken,
 };
+use tower::Layer;
+use tower_http::cors::CorsLayer;
 
 use crate::{
     HttpConfig, TlsConfig,
     clients::{ClientContext, Clients, REFILL_TIME},
     metering::serve_metered_request,
+    router::{build_cors_layer, route_request},
 };
 
 /// A connection's read buffer, and so the limit on a request's headers.
@@ -52,6 +55,7 @@ pub struct HttpListener<H> {
 /// What a connection task needs.
 struct Server {
     router: Router,
+    cors: CorsLayer,
     tls: Option<TlsAcceptor>,
     timeout: Duration,
 }
@@ -64,7 +68,8 @@ impl<H: Send + Sync + 'static> HttpListener<H> {
         create_handle: impl Fn() -> H + Send + 'static,
     ) -> anyhow::Result<Self> {
         let tls = config.tls.as_ref().map(load_tls_acceptor).transpose()?;
-        let server = Server { router, tls, timeout: config.get_timeout() };
+        let cors = build_cors_layer(config)?;
+        let server = Server { router, cors, tls, timeout: config.get_timeout() };
         let (socket, address) = bind_socket(config.listen)
             .with_context(|| format!("cannot listen on {} (`http.listen`)", config.listen))?;
         let open_file_limit =
@@ -165,7 +170,8 @@ impl Server {
     ) -> anyhow::Result<()> {
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(client.clone());
-            serve_metered_request(self.router.clone(), request, meter.clone())
+            let route = async |request| Ok(route_request(&self.router, request).await);
+            serve_metered_request(self.cors.layer(tower::service_fn(route)), request, meter.clone())
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(self.timeout);

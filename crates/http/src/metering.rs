@@ -1,20 +1,19 @@
 //! Charges requests and responses to their connection's share of the memory budget.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use axum::{
-    Router,
     body::{Body, Bytes, HttpBody, to_bytes},
     response::Response,
 };
 use hyper::{Request, body::Incoming};
 use quorumpay_transport::{Buffer, Meter};
-use tower::ServiceExt;
+use tower::{Service, ServiceExt};
 
 /// Routes `request`, with `meter` as an extension for the reader of its body. That body stays charged
 /// until the handler returns, which holds its parsed form, and the response until it is written.
 pub async fn serve_metered_request(
-    router: Router,
+    service: impl Service<Request<Body>, Response = Response, Error = Infallible>,
     mut request: Request<Incoming>,
     meter: Arc<Meter>,
 ) -> Result<Response, axum::Error> {
@@ -23,7 +22,7 @@ pub async fn serve_metered_request(
     let _open_request = request.body().is_end_stream().then(|| meter.start_request());
     meter.wait_for_memory().await;
     request.extensions_mut().insert(meter.clone());
-    let Ok(response) = router.oneshot(request).await;
+    let Ok(response) = service.oneshot(request.map(Body::new)).await;
     meter.update_bytes(Buffer::Receive, |_| 0);
     // Every route returns its body as one buffer, so nothing is copied.
     let (head, body) = response.into_parts();

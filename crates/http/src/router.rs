@@ -6,13 +6,15 @@ use anyhow::Context;
 use axum::{
     Router,
     body::Bytes,
+    extract::Request,
     http::{
-        Method, Uri,
+        HeaderValue, Method, Uri,
         header::{AUTHORIZATION, CONTENT_TYPE, DATE, RETRY_AFTER},
     },
-    middleware::{from_fn, map_response},
+    response::{IntoResponse, Response},
     routing::get,
 };
+use tower::ServiceExt;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -21,7 +23,7 @@ use crate::{
     HttpConfig,
     escape::escape_json_body,
     problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode},
-    version::{PROTOCOL_HEADER, negotiate_version},
+    version::{PROTOCOL_HEADER, PROTOCOL_VERSION, negotiate_version},
 };
 
 /// The longest time for which Chromium caches a preflight response.
@@ -41,13 +43,12 @@ pub fn render_openapi_document(mut document: utoipa::openapi::OpenApi) -> String
     document.to_pretty_json().expect("the document has only string keys") + "\n"
 }
 
-/// Adds to `routes` their OpenAPI document, CORS, the version header, and problems for unknown paths
-/// and methods.
-pub fn complete_router(routes: OpenApiRouter, config: &HttpConfig) -> anyhow::Result<Router> {
+/// Adds to `routes` their OpenAPI document, and problems for unknown paths and methods.
+pub fn complete_router(routes: OpenApiRouter) -> Router {
     let (router, document) = routes.split_for_parts();
     let document = Bytes::from(render_openapi_document(document));
     let document = ([(CONTENT_TYPE, "application/json")], document);
-    let router = router
+    router
         .route("/v1/openapi.json", get(document))
         .fallback(async |uri: Uri| {
             let detail = format!("{} is not a route; /v1/openapi.json lists them", uri.path());
@@ -56,13 +57,28 @@ pub fn complete_router(routes: OpenApiRouter, config: &HttpConfig) -> anyhow::Re
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             let detail = format!("{} does not accept the method {method}", uri.path());
             Problem::new(ProblemCode::MethodNotAllowed, detail)
-        });
-    let router = router.layer(from_fn(negotiate_version));
-    Ok(router.layer(map_response(escape_json_body)).layer(build_cors_layer(config)?))
+        })
+}
+
+/// Routes `request` if it has this server's version, and adds that to the escaped response.
+///
+/// These steps and CORS are no layers of `router`, because each request would clone and box every layer.
+pub(crate) async fn route_request(router: &Router, mut request: Request) -> Response {
+    let response = match negotiate_version(request.headers()) {
+        Ok(encoding) => {
+            request.extensions_mut().insert(encoding);
+            let Ok(response) = router.clone().oneshot(request).await;
+            response
+        }
+        Err(problem) => problem.into_response(),
+    };
+    let mut response = escape_json_body(response).await.unwrap_or_else(IntoResponse::into_response);
+    response.headers_mut().insert(PROTOCOL_HEADER, HeaderValue::from_static(PROTOCOL_VERSION));
+    response
 }
 
 /// The API has no cookies or other ambient credentials, so any origin is safe by default.
-fn build_cors_layer(config: &HttpConfig) -> anyhow::Result<CorsLayer> {
+pub(crate) fn build_cors_layer(config: &HttpConfig) -> anyhow::Result<CorsLayer> {
     let origins = match &config.allowed_origins {
         Some(origins) if origins.iter().all(|origin| origin != "*") => {
             let origins = origins.iter().map(|origin| {

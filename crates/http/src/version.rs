@@ -1,11 +1,6 @@
 //! The header with which a client and a server state their protocol version.
 
-use axum::{
-    extract::Request,
-    http::{HeaderName, HeaderValue},
-    middleware::Next,
-    response::{IntoResponse, Response},
-};
+use axum::http::{HeaderMap, HeaderName};
 
 use crate::{
     problem::{Problem, ProblemCode},
@@ -15,22 +10,17 @@ use crate::{
 pub const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("quorumpay-protocol");
 pub const PROTOCOL_VERSION: &str = "3";
 
-/// Refuses a request of another version before it has any effect, and adds the header to the response.
-pub(crate) async fn negotiate_version(mut request: Request, next: Next) -> Response {
-    let encoding = match request.headers().get(PROTOCOL_HEADER) {
+/// Returns the form of votes that a request's client decodes, or refuses another version.
+pub(crate) fn negotiate_version(headers: &HeaderMap) -> Result<VoteEncoding, Problem> {
+    match headers.get(PROTOCOL_HEADER) {
         None => Ok(VoteEncoding::Expanded),
         Some(version) if version == PROTOCOL_VERSION => Ok(VoteEncoding::Shared),
-        Some(version) => Err(format!(
-            "the client speaks protocol version {version:?}, and this server version \
-             {PROTOCOL_VERSION}; upgrade the older one"
-        )),
-    };
-    let response = match encoding {
-        Ok(encoding) => {
-            request.extensions_mut().insert(encoding);
-            next.run(request).await
+        Some(version) => {
+            let detail = format!(
+                "the client speaks protocol version {version:?}, and this server version \
+                 {PROTOCOL_VERSION}; upgrade the older one"
+            );
+            Err(Problem::new(ProblemCode::UnsupportedVersion, detail))
         }
-        Err(detail) => Problem::new(ProblemCode::UnsupportedVersion, detail).into_response(),
-    };
-    ([(PROTOCOL_HEADER, HeaderValue::from_static(PROTOCOL_VERSION))], response).into_response()
+    }
 }

@@ -84,7 +84,7 @@ impl Indexer {
         ));
         let api =
             Api { network, store, sources: sources.clone(), access, draining: draining.clone() };
-        let (router, api) = (build_router(&config.http)?, Arc::new(api));
+        let (router, api) = (build_router(), Arc::new(api));
         let listener = HttpListener::bind(&config.http, router, move || api.clone())?;
         let mut tasks = JoinSet::new();
         tasks.spawn(Follower::new(sources, validators)?.run());

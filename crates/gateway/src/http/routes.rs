@@ -32,7 +32,7 @@ pub fn build_openapi_document() -> String {
     render_openapi_document(list_routes().into_openapi())
 }
 
-pub fn build_router(config: &HttpConfig) -> anyhow::Result<Router> {
+pub fn build_router(config: &HttpConfig) -> Router {
     let api = Api { bodies: BodyReader::new(config.get_timeout()), votes: VoteCache::default() };
-    complete_router(list_routes().with_state(Arc::new(api)), config)
+    complete_router(list_routes().with_state(Arc::new(api)))
 }

@@ -8,7 +8,7 @@ pub mod schema;
 mod transfers;
 
 use axum::{Router, http::header::CACHE_CONTROL, middleware::map_response, response::Response};
-use quorumpay_http::{HttpConfig, Problem, ProblemCode, complete_router, render_openapi_document};
+use quorumpay_http::{Problem, ProblemCode, complete_router, render_openapi_document};
 use utoipa::{
     OpenApi,
     openapi::security::{ApiKey, ApiKeyValue, SecurityScheme},
@@ -47,9 +47,9 @@ pub fn build_openapi_document() -> String {
     render_openapi_document(list_routes().into_openapi())
 }
 
-pub(crate) fn build_router(config: &HttpConfig) -> anyhow::Result<Router> {
+pub(crate) fn build_router() -> Router {
     let forbid_caching = async |response: Response| ([(CACHE_CONTROL, "no-store")], response);
-    complete_router(list_routes().layer(map_response(forbid_caching)), config)
+    complete_router(list_routes().layer(map_response(forbid_caching)))
 }
 
 impl From<StoreError> for Problem {
