@@ -9,7 +9,9 @@ use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 ///
 /// `serde_json` writes such characters only inside strings, so a serialized document keeps its value.
 pub fn escape_controls(text: &str) -> Cow<'_, str> {
-    if !text.contains(needs_escape) {
+    // Without an early exit, the test of plain ASCII is vectorized.
+    let is_plain = text.bytes().fold(true, |is_plain, byte| is_plain & matches!(byte, b' '..=b'~'));
+    if is_plain || !text.contains(needs_escape) {
         return text.into();
     }
     let mut escaped = String::with_capacity(text.len());

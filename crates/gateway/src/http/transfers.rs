@@ -8,7 +8,10 @@ use axum::{
         Path, Query, Request, State,
         rejection::{PathRejection, QueryRejection},
     },
-    http::{StatusCode, header::CACHE_CONTROL},
+    http::{
+        HeaderValue, StatusCode,
+        header::{CACHE_CONTROL, CONTENT_TYPE},
+    },
     response::IntoResponse,
 };
 use futures::future::join_all;
@@ -31,6 +34,8 @@ use super::{
 
 /// Keeps a response with full certificates near 1 MB at 40 validators.
 const MAX_BULK_TRANSFERS: usize = 256;
+/// Holds a payment's certificate at 40 validators. `Json` would double its buffer six times for that.
+const FINAL_RESULT_BYTES: usize = 5 << 10;
 /// The id of a set of votes is its hash.
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 
@@ -68,16 +73,18 @@ pub async fn submit_transfer(
     Extension(encoding): Extension<VoteEncoding>,
     parameters: Result<Query<SubmitParameters>, QueryRejection>,
     request: Request,
-) -> Result<Json<TransferResult>, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     let add_result = |problem: Problem| problem.with_result(TransferResult::Overloaded);
     client.charge_operations(1).map_err(add_result)?;
     let mode = parameters?.votes;
     let signed = api.bodies.read_json(request).await?;
     let result = execute_transfer(&api, &client, &signed, mode, encoding).await;
-    match describe_problem(&result) {
-        Some(problem) => Err(problem.with_result(result)),
-        None => Ok(Json(result)),
+    if let Some(problem) = describe_problem(&result) {
+        return Err(problem.with_result(result));
     }
+    let mut body = Vec::with_capacity(FINAL_RESULT_BYTES);
+    serde_json::to_writer(&mut body, &result).expect("the result has only string keys");
+    Ok(([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body))
 }
 
 /// Submit unrelated transfers

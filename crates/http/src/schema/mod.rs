@@ -13,7 +13,7 @@ pub use reads::{
     Account, NetworkDescription, SignedAccount, SignedAccounts, SignedRead, SignedReadRequest,
     SignedReads, SignedSlotState, SlotReport, SlotState,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 pub use transfers::{
     BulkRequest, BulkResponse, Certificate, Nonce, Output, PaymentCertificate, PendingCode,
     RefusalCode, Seed, SignedTransfer, Transfer, TransferResult, VotesResponse,
@@ -75,7 +75,16 @@ pub struct Amount(pub protocol::Amount);
 /// 32 bytes in hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
-pub struct Bytes32(#[serde(with = "hex")] pub [u8; 32]);
+pub struct Bytes32(
+    #[serde(serialize_with = "serialize_hash", deserialize_with = "hex::deserialize")] pub [u8; 32],
+);
+
+/// Unlike `hex::serialize`, it does not allocate.
+fn serialize_hash<S: Serializer>(bytes: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
+    let mut digits = [0; 64];
+    hex::encode_to_slice(bytes, &mut digits).expect("a byte has two digits");
+    serializer.serialize_str(str::from_utf8(&digits).expect("the digits are ASCII"))
+}
 
 /// An Ed25519 signature in hexadecimal.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -83,7 +92,7 @@ pub struct Bytes32(#[serde(with = "hex")] pub [u8; 32]);
 pub struct Signature(#[serde(with = "hex")] pub protocol::Signature);
 
 /// The form of vote lists that a request's client decodes. Every request has it as an extension.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum VoteEncoding {
     Shared,
     /// For a request without [`crate::PROTOCOL_HEADER`]. A wallet that could not decode the certificate of its
