@@ -2,7 +2,6 @@
 
 use std::{fmt::Display, time::Duration};
 
-use quorumpay_protocol::{CertificateFile, TransferId};
 use reqwest::{StatusCode, header::AUTHORIZATION, redirect::Policy};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
@@ -12,7 +11,7 @@ use crate::{
     http::schema::{AccountCounts, FeedPage, FinalTransfer, HistoryPage},
 };
 
-/// Four times the largest page.
+/// Above the largest page with certificates.
 const MAX_RESPONSE_BYTES: usize = 2 << 20;
 /// The time in which the rate limit of an indexer refills.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -42,12 +41,7 @@ struct PageQuery<'a> {
     cursor: Option<&'a str>,
     limit: usize,
     wait_ms: Option<u128>,
-}
-
-#[derive(Serialize)]
-struct CertificateQuery<'a> {
-    account: &'a str,
-    output_index: Option<u16>,
+    certificates: Option<bool>,
 }
 
 #[derive(Clone)]
@@ -91,7 +85,8 @@ impl IndexerClient {
         limit: usize,
         wait: Duration,
     ) -> Result<FeedPage, ClientError> {
-        let query = PageQuery { cursor, limit, wait_ms: Some(wait.as_millis()) };
+        let query =
+            PageQuery { cursor, limit, wait_ms: Some(wait.as_millis()), certificates: None };
         self.fetch_json(&format!("{address}/feed"), query, self.timeout + wait).await
     }
 
@@ -102,7 +97,18 @@ impl IndexerClient {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<HistoryPage, ClientError> {
-        let query = PageQuery { cursor, limit, wait_ms: None };
+        let query = PageQuery { cursor, limit, wait_ms: None, certificates: None };
+        self.fetch_json(&format!("{address}/history"), query, self.timeout).await
+    }
+
+    /// Like [`Self::read_history`], with unverified certificates. The page may end before `limit`.
+    pub async fn read_certified_history(
+        &self,
+        address: &str,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<HistoryPage, ClientError> {
+        let query = PageQuery { cursor, limit, wait_ms: None, certificates: Some(true) };
         self.fetch_json(&format!("{address}/history"), query, self.timeout).await
     }
 
@@ -113,20 +119,6 @@ impl IndexerClient {
         sequence: u64,
     ) -> Result<FinalTransfer, ClientError> {
         self.fetch_json(&format!("{address}/transfers/{sequence}"), (), self.timeout).await
-    }
-
-    /// Returns the unverified certificate of the transfer `id`, which `account` has sent or received.
-    /// With `output_index`, which a recipient needs, it has that output alone.
-    pub async fn read_certificate(
-        &self,
-        account: &str,
-        id: TransferId,
-        output_index: Option<u16>,
-    ) -> Result<CertificateFile, ClientError> {
-        let (path, query) =
-            (format!("transfers/{id}/certificate"), CertificateQuery { account, output_index });
-        let body = self.fetch_body(&path, query, self.timeout).await?;
-        CertificateFile::decode(&body).map_err(|error| report_malformed(StatusCode::OK, error))
     }
 
     async fn fetch_json<T: DeserializeOwned>(

@@ -37,7 +37,8 @@ impl FinalityProof {
         Ok(tree.get_batch_id().compute_record_id(&indexes))
     }
 
-    fn build_tree(&self, id: TransferId) -> Result<(IndexSet, BatchTree), CertificateError> {
+    /// Returns the leaf's index, and its batch's tree if the leaf is `id`. It does not verify the votes.
+    pub fn build_tree(&self, id: TransferId) -> Result<(IndexSet, BatchTree), CertificateError> {
         let indexes = self.get_indexes()?;
         let tree = BatchTree::build_partial(self.leaf_count, &indexes, &[id], &self.path)?;
         Ok((indexes, tree))
@@ -71,8 +72,16 @@ impl Certificate {
 
     /// Returns a certificate for each output that discloses that output alone.
     pub fn iter_payments(&self) -> impl Iterator<Item = PaymentCertificate> + '_ {
+        self.extract_payments(0..)
+    }
+
+    /// Like [`Self::iter_payments`], for each of `indexes` up to the first without an output.
+    pub fn extract_payments(
+        &self,
+        indexes: impl Iterator<Item = usize>,
+    ) -> impl Iterator<Item = PaymentCertificate> {
         let tree = self.transfer.build_output_tree();
-        (0..).map_while(move |index| self.build_payment(&tree, index))
+        indexes.map_while(move |index| self.build_payment(&tree, index))
     }
 
     /// Returns a certificate that discloses the output at `index` alone, if there is that output.
@@ -107,13 +116,18 @@ pub struct PaymentCertificate {
 impl PaymentCertificate {
     /// Returns the transfer id if the output belongs to a transfer that is final on `network`.
     pub fn verify(&self, network: &Network) -> Result<TransferId, CertificateError> {
+        self.proof.verify(network, self.compute_id(network)?)
+    }
+
+    /// Returns the id of the transfer that the output claims to belong to.
+    pub fn compute_id(&self, network: &Network) -> Result<TransferId, CertificateError> {
         let mut leaf = HashBatch::default();
         self.output.push_leaf(self.salt.as_ref(), &mut leaf);
         let leaves = vec![(self.output_index.into(), leaf.finish()[0])];
         let output_count = self.header.output_count.into();
         let tree =
             MerkleTree::build_partial(Domain::OutputNode, output_count, leaves, &self.output_path)?;
-        self.proof.verify(network, self.header.compute_id(network.get_id(), &tree.get_root()))
+        Ok(self.header.compute_id(network.get_id(), &tree.get_root()))
     }
 }
 

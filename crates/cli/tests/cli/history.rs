@@ -5,9 +5,13 @@ use std::{
     net::TcpListener,
 };
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_harness::{cluster::ClusterOptions, process_id::ProcessId};
 use quorumpay_indexer::{ClientError, IndexerClient};
-use quorumpay_protocol::{ValidatorIndex, testing::TestNetwork};
+use quorumpay_protocol::{
+    BatchTree, Certificate, CertificateFile, FinalityProof, ValidatorIndex, VoteBody,
+    testing::TestNetwork,
+};
 use quorumpay_wallet::{KeyOrigin, WalletDirectory};
 use serde_json::Value;
 
@@ -108,7 +112,23 @@ async fn indexer_that_alters_omits_or_repeats_an_entry_is_reported() {
     };
     let remove_entry = |index| {
         falsify_page(Box::new(move |page| {
-            drop(page["entries"].as_array_mut().unwrap().remove(index))
+            let entries = page["entries"].as_array_mut().unwrap();
+            let file = entries.remove(index)["certificate_file"].take();
+            if let Some(Value::Object(next)) = entries.get_mut(index) {
+                next.entry("certificate_file").or_insert(file);
+            }
+        }))
+    };
+    let falsify_proof = |index: usize, edit_proof: fn(&mut FinalityProof)| {
+        falsify_page(Box::new(move |page| {
+            let text = &mut page["entries"][index]["certificate_file"];
+            let bytes = BASE64_STANDARD.decode(text.as_str().unwrap()).unwrap();
+            let mut file = CertificateFile::decode(&bytes).unwrap();
+            edit_proof(match &mut file {
+                CertificateFile::Transfer(whole) => &mut whole.proof,
+                CertificateFile::Payment(single) => &mut single.proof,
+            });
+            *text = BASE64_STANDARD.encode(file.encode()).into();
         }))
     };
 
@@ -133,20 +153,45 @@ async fn indexer_that_alters_omits_or_repeats_an_entry_is_reported() {
         let proxy_url =
             falsify_page(Box::new(|page| page["entries"][1] = page["entries"][0].clone()));
         expect_failure(wallet, proxy_url, "repeats");
-        let proxy_url = start_lying_indexer(url.clone(), |path, body| {
-            if path.contains("/certificate") {
-                *body.last_mut().unwrap() ^= 1;
-            }
+        let proxy_url = falsify_proof(0, |proof| {
+            let mut votes = proof.votes.to_vec();
+            votes[0].signature[0] ^= 1;
+            proof.votes = votes.into();
         });
         expect_failure(wallet, proxy_url, "invalid certificate");
+        // The first certificate follows none, and the last follows one of another batch.
+        for index in [0, entry_count - 1] {
+            let proxy_url = falsify_proof(index, |proof| proof.votes = Default::default());
+            expect_failure(wallet, proxy_url, "invalid certificate");
+        }
+        for (index, expected) in [(0, "no certificate"), (entry_count - 1, "differs from the")] {
+            let remove_file =
+                move |page: &mut Value| drop(page["entries"][index]["certificate_file"].take());
+            expect_failure(wallet, falsify_page(Box::new(remove_file)), expected);
+        }
     }
     for index in 0..3 {
         expect_failure("payer", remove_entry(index), "omits or repeats a debit");
     }
     expect_failure("payer", remove_entry(3), "of the 2 transfers");
     expect_failure("payee", remove_entry(1), "2 of the 3 credits");
-    let proxy_url = falsify_page(Box::new(|page| page["cursor"] = "00".into()));
-    expect_failure("payee", proxy_url, "page has 3 entries");
+    let proxy_url = falsify_page(Box::new(|page| {
+        (page["entries"], page["cursor"]) = (Value::Array(Vec::new()), "00".into());
+    }));
+    expect_failure("payee", proxy_url, "page has 0 entries");
+
+    // Valid votes on a batch in which they refuse the transfer.
+    let transfer = test.keys.sign_transfer(0, 0, &[(1, 1)]).transfer;
+    let tree =
+        BatchTree::build(&[Default::default(), transfer.compute_id(test.get_network().get_id())]);
+    let body = VoteBody { refused: [1].into_iter().collect(), ..VoteBody::default() };
+    let votes =
+        (0..3).map(|signer| test.keys.sign_vote(signer, &tree.get_batch_id(), body.clone()));
+    let file = CertificateFile::Transfer(Certificate::new(transfer, &tree, 1, votes.collect()));
+    let proxy_url = falsify_page(Box::new(move |page| {
+        page["entries"][2]["certificate_file"] = BASE64_STANDARD.encode(file.encode()).into();
+    }));
+    expect_failure("payee", proxy_url, "no quorum accepts");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,6 +10,7 @@ use axum::{
     },
     http::HeaderMap,
 };
+use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_http::{
     Problem,
     schema::{FieldError, Integer},
@@ -20,7 +21,7 @@ use utoipa::IntoParams;
 
 use super::{
     access::Resource,
-    api::{IndexerContext, OPERATIONS_PER_LOOKUP},
+    api::{IndexerContext, OPERATIONS_PER_LOOKUP, OUTPUTS_PER_OPERATION},
     schema::{
         AccountCounts, Direction, FeedPage, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH, Payment,
     },
@@ -30,6 +31,8 @@ const DEFAULT_PAGE_LENGTH: usize = 100;
 /// Entries that count as one operation against a client's rate. At the default rate, one client
 /// can read 40,000 payments per second.
 const ENTRIES_PER_OPERATION: usize = 20;
+/// A transfer's entry and Merkle path cost as much as this many of its outputs: two plain entries.
+const OUTPUTS_PER_CERTIFICATE: usize = 2 * OUTPUTS_PER_OPERATION / ENTRIES_PER_OPERATION;
 /// Below the idle timeout of common proxies, which is 60 s.
 const MAX_WAIT_MS: u64 = 30_000;
 
@@ -56,6 +59,8 @@ pub struct HistoryParameters {
     /// The most entries to return: 100.
     #[param(minimum = 1, maximum = 1000)]
     limit: Option<usize>,
+    /// Whether the entries come with their certificates: false. A page may then end before `limit`.
+    certificates: Option<bool>,
 }
 
 /// Read the feed of incoming payments
@@ -126,15 +131,33 @@ pub async fn read_history(
     address: Result<Path<String>, PathRejection>,
     parameters: Result<Query<HistoryParameters>, QueryRejection>,
 ) -> Result<Json<HistoryPage>, Problem> {
-    let (api, Query(HistoryParameters { cursor, limit })) = (&client.handle, parameters?);
+    let Query(HistoryParameters { cursor, limit, certificates }) = parameters?;
+    let api = client.handle.clone();
     let (limit, account) = (charge_page(&client, limit)?, api.parse_address(&address?)?);
     api.access.authorize_request(&headers, Resource::Account(account))?;
     let (network, is_current) = (api.network.clone(), api.sources.is_current());
     let page = api.store.run_blocking(move |store| {
-        let history = store.read_history(&account, cursor.as_deref(), limit)?;
+        // The page's charge counts toward its certificates, so the largest page allows any transfer.
+        let (mut charged_count, mut output_total) =
+            (limit.div_ceil(ENTRIES_PER_OPERATION), 0_usize);
+        let mut admission = Ok(());
+        let admit_transfer = |output_count: usize| {
+            output_total += OUTPUTS_PER_CERTIFICATE + output_count;
+            let due_count = (output_total / OUTPUTS_PER_OPERATION).saturating_sub(charged_count);
+            charged_count += due_count;
+            admission = client.charge_operations(due_count);
+            admission.is_ok()
+        };
+        let admit_transfer = (certificates == Some(true)).then_some(admit_transfer);
+        let history = store.read_history(&account, cursor.as_deref(), limit, admit_transfer)?;
+        if history.entries.is_empty() {
+            admission?;
+        }
+        let mut files = history.certificate_files.into_iter();
         let entries = history.entries.into_iter().map(|(payment, is_debit)| HistoryEntry {
             direction: if is_debit { Direction::Debit } else { Direction::Credit },
             payment: Payment::new(&network, payment),
+            certificate_file: files.next().flatten().map(|file| BASE64_STANDARD.encode(file)),
         });
         Ok::<_, Problem>(HistoryPage {
             entries: entries.collect(),

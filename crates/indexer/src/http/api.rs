@@ -11,6 +11,9 @@ use crate::{sources::Sources, store::HistoryStore};
 
 /// Finding a transfer or counting one step of credits costs at most as much as a page of 100 entries.
 pub(super) const OPERATIONS_PER_LOOKUP: usize = 5;
+/// A lookup reads, hashes or formats each output of its transfer. The largest then counts as 45
+/// operations, so a rate that allows the largest page allows it too.
+pub(super) const OUTPUTS_PER_OPERATION: usize = 100;
 
 /// What all requests share.
 pub(crate) struct Api {

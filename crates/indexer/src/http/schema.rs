@@ -1,8 +1,9 @@
 //! The JSON bodies of the API. The doc comments are the descriptions in the OpenAPI document.
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
 use quorumpay_http::schema::{Amount, Bytes32, Certificate, Integer};
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{CertificateFile, Network};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -73,6 +74,19 @@ pub struct HistoryEntry {
     pub direction: Direction,
     #[serde(flatten)]
     pub payment: Payment,
+    /// With `certificates=true`, a certificate file in base64, unless the page's previous file covers
+    /// this entry too. A file without votes has those of the previous file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(format = Byte)]
+    pub certificate_file: Option<String>,
+}
+
+impl HistoryEntry {
+    /// Decodes `certificate_file` without verifying it.
+    pub fn decode_certificate(&self) -> anyhow::Result<Option<CertificateFile>> {
+        let decode = |text| Ok(CertificateFile::decode(&BASE64_STANDARD.decode(text)?)?);
+        self.certificate_file.as_ref().map(decode).transpose()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -18,14 +18,10 @@ use utoipa::IntoParams;
 
 use super::{
     access::Resource,
-    api::{IndexerContext, OPERATIONS_PER_LOOKUP},
+    api::{IndexerContext, OPERATIONS_PER_LOOKUP, OUTPUTS_PER_OPERATION},
     schema::{FinalTransfer, Payment},
 };
 use crate::store::TransferView;
-
-/// A lookup reads, hashes or formats each output of its transfer. The largest then counts as 45
-/// operations, so a rate that allows the largest page allows it too.
-const OUTPUTS_PER_OPERATION: usize = 100;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

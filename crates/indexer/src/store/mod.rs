@@ -9,6 +9,7 @@
 //! | before the log is synced | the commit is absent or whole; nobody has seen it |
 //! | after that, or during a flush | the replay from the checkpoint rebuilds the same entries |
 
+mod certificates;
 mod count_cache;
 mod counts;
 mod cursor;

@@ -20,6 +20,8 @@ pub struct Feed {
 pub struct History {
     /// Each payment, and whether it is listed as a debit.
     pub entries: Vec<(Payment, bool)>,
+    /// Empty, or an item of [`HistoryStore::encode_certificates`] for each entry.
+    pub certificate_files: Vec<Option<Vec<u8>>>,
     pub cursor: Option<String>,
 }
 
@@ -40,7 +42,7 @@ struct HistoryState {
 }
 
 /// An entry of a history page. Only a debit has a sequence.
-type HistoryEntry = (Position, Option<u64>);
+pub(super) type HistoryEntry = (Position, Option<u64>);
 
 impl HistoryStore {
     /// Returns up to `limit` credits of `account` after `cursor`, oldest first.
@@ -69,12 +71,14 @@ impl HistoryStore {
         })
     }
 
-    /// Returns up to `limit` debits and credits of `account` from `cursor`, newest first.
+    /// Returns up to `limit` debits and credits of `account` from `cursor`, newest first. With
+    /// `admit_transfer`, it returns those that [`Self::encode_certificates`] certifies.
     pub fn read_history(
         &self,
         account: &Address,
         cursor: Option<&str>,
         limit: usize,
+        admit_transfer: Option<impl FnMut(usize) -> bool>,
     ) -> Result<History, QueryError> {
         let state = match cursor {
             Some(text) => decode_cursor(&self.log, account, text)?,
@@ -84,7 +88,10 @@ impl HistoryStore {
         };
         let mut entries = self.list_history_entries(account, state, limit + 1)?;
         let record_count = entries.iter().map(|entry| entry.0.get_record_number() + 1).max();
-        let rest = entries.split_off(limit.min(entries.len()));
+        let page = &entries[..limit.min(entries.len())];
+        let files =
+            admit_transfer.map(|admit| self.encode_certificates(page, admit)).transpose()?;
+        let rest = entries.split_off(files.as_ref().map_or(page.len(), Vec::len));
         let state = HistoryState {
             debit: rest
                 .iter()
@@ -98,6 +105,7 @@ impl HistoryStore {
         let debit_flags = entries.iter().map(|(_, sequence)| sequence.is_some());
         Ok(History {
             entries: payments.into_iter().zip(debit_flags).collect(),
+            certificate_files: files.unwrap_or_default(),
             cursor: cursor.transpose()?,
         })
     }

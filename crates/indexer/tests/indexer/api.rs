@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use quorumpay_indexer::http::{
-    build_openapi_document,
-    schema::{Direction, FinalTransfer},
+use quorumpay_indexer::{
+    ClientError,
+    http::{
+        build_openapi_document,
+        schema::{Direction, FinalTransfer},
+    },
 };
 use quorumpay_protocol::{CertificateFile, TransferId};
 use serde_json::Value;
@@ -50,6 +53,44 @@ async fn history_is_the_same_for_every_page_length() {
         }
         assert_eq!(actual, expected, "limit {limit}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn certified_pages_are_bounded_share_votes_and_hide_other_outputs() {
+    let fixture = Fixture::start();
+    let network = &fixture.keys.network;
+    let salaries = fixture.keys.sign_transfer(1, 1, &[[(MERCHANT, 1), (2, 1)]; 1500].concat());
+    let debit = fixture.keys.sign_transfer(MERCHANT, 0, &[(2, 1); 4096]);
+    let entries = [fixture.certify_payments(1..71), fixture.certify_batch(&[salaries, debit])];
+    fixture.publish_entries(0, entries).await;
+    let (client, address) = (fixture.create_client(), fixture.format_address(MERCHANT));
+    let (mut lengths, mut cursor) = (Vec::new(), None);
+    while lengths.is_empty() || cursor.is_some() {
+        let page = client.read_certified_history(&address, cursor.as_deref(), 1000).await.unwrap();
+        let mut vote_lists = Vec::new();
+        for (index, entry) in page.entries.iter().enumerate() {
+            let is_debit = entry.direction == Direction::Debit;
+            assert_eq!(entry.certificate_file.is_none(), is_debit && index > 0);
+            let Some(mut file) = entry.decode_certificate().unwrap() else { continue };
+            let proof = match (&mut file, is_debit) {
+                (CertificateFile::Transfer(whole), true) => &mut whole.proof,
+                (CertificateFile::Payment(single), false) => {
+                    assert_eq!(single.output_index, entry.payment.output_index);
+                    &mut single.proof
+                }
+                _ => panic!("entry {index} has the wrong kind of certificate"),
+            };
+            vote_lists.extend(Some(proof.votes.clone()).filter(|votes| !votes.is_empty()));
+            proof.votes = vote_lists.last().unwrap().clone();
+            assert_eq!(file.verify(network), Ok(TransferId(entry.payment.transfer_id.0)));
+        }
+        assert!(vote_lists.len() <= 2);
+        lengths.push(page.entries.len());
+        cursor = page.cursor;
+    }
+    assert_eq!(lengths.iter().sum::<usize>(), 4096 + 1500 + 70);
+    // That page has the whole debit, and credits until it is full.
+    assert!(lengths[4] < 1000, "{lengths:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -165,6 +206,8 @@ async fn lookups_and_counts_are_charged_for_their_work() {
         let path = format!("/v1/accounts/{sender}/transfers/{sequence}");
         assert_eq!(fetch_body(&fixture, &path).await.0, expected_status);
     }
+    let page = fixture.create_client().read_certified_history(&merchant, None, 1).await;
+    assert!(matches!(page, Err(ClientError::Problem { status: 413, .. })), "{page:?}");
     let read_counts = async |address| {
         let counts = fixture.create_client().read_counts(address).await.unwrap();
         (counts.next_sequence.0, counts.credit_count.0)

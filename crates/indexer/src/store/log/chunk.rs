@@ -55,13 +55,17 @@ impl StoredTransfer {
         self.whole.map_or_else(|| self.head.compute_id(network_id), |(id, _)| id)
     }
 
+    pub fn count_outputs(&self) -> usize {
+        self.whole.map_or(self.head.get_outputs().len(), |(_, count)| count.into())
+    }
+
     pub fn get_vote_time(&self) -> Timestamp {
         to_timestamp(self.vote_time_ms)
     }
 
     /// Iterates over the index of the first output of each segment.
     pub fn iter_segment_starts(&self) -> impl Iterator<Item = usize> + use<> {
-        (HEAD_LENGTH..self.whole.map_or(0, |(_, count)| count.into())).step_by(SEGMENT_LENGTH)
+        (HEAD_LENGTH..self.count_outputs()).step_by(SEGMENT_LENGTH)
     }
 }
 

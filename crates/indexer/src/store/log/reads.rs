@@ -1,13 +1,30 @@
 //! Reading records, payments and certificates from their chunks and segments.
 
 use itertools::Itertools;
-use quorumpay_protocol::{BatchTree, Certificate, Output, Transfer};
+use quorumpay_protocol::{BatchTree, Certificate, IndexSet, Output, Transfer, VoteList};
 
 use super::{
     LogEntry, Payment, Position, RecordLog, Result, StoreError, build_chunk_key,
     chunk::{CHUNK_LENGTH, Chunk, StoredTransfer, find_segment_start},
     read_required,
 };
+
+/// What the certificates of one chunk's transfers share.
+pub struct ChunkProof {
+    /// Of any transfer in the chunk.
+    position: Position,
+    chunk: Chunk,
+    /// The leaf of each transfer in the chunk.
+    indexes: IndexSet,
+    tree: BatchTree,
+    votes: VoteList,
+}
+
+impl ChunkProof {
+    pub fn count_outputs(&self, position: Position) -> Result<usize> {
+        Ok(find_transfer(&self.chunk, position)?.count_outputs())
+    }
+}
 
 impl RecordLog {
     pub fn read_entry(&self, number: u64) -> Result<Option<LogEntry>> {
@@ -24,30 +41,45 @@ impl RecordLog {
 
     /// Returns the certificate of the transfer at `position`. It reads no other transfer's segments.
     pub fn read_certificate(&self, position: Position) -> Result<Certificate> {
+        self.build_certificate(position, &self.read_chunk_proof(position, None)?)
+    }
+
+    /// Returns the proof of the chunk at `position`, which may be `previous`.
+    pub fn read_chunk_proof(
+        &self,
+        position: Position,
+        previous: Option<ChunkProof>,
+    ) -> Result<ChunkProof> {
+        if let Some(proof) = previous.filter(|proof| is_same_chunk(&proof.position, &position)) {
+            return Ok(proof);
+        }
         let header = self.read_header(position.get_record_number())?;
         let header = header.ok_or(StoreError::MissingPayment(position))?;
         let (chunk, transfer_index) = (self.read_chunk(position)?, position.get_transfer_index());
-        let transfer = self.read_transfer(position, find_transfer(&chunk, position)?)?;
         let indexes = header.indexes.iter().skip(transfer_index - transfer_index % CHUNK_LENGTH);
         let indexes = indexes.take(CHUNK_LENGTH).collect();
         let ids =
             chunk.transfers.iter().map(|item| item.compute_id(&self.network_id)).collect_vec();
         let tree = BatchTree::build_partial(header.leaf_count, &indexes, &ids, &chunk.cover)
             .map_err(StoreError::from_corruption)?;
-        let index = indexes.iter().nth(transfer_index % CHUNK_LENGTH);
+        Ok(ChunkProof { position, chunk, indexes, tree, votes: header.votes })
+    }
+
+    /// Like [`Self::read_certificate`], with the `proof` of the chunk at `position`.
+    pub fn build_certificate(&self, position: Position, proof: &ChunkProof) -> Result<Certificate> {
+        let transfer = self.read_transfer(position, find_transfer(&proof.chunk, position)?)?;
+        let index = proof.indexes.iter().nth(position.get_transfer_index() % CHUNK_LENGTH);
         let index = index.ok_or(StoreError::MissingPayment(position))?;
-        Ok(Certificate::new(transfer, &tree, index, header.votes))
+        Ok(Certificate::new(transfer, &proof.tree, index, proof.votes.clone()))
     }
 
     /// Returns the payment at each of `positions`. Consecutive positions share the read of a chunk or
     /// of a segment.
     pub fn read_payments(&self, positions: &[Position]) -> Result<Vec<Payment>> {
-        let get_key =
-            |at: &Position| build_chunk_key(at.get_record_number(), at.get_transfer_index());
         let get_segment =
             |at: &Position| (at.get_transfer_index(), find_segment_start(at.get_output_index()));
         let mut payments = Vec::with_capacity(positions.len());
-        for in_chunk in positions.chunk_by(|a, b| get_key(a) == get_key(b)) {
+        for in_chunk in positions.chunk_by(is_same_chunk) {
             let chunk = self.read_chunk(in_chunk[0])?;
             for in_segment in in_chunk.chunk_by(|a, b| get_segment(a) == get_segment(b)) {
                 let (first, stored) = (in_segment[0], find_transfer(&chunk, in_segment[0])?);
@@ -88,6 +120,11 @@ impl RecordLog {
     fn read_segment(&self, transfer: Position, start: usize) -> Result<Vec<Output>> {
         read_required(&self.segments, transfer.with_output(start).0.to_be_bytes())
     }
+}
+
+fn is_same_chunk(first: &Position, second: &Position) -> bool {
+    let get_key = |at: &Position| build_chunk_key(at.get_record_number(), at.get_transfer_index());
+    get_key(first) == get_key(second)
 }
 
 fn find_transfer(chunk: &Chunk, position: Position) -> Result<&StoredTransfer> {

@@ -6,18 +6,11 @@ use std::{
 };
 
 use anyhow::anyhow;
-use futures::future::try_join_all;
-use quorumpay_indexer::{
-    ClientError, Credential, IndexerClient,
-    http::schema::{Direction, HistoryEntry, MAX_PAGE_LENGTH},
-};
-use quorumpay_protocol::{AccountState, CertificateFile, SigningKey, TransferId};
+use quorumpay_indexer::{ClientError, Credential, IndexerClient, http::schema::MAX_PAGE_LENGTH};
+use quorumpay_protocol::{AccountState, SigningKey};
 use tokio::runtime::Runtime;
 
-use super::{
-    row::Row,
-    verifier::{HistoryVerifier, is_same_certificate},
-};
+use super::{row::Row, verifier::HistoryVerifier};
 use crate::{
     commands::wallet::{
         session::Session,
@@ -31,8 +24,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval at which an indexer polls its sources.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Reaches an indexer's default limit of 400 lookups per second at a round trip of 40 ms.
-const MAX_CONCURRENT_LOOKUPS: usize = 16;
 
 enum ReadError {
     /// Another indexer may succeed.
@@ -110,47 +101,23 @@ impl<'a> HistoryReader<'a> {
         while remaining_count > 0 {
             let limit = remaining_count.min(MAX_PAGE_LENGTH);
             let page = self.send_request(&mut client, async |client, address| {
-                client.read_history(address, cursor.as_deref(), limit).await
+                client.read_certified_history(address, cursor.as_deref(), limit).await
             })?;
             let length = page.entries.len();
-            if length > limit || (length < limit && page.cursor.is_some()) {
+            if length > limit || (length == 0 && page.cursor.is_some()) {
                 return Err(ReadError::Indexer(anyhow!(
-                    "its page has {length} entries, expected {limit}"
+                    "its page has {length} entries, expected 1 to {limit}"
                 )));
             }
             remaining_count -= length;
-            self.verify_page(&mut client, &mut verifier, &page.entries)?;
             for entry in &page.entries {
+                verifier.verify_entry(&session.network, entry).map_err(ReadError::Indexer)?;
                 let row = Row::new(&session.network, &session.directory.get_address(), entry);
                 add_row(row.map_err(ReadError::Indexer)?)?;
             }
             cursor = page.cursor;
             if cursor.is_none() {
                 return self.check_counts(verifier.count_transfers(), verifier.count_credits());
-            }
-        }
-        Ok(())
-    }
-
-    /// Fetches the certificates of `entries`, and passes both to `verifier`.
-    fn verify_page(
-        &mut self,
-        client: &mut IndexerClient,
-        verifier: &mut HistoryVerifier,
-        entries: &[HistoryEntry],
-    ) -> Result<(), ReadError> {
-        let groups: Vec<_> = entries.chunk_by(is_same_certificate).collect();
-        for groups in groups.chunks(MAX_CONCURRENT_LOOKUPS) {
-            let files = self.send_request(client, async |client, address| {
-                try_join_all(
-                    groups.iter().map(|group| fetch_certificate(client, address, &group[0])),
-                )
-                .await
-            })?;
-            for (group, file) in groups.iter().zip(&files) {
-                verifier
-                    .verify_entries(&self.session.network, group, file)
-                    .map_err(ReadError::Indexer)?;
             }
         }
         Ok(())
@@ -203,13 +170,4 @@ impl<'a> HistoryReader<'a> {
             }
         }
     }
-}
-
-async fn fetch_certificate(
-    client: &IndexerClient,
-    address: &str,
-    HistoryEntry { direction, payment }: &HistoryEntry,
-) -> Result<CertificateFile, ClientError> {
-    let output_index = (*direction == Direction::Credit).then_some(payment.output_index);
-    client.read_certificate(address, TransferId(payment.transfer_id.0), output_index).await
 }

@@ -28,7 +28,7 @@ pub(super) struct Row {
 
 impl Row {
     pub(super) fn new(network: &Network, account: &Address, entry: &HistoryEntry) -> Result<Self> {
-        let HistoryEntry { direction, payment } = entry;
+        let HistoryEntry { direction, payment, .. } = entry;
         let (own, other) = match direction {
             Direction::Debit => (&payment.sender, &payment.recipient),
             Direction::Credit => (&payment.recipient, &payment.sender),

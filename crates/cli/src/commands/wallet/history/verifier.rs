@@ -3,21 +3,40 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
 use quorumpay_indexer::{
     compute_vote_time,
     http::schema::{Direction, HistoryEntry},
 };
-use quorumpay_protocol::{CertificateFile, Network, Slot, TransferHeader};
+use quorumpay_protocol::{
+    BatchId, Certificate, CertificateFile, IndexSet, Network, Output, Slot, TransferHeader,
+    TransferId, VoteList, verify_votes,
+};
 
-/// Returns whether one certificate covers both entries. A recipient gets one for each output.
-pub(super) fn is_same_certificate(first: &HistoryEntry, second: &HistoryEntry) -> bool {
-    [first.direction, second.direction] == [Direction::Debit; 2]
-        && first.payment.transfer_id.0 == second.payment.transfer_id.0
+/// What one certificate proves.
+struct VerifiedCertificate {
+    id: TransferId,
+    header: TransferHeader,
+    /// The index of `outputs[0]` in the transfer.
+    first_index: usize,
+    outputs: Vec<Output>,
+    vote_time: Timestamp,
+    batch: VerifiedBatch,
+}
+
+/// Valid votes, which the following certificates of the batch omit.
+struct VerifiedBatch {
+    id: BatchId,
+    votes: VoteList,
+    /// The leaves that a quorum of `votes` accepts.
+    certified: IndexSet,
 }
 
 /// The state of one listing, whose entries arrive newest first.
 #[derive(Default)]
 pub(super) struct HistoryVerifier {
+    /// The last one in the listing.
+    certificate: Option<VerifiedCertificate>,
     /// The sequence and the output index of the previous debit.
     previous_debit: Option<(u64, usize)>,
     /// The sequence of the newest debit.
@@ -27,46 +46,64 @@ pub(super) struct HistoryVerifier {
 }
 
 impl HistoryVerifier {
-    /// Succeeds if `file` proves every field of `entries`, and they continue the listing.
-    pub fn verify_entries(
-        &mut self,
-        network: &Network,
-        entries: &[HistoryEntry],
-        file: &CertificateFile,
-    ) -> Result<()> {
-        let id = file.verify(network).context("it sent an invalid certificate")?;
-        let (header, proof, first_index, outputs) = match file {
-            CertificateFile::Transfer(whole) => {
-                (whole.transfer.get_header(), &whole.proof, 0, whole.transfer.get_outputs())
+    /// Succeeds if a certificate proves every field of `entry`, and that continues the listing.
+    pub fn verify_entry(&mut self, network: &Network, entry: &HistoryEntry) -> Result<()> {
+        self.update_certificate(network, entry).context("it sent an invalid certificate")?;
+        let certificate = self.certificate.as_ref().context("it sent no certificate")?;
+        let VerifiedCertificate { id, header, first_index, ref outputs, vote_time, .. } =
+            *certificate;
+        let HistoryEntry { direction, payment, .. } = entry;
+        let index = usize::from(payment.output_index);
+        let sender = network.parse_address(&payment.sender)?;
+        let recipient = network.parse_address(&payment.recipient)?;
+        let output = index.checked_sub(first_index).and_then(|offset| outputs.get(offset));
+        ensure!(
+            payment.transfer_id.0 == id.0
+                && header.slot == Slot { sender, sequence: payment.sequence.into() }
+                && payment.indexed_at == vote_time
+                && output.is_some_and(|output| output.recipient == recipient
+                    && output.amount == payment.amount.0
+                    && output.memo.as_bytes() == payment.memo_hex),
+            "its entry for output {index} of transfer {id} differs from the certificate"
+        );
+        match direction {
+            Direction::Debit => self.add_debit(&header, index)?,
+            Direction::Credit => ensure!(
+                self.credits.insert((header.slot, index)),
+                "it repeats output {index} of transfer {id}"
+            ),
+        }
+        Ok(())
+    }
+
+    /// Verifies and keeps the certificate of `entry`, if it has one.
+    fn update_certificate(&mut self, network: &Network, entry: &HistoryEntry) -> Result<()> {
+        let (id, header, first_index, outputs, mut proof) = match entry.decode_certificate()? {
+            None => return Ok(()),
+            Some(CertificateFile::Transfer(Certificate { transfer, proof })) => {
+                let id = transfer.compute_id(network.get_id());
+                (id, transfer.get_header(), 0, transfer.get_outputs().to_vec(), proof)
             }
-            CertificateFile::Payment(single) => {
-                let outputs = std::slice::from_ref(&single.output);
-                (single.header, &single.proof, single.output_index.into(), outputs)
+            Some(CertificateFile::Payment(single)) => {
+                let id = single.compute_id(network)?;
+                (id, single.header, single.output_index.into(), vec![single.output], single.proof)
             }
         };
-        let vote_time = compute_vote_time(proof);
-        for HistoryEntry { direction, payment } in entries {
-            let index = usize::from(payment.output_index);
-            let sender = network.parse_address(&payment.sender)?;
-            let recipient = network.parse_address(&payment.recipient)?;
-            let output = index.checked_sub(first_index).and_then(|offset| outputs.get(offset));
-            ensure!(
-                payment.transfer_id.0 == id.0
-                    && header.slot == Slot { sender, sequence: payment.sequence.into() }
-                    && payment.indexed_at == vote_time
-                    && output.is_some_and(|output| output.recipient == recipient
-                        && output.amount == payment.amount.0
-                        && output.memo.as_bytes() == payment.memo_hex),
-                "its entry for output {index} of transfer {id} differs from the certificate"
-            );
-            match direction {
-                Direction::Debit => self.add_debit(&header, index)?,
-                Direction::Credit => ensure!(
-                    self.credits.insert((header.slot, index)),
-                    "it repeats output {index} of transfer {id}"
-                ),
+        let batch_id = proof.build_tree(id)?.1.get_batch_id();
+        let batch = match self.certificate.take().map(|previous| previous.batch) {
+            Some(batch) if batch.id == batch_id && proof.votes.is_empty() => batch,
+            _ => {
+                let votes = proof.votes;
+                let certified =
+                    verify_votes(network.get_committee(), &batch_id, proof.leaf_count, &votes)?;
+                VerifiedBatch { id: batch_id, votes, certified }
             }
-        }
+        };
+        ensure!(batch.certified.contains(proof.index.into()), "no quorum accepts transfer {id}");
+        proof.votes = batch.votes.clone();
+        let vote_time = compute_vote_time(&proof);
+        self.certificate =
+            Some(VerifiedCertificate { id, header, first_index, outputs, vote_time, batch });
         Ok(())
     }
 
