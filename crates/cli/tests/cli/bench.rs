@@ -107,6 +107,19 @@ fn accounts_outside_the_genesis_are_funded_and_pay_beside_a_throttled_validator(
 }
 
 #[test]
+fn honest_senders_pay_the_opening_fee() {
+    // The payrolls exceed the allowance of unpaid openings.
+    let traffic = "
+        { name = 'signups', kind = 'payment', rate = 20, recipients = { distribution = 'new' } },
+        { name = 'payroll', kind = 'payroll', rate = 3, outputs = 4_096, amount = [1, 9], recipients = { distribution = 'new' } },
+        { name = 'chain', kind = 'chain', rate = 10, hops = 3, amount = [1, 1] },";
+    let shell = create_shell(&[traffic], "");
+    let report = shell.run_command("bench --workload workload.toml --history history");
+    assert_all_arrivals(&report, "completed", &["signups", "payroll", "chain"]);
+    shell.run_command("bench check history");
+}
+
+#[test]
 fn false_reads_of_more_than_f_validators_fail_the_run() {
     let faults = "faults = [{ kind = 'byzantine', behavior = 'false_reads', at_s = 0, count = 3 }]";
     let shell = create_shell(&[PAYMENTS_AND_READS], faults);

@@ -11,7 +11,7 @@ use std::{
 use anyhow::Result;
 use quorumpay_client::{Completion, Operation, Outcome, Reply, Route};
 use quorumpay_protocol::{
-    Sequence, SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, limits::MAX_VALIDATORS,
+    Sequence, SignedTransfer, Slot, TransferId, ValidatorIndex, limits::MAX_VALIDATORS,
 };
 use rand::seq::SliceRandom;
 
@@ -19,7 +19,7 @@ use super::{
     Partition, Plan,
     connections::Connections,
     lock_check::LockCheck,
-    outputs::OutputSampler,
+    outputs::{OutputSampler, build_transfer},
     recorder::{ArrivalResult, PUBLISH_INTERVAL, Recorder},
     resolution::resolve_slots,
     schedule::{Arrival, Schedule, create_random},
@@ -305,9 +305,10 @@ fn sign_conflict(plan: &Plan, arrival: &Arrival, position: usize) -> (SignedTran
     let (mut output, recipient) = sampler.draw_output(&mut random);
     // Distinct amounts make the transfers conflict, whatever the source's selectors are.
     output.amount.0 += position as u64;
-    let transfer = Transfer::new(plan.get_attacked_slot(arrival.sender), [output]);
+    let transfer =
+        build_transfer(plan.get_attacked_slot(arrival.sender), [output].into(), &mut random);
     let seed = plan.accounts.derive_seed(arrival.sender);
-    (sign_transfer(plan.network.get_id(), &seed, transfer.expect("the output is valid")), recipient)
+    (sign_transfer(plan.network.get_id(), &seed, transfer), recipient)
 }
 
 /// Divides `validators` into consecutive groups with the relative sizes in `split`.

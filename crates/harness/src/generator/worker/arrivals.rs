@@ -3,7 +3,7 @@
 use std::{collections::hash_map::Entry, time::Duration};
 
 use quorumpay_protocol::{
-    Address, Outputs, Sequence, SignedTransfer, SigningKey, Slot, limits::MAX_OUTPUTS,
+    Address, Amount, Outputs, Sequence, SignedTransfer, SigningKey, Slot, limits::MAX_OUTPUTS,
 };
 use rand::Rng;
 use smallvec::SmallVec;
@@ -19,7 +19,7 @@ use crate::{
         schedule::Arrival,
     },
     history::Event,
-    workload::{Interface, TrafficKind},
+    workload::{Interface, Recipients, TrafficKind},
 };
 
 /// Payments per second of one source, at its peak, whose time until spendable is measured.
@@ -103,7 +103,10 @@ impl Worker<'_> {
         }
         let traffic = &self.plan.workload.traffic[arrival.source];
         let is_chain = matches!(traffic.kind, TrafficKind::Chain { .. });
-        let output_count = if is_chain { 1 } else { count.min(MAX_OUTPUTS as u32) };
+        let is_opening = is_chain || traffic.recipients == Recipients::New;
+        // The opening fee takes one output.
+        let max_count = MAX_OUTPUTS as u32 - u32::from(is_opening);
+        let output_count = if is_chain { 1 } else { count.min(max_count) };
         let (mut outputs, mut recipients) = (Outputs::new(), SmallVec::new());
         for _ in 0..output_count {
             let (output, account) =
@@ -113,12 +116,25 @@ impl Worker<'_> {
         }
         let recipient_key = is_chain.then(|| self.redirect_to_new_account(&mut outputs));
         let slot = self.plan.sender_states.get_next_slot(arrival.sender);
-        let transfer = build_transfer(slot, outputs, &mut self.random);
-        if !self.plan.sender_states.try_debit(arrival.sender, transfer.get_total()) {
+        let opening_count = if is_opening { outputs.len() } else { 0 };
+        if let Some(fee) =
+            self.plan.network.get_opening_fee().build_output(&slot.sender, opening_count)
+        {
+            if is_chain {
+                let later_fees = fee.amount.0.saturating_mul(u64::from(count - 1));
+                outputs[0].amount.0 = outputs[0].amount.0.saturating_add(later_fees);
+            }
+            outputs.push(fee);
+        }
+        let total = outputs.iter().try_fold(0, |sum, output| output.amount.0.checked_add(sum));
+        if !total
+            .is_some_and(|total| self.plan.sender_states.try_debit(arrival.sender, Amount(total)))
+        {
             // Like a wallet, the sender refuses to sign what is not provably funded.
             self.recorder.record_result(&arrival, ArrivalResult::Refused, now);
             return false;
         }
+        let transfer = build_transfer(slot, outputs, &mut self.random);
         for (account, output) in recipients.iter().zip(transfer.get_outputs()) {
             self.plan.sender_states.add_signed_credit(*account, output.amount);
         }
@@ -136,9 +152,13 @@ impl Worker<'_> {
 
     /// Spends all that `previous`, a final hop of a chain, paid to the account of `key`.
     pub(super) fn start_hop(&mut self, arrival: Arrival, previous: &Payment, key: &SigningKey) {
-        let mut outputs = Outputs::from(previous.signed.transfer.get_outputs());
+        let mut outputs = Outputs::from(&previous.signed.transfer.get_outputs()[..1]);
         let recipient_key = Some(self.redirect_to_new_account(&mut outputs));
         let slot = Slot { sender: Address::from(key), sequence: Sequence::ZERO };
+        if let Some(fee) = self.plan.network.get_opening_fee().build_output(&slot.sender, 1) {
+            outputs[0].amount.0 -= fee.amount.0;
+            outputs.push(fee);
+        }
         let transfer = build_transfer(slot, outputs, &mut self.random);
         let payment = Payment {
             signed: SignedTransfer { transfer, signature: [0; 64] },
