@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use quorumpay_client::ValidatorConnection;
 use quorumpay_protocol::{
-    ArchivePosition, EncodedRecord, Network, RecordId,
+    ArchivePosition, CheckpointRank, EncodedRecord, Network, RecordId,
     checkpoint::{Checkpoint, CheckpointCertificate, Chunk, Row},
     limits::MAX_LIST_LENGTH,
     message::{RecordIds, Rejection, Request, Response},
@@ -30,7 +30,11 @@ pub struct Source {
 impl Source {
     pub(crate) async fn list_records(&self, start: ArchivePosition) -> Result<RecordIds> {
         match self
-            .send_request(Request::ListRecords { start, limit: MAX_LIST_LENGTH as u16 })
+            .send_request(Request::ListRecords {
+                start,
+                limit: MAX_LIST_LENGTH as u16,
+                checkpoint: CheckpointRank::ZERO,
+            })
             .await?
         {
             Response::RecordIds(list) => Ok(list),

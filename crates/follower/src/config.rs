@@ -22,6 +22,8 @@ pub const MAX_RESPONSE_DURATION: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug)]
 pub struct FollowerConfig {
     pub record_form: RecordForm,
+    /// Whether the sink can use a record only after everything that its source applied before it.
+    pub needs_causal_order: bool,
     /// A source is listed only while another page fits into a queue of this many pages.
     pub max_queued_pages: usize,
     /// The minimum time between two lists of one source.
@@ -37,6 +39,7 @@ impl Default for FollowerConfig {
     fn default() -> Self {
         Self {
             record_form: RecordForm::Compact,
+            needs_causal_order: true,
             // At 72 bytes for each queue entry and about 100 for each missing record, a flooding
             // source occupies 2.8 MB. Three pages last for a second at 2 million transfers/s, which
             // covers the pipeline and the listing of the sink's own archive.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_protocol::{
-    ArchivePosition, Committee, RecordId, ValidatorIndex,
+    ArchivePosition, CheckpointRank, Committee, RecordId, ValidatorIndex,
     message::{ApplyResult, RecordIds, Response},
     recovery::ArchiveCursor,
 };
@@ -128,6 +128,20 @@ impl ArchiveFollower {
         self.sink = sink;
     }
 
+    /// States that the sink includes `checkpoint`, so that sources may skip the records that it covers.
+    pub fn set_checkpoint(&mut self, checkpoint: CheckpointRank) {
+        for source in &mut self.sources {
+            let listing = &mut source.listing;
+            let is_waiting = listing.has_queued_records() || listing.needs_checkpoint();
+            if mem::replace(&mut listing.checkpoint, checkpoint) < checkpoint && is_waiting {
+                listing.reset_cursor(listing.get_covered_cursor());
+                source.suspension.reset();
+                source.rewind_positions();
+            }
+        }
+        self.remove_unqueued_records();
+    }
+
     /// States that the sink holds the record `id`, so that the covered cursors may pass it.
     pub fn mark_stored(&mut self, id: &RecordId) {
         self.missing.remove(id);
@@ -140,10 +154,14 @@ impl ArchiveFollower {
         source.listing.reset_cursor(cursor);
         source.rewind_positions();
         if had_queued_records {
-            let queued_ids: HashSet<_> =
-                self.sources.iter().flat_map(|source| source.listing.iter_queued_ids()).collect();
-            self.missing.retain(|id| queued_ids.contains(id));
+            self.remove_unqueued_records();
         }
+    }
+
+    fn remove_unqueued_records(&mut self) {
+        let queued_ids: HashSet<_> =
+            self.sources.iter().flat_map(|source| source.listing.iter_queued_ids()).collect();
+        self.missing.retain(|id| queued_ids.contains(id));
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
@@ -226,6 +244,10 @@ impl ArchiveFollower {
     ) -> ListOutcome {
         let listing = &mut self.sources[usize::from(source)].listing;
         listing.is_request_pending = false;
+        if listing.can_skip_to(list) {
+            self.reset_cursor(source, list.start);
+        }
+        let listing = &mut self.sources[usize::from(source)].listing;
         let outcome = listing.handle_list(now, list, &self.sink, is_stored, &mut self.missing);
         if outcome == ListOutcome::CursorReset {
             self.effects.push(Effect::Fault { source, fault: SourceFault::ArchiveChanged });

@@ -1,9 +1,9 @@
 //! Lists one source's record ids, checks their chain hash, and queues those that the sink lacks.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use quorumpay_protocol::{
-    ArchivePosition, RecordId, ValidatorIndex,
+    ArchivePosition, CheckpointRank, RecordId, ValidatorIndex,
     message::{RecordIds, Request},
     recovery::ArchiveCursor,
 };
@@ -30,6 +30,9 @@ pub enum ListOutcome {
     RecordsQueued,
     /// The archive was rebuilt or the source is faulty. It is listed again from position 0.
     CursorReset,
+    /// The source has pruned the cursor, or has installed a checkpoint after it. The cursor stays until
+    /// the sink has this checkpoint.
+    NeedsCheckpoint(CheckpointRank),
 }
 
 /// The follower's progress in one source's archive.
@@ -40,11 +43,20 @@ pub struct Listing {
     pub(crate) is_connected: bool,
     pub(crate) has_backlog: bool,
     pub(crate) is_request_pending: bool,
+    /// Whether the cursor has been reset since the pending request.
+    is_request_obsolete: bool,
     pub(crate) request_time: Duration,
+    /// The newest checkpoint that the sink has.
+    pub(crate) checkpoint: CheckpointRank,
+    /// The checkpoint that the last list needed.
+    needed_checkpoint: CheckpointRank,
+    needs_causal_order: bool,
     progress_time: Duration,
     covered_time: Duration,
     /// The end of the listed ids.
     cursor: ArchiveCursor,
+    /// The number of ids that were listed since the archive last changed its chain hash.
+    listed_count: u64,
     /// The archive's end, as the source last claimed it.
     claimed_end: ArchivePosition,
     max_queue_length: usize,
@@ -61,10 +73,15 @@ impl Listing {
             is_connected: false,
             has_backlog: true,
             is_request_pending: false,
+            is_request_obsolete: false,
             request_time: Duration::ZERO,
+            checkpoint: CheckpointRank::ZERO,
+            needed_checkpoint: CheckpointRank::ZERO,
+            needs_causal_order: config.needs_causal_order,
             progress_time: now,
             covered_time: Duration::ZERO,
             cursor: ArchiveCursor::default(),
+            listed_count: 0,
             claimed_end: ArchivePosition::ZERO,
             max_queue_length: config.max_queued_pages * PAGE_LENGTH,
             min_interval: config.min_list_interval,
@@ -96,6 +113,11 @@ impl Listing {
         self.get_covered_cursor().position.count_records_until(self.claimed_end)
     }
 
+    /// Returns whether the source can be followed only from a checkpoint that the sink lacks.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.needed_checkpoint > self.checkpoint
+    }
+
     pub fn has_queued_records(&self) -> bool {
         !self.queue.is_empty()
     }
@@ -121,6 +143,8 @@ impl Listing {
 
     pub(crate) fn reset_cursor(&mut self, cursor: ArchiveCursor) {
         self.cursor = cursor;
+        self.is_request_obsolete = self.is_request_pending;
+        self.needed_checkpoint = CheckpointRank::ZERO;
         self.has_backlog = true;
         self.queue.clear();
     }
@@ -137,9 +161,21 @@ impl Listing {
 
     pub(crate) fn start_request(&mut self, now: Duration) -> Request {
         self.is_request_pending = true;
+        self.is_request_obsolete = false;
         self.has_backlog = false;
         self.request_time = now;
-        Request::ListRecords { start: self.cursor.position, limit: PAGE_LENGTH as u16 }
+        Request::ListRecords {
+            start: self.cursor.position,
+            limit: PAGE_LENGTH as u16,
+            checkpoint: self.checkpoint,
+        }
+    }
+
+    /// Returns whether `list` starts after the cursor, and the sink's checkpoint covers the difference.
+    pub(crate) fn can_skip_to(&self, list: &RecordIds) -> bool {
+        !self.is_request_obsolete
+            && list.start.position > self.cursor.position
+            && (CheckpointRank(1)..=self.checkpoint).contains(&list.checkpoint)
     }
 
     pub(crate) fn handle_list(
@@ -150,9 +186,18 @@ impl Listing {
         is_stored: impl Fn(&RecordId) -> bool,
         missing: &mut MissingRecords,
     ) -> ListOutcome {
+        if mem::take(&mut self.is_request_obsolete) {
+            return ListOutcome::NothingQueued;
+        }
         self.claimed_end = list.archive_end;
+        let is_needed = self.needs_causal_order || list.start.position > self.cursor.position;
+        self.needed_checkpoint = if is_needed { list.checkpoint } else { CheckpointRank::ZERO };
+        if self.needs_checkpoint() {
+            return ListOutcome::NeedsCheckpoint(list.checkpoint);
+        }
         if list.start != self.cursor {
             self.reset_backoff.record_failure(now);
+            self.listed_count = 0;
             return ListOutcome::CursorReset;
         }
         let old_length = self.queue.len();
@@ -171,9 +216,10 @@ impl Listing {
         }
         // Stored ids never fill the queue, so this is what stops an endless list of them. An honest
         // archive that is this much longer than the sink's is still listed in its turn.
-        let plausible_end = ArchivePosition(2 * sink.record_count + self.max_queue_length as u64);
+        self.listed_count += list.ids.len() as u64;
         self.has_backlog = list.ids.len() >= MIN_BACKLOG_LIST_LENGTH
-            && self.cursor.position < list.archive_end.min(plausible_end);
+            && self.cursor.position < list.archive_end
+            && self.listed_count < 2 * sink.record_count + self.max_queue_length as u64;
         if self.queue.len() > old_length {
             ListOutcome::RecordsQueued
         } else {

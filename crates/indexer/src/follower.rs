@@ -120,6 +120,7 @@ impl Follower {
         }
         let config = FollowerConfig {
             record_form: RecordForm::Full,
+            needs_causal_order: false,
             // `handle_error` resets cursors, and relies on an empty queue while a list is pending.
             max_queued_pages: 1,
             min_list_interval: LIST_INTERVAL,

@@ -1,8 +1,8 @@
 //! The reasons why stored bytes do not rebuild a ledger.
 
 use quorumpay_protocol::{
-    AccountState, Address, Amount, CertificateError, NetworkId, Slot, codec::DecodeError,
-    compact::AccountIndex, genesis::GenesisError,
+    AccountState, Address, Amount, CertificateError, CheckpointRank, NetworkId, Slot,
+    codec::DecodeError, compact::AccountIndex, genesis::GenesisError,
 };
 
 /// Why stored bytes do not rebuild a ledger.
@@ -18,6 +18,8 @@ pub enum LoadError {
         "stored data belongs to the network {actual}, but the network file has the id {expected}"
     )]
     WrongNetwork { expected: NetworkId, actual: NetworkId },
+    #[error("the log follows the installation of checkpoint {0}, whose snapshot is missing")]
+    MissingSnapshot(CheckpointRank),
     #[error("stored data is corrupt: {0}")]
     Malformed(#[from] DecodeError),
     #[error("stored data does not fit the state before it: {0}")]

@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     compact::RecordHeader,
 };
 
-use crate::error::LoadError;
+use crate::{error::LoadError, local::checkpoints::CheckpointTable};
 
 /// The first byte of each log payload, archive entry and snapshot chunk. Version 2 adds transfers
 /// of kind 1 and shared refused sets, and its decoders read version 1 too.
@@ -33,6 +33,8 @@ pub enum LogEntry<'a> {
     Recovering(bool),
     /// The first entry of a log.
     Network(NetworkId),
+    /// The new value of the table. Only a snapshot can change its installation.
+    Checkpoints(CheckpointTable),
 }
 
 /// New locks: compact transfers, and the signature of each.

@@ -3,8 +3,8 @@
 use std::{io::Read, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Announcement, Batch, BatchTree, HashedRecord, IndexSet, Network, PrefixedBatch, SignedTransfer,
-    Transfer, VoteList,
+    Announcement, ArchivePosition, Batch, BatchTree, CheckpointRank, HashedRecord, IndexSet,
+    Network, PrefixedBatch, SignedTransfer, Transfer, VoteList,
     message::{ApplyResult, RefusalReason},
 };
 
@@ -17,6 +17,7 @@ use crate::{
     local::{
         LocalState,
         change_log::{ChangeLog, Changes},
+        checkpoints::CheckpointTable,
         incarnations::IncarnationTable,
         locks::LockReader,
     },
@@ -66,6 +67,10 @@ impl Ledger {
 
     pub fn get_incarnations(&self) -> &IncarnationTable {
         &self.local.incarnations
+    }
+
+    pub fn get_checkpoints(&self) -> &CheckpointTable {
+        &self.local.checkpoints
     }
 
     pub fn get_log(&self) -> &ChangeLog {
@@ -193,6 +198,20 @@ impl Ledger {
 
     pub fn set_recovering(&mut self, is_recovering: bool) {
         self.local.incarnations.set_recovering(&mut self.local.log, is_recovering);
+    }
+
+    /// Records that the state includes the certified `checkpoint`, and that this covers every record
+    /// below `covered_end`.
+    pub fn record_checkpoint(&mut self, checkpoint: CheckpointRank, covered_end: ArchivePosition) {
+        let LocalState { checkpoints, log, .. } = &mut self.local;
+        assert!(
+            checkpoint.0 <= self.accounts.get_applied_count()
+                && covered_end <= log.get_archive_cursor().position,
+            "checkpoint {checkpoint} or its `covered_end` {covered_end} is beyond the ledger"
+        );
+        if checkpoints.insert_prefix(checkpoint, covered_end) {
+            log.append_entry(&LogEntry::Checkpoints(*checkpoints));
+        }
     }
 
     /// Starts an empty log. Later entries refer to genesis accounts by index, so without this entry

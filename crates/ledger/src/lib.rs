@@ -46,6 +46,7 @@ pub use crate::{
     loader::LedgerLoader,
     local::{
         change_log::{ArchiveEntry, ChangeLog, Changes, LockArchiveCursor},
+        checkpoints::{CheckpointTable, CoveredPrefix, Installation},
         incarnations::IncarnationTable,
         locks::{LockReader, MAX_RECENT_LOCK_AGE, RecentLock, SlotLocation, TransferLocation},
         openings::OpeningAllowance,

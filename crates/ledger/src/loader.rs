@@ -92,6 +92,7 @@ impl LedgerLoader {
                     locked_transfers.push(*transfer);
                 }
                 SnapshotItem::Deferred(record) => self.deferred_records.push(*record),
+                SnapshotItem::Checkpoints(table) => local.checkpoints = *table,
             }
         }
         self.load_account_rows(&mut rows);
@@ -179,6 +180,12 @@ impl LedgerLoader {
             LogEntry::Announcement(announcement) => self.ledger.record_announcement(announcement),
             LogEntry::Recovering(is_recovering) => self.ledger.set_recovering(is_recovering),
             LogEntry::Network(id) => self.check_network_id(id)?,
+            LogEntry::Checkpoints(table) => {
+                if table.installation != self.ledger.local.checkpoints.installation {
+                    return Err(LoadError::MissingSnapshot(table.installation.checkpoint));
+                }
+                self.ledger.local.checkpoints = table;
+            }
         }
         Ok(())
     }

@@ -19,6 +19,7 @@ use crate::{
     local::{
         LocalState,
         change_log::EndPositions,
+        checkpoints::CheckpointTable,
         incarnations::IncarnationTable,
         locks::{ArchivedSlot, LockTable, RecentLock},
     },
@@ -45,6 +46,7 @@ pub enum SnapshotItem {
     ArchivedSlot(AccountIndex, Box<ArchivedSlot>),
     /// The rest of the chunk is rows of the base, from this account.
     BaseRows(AccountIndex),
+    Checkpoints(Box<CheckpointTable>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -89,6 +91,7 @@ pub fn read_base_rows<'a>(
 /// What a snapshot in progress has yet to write, besides the accounts of the scan.
 pub struct SnapshotWriter {
     header: Option<Box<Header>>,
+    checkpoints: CheckpointTable,
     recent_locks: Vec<RecentLock>,
     deferred_records: Vec<Arc<HashedRecord>>,
     unwritten_base: Range<u32>,
@@ -107,6 +110,7 @@ impl SnapshotWriter {
         };
         Self {
             header: Some(header.into()),
+            checkpoints: local.checkpoints,
             recent_locks: local.locks.iter_recent_locks().map(RecentLock::into_owned).collect(),
             deferred_records: local.deferred.iter_records().cloned().collect(),
             unwritten_base: accounts.get_genesis_count()..accounts.get_table().len(),
@@ -128,6 +132,7 @@ impl SnapshotWriter {
         let mut chunk = vec![FORMAT_VERSION];
         if let Some(header) = self.header.take() {
             codec::encode_into(&SnapshotItem::Header(header), &mut chunk);
+            codec::encode_into(&SnapshotItem::Checkpoints(self.checkpoints.into()), &mut chunk);
         }
         if write_accounts(accounts, locks, inherited_end, &mut chunk) != ScanProgress::Complete {
             return Some(chunk);

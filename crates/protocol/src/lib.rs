@@ -53,7 +53,7 @@ pub use incarnation::{Announcement, Incarnation, IncarnationVector};
 pub use index_set::IndexSet;
 pub use network::{GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEntry};
 pub use opening_fee::OpeningFee;
-pub use position::{ArchivePosition, LockPosition, LogPosition, Sequence};
+pub use position::{ArchivePosition, CheckpointRank, LockPosition, LogPosition, Sequence};
 pub use prefixed_batch::{KEY_PREFIX_BYTES, KeyPrefix, PrefixedBatch};
 pub use quorumpay_crypto::{CoordinateHint, MISSING_HINT, SigningKey};
 pub use record::{EncodedRecord, HashedRecord, Record};

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountState, Address, Amount, Announcement, ArchivePosition, Batch, BatchCertificate,
-    Certificate, Domain, EncodedRecord, EquivocationProof, Hash, HintedBatch, Incarnation,
-    IndexSet, LockPosition, PartialBatch, PaymentCertificate, PrefixedBatch, RecordId, Signed,
-    SignedTransfer, Slot, StateRoot, Statement, Vote,
+    Certificate, CheckpointRank, Domain, EncodedRecord, EquivocationProof, Hash, HintedBatch,
+    Incarnation, IndexSet, LockPosition, PartialBatch, PaymentCertificate, PrefixedBatch, RecordId,
+    Signed, SignedTransfer, Slot, StateRoot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     checkpoint::{
         CheckpointCertificate, CheckpointInput, CheckpointProgress, CheckpointTask, Chunk,
@@ -54,7 +54,12 @@ pub enum Request {
     /// Stores the proofs that are valid and for an open slot. Answered by [`Response::Done`].
     SubmitProofs(#[borsh(deserialize_with = "read_list")] Vec<EquivocationProof>),
     /// Lists up to `limit` record ids from position `start`. Answered by [`Response::RecordIds`].
-    ListRecords { start: ArchivePosition, limit: u16 },
+    ListRecords {
+        start: ArchivePosition,
+        limit: u16,
+        /// What the client has. The list skips a prefix of the archive that this checkpoint covers.
+        checkpoint: CheckpointRank,
+    },
     /// Reads the records at these positions. Answered by [`Response::Records`].
     FetchRecords(#[borsh(deserialize_with = "read_list")] Vec<ArchivePosition>),
     /// Lists the slots that have been locked for over 5 s and have no equivocation proof, in
@@ -75,6 +80,8 @@ pub enum Request {
         #[borsh(deserialize_with = "read_validator_list")]
         announcements: Vec<Announcement>,
         start: u32,
+        /// What the subject has. The report names no later checkpoint unless it must.
+        checkpoint: CheckpointRank,
     },
     /// Accepted from the validator's own relay only. Answered by [`Response::Task`].
     Recover(RecoveryInput),
@@ -168,7 +175,7 @@ pub enum Response {
         has_more: bool,
     },
     Attestation(Box<Signed<Attestation>>),
-    Report(Signed<ReportPage>),
+    Report(Box<Signed<ReportPage>>),
     Task(RecoveryTask),
     Status(Status),
     Audit(AuditPage),
@@ -343,14 +350,17 @@ impl Statement for SlotState {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecordIds {
-    /// The position of the first id: the requested one, or the archive's end if that is lower. A
-    /// chain hash other than the expected one shows that the archive was rebuilt.
+    /// The position of the first id: the requested one, the archive's end if that is lower, or the end
+    /// of a skipped or pruned prefix. An unexpected chain hash shows that the archive was rebuilt.
     pub start: ArchiveCursor,
     #[borsh(deserialize_with = "read_list")]
     pub ids: Vec<RecordId>,
     /// The end of the archive.
     #[borsh(deserialize_with = "read_position")]
     pub archive_end: ArchivePosition,
+    /// Covers the records between the requested position and `start`, and whatever the validator has
+    /// installed at or after the requested position. It is 0 if there is neither.
+    pub checkpoint: CheckpointRank,
 }
 
 /// A validator's own, unsigned description of itself, for monitoring.

@@ -101,6 +101,12 @@ define_position! {
     LockPosition
 }
 
+define_position! {
+    /// The transfer count of a certified checkpoint, or 0 for the genesis. A checkpoint includes each
+    /// one of a lower rank, so a state that includes it includes those too.
+    CheckpointRank
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

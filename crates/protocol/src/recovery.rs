@@ -6,8 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Announcement, ArchivePosition, BatchId, ChainHash, Domain, IndexSet, RecordId, Signed,
-    SignedTransfer, Statement, ValidatorIndex, Vote,
+    Announcement, ArchivePosition, BatchId, ChainHash, CheckpointRank, Domain, IndexSet, RecordId,
+    Signed, SignedTransfer, Statement, ValidatorIndex, Vote,
     codec::{read_list, read_position, read_validator_list},
 };
 
@@ -91,6 +91,9 @@ pub struct ReportPage {
     pub locks: Vec<SignedTransfer>,
     /// The end of the reporter's archive when it read the locks.
     pub archive: ArchiveCursor,
+    /// The reporter's state consists of `checkpoint` and of the records from here to `archive`.
+    pub suffix_start: ArchiveCursor,
+    pub checkpoint: CheckpointRank,
 }
 
 impl Statement for ReportPage {
@@ -144,7 +147,7 @@ pub enum ReportStep {
 pub enum RecoveryInput {
     Poll,
     Attestation(Box<Signed<Attestation>>),
-    Page(Signed<ReportPage>),
+    Page(Box<Signed<ReportPage>>),
     Chain {
         reporter: ValidatorIndex,
         start: ArchivePosition,

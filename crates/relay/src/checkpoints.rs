@@ -9,7 +9,7 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    Committee, IncarnationVector, ValidatorIndex,
+    CheckpointRank, Committee, IncarnationVector, ValidatorIndex,
     checkpoint::{
         Checkpoint, CheckpointCertificate, CheckpointInput, CheckpointProgress,
         CheckpointSignature, CheckpointTask, CheckpointVote, CutAnswer, CutQuery,
@@ -204,7 +204,9 @@ impl Tally {
 fn build_request(query: CutQuery) -> Request {
     match query {
         CutQuery::Cut => Request::GetCheckpointProgress,
-        CutQuery::Ids { start, limit } => Request::ListRecords { start, limit },
+        CutQuery::Ids { start, limit } => {
+            Request::ListRecords { start, limit, checkpoint: CheckpointRank::ZERO }
+        }
         CutQuery::Records(positions) => Request::FetchRecords(positions),
     }
 }

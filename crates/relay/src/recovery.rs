@@ -12,7 +12,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use quorumpay_follower::{ApplyBatch, ArchiveFollower, Chunk, Effect, FollowerConfig};
 use quorumpay_protocol::{
-    ArchivePosition, ValidatorIndex,
+    ArchivePosition, CheckpointRank, ValidatorIndex,
     limits::MAX_LIST_LENGTH,
     message::{ApplyResult, RecordIds, Rejection, Request, Response},
     recovery::{ArchiveCursor, RecoveryInput, RecoveryTask, ReportStep},
@@ -150,11 +150,18 @@ impl RecoveryClient {
             (RecoveryTask::Attest { challenge, .. }, _) => Request::Attest(*challenge),
             (RecoveryTask::Report { challenge, announcements, .. }, Step::Page { start }) => {
                 let (challenge, announcements) = (*challenge, announcements.clone());
-                Request::Report { challenge, announcements, start }
+                Request::Report {
+                    challenge,
+                    announcements,
+                    start,
+                    checkpoint: CheckpointRank::ZERO,
+                }
             }
-            (_, Step::Chain { start, end }) => {
-                Request::ListRecords { start, limit: get_list_limit(start, end) }
-            }
+            (_, Step::Chain { start, end }) => Request::ListRecords {
+                start,
+                limit: get_list_limit(start, end),
+                checkpoint: CheckpointRank::ZERO,
+            },
             _ => return None,
         })
     }

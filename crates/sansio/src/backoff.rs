@@ -48,6 +48,11 @@ impl BackoffTimer {
     pub fn get_end_time(&self) -> Duration {
         self.end_time
     }
+
+    /// Forgets all failures.
+    pub fn reset(&mut self) {
+        *self = Self::new(self.backoff);
+    }
 }
 
 #[cfg(test)]

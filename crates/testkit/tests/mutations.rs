@@ -1,7 +1,7 @@
 //! A mutation that changed nothing, or left an invalid signature, would weaken every test that uses it.
 
 use quorumpay_protocol::{
-    Amount, ArchivePosition, Incarnation, Sequence, ValidatorIndex,
+    Amount, ArchivePosition, CheckpointRank, Incarnation, Sequence, ValidatorIndex,
     compact::AccountIndex,
     message::{ReadRequest, RefusalReason, Request, Response, SlotStatus},
     recovery::Challenge,
@@ -111,7 +111,11 @@ fn archive_mutations_change_the_response() {
         [Reverse, OmitAll, OmitRandomly, AppendRandomId, Flood, CorruptIds, CorruptChain];
     check_mutations(
         &mut cluster,
-        Request::ListRecords { start: ArchivePosition::ZERO, limit: 100 },
+        Request::ListRecords {
+            start: ArchivePosition::ZERO,
+            limit: 100,
+            checkpoint: CheckpointRank::ZERO,
+        },
         mutations,
     );
 
@@ -144,7 +148,7 @@ fn recovery_mutations_change_the_statement_and_sign_it() {
     let mutations = [OmitEverything, NeverEnd, Corrupt, replacement];
     check_mutations(
         &mut cluster,
-        Request::Report { challenge, announcements, start: 0 },
+        Request::Report { challenge, announcements, start: 0, checkpoint: CheckpointRank::ZERO },
         mutations,
     );
 }

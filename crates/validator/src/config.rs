@@ -49,7 +49,7 @@ pub struct Config {
     pub key: PathBuf,
     /// Holds the write-ahead log and the snapshots.
     pub data_directory: PathBuf,
-    /// Holds the archives, which grow with history. The default is `data_directory`.
+    /// Holds the archives. The default is `data_directory`.
     pub archive_directory: Option<PathBuf>,
     pub listen: SocketAddr,
     /// The TLS identity of this validator's relay, which alone may drive its recovery.
@@ -72,6 +72,9 @@ pub struct Config {
     pub checkpoint_interval_s: Option<NonZero<u64>>,
     /// The validator stops voting and applying while a disk has less free space than this.
     pub min_free_bytes: Option<u64>,
+    /// Records that checkpoints cover are deleted while the archives are larger than this. The default
+    /// is half of the space on their volume that no other file uses.
+    pub archive_limit_bytes: Option<NonZero<u64>>,
     #[serde(default)]
     pub log: LogConfig,
     #[serde(default)]
@@ -138,8 +141,11 @@ impl Config {
         if let Some(seconds) = self.checkpoint_interval_s {
             settings.checkpoint_interval = Duration::from_secs(seconds.get());
         }
-        let interval =
-            self.snapshot_interval_bytes.map_or(settings.snapshot_interval_bytes, NonZero::get);
+        settings.archive_limit_bytes = self.archive_limit_bytes.map(NonZero::get);
+        // The records after the last snapshot are never pruned, and the log holds each of them.
+        let max_interval = settings.archive_limit_bytes.unwrap_or(u64::MAX).div_ceil(2);
+        let interval = (self.snapshot_interval_bytes)
+            .map_or(settings.snapshot_interval_bytes.min(max_interval), NonZero::get);
         settings.snapshot_interval_bytes = interval;
         settings.scales_snapshot_interval = self.snapshot_interval_bytes.is_none();
         // 1 GiB is the scaled interval of 67 million accounts. Only segments that were used are kept.

@@ -215,7 +215,7 @@ pub enum OpenError {
     #[error(transparent)]
     Storage(StorageError),
     #[error(transparent)]
-    Ledger(#[from] LoadError),
+    Ledger(LoadError),
     /// A file is missing, outdated or unusable, which a wrong path or an unmounted volume also causes.
     /// Nothing was modified. The host continues with a [`crate::Standby`].
     #[error("{reason}")]
@@ -234,6 +234,17 @@ impl OpenError {
 impl From<StorageError> for OpenError {
     fn from(error: StorageError) -> Self {
         Self::from_storage(Directory::Data, error)
+    }
+}
+
+impl From<LoadError> for OpenError {
+    fn from(error: LoadError) -> Self {
+        match error {
+            LoadError::MissingSnapshot(_) => {
+                Self::Incomplete { directory: Directory::Data, reason: error.to_string() }
+            }
+            _ => Self::Ledger(error),
+        }
     }
 }
 

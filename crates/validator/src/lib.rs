@@ -10,6 +10,7 @@ mod directories;
 mod disks;
 mod machine;
 mod maintenance;
+mod retention;
 mod server;
 mod standby;
 mod store;
@@ -27,6 +28,7 @@ pub use machine::{
 pub use maintenance::{Maintenance, SnapshotRequest};
 pub use quorumpay_ledger::MAX_RECENT_LOCK_AGE;
 pub use quorumpay_ledger::OpeningAllowance;
+pub use retention::{ConsumerPosition, Retention};
 pub use server::run;
 pub use standby::Standby;
 pub use store::{Committed, LedgerStore, LossPolicy, ValidatorComponents};

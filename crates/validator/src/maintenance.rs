@@ -7,7 +7,7 @@ use quorumpay_storage::{
     ArchiveReader, CommitPosition, Disk, SegmentAllocator, SnapshotWriter, StorageError,
 };
 
-use crate::{Settings, machine::Archives};
+use crate::{Retention, Settings, machine::Archives};
 
 /// The ledger has started a snapshot of the state with this log position and these archive lengths.
 pub struct SnapshotRequest {
@@ -20,6 +20,7 @@ pub struct Maintenance {
     allocator: SegmentAllocator,
     archives: [ArchiveReader; 2],
     archive_disk: Arc<dyn Disk>,
+    retention: Arc<Retention>,
     min_free_bytes: u64,
     snapshot: Option<(SnapshotWriter, SnapshotRequest)>,
 }
@@ -29,15 +30,21 @@ impl Maintenance {
         allocator: SegmentAllocator,
         archives: &Archives,
         archive_disk: Arc<dyn Disk>,
+        retention: Arc<Retention>,
         settings: &Settings,
     ) -> Self {
         Self {
             allocator,
             archives: [archives.records.clone(), archives.locks.clone()],
             archive_disk,
+            retention,
             min_free_bytes: settings.min_free_bytes,
             snapshot: None,
         }
+    }
+
+    pub fn get_retention(&self) -> &Retention {
+        &self.retention
     }
 
     /// Returns the bytes that can still be written to the fuller disk.
@@ -96,6 +103,8 @@ impl Maintenance {
         } else if request.archives.iter().all(|(archive, length)| archive.get_length() >= *length) {
             request.archives.iter().try_for_each(|(archive, _)| archive.sync())?;
             if ignore_full_disk(writer.finish())?.is_some() {
+                let [(_, record_count), _] = request.archives;
+                self.retention.set_snapshot_record_count(record_count);
                 tracing::info!(
                     commit = request.position.get_commit_count(),
                     "completed a snapshot"

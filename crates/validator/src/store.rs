@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
-    Action, Commit, Disks, Maintenance, OpenError, Settings, SnapshotRequest, Validator,
+    Action, Commit, Disks, Maintenance, OpenError, Retention, Settings, SnapshotRequest, Validator,
     disks::{LOCK_ARCHIVE, RECORD_ARCHIVE},
     machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents, WatermarkUpdate},
 };
@@ -37,6 +37,7 @@ pub struct LedgerStore {
     log: Log,
     records: Archive,
     locks: Archive,
+    retention: Arc<Retention>,
 }
 
 /// What a durable commit releases.
@@ -102,14 +103,13 @@ impl LedgerStore {
             }
             Err(error) => return Err(error),
         }
-        let (ledger, store, log_bytes) =
-            match Self::load(genesis, disks, settings.log, rng.random()) {
-                Err(error @ OpenError::Incomplete { .. }) if loss_policy == LossPolicy::Recover => {
-                    tracing::warn!(%error, "the stored state is unusable; recovering from genesis");
-                    Self::reset(load_genesis()?, disks, settings.log, rng.random())?
-                }
-                result => result?,
-            };
+        let (ledger, store, log_bytes) = match Self::load(genesis, disks, &settings, rng.random()) {
+            Err(error @ OpenError::Incomplete { .. }) if loss_policy == LossPolicy::Recover => {
+                tracing::warn!(%error, "the stored state is unusable; recovering from genesis");
+                Self::reset(load_genesis()?, disks, &settings, rng.random())?
+            }
+            result => result?,
+        };
         let archives = Archives {
             records: store.records.get_reader(),
             locks: store.locks.get_reader(),
@@ -120,6 +120,7 @@ impl LedgerStore {
             store.log.get_allocator(),
             &archives,
             disks.archive.clone(),
+            store.retention.clone(),
             &settings,
         );
         // A recovery in the watermark's own log follows a signature that both have missed.
@@ -142,12 +143,12 @@ impl LedgerStore {
     fn load(
         genesis: Ledger,
         disks: &Disks,
-        config: LogConfig,
+        settings: &Settings,
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
         tracing::info!("loaded the genesis");
         let mut loader = LedgerLoader::new(genesis);
-        let (snapshot, mut replay) = Log::open(&disks.get_log_disks(), config, nonce)?;
+        let (snapshot, mut replay) = Log::open(&disks.get_log_disks(), settings.log, nonce)?;
         let has_snapshot = snapshot.is_some();
         if let Some(mut snapshot) = snapshot {
             while let Some(chunk) = snapshot.read_chunk()? {
@@ -184,21 +185,37 @@ impl LedgerStore {
         } else {
             disks.remove_retained_files()?;
         }
-        Ok((ledger, Self { disks: disks.clone(), log, records, locks }, log_bytes))
+        let store = Self::new(disks, settings, log, records, locks)?;
+        let [(_, snapshot_record_count), _] = ends;
+        store.retention.set_snapshot_record_count(snapshot_record_count);
+        Ok((ledger, store, log_bytes))
     }
 
     fn reset(
         mut ledger: Ledger,
         disks: &Disks,
-        config: LogConfig,
+        settings: &Settings,
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
-        let log = Log::reset(&disks.get_log_disks(), config, nonce)?;
+        let log = Log::reset(&disks.get_log_disks(), settings.log, nonce)?;
         let records = Archive::reset(disks.archive.clone(), RECORD_ARCHIVE)?;
         let locks = Archive::reset(disks.archive.clone(), LOCK_ARCHIVE)?;
         ledger.record_network_id();
         ledger.set_recovering(true);
-        Ok((ledger, Self { disks: disks.clone(), log, records, locks }, 0))
+        Ok((ledger, Self::new(disks, settings, log, records, locks)?, 0))
+    }
+
+    fn new(
+        disks: &Disks,
+        settings: &Settings,
+        log: Log,
+        mut records: Archive,
+        locks: Archive,
+    ) -> Result<Self, StorageError> {
+        let readers = [records.get_reader(), locks.get_reader()];
+        let retention = Arc::new(Retention::new(readers, disks.archive.clone(), settings));
+        records.set_data_file_size(retention.choose_segment_bytes()?);
+        Ok(Self { disks: disks.clone(), log, records, locks, retention })
     }
 
     /// Syncs the log, appends to the archives, and releases the actions. An error is fatal.
@@ -214,6 +231,7 @@ impl LedgerStore {
             self.disks.remove_retained_files()?;
         }
         append_entries(&mut self.records, &mut self.locks, &commit.changes)?;
+        self.retention.set_covered_prefix(commit.prunable_prefix);
         let snapshot = commit.starts_snapshot.then(|| SnapshotRequest {
             position: durable.get_position(),
             archives: [&self.records, &self.locks].map(|a| (a.get_reader(), a.get_length())),

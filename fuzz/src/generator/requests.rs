@@ -2,8 +2,8 @@
 
 use quorumpay_client::Operation;
 use quorumpay_protocol::{
-    Announcement, BatchCertificate, HintedBatch, LockPosition, PartialBatch, PrefixedBatch, Signed,
-    Slot, ValidatorIndex,
+    Announcement, BatchCertificate, CheckpointRank, HintedBatch, LockPosition, PartialBatch,
+    PrefixedBatch, Signed, Slot, ValidatorIndex,
     access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
     message::{ReadRequest, Request},
@@ -75,6 +75,7 @@ impl Generator<'_> {
             12 => Request::ListRecords {
                 start: self.generate_position(),
                 limit: self.generate_integer() as u16,
+                checkpoint: CheckpointRank(self.generate_integer()),
             },
             13 => Request::FetchRecords(self.generate_long_list(Self::generate_position)),
             14 => Request::ListLocks {
@@ -87,6 +88,7 @@ impl Generator<'_> {
                 challenge: self.generate_challenge(),
                 announcements: self.generate_list(Self::generate_announcement),
                 start: self.generate_integer() as u32,
+                checkpoint: CheckpointRank(self.generate_integer()),
             },
             18 => Request::GetStatus,
             19 => Request::Audit {
@@ -185,7 +187,7 @@ impl Generator<'_> {
         signer: ValidatorIndex,
         challenge: &Challenge,
         mut announcements: Vec<Announcement>,
-    ) -> Signed<ReportPage> {
+    ) -> Box<Signed<ReportPage>> {
         if self.choose_rarely(4) {
             announcements.extend(self.generate_list(Self::generate_announcement));
         }
@@ -195,8 +197,10 @@ impl Generator<'_> {
             announcements,
             locks: self.generate_list(Self::generate_transfer),
             archive: self.generate_cursor(),
+            suffix_start: self.generate_cursor(),
+            checkpoint: CheckpointRank(self.choose_rarely(8).into()),
         };
-        Self::sign_statement(signer, challenge, page)
+        Self::sign_statement(signer, challenge, page).into()
     }
 
     fn generate_recovery_input(&mut self) -> RecoveryInput {

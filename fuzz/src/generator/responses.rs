@@ -1,8 +1,8 @@
 //! The responses of a dishonest validator.
 
 use quorumpay_protocol::{
-    AccountState, Amount, ArchivePosition, BatchTree, HintedBatch, IndexSet, LockPosition,
-    PrefixedBatch, Sequence, Slot, ValidatorIndex,
+    AccountState, Amount, ArchivePosition, BatchTree, CheckpointRank, HintedBatch, IndexSet,
+    LockPosition, PrefixedBatch, Sequence, Slot, ValidatorIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{
         ApplyResult, ReadReply, RecordIds, RefusalReason, Rejection, Request, Response, SlotStatus,
@@ -72,7 +72,12 @@ impl Generator<'_> {
                 let record_count =
                     self.choose_item(&[record_count, record_count, 0, MAX_ARCHIVE_LENGTH]);
                 let archive_end = ArchivePosition(record_count);
-                Response::RecordIds(RecordIds { start: cursor, ids, archive_end })
+                Response::RecordIds(RecordIds {
+                    start: cursor,
+                    ids,
+                    archive_end,
+                    checkpoint: CheckpointRank::ZERO,
+                })
             }
             Request::FetchRecords(_) => {
                 Response::Records(self.generate_list(|this| this.generate_record().encode()))

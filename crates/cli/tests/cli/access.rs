@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use quorumpay_client::{ConnectionError, DelegateCredential, ValidatorConnection, sign_delegation};
 use quorumpay_protocol::{
-    Amount, ArchivePosition, LockPosition, Memo, Output, Sequence, SignedTransfer, SigningKey,
-    Slot, Transfer, ValidatorIndex,
+    Amount, ArchivePosition, CheckpointRank, LockPosition, Memo, Output, Sequence, SignedTransfer,
+    SigningKey, Slot, Transfer, ValidatorIndex,
     access::{AccessError, SlotQuery},
     limits::{MAX_MEMO_BYTES, MAX_OUTPUTS},
     message::{Rejection, Request, Response},
@@ -24,11 +24,20 @@ const UNAUTHORIZED: Response = Response::Rejected(Rejection::Unauthorized);
 fn list_private_requests(slot: Slot) -> [Request; 8] {
     let challenge = Challenge { subject: ValidatorIndex(1), nonce: [0; 16] };
     [
-        Request::ListRecords { start: ArchivePosition::ZERO, limit: 1 },
+        Request::ListRecords {
+            start: ArchivePosition::ZERO,
+            limit: 1,
+            checkpoint: CheckpointRank::ZERO,
+        },
         Request::FetchRecords(vec![ArchivePosition::ZERO]),
         Request::FetchCompactRecords(vec![ArchivePosition::ZERO]),
         Request::ListLocks { cursor: LockPosition::ZERO, includes_proven: false },
-        Request::Report { challenge, announcements: Vec::new(), start: 0 },
+        Request::Report {
+            challenge,
+            announcements: Vec::new(),
+            start: 0,
+            checkpoint: CheckpointRank::ZERO,
+        },
         Request::Audit { start: 0, seed: 0, bucket: Some(slot.sender.0[0]) },
         Request::QuerySlots(vec![slot.into()]),
         Request::GetCertificate(slot.into()),

@@ -9,9 +9,9 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{
     AccountState, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
-    EquivocationProof, HintedBatch, Incarnation, IndexSet, KEY_PREFIX_BYTES, LockPosition,
-    PartialBatch, PrefixedBatch, RecordId, Sequence, Signed, SignedTransfer, TransferId,
-    ValidatorIndex,
+    CheckpointRank, EquivocationProof, HintedBatch, Incarnation, IndexSet, KEY_PREFIX_BYTES,
+    LockPosition, PartialBatch, PrefixedBatch, RecordId, Sequence, Signed, SignedTransfer,
+    TransferId, ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
     compact::{AccountIndex, CompactRecord},
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
@@ -89,12 +89,17 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::QuerySlots(vec![slot.into(), signed.into()]),
         Request::GetCertificate(SlotQuery { slot, proof: Some(QUERY) }),
         Request::SubmitProofs(vec![EquivocationProof([signed.clone(), signed.clone()])]),
-        Request::ListRecords { start: ArchivePosition(1), limit: 2 },
+        Request::ListRecords { start: ArchivePosition(1), limit: 2, checkpoint: CheckpointRank(3) },
         Request::FetchRecords([1, 2].map(ArchivePosition).into()),
         Request::ListLocks { cursor: LockPosition(1), includes_proven: false },
         Request::Announce(announcements.clone()),
         Request::Attest(CHALLENGE),
-        Request::Report { challenge: CHALLENGE, announcements, start: 1 },
+        Request::Report {
+            challenge: CHALLENGE,
+            announcements,
+            start: 1,
+            checkpoint: CheckpointRank(3),
+        },
         Request::Recover(RecoveryInput::Poll),
         Request::Recover(RecoveryInput::Chain { reporter: SIGNER, start: ArchivePosition(1), ids }),
         Request::GetStatus,
@@ -157,7 +162,15 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         latest_announcement: None,
     };
     let locks = vec![signed.clone()];
-    let page = ReportPage { start: 1, next: Some(2), announcements: vec![], locks, archive };
+    let page = ReportPage {
+        start: 1,
+        next: Some(2),
+        announcements: vec![],
+        locks,
+        archive,
+        suffix_start: archive,
+        checkpoint: CheckpointRank(3),
+    };
     let chain_step = ReportStep::Chain {
         start: ArchivePosition(1),
         end: ArchivePosition(2),
@@ -189,11 +202,12 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
             start: archive,
             ids: vec![id],
             archive_end: ArchivePosition(2),
+            checkpoint: CheckpointRank(3),
         }),
         Response::Records(vec![certificate.to_record().unwrap().encode()]),
         Response::Locks { slots: vec![slot], cursor: LockPosition(1), has_more: true },
         Response::Attestation(wrap_statement(attestation).into()),
-        Response::Report(wrap_statement(page)),
+        Response::Report(wrap_statement(page).into()),
         Response::Task(RecoveryTask::Idle),
         Response::Task(RecoveryTask::Attest { challenge: CHALLENGE, missing: vec![SIGNER] }),
         Response::Task(RecoveryTask::Report { challenge: CHALLENGE, announcements, steps }),

@@ -2,6 +2,7 @@
 //! have applied the same certificates.
 
 pub mod change_log;
+pub mod checkpoints;
 pub mod decline;
 pub mod deferred;
 pub mod incarnations;
@@ -11,8 +12,9 @@ pub mod openings;
 use quorumpay_protocol::NetworkId;
 
 use self::{
-    change_log::ChangeLog, decline::DeclinePolicy, deferred::DeferredSet,
-    incarnations::IncarnationTable, locks::LockTable, openings::OpeningAllowance,
+    change_log::ChangeLog, checkpoints::CheckpointTable, decline::DeclinePolicy,
+    deferred::DeferredSet, incarnations::IncarnationTable, locks::LockTable,
+    openings::OpeningAllowance,
 };
 
 pub struct LocalState {
@@ -21,6 +23,7 @@ pub struct LocalState {
     pub decline_policy: DeclinePolicy,
     pub opening_allowance: OpeningAllowance,
     pub incarnations: IncarnationTable,
+    pub checkpoints: CheckpointTable,
     pub log: ChangeLog,
 }
 
@@ -32,6 +35,7 @@ impl LocalState {
             decline_policy: DeclinePolicy::default(),
             opening_allowance: OpeningAllowance::default(),
             incarnations: IncarnationTable::default(),
+            checkpoints: CheckpointTable::default(),
             log: ChangeLog::default(),
         }
     }

@@ -5,7 +5,7 @@ use quorumpay_crypto::HashBatch;
 
 use super::Checkpoint;
 use crate::{
-    AccountState, Address, Domain, Hash, StateRoot,
+    AccountState, Address, CheckpointRank, Domain, Hash, StateRoot,
     codec::{self, DecodeError, read_list},
     merkle::MerkleTree,
 };
@@ -32,6 +32,10 @@ pub enum ChunkError {
 }
 
 impl Checkpoint {
+    pub fn get_rank(&self) -> CheckpointRank {
+        CheckpointRank(self.transfer_count)
+    }
+
     pub fn get_chunk_count(&self) -> u32 {
         self.row_count.div_ceil(CHUNK_ROWS as u32)
     }

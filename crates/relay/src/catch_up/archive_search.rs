@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use quorumpay_follower::{ArchiveFollower, Listing, PAGE_LENGTH};
 use quorumpay_protocol::{
-    ArchivePosition, RecordId, ValidatorIndex,
+    ArchivePosition, CheckpointRank, RecordId, ValidatorIndex,
     message::{Request, Response},
 };
 use quorumpay_sansio::Timer;
@@ -90,7 +90,7 @@ impl ArchiveSearch {
         search.read_time = None;
         let (start, limit) =
             (ArchivePosition(search.page * PAGE_LENGTH as u64), PAGE_LENGTH as u16);
-        Some(Request::ListRecords { start, limit })
+        Some(Request::ListRecords { start, limit, checkpoint: CheckpointRank::ZERO })
     }
 
     pub(super) fn handle_list(
@@ -115,7 +115,8 @@ impl ArchiveSearch {
         } else {
             self.aligned_page.is_some() || search.page <= search.last_page
         };
-        match search.page.checked_sub(1).filter(|_| !is_finished) {
+        let is_pruned = list.start.position.0 > search.page * PAGE_LENGTH as u64;
+        match search.page.checked_sub(1).filter(|_| !is_finished && !is_pruned) {
             Some(page) => search.page = page,
             None => self.search = None,
         }

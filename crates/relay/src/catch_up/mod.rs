@@ -188,7 +188,7 @@ impl CatchUp {
         };
         let search = &mut self.searches[usize::from(peer)];
         match self.follower.handle_list(now, peer, list, |id| window.contains(id)) {
-            ListOutcome::NothingQueued => {}
+            ListOutcome::NothingQueued | ListOutcome::NeedsCheckpoint(_) => {}
             ListOutcome::RecordsQueued => {
                 self.own_archive.schedule_list(now + self.polling.get_grace_period());
                 search.start_aligned_search(self.follower.get_listing(peer));

@@ -7,7 +7,7 @@ use std::{mem, time::Duration};
 
 use quorumpay_follower::{ArchiveFollower, PAGE_LENGTH};
 use quorumpay_protocol::{
-    RecordId,
+    CheckpointRank, RecordId,
     message::{RecordIds, Request, Response},
     recovery::ArchiveCursor,
 };
@@ -100,7 +100,10 @@ impl OwnArchive {
             Phase::Loading(cursor) => (cursor.position, PAGE_LENGTH as u16),
             Phase::Following(_) => (self.cursor.position, PAGE_LENGTH as u16),
         };
-        Some((Request::ListRecords { start, limit }, mem::take(&mut self.acknowledged)))
+        Some((
+            Request::ListRecords { start, limit, checkpoint: CheckpointRank::ZERO },
+            mem::take(&mut self.acknowledged),
+        ))
     }
 
     pub(super) fn handle_list(
@@ -110,14 +113,16 @@ impl OwnArchive {
         reply: RequestResult,
     ) -> Result<(), ArchiveRebuilt> {
         self.is_listing = false;
-        let Some(Response::RecordIds(RecordIds { start, ids, archive_end })) = reply.response
+        let Some(Response::RecordIds(RecordIds { start, ids, archive_end, .. })) = reply.response
         else {
             self.acknowledged.extend(acknowledged);
             self.list_time = reply.send_time + RETRY_INTERVAL;
             return Ok(());
         };
         let is_continuous = match self.phase {
-            Phase::Loading(cursor) => start.position == cursor.position,
+            // Pruning moves `start`. That is harmless unless it hides the chain hash of the cursor.
+            Phase::Loading(cursor) => start.position >= cursor.position,
+            Phase::Verifying if self.cursor == ArchiveCursor::default() => true,
             Phase::Verifying | Phase::Following(_) => start == self.cursor,
         };
         if !is_continuous {

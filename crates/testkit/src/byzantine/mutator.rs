@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    AccountState, Announcement, BatchId, BatchTree, Hash, HintedBatch, IndexSet, Network, Signed,
-    SigningKey, Statement, ValidatorIndex, VoteBody,
+    AccountState, Announcement, BatchId, BatchTree, CheckpointRank, Hash, HintedBatch, IndexSet,
+    Network, Signed, SigningKey, Statement, ValidatorIndex, VoteBody,
     message::{ReadReply, Request, Response, SlotState, SlotStatus, VoteReply},
     recovery::{Attestation, Challenge, Phase, ReportPage},
     testing::TestNetwork,
@@ -155,7 +155,7 @@ impl ResponseMutator {
             (Request::Attest(challenge), _) => {
                 Response::Attestation(self.forge_attestation(challenge, None))
             }
-            (Request::Report { challenge, announcements, start }, _) => {
+            (Request::Report { challenge, announcements, start, .. }, _) => {
                 // A page without the announcements of its subject and its signer is superseded.
                 let required = [challenge.subject, self.index];
                 let announcements =
@@ -166,8 +166,10 @@ impl ResponseMutator {
                     announcements: announcements.cloned().collect(),
                     locks: Vec::new(),
                     archive: Default::default(),
+                    suffix_start: Default::default(),
+                    checkpoint: CheckpointRank::ZERO,
                 };
-                Response::Report(self.sign_statement(challenge, page))
+                Response::Report(self.sign_statement(challenge, page).into())
             }
             _ => return None,
         })

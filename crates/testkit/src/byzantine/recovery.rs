@@ -64,6 +64,7 @@ impl Mutation for ReportMutation {
                 page.next = None;
                 page.locks.clear();
                 page.archive = ArchiveCursor::default();
+                (page.suffix_start, page.checkpoint) = Default::default();
             }
             Self::NeverEnd => {
                 page.next = page.start.checked_add(1);

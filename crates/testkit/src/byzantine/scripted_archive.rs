@@ -1,7 +1,7 @@
 //! An archive whose content a test chooses.
 
 use quorumpay_protocol::{
-    ArchivePosition, EncodedRecord, RecordId,
+    ArchivePosition, CheckpointRank, EncodedRecord, RecordId,
     compact::CompactRecord,
     message::{RecordIds, Request, Response},
     recovery::ArchiveCursor,
@@ -21,7 +21,7 @@ pub fn serve_archive(
         let read_entry =
             |position: &ArchivePosition| (*position < archive_end).then(|| get_entry(position.0).1);
         Some(match request {
-            Request::ListRecords { start, limit } => {
+            Request::ListRecords { start, limit, .. } => {
                 if *start < cursor.position {
                     cursor = ArchiveCursor::default();
                 }
@@ -30,7 +30,12 @@ pub fn serve_archive(
                 }
                 let positions = start.0..record_count.min(start.0 + u64::from(*limit));
                 let ids = positions.map(|position| get_entry(position).0).collect();
-                Response::RecordIds(RecordIds { start: cursor, ids, archive_end })
+                Response::RecordIds(RecordIds {
+                    start: cursor,
+                    ids,
+                    archive_end,
+                    checkpoint: CheckpointRank::ZERO,
+                })
             }
             Request::FetchRecords(positions) => Response::Records(
                 positions.iter().map_while(read_entry).map(EncodedRecord).collect(),

@@ -1,6 +1,6 @@
 //! The inputs and outputs of the state machine.
 
-use quorumpay_ledger::Changes;
+use quorumpay_ledger::{Changes, CoveredPrefix};
 use quorumpay_protocol::{
     Incarnation,
     message::{Envelope, Response},
@@ -47,6 +47,7 @@ pub struct Commit {
     pub(crate) changes: Changes,
     pub(crate) actions: Uncommitted<Vec<Action>>,
     pub(crate) starts_snapshot: bool,
+    pub(crate) prunable_prefix: CoveredPrefix,
     pub(crate) watermark: WatermarkUpdate,
 }
 

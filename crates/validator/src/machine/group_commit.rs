@@ -124,7 +124,13 @@ impl GroupCommit {
             self.is_snapshot_running = true;
             self.log_bytes = sample_snapshot_jitter(interval_bytes, rng);
         }
-        Commit { changes, actions: mem::take(&mut self.withheld), starts_snapshot, watermark }
+        Commit {
+            changes,
+            actions: mem::take(&mut self.withheld),
+            starts_snapshot,
+            prunable_prefix: ledger.get_checkpoints().get_prunable_prefix(),
+            watermark,
+        }
     }
 
     pub fn finish_commit(&mut self) {

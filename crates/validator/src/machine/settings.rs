@@ -31,6 +31,8 @@ pub struct Settings {
     /// Above zero.
     pub checkpoint_interval: Duration,
     pub min_free_bytes: u64,
+    /// `None` is half of the space that no other file uses.
+    pub archive_limit_bytes: Option<u64>,
     pub opening_allowance: OpeningAllowance,
     pub log: LogConfig,
 }
@@ -47,6 +49,7 @@ impl Settings {
             scales_snapshot_interval: false,
             checkpoint_interval: DEFAULT_CHECKPOINT_INTERVAL,
             min_free_bytes: DEFAULT_MIN_FREE_BYTES,
+            archive_limit_bytes: None,
             opening_allowance: OpeningAllowance::default(),
             log: LogConfig::default(),
         }

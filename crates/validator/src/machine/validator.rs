@@ -365,7 +365,9 @@ impl Validator {
                 query,
             ),
             Request::SubmitProofs(proofs) => submit_proofs(context, server, permit, proofs),
-            Request::ListRecords { start, limit } => list_records(server, permit, start, limit),
+            Request::ListRecords { start, limit, checkpoint } => {
+                list_records(&context.ledger, server, permit, start, limit, checkpoint)
+            }
             Request::FetchRecords(positions) => {
                 fetch_records(&context.ledger, server, permit, positions, RecordFormat::Full)
             }
@@ -383,11 +385,11 @@ impl Validator {
                 let attestation = recovery.sign_attestation(context, &challenge).into();
                 context.outbox.queue_reply_after_commit(permit, Response::Attestation(attestation));
             }
-            Request::Report { challenge, announcements, start } => {
+            Request::Report { challenge, announcements, start, checkpoint } => {
                 match record_request_view(context, recovery, challenge, announcements) {
-                    Ok(()) => {
-                        self.report_server.send_page(context, server, permit, challenge, start)
-                    }
+                    Ok(()) => self
+                        .report_server
+                        .send_page(context, server, permit, challenge, start, checkpoint),
                     Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
                 }
             }

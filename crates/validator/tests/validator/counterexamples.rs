@@ -2,7 +2,7 @@
 //! transfers, `a` and `b`, for one slot when that rule is removed (journal/recovery-model.md).
 
 use quorumpay_protocol::{
-    ArchivePosition, Incarnation, RecordId, ValidatorIndex,
+    ArchivePosition, CheckpointRank, Incarnation, RecordId, ValidatorIndex,
     message::{Rejection, Request, Response},
     recovery::{Phase, RecoveryInput, RecoveryTask, ReportStep},
 };
@@ -85,9 +85,14 @@ fn relay_cannot_substitute_the_record_ids_of_a_report() {
     for source in [2, 1] {
         let page = cluster.fetch_page(0, 2, 0);
         cluster.submit_input(0, RecoveryInput::Page(page));
-        let ids: Vec<RecordId> = match cluster
-            .send_request(source, Request::ListRecords { start: ArchivePosition::ZERO, limit: 1 })
-        {
+        let ids: Vec<RecordId> = match cluster.send_request(
+            source,
+            Request::ListRecords {
+                start: ArchivePosition::ZERO,
+                limit: 1,
+                checkpoint: CheckpointRank::ZERO,
+            },
+        ) {
             Response::RecordIds(list) => list.ids,
             response => panic!("expected record ids, got {response:?}"),
         };
@@ -220,7 +225,7 @@ fn page_with_a_forged_lock_is_ignored() {
     let mut page = cluster.fetch_page(0, 3, 0).body;
     page.locks.push(forged);
     let page = cluster.forge_statement(3, &challenge, page);
-    cluster.submit_input(0, RecoveryInput::Page(page));
+    cluster.submit_input(0, RecoveryInput::Page(page.into()));
     assert_eq!(cluster.get_status(0).lock_count, 0);
 
     cluster.recover_node(0, &[1, 2]);
@@ -341,7 +346,10 @@ fn report_requested_before_the_announcement_does_not_hide_later_locks() {
     cluster.collect_votes(&[0], &a);
     cluster.wipe_node(0);
     let (challenge, announcements) = cluster.get_challenge(0);
-    let response = cluster.send_request(2, Request::Report { challenge, announcements, start: 0 });
+    let response = cluster.send_request(
+        2,
+        Request::Report { challenge, announcements, start: 0, checkpoint: CheckpointRank::ZERO },
+    );
     assert!(matches!(response, Response::Report(page) if page.body.locks.is_empty()));
     cluster.collect_votes(&[2], &a);
     cluster.recover_node(0, &[1, 2]);
@@ -377,7 +385,15 @@ fn another_client_cannot_move_the_cutoff_of_a_report() {
     let client = RequestSource::new(9, Role::Delegate);
     cluster.exchange_requests(
         2,
-        vec![(client, Request::Report { challenge, announcements, start: 0 })],
+        vec![(
+            client,
+            Request::Report {
+                challenge,
+                announcements,
+                start: 0,
+                checkpoint: CheckpointRank::ZERO,
+            },
+        )],
     );
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, []);
 }

@@ -6,8 +6,8 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    Announcement, ArchivePosition, BatchId, BatchTree, EquivocationProof, Incarnation, Signed,
-    SignedTransfer, Statement, ValidatorIndex, Vote, VoteBody,
+    Announcement, ArchivePosition, BatchId, BatchTree, CheckpointRank, EquivocationProof,
+    Incarnation, Signed, SignedTransfer, Statement, ValidatorIndex, Vote, VoteBody,
     message::{Request, Response},
     recovery::{Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage, ReportStep},
     testing::TestNetwork,
@@ -276,7 +276,8 @@ impl Cluster {
     /// A Byzantine page shows no lock, no record, and no announcement except the subject's.
     pub fn request_page(&mut self, subject: usize, reporter: usize, start: u32) -> Response {
         let (challenge, announcements) = self.get_challenge(subject);
-        let request = Request::Report { challenge, announcements, start };
+        let request =
+            Request::Report { challenge, announcements, start, checkpoint: CheckpointRank::ZERO };
         if reporter < self.nodes.len() {
             return self.send_request(reporter, request);
         }
@@ -288,7 +289,7 @@ impl Cluster {
         subject: usize,
         reporter: usize,
         start: u32,
-    ) -> Signed<ReportPage> {
+    ) -> Box<Signed<ReportPage>> {
         match self.request_page(subject, reporter, start) {
             Response::Report(page) => page,
             response => panic!("expected a page, got {response:?}"),
@@ -328,7 +329,11 @@ impl Cluster {
         let (Response::RecordIds(list), Response::Records(records)) = (
             self.send_request(
                 reporter,
-                Request::ListRecords { start: ArchivePosition(start), limit: u16::MAX },
+                Request::ListRecords {
+                    start: ArchivePosition(start),
+                    limit: u16::MAX,
+                    checkpoint: CheckpointRank::ZERO,
+                },
             ),
             self.send_request(
                 reporter,

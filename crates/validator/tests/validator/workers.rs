@@ -1,7 +1,7 @@
 //! Statements that a worker signs while the state machine moves on.
 
 use quorumpay_protocol::{
-    Incarnation, ValidatorIndex,
+    CheckpointRank, Incarnation, ValidatorIndex,
     message::{Envelope, Rejection, Request, Response},
 };
 use quorumpay_validator::{Action, Effect, Event, RequestSource, Role, ValidatorComponents};
@@ -82,7 +82,8 @@ fn report_is_withheld_after_its_signer_starts_to_recover() {
     let mut cluster = Cluster::start(4, 1);
     cluster.wipe_and_announce(0, &[1]);
     let (challenge, announcements) = cluster.get_challenge(0);
-    let request = Request::Report { challenge, announcements, start: 0 };
+    let request =
+        Request::Report { challenge, announcements, start: 0, checkpoint: CheckpointRank::ZERO };
     let own_announcement = build_announcement(&cluster, 1);
 
     let response = delay_signing_job(&mut cluster, request, own_announcement);

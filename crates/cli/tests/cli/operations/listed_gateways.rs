@@ -2,7 +2,7 @@
 
 use quorumpay_client::ValidatorConnection;
 use quorumpay_protocol::{
-    Network, ValidatorIndex,
+    CheckpointRank, Network, ValidatorIndex,
     message::{Rejection, Request, Response},
 };
 use quorumpay_service::load_key_file;
@@ -22,7 +22,11 @@ async fn gateway_of_the_network_file_is_listed_without_gateway_keys() {
         let connection =
             ValidatorConnection::connect(&network, validator, Some(&key)).await.unwrap();
         connection
-            .send_request(Request::ListRecords { start: Default::default(), limit: 1 })
+            .send_request(Request::ListRecords {
+                start: Default::default(),
+                limit: 1,
+                checkpoint: CheckpointRank::ZERO,
+            })
             .await
             .unwrap()
     };

@@ -6,6 +6,7 @@ use quorumpay_protocol::{
     access::AccessError,
     message::{Rejection, Response},
 };
+use quorumpay_storage::StorageError;
 
 use super::query_queue::QueryQueue;
 use crate::machine::{
@@ -127,6 +128,10 @@ impl ArchiveServer {
 fn report_error(error: anyhow::Error) -> Rejection {
     match error.downcast::<AccessError>() {
         Ok(error) => Rejection::InvalidProof(error),
+        // Pruning has overtaken the query, which succeeds if it is repeated.
+        Err(error) if matches!(error.downcast_ref(), Some(StorageError::Pruned { .. })) => {
+            Rejection::Overloaded
+        }
         Err(error) => {
             tracing::error!(%error, "cannot read the archive");
             metrics::counter!("quorumpay_validator_archive_read_errors_total").increment(1);

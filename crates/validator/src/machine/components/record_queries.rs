@@ -2,7 +2,7 @@
 
 use quorumpay_ledger::{Ledger, LoadError, RecordConverter};
 use quorumpay_protocol::{
-    ArchivePosition, EncodedRecord,
+    ArchivePosition, CheckpointRank, EncodedRecord,
     access::SlotQuery,
     compact::CompactRecord,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
@@ -52,14 +52,22 @@ impl RecordFormat {
 }
 
 pub(crate) fn list_records(
+    ledger: &Ledger,
     server: &mut ArchiveServer,
     permit: AdmissionPermit,
     start: ArchivePosition,
     limit: u16,
+    checkpoint: CheckpointRank,
 ) {
+    let checkpoints = *ledger.get_checkpoints();
     let limit = usize::from(limit).min(MAX_LIST_LENGTH);
     let read = move |archives: &mut MeteredArchives| {
-        Ok(ImmediateResponse::RecordIds(archives.read_record_ids(start, limit)?))
+        Ok(ImmediateResponse::RecordIds(archives.read_record_ids(
+            &checkpoints,
+            start,
+            limit,
+            checkpoint,
+        )?))
     };
     server.queue_query(permit, read, JobResult::Immediate);
 }
@@ -106,8 +114,10 @@ pub(crate) fn find_certificate(
         check_proof()?;
         let Some(lookup) = lookup else { return Ok(Response::Certificate(None)) };
         let position = lookup.position;
-        let payload = archives.read_record(position)?;
-        let payload = payload.ok_or_else(|| anyhow::anyhow!("record {position} is not written"))?;
+        let Some(payload) = archives.read_record(position)? else {
+            anyhow::ensure!(archives.is_pruned(position), "record {position} is not written");
+            return Ok(Response::Certificate(None));
+        };
         let record = converter.expand_record(&payload)?;
         let certificate = lookup.extract_certificate(&network_id, record, &query.slot);
         Ok(Response::Certificate(certificate.map(Box::new)))

@@ -41,6 +41,9 @@ use crate::machine::{
 
 /// Each announcement costs every validator a log entry, so one signer gets one per interval.
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the memory for an archive that no checkpoint covers yet: two default checkpoint intervals at
+/// 1,600 records/s.
+const MAX_LOADED_ID_COUNT: u64 = 2_000_000;
 
 enum Stage {
     Active,
@@ -56,7 +59,7 @@ enum Stage {
 #[derive(Default)]
 struct AppliedRecordIds {
     ids: HashSet<RecordId>,
-    /// Whether `ids` includes the validator's own archive.
+    /// Whether `ids` includes the suffix of the validator's own archive.
     is_loaded: bool,
 }
 
@@ -189,7 +192,7 @@ impl Recovery {
                     return context.outbox.start_job(Job::new(permit.class, move || {
                         JobResult::Resume(Task::AdoptPage(
                             permit,
-                            verify_page(&network, challenge, page),
+                            verify_page(&network, challenge, *page),
                         ))
                     }));
                 }
@@ -239,10 +242,12 @@ impl Recovery {
         if context.ledger.get_incarnations().is_recovering() && self.applied.is_none() {
             self.applied = Some(AppliedRecordIds::default());
             let archive = self.record_archive.clone();
+            let covered_end = context.ledger.get_checkpoints().get_oldest_prefix().end;
             context.outbox.queue_job_after_commit(Job::new(TrafficClass::Relay, move || {
                 // Without these ids, the relay has to submit the same records again.
-                let entries =
-                    archive.read_index(0, archive.get_length() as usize).unwrap_or_default();
+                let start = (covered_end.0.max(archive.get_start().number))
+                    .max(archive.get_length().saturating_sub(MAX_LOADED_ID_COUNT));
+                let entries = archive.read_index(start, usize::MAX).unwrap_or_default();
                 JobResult::ArchivedIds(entries.into_iter().map(|(id, _)| RecordId(id)).collect())
             }));
         }

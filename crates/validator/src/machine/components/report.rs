@@ -1,8 +1,9 @@
 //! One other validator's report, as a recovering validator adopts it.
 //!
-//! A report is complete when all its pages come from one incarnation of the reporter, every record
-//! of the reporter's archive is applied here, and every reported lock is adopted. Adopting a validly
-//! signed lock early, or from a report that never completes, is as safe as voting for it.
+//! A report is complete when all its pages come from one incarnation of the reporter, the state here
+//! includes the checkpoint that they name and every record of the reporter's archive after it, and every
+//! reported lock is adopted. Adopting a validly signed lock early, or from a report that never completes,
+//! is as safe as voting for it.
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -96,6 +97,7 @@ impl Report {
         let (view, own_index) = (build_view(&page.announcements), context.signer.index);
         if self.get_step() != Some(ReportStep::Page { start: page.start })
             || page.next.is_some_and(|next| next <= page.start)
+            || page.checkpoint > context.ledger.get_checkpoints().get_newest()
             || view.get_incarnation(own_index)
                 != context.ledger.get_incarnations().get_incarnation(own_index)
         {
@@ -116,6 +118,9 @@ impl Report {
         {
             *self = Self::default();
             return;
+        }
+        if page.suffix_start.position > self.applied_prefix.position {
+            self.applied_prefix = page.suffix_start;
         }
         let locks = context.ledger.adopt_locks(&locks, context.now);
         self.next_page = page.next;

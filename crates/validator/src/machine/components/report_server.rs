@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumpay_ledger::AccountIndex;
 use quorumpay_protocol::{
-    Announcement, Incarnation, LogPosition,
+    Announcement, CheckpointRank, Incarnation, LogPosition,
     codec::get_encoded_length,
     limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     message::{Rejection, Response},
@@ -63,7 +63,8 @@ pub(crate) fn record_request_view(
 }
 
 impl ReportServer {
-    /// Sends the page from account `start`, after [`record_request_view`] has succeeded.
+    /// Sends the page from account `start`, after [`record_request_view`] has succeeded. The subject
+    /// has `checkpoint`.
     pub fn send_page(
         &mut self,
         context: &Context,
@@ -71,20 +72,28 @@ impl ReportServer {
         permit: AdmissionPermit,
         challenge: Challenge,
         start: u32,
+        checkpoint: CheckpointRank,
     ) {
         let (cutoff, ledger) =
             (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
         let (accounts, next) =
             ledger.get_locks().list_locks(AccountIndex(start), MAX_LIST_LENGTH, cutoff);
-        let mut page = ReportPage {
-            start,
-            next: next.map(|account| account.0),
-            announcements: ledger.get_incarnations().get_announcements(),
-            locks: Vec::new(),
-            archive: ledger.get_log().get_archive_cursor(),
-        };
+        let announcements = ledger.get_incarnations().get_announcements();
+        let (archive, checkpoints) =
+            (ledger.get_log().get_archive_cursor(), *ledger.get_checkpoints());
+        let prefix = checkpoints.find_prefix(checkpoint).unwrap_or(checkpoints.get_oldest_prefix());
         let signer = context.signer.clone();
         server.queue_query_after_commit(context, permit, move |archives| {
+            let (suffix_start, checkpoint) = archives.read_suffix_start(prefix)?;
+            let mut page = ReportPage {
+                start,
+                next: next.map(|account| account.0),
+                announcements,
+                locks: Vec::new(),
+                archive,
+                suffix_start,
+                checkpoint: checkpoint.max(checkpoints.get_last_installation().checkpoint),
+            };
             let mut byte_count = 0;
             for (account, locations) in accounts {
                 let lock_count = page.locks.len() + locations.len();
@@ -98,7 +107,7 @@ impl ReportServer {
                     page.locks.push(transfer);
                 }
             }
-            Ok(Response::Report(signer.sign_statement(&challenge, page)))
+            Ok(Response::Report(signer.sign_statement(&challenge, page).into()))
         });
     }
 

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use quorumpay_checkpoint::CheckpointStore;
-use quorumpay_ledger::{SlotLocation, TransferLocation, decode_lock_entry};
+use quorumpay_ledger::{
+    CheckpointTable, CoveredPrefix, SlotLocation, TransferLocation, decode_lock_entry,
+};
 use quorumpay_protocol::{
-    ArchivePosition, ChainHash, EquivocationProof, LockPosition, RecordId, SignedTransfer, Slot,
-    StateRoot,
+    ArchivePosition, ChainHash, CheckpointRank, EquivocationProof, LockPosition, RecordId,
+    SignedTransfer, Slot, StateRoot,
     checkpoint::Chunk,
     codec::get_encoded_length,
     limits::TARGET_LIST_BYTES,
@@ -76,8 +78,12 @@ impl MeteredArchives {
         Ok(slots)
     }
 
+    /// Returns `None` if the record is pruned or not yet written.
     pub fn read_record(&mut self, position: ArchivePosition) -> anyhow::Result<Option<Vec<u8>>> {
-        let payload = self.archives.records.read_entry(position.0)?.map(|entry| entry.payload);
+        let payload = match self.archives.records.read_entry(position.0) {
+            Err(StorageError::Pruned { .. }) => None,
+            result => result?.map(|entry| entry.payload),
+        };
         self.read_bytes += payload.as_ref().map_or(0, Vec::len);
         Ok(payload)
     }
@@ -88,6 +94,10 @@ impl MeteredArchives {
         let chunk = file.map(|file| file.read_chunk(index)).transpose()?;
         self.read_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.0.len());
         Ok(chunk)
+    }
+
+    pub fn is_pruned(&self, position: ArchivePosition) -> bool {
+        position.0 < self.archives.records.get_start().number
     }
 
     pub fn read_slot(&mut self, location: SlotLocation) -> anyhow::Result<SlotStatus> {
@@ -110,25 +120,44 @@ impl MeteredArchives {
         })
     }
 
+    /// Answers `ListRecords` for a client that has `checkpoint`.
     pub fn read_record_ids(
         &self,
-        start: ArchivePosition,
+        checkpoints: &CheckpointTable,
+        requested: ArchivePosition,
         limit: usize,
+        checkpoint: CheckpointRank,
     ) -> Result<RecordIds, StorageError> {
         let archive = &self.archives.records;
-        let archive_end = ArchivePosition(archive.get_length());
-        let start = start.min(archive_end);
-        let limit = limit.min(start.count_records_until(archive_end) as usize);
-        // The entry before `start` holds the chain hash at `start`.
-        let first = start.saturating_sub(1);
-        let entry_count = first.count_records_until(start) as usize + limit;
-        let mut entries = archive.read_index(first.0, entry_count)?.into_iter();
-        let chain =
-            if start > first { entries.next().map(|(_, chain)| ChainHash(chain)) } else { None };
-        Ok(RecordIds {
-            start: ArchiveCursor { position: start, chain: chain.unwrap_or_default() },
-            ids: entries.map(|(id, _)| RecordId(id)).collect(),
-            archive_end,
-        })
+        let skipped = checkpoints.find_prefix(checkpoint).filter(|prefix| prefix.end > requested);
+        let unskipped = CoveredPrefix { checkpoint: CheckpointRank::ZERO, end: requested };
+        let (start, mut checkpoint) = self.read_suffix_start(skipped.unwrap_or(unskipped))?;
+        let installation = checkpoints.get_last_installation();
+        if requested <= installation.position {
+            checkpoint = checkpoint.max(installation.checkpoint);
+        }
+        let entries = archive.read_index(start.position.0, limit)?;
+        let ids = entries.into_iter().map(|(id, _)| RecordId(id)).collect();
+        Ok(RecordIds { start, ids, archive_end: ArchivePosition(archive.get_length()), checkpoint })
+    }
+
+    /// Returns the end of `prefix`, or of the pruned prefix if that is longer, with its checkpoint.
+    pub fn read_suffix_start(
+        &self,
+        prefix: CoveredPrefix,
+    ) -> Result<(ArchiveCursor, CheckpointRank), StorageError> {
+        let archive = &self.archives.records;
+        let build_cursor = |number, chain| ArchiveCursor {
+            position: ArchivePosition(number),
+            chain: ChainHash(chain),
+        };
+        let number = prefix.end.0.min(archive.get_length());
+        match archive.read_chain(number) {
+            Err(StorageError::Pruned { .. }) => {
+                let start = archive.get_start();
+                Ok((build_cursor(start.number, start.chain), CheckpointRank(start.tag)))
+            }
+            chain => Ok((build_cursor(number, chain?), prefix.checkpoint)),
+        }
     }
 }

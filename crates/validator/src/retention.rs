@@ -1,0 +1,154 @@
+//! Deletes the oldest segments of the record archive while the archives exceed their limit.
+//!
+//! | a segment stays while | because |
+//! | --- | --- |
+//! | the second-newest checkpoint does not cover it | a peer can obtain its transfers in no other way |
+//! | it holds the last record of the durable snapshot, or a later one | a restart verifies that record, and appends from there |
+//! | a consumer lacks it, unless the disk is nearly full | history would be lost |
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::SeqCst},
+};
+
+use parking_lot::Mutex;
+use quorumpay_ledger::CoveredPrefix;
+use quorumpay_protocol::ArchivePosition;
+use quorumpay_storage::{ArchiveReader, Disk, StorageError};
+
+use crate::Settings;
+
+/// Pruning leaves the archives within this fraction of their limit.
+const SEGMENTS_PER_LIMIT: u64 = 32;
+/// About a minute of the peak. Freeing the blocks of a larger file would delay a commit's sync.
+const MAX_SEGMENT_BYTES: u64 = 256 << 20;
+/// A disk is nearly full below this multiple of `min_free_bytes`. The default gives 4 GiB, which holds
+/// a checkpoint and a snapshot of 40 million accounts.
+const NEARLY_FULL_FACTOR: u64 = 16;
+
+/// The end of the prefix of the record archive that an export or an indexer has stored.
+#[derive(Clone, Debug, Default)]
+pub struct ConsumerPosition(Arc<AtomicU64>);
+
+impl ConsumerPosition {
+    pub fn set(&self, position: ArchivePosition) {
+        self.0.store(position.0, SeqCst);
+    }
+}
+
+#[derive(Default)]
+struct Bounds {
+    covered: CoveredPrefix,
+    snapshot_record_count: u64,
+    consumers: Vec<(String, ConsumerPosition)>,
+    has_warned: bool,
+}
+
+/// Any thread may move its bounds, and the maintenance thread prunes.
+pub struct Retention {
+    records: ArchiveReader,
+    locks: ArchiveReader,
+    disk: Arc<dyn Disk>,
+    limit_bytes: Option<u64>,
+    nearly_full_bytes: u64,
+    bounds: Mutex<Bounds>,
+}
+
+impl Retention {
+    pub(crate) fn new(
+        [records, locks]: [ArchiveReader; 2],
+        disk: Arc<dyn Disk>,
+        settings: &Settings,
+    ) -> Self {
+        Self {
+            records,
+            locks,
+            disk,
+            limit_bytes: settings.archive_limit_bytes,
+            nearly_full_bytes: settings.min_free_bytes.saturating_mul(NEARLY_FULL_FACTOR),
+            bounds: Mutex::default(),
+        }
+    }
+
+    /// Keeps every record from the returned position, which starts at 0.
+    pub fn add_consumer(&self, name: impl Into<String>) -> ConsumerPosition {
+        let position = ConsumerPosition::default();
+        self.bounds.lock().consumers.push((name.into(), position.clone()));
+        position
+    }
+
+    /// `covered` is the prunable prefix of a durable state.
+    pub(crate) fn set_covered_prefix(&self, covered: CoveredPrefix) {
+        self.bounds.lock().covered = covered;
+    }
+
+    pub(crate) fn set_snapshot_record_count(&self, record_count: u64) {
+        self.bounds.lock().snapshot_record_count = record_count;
+    }
+
+    pub(crate) fn choose_segment_bytes(&self) -> Result<u64, StorageError> {
+        let limit_bytes = self.compute_limit_bytes(self.disk.get_free_bytes()?);
+        Ok((limit_bytes / SEGMENTS_PER_LIMIT).min(MAX_SEGMENT_BYTES))
+    }
+
+    /// Deletes the oldest segment if that is necessary and allowed, and returns whether it did.
+    pub fn prune_segment(&self) -> Result<bool, StorageError> {
+        let (used_bytes, free_bytes) = (self.get_used_bytes(), self.disk.get_free_bytes()?);
+        let limit_bytes = self.compute_limit_bytes(free_bytes);
+        // A disk that other files fill is no reason to delete a history that is small beside its free space.
+        let is_nearly_full = free_bytes < self.nearly_full_bytes.min(used_bytes / 4);
+
+        let mut bounds = self.bounds.lock();
+        let CoveredPrefix { checkpoint, end } = bounds.covered;
+        let safe_end = end.0.min(bounds.snapshot_record_count.saturating_sub(1));
+        let positions =
+            bounds.consumers.iter().map(|(name, position)| (position.0.load(SeqCst), name));
+        let (end, blocker) =
+            positions.min().filter(|(position, _)| *position < safe_end).map_or_else(
+                || (safe_end, "checkpoints".to_owned()),
+                |(position, name)| (position, name.clone()),
+            );
+        let segments = self.records.list_segments();
+        let prunable = segments.iter().take_while(|segment| segment.entries.end <= end);
+        let required_bytes =
+            used_bytes.saturating_sub(prunable.map(|segment| segment.byte_count).sum());
+        metrics::gauge!("quorumpay_validator_archive_bytes").set(used_bytes as f64);
+        metrics::gauge!("quorumpay_validator_archive_required_bytes").set(required_bytes as f64);
+        metrics::gauge!("quorumpay_validator_archive_limit_bytes").set(limit_bytes as f64);
+        // The two thresholds differ, so that one episode gives one warning.
+        let threshold_bytes = if bounds.has_warned { limit_bytes / 4 } else { limit_bytes / 2 };
+        let is_high = required_bytes > threshold_bytes;
+        let had_warned = std::mem::replace(&mut bounds.has_warned, is_high);
+        drop(bounds);
+        if is_high && !had_warned {
+            tracing::warn!(
+                required_bytes,
+                limit_bytes,
+                waiting_for = blocker,
+                "over half of `archive_limit_bytes` cannot be pruned yet"
+            );
+        }
+
+        if (used_bytes > limit_bytes || is_nearly_full) && self.records.prune(end, checkpoint.0)? {
+            return Ok(true);
+        }
+        let is_lost = is_nearly_full && self.records.prune(safe_end, checkpoint.0)?;
+        if is_lost {
+            tracing::error!(
+                free_bytes,
+                consumer = blocker,
+                "the archive's disk is nearly full; pruned records that a consumer has not stored"
+            );
+        }
+        Ok(is_lost)
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.records.get_byte_count() + self.locks.get_byte_count()
+    }
+
+    /// The default is half of the space that no other file uses.
+    fn compute_limit_bytes(&self, free_bytes: u64) -> u64 {
+        self.limit_bytes.unwrap_or_else(|| free_bytes.midpoint(self.get_used_bytes()))
+    }
+}
