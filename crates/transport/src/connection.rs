@@ -11,6 +11,7 @@ use tokio::net::TcpStream;
 use crate::{
     ConnectionOptions, FrameReceiver, FrameSender,
     sender::SendQueue,
+    shared_task::SharedTask,
     tls_session::{Admission, TlsSession},
     writer::Writer,
 };
@@ -31,6 +32,9 @@ pub(crate) fn start_connection(
     let (read_half, write_half) = socket.into_split();
     let writer =
         Writer { socket: write_half, session: session.clone(), queue: queue.clone(), options };
-    tokio::spawn(writer.run());
-    (FrameReceiver::new(read_half, session, queue.clone(), &options), FrameSender::new(queue))
+    let writer = SharedTask::spawn(writer.run());
+    (
+        FrameReceiver::new(read_half, session, queue.clone(), &options),
+        FrameSender::new(queue, writer),
+    )
 }

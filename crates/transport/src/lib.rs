@@ -27,6 +27,7 @@ mod options;
 mod pool;
 mod receiver;
 mod sender;
+mod shared_task;
 mod socket;
 mod tls;
 mod tls_session;

@@ -2,17 +2,20 @@
 
 use std::{
     collections::VecDeque,
+    future::poll_fn,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering},
     },
+    task::Poll,
 };
 
 use bytes::Bytes;
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
-use crate::{Buffer, Meter, SendError, TransportError};
+use crate::{Buffer, Meter, SendError, TransportError, shared_task::SharedTask};
 
 /// Charged for each queued frame in addition to its payload: its `Bytes` handle and the allocator's
 /// bookkeeping. Without it, tiny frames could occupy many times the queue's bound.
@@ -27,11 +30,12 @@ type Insertion = fn(&mut VecDeque<Bytes>, Bytes);
 #[derive(Clone)]
 pub struct FrameSender {
     queue: Arc<SendQueue>,
+    writer: Weak<SharedTask>,
 }
 
 impl FrameSender {
-    pub(crate) fn new(queue: Arc<SendQueue>) -> Self {
-        Self { queue }
+    pub(crate) fn new(queue: Arc<SendQueue>, writer: Weak<SharedTask>) -> Self {
+        Self { queue, writer }
     }
 
     /// Queues `frame` without blocking. Any thread may call it, with or without a runtime.
@@ -42,6 +46,20 @@ impl FrameSender {
     /// Like `try_send`, but `frame` overtakes the queued frames.
     pub fn try_send_urgent(&self, frame: Bytes) -> Result<(), SendError> {
         self.queue.try_push(frame, VecDeque::push_front)
+    }
+
+    /// Like `try_send` for each of `frames`, but the calling thread encrypts them, and writes as much as the
+    /// socket takes. They neither wake the connection's thread nor wait for it.
+    pub fn try_send_inline(
+        &self,
+        frames: impl IntoIterator<Item = Bytes>,
+    ) -> Result<(), SendError> {
+        let insert_frame = |frame| self.queue.try_insert(frame, VecDeque::push_back);
+        let result = frames.into_iter().try_for_each(insert_frame);
+        if let Some(writer) = self.writer.upgrade() {
+            writer.poll_inline();
+        }
+        result
     }
 
     /// Queues `frame`, waiting while the queue is full. It fails only with [`SendError::Closed`].
@@ -93,7 +111,7 @@ pub(crate) struct SendQueue {
     meter: Option<Arc<Meter>>,
     /// Set when part of a frame arrives, and cleared when it is complete.
     pub(crate) has_frame_progress: AtomicBool,
-    frame_queued: Notify,
+    writer_waker: AtomicWaker,
     capacity_released: Notify,
     close_reason: SetOnce<TransportError>,
 }
@@ -125,8 +143,12 @@ impl SendQueue {
         self.get_meter().is_some_and(Meter::is_closed)
     }
 
-    /// Admission ignores the length of `frame`, so short frames cannot starve a long one.
     fn try_push(&self, frame: Bytes, insert_frame: Insertion) -> Result<(), SendError> {
+        self.try_insert(frame, insert_frame).inspect(|()| self.writer_waker.wake())
+    }
+
+    /// Admission ignores the length of `frame`, so short frames cannot starve a long one.
+    fn try_insert(&self, frame: Bytes, insert_frame: Insertion) -> Result<(), SendError> {
         let mut state = self.state.lock();
         if state.is_closed || self.is_evicted() {
             return Err(SendError::Closed);
@@ -134,43 +156,36 @@ impl SendQueue {
         if state.queued_bytes >= self.max_queued_bytes {
             return Err(SendError::Full);
         }
-        let was_empty = state.frames.is_empty();
         let charged_bytes = get_charged_bytes(&frame);
         self.update_meter(Buffer::Send, |byte_count| byte_count + charged_bytes);
         state.queued_bytes += charged_bytes;
         insert_frame(&mut state.frames, frame);
-        drop(state);
-        if was_empty {
-            self.frame_queued.notify_one();
-        }
         Ok(())
     }
 
     /// Waits for frames and takes them until they reach `max_charged_bytes`, or returns `None` once the
     /// queue is closed and empty. Cancel-safe.
     pub(crate) async fn take_frames(&self, max_charged_bytes: usize) -> Option<VecDeque<Bytes>> {
-        loop {
-            {
-                let mut state = self.state.lock();
-                let mut charged_bytes = 0;
-                let first_excluded = state.frames.iter().position(|frame| {
-                    let is_excluded = charged_bytes >= max_charged_bytes;
-                    charged_bytes += get_charged_bytes(frame);
-                    is_excluded
-                });
-                if let Some(frame_count) = first_excluded {
-                    return Some(state.frames.drain(..frame_count).collect());
+        poll_fn(|context| {
+            let mut state = self.state.lock();
+            let mut charged_bytes = 0;
+            let first_excluded = state.frames.iter().position(|frame| {
+                let is_excluded = charged_bytes >= max_charged_bytes;
+                charged_bytes += get_charged_bytes(frame);
+                is_excluded
+            });
+            Poll::Ready(match first_excluded {
+                Some(frame_count) => Some(state.frames.drain(..frame_count).collect()),
+                // Taking the allocation too leaves an idle connection without one.
+                None if !state.frames.is_empty() => Some(std::mem::take(&mut state.frames)),
+                None if state.is_closed => None,
+                None => {
+                    self.writer_waker.register(context.waker());
+                    return Poll::Pending;
                 }
-                if !state.frames.is_empty() {
-                    // Taking the allocation too leaves an idle connection without one.
-                    return Some(std::mem::take(&mut state.frames));
-                }
-                if state.is_closed {
-                    return None;
-                }
-            }
-            self.frame_queued.notified().await;
-        }
+            })
+        })
+        .await
     }
 
     /// Drops frames that are written, and returns their capacity to the senders.
@@ -185,7 +200,7 @@ impl SendQueue {
     pub(crate) fn close(&self, reason: TransportError) {
         self.state.lock().is_closed = true;
         self.close_reason.set(reason).ok();
-        self.frame_queued.notify_one();
+        self.writer_waker.wake();
         self.capacity_released.notify_waiters();
     }
 

@@ -34,6 +34,34 @@ async fn echoed_frames_arrive_intact_and_in_order() {
 }
 
 #[tokio::test]
+async fn inline_send_needs_the_runtime_only_for_what_the_socket_refuses() {
+    let options = ConnectionOptions { max_queued_bytes: 64 << 20, ..OPTIONS };
+    let (mut receiver, _sender, server) = connect_pair(options, options).await;
+    let lengths = [140, 2].into_iter().chain([4 << 20; 8]).enumerate();
+    let frames: Vec<_> = lengths.map(|(index, length)| create_frame(index, length)).collect();
+    // A first frame makes the runtime report the socket as writable.
+    server.sender.try_send(frames[0].clone()).unwrap();
+    expect_completion(receiver.receive()).await.unwrap();
+    // The scope blocks the runtime's only thread.
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            server.sender.try_send_inline(frames[..2].to_vec()).unwrap();
+            assert_eq!(server.sender.get_queued_bytes(), 0);
+            server.sender.try_send_inline(frames[2..].to_vec()).unwrap();
+            assert!(server.sender.get_queued_bytes() > 0);
+        });
+    });
+    server.sender.close();
+    assert_eq!(server.sender.try_send_inline([frames[0].clone()]), Err(SendError::Closed));
+    for (index, expected) in frames.iter().enumerate() {
+        let frame = expect_completion(receiver.receive()).await.unwrap();
+        assert!(frame == expected, "frame {index} differs");
+    }
+    let result = expect_completion(receiver.receive()).await;
+    assert!(matches!(result, Err(TransportError::ClosedByPeer)));
+}
+
+#[tokio::test]
 async fn cancelled_receive_loses_nothing() {
     let (mut receiver, _sender, server) = connect_pair(OPTIONS, OPTIONS).await;
     let expected = create_frame(0, 4 << 20);
