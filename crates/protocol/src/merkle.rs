@@ -69,17 +69,23 @@ impl MerkleTree {
         }
         for level in &self.levels {
             for siblings in indexes.chunk_by(|left, right| left / 2 == right / 2) {
-                // The search fails only for an unpaired last node.
-                if let [index] = siblings
-                    && let Ok(position) = level.binary_search_by_key(&(index ^ 1), |node| node.0)
-                {
-                    cover.push(level[position].1);
+                // Only an unpaired last node has no sibling.
+                if let [index] = siblings {
+                    cover.extend(find_node(level, index ^ 1));
                 }
             }
             indexes.iter_mut().for_each(|index| *index /= 2);
             indexes.dedup();
         }
         cover
+    }
+}
+
+fn find_node(level: &Level, index: usize) -> Option<Hash> {
+    match level.get(index) {
+        // A complete level needs no search.
+        Some(node) if node.0 == index => Some(node.1),
+        _ => Some(level[level.binary_search_by_key(&index, |node| node.0).ok()?].1),
     }
 }
 
