@@ -55,7 +55,7 @@ pub use network::{GatewayEntry, Network, NetworkError, NetworkFile, ValidatorEnt
 pub use opening_fee::OpeningFee;
 pub use position::{ArchivePosition, CheckpointRank, LockPosition, LogPosition, Sequence};
 pub use prefixed_batch::{KEY_PREFIX_BYTES, KeyPrefix, PrefixedBatch};
-pub use quorumpay_crypto::{CoordinateHint, MISSING_HINT, SigningKey};
+pub use quorumpay_crypto::{CoordinateHint, MISSING_HINT, PreparedSignature, SigningKey};
 pub use record::{EncodedRecord, HashedRecord, Record};
 pub use slot_evidence::{ReportedTransfer, SlotEvidence};
 pub use statement::{Signature, Signed, Statement};
@@ -65,5 +65,7 @@ pub use transfer::{
 };
 pub use transfer_error::TransferError;
 pub use transfer_kind::{Nonce, Randomness, Salt, Seed, TransferKind};
-pub use vote::{Vote, VoteBody, get_certified_indexes, verify_endorsements, verify_votes};
+pub use vote::{
+    Vote, VoteBody, get_certified_indexes, prepare_votes, verify_endorsements, verify_votes,
+};
 pub use vote_list::{BatchCertificate, VoteList};

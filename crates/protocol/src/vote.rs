@@ -73,7 +73,7 @@ pub fn verify_endorsements(
 }
 
 /// Checks every rule for the votes of a certificate except their signatures, which it returns.
-pub(crate) fn prepare_votes(
+pub fn prepare_votes(
     committee: &Committee,
     batch_id: &BatchId,
     leaf_count: u16,

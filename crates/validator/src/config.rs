@@ -62,8 +62,8 @@ pub struct Config {
     /// and the validator prunes only the records that all of them have, unless its disk would fill.
     #[serde(default)]
     pub history_keys: Vec<PublicKey>,
-    /// Threads that verify the batches of listed gateways. With 0, the thread of the connections
-    /// does that, and runs the state machine too. The default is the number of cores, or 0 for one.
+    /// How many verifications of listed gateways' batches run at once. With 0, the thread of the connections
+    /// verifies them, and runs the state machine too. The default is the number of cores, or 0 for one.
     pub worker_threads: Option<usize>,
     /// The log size between two snapshots. The default grows with the number of accounts.
     pub snapshot_interval_bytes: Option<NonZero<u64>>,

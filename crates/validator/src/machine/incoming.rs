@@ -1,9 +1,7 @@
 //! A request on its way to the state machine.
 //!
-//! A listed gateway's certificates are verified here, by the thread that received them. They must
-//! apply before that gateway's next batch, so a job would put two thread switches ahead of its votes,
-//! and on the state machine's thread they would be a fifth of the work. Those of other clients are
-//! verified after their admission. That thread also looks up the accounts of its prefixed batches.
+//! The thread that receives a listed gateway's requests verifies their certificates and looks up their
+//! accounts before it takes the state machine. Those of other clients wait for their admission.
 
 use quorumpay_ledger::ResolvedAccounts;
 use quorumpay_protocol::{
@@ -45,9 +43,7 @@ impl IncomingRequest {
         let is_listed = client.role == Role::Gateway;
         let body = match body {
             Request::Certify(certificate) if is_listed => {
-                let pending = PendingCertificate::new(certificate);
-                pending.verify_votes(network.get_committee());
-                IncomingBody::Certificate(pending)
+                IncomingBody::Certificate(PendingCertificate::new(certificate))
             }
             Request::Apply(records) if is_listed => {
                 IncomingBody::Records(verify_records(records, network))
@@ -58,6 +54,18 @@ impl IncomingRequest {
             body => IncomingBody::Other(body),
         };
         Self { client, id, cost, body }
+    }
+
+    /// Saves the state machine the verification of the listed gateways' certificates among `requests`.
+    pub fn verify_certificates<'a>(
+        network: &Network,
+        requests: impl Iterator<Item = &'a mut Self>,
+    ) {
+        let certificates = requests.filter_map(|request| match &request.body {
+            IncomingBody::Certificate(pending) => Some(pending),
+            _ => None,
+        });
+        PendingCertificate::verify_together(network.get_committee(), &Vec::from_iter(certificates));
     }
 
     /// Saves the state machine the account lookups. `finder` is that of the validator that gets the request.

@@ -142,9 +142,6 @@ impl Validator {
                 return true;
             }
         }
-        if self.archive_server.dispatch_queries(&mut self.context.outbox) {
-            return true;
-        }
         if now >= self.checkpoints.get_step_time() {
             let availability = self.get_availability();
             self.checkpoints.run_step(&mut self.context, availability);
@@ -157,8 +154,17 @@ impl Validator {
         true
     }
 
+    /// Returns whether a listed gateway waits for [`Self::run_step`].
+    pub fn has_urgent_step(&self, now: Duration) -> bool {
+        let pipeline = &self.vote_pipelines[TrafficClass::Gateway as usize];
+        pipeline.get_dispatch_time(&self.scheduler).is_some_and(|time| time <= now)
+            || self.scheduler.has_ready_task(TrafficClass::Gateway)
+            || self.scheduler.has_ready_task(TrafficClass::GatewayQuery)
+    }
+
     /// Returns the next thing that the host must do.
     pub fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
+        self.archive_server.dispatch_queries(&mut self.context.outbox);
         if let Some(action) = self.context.outbox.pop_action() {
             return Some(Effect::Action(action));
         }
@@ -181,6 +187,9 @@ impl Validator {
     pub fn get_next_timeout(&self) -> Duration {
         if self.context.outbox.group_commit.is_backlogged(&self.context.ledger) {
             return self.context.now + HOUSEKEEPING_INTERVAL;
+        }
+        if TrafficClass::ALL.into_iter().any(|class| self.scheduler.has_ready_task(class)) {
+            return self.context.now;
         }
         let pipelines = self.vote_pipelines.iter();
         let dispatch_times =

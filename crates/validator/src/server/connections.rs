@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use super::{
     coalescing::WakeUpCoalescer,
     delegate_pools::DelegatePools,
+    gateway_thread::GatewayThread,
     input::{Inbox, Inboxes, Input, ReceiptTimer},
     monitoring,
     senders::Senders,
@@ -49,21 +50,24 @@ impl Connections {
     }
 
     /// Accepts connections until it is dropped. It returns only if the address cannot be bound.
-    /// Those of listed gateways move to `gateway_runtime`.
+    /// Those of listed gateways move to `gateway_threads`, if there are any.
     pub async fn serve(
         self: &Arc<Self>,
         config: &Config,
         key: &SigningKey,
         inboxes: &Inboxes,
-        gateway_runtime: &Handle,
+        gateway_threads: &[GatewayThread],
     ) -> Result<()> {
         let mut options =
             ListenerOptions::new(ConnectionOptions::new(VALIDATOR_PROTOCOL, MAX_FRAME_BYTES));
         options.connection.max_queued_bytes = MAX_QUEUED_REPLY_BYTES;
         let listed_keys = config.gateway_keys.iter().chain(&config.history_keys);
         options.listed_keys = listed_keys.chain([&config.relay_key]).map(|key| key.0).collect();
-        let gateway_keys = config.gateway_keys.iter().filter(|key| **key != config.relay_key);
-        options.runtimes = gateway_keys.map(|key| (key.0, gateway_runtime.clone())).collect();
+        let find_thread = |index: usize| gateway_threads.iter().cycle().nth(index);
+        options.runtimes = (config.gateway_keys.iter().enumerate().rev())
+            .filter(|(_, key)| **key != config.relay_key)
+            .filter_map(|(index, key)| Some((key.0, find_thread(index)?.runtime.handle().clone())))
+            .collect();
         let open_file_limit =
             raise_open_file_limit().context("cannot raise the open file limit")?;
         let descriptor_count = count_client_descriptors(open_file_limit);
@@ -99,12 +103,17 @@ impl Connections {
             let client = RequestSource { connection, role, client };
             self.senders.insert_sender(client, sender);
             let session = Session::new(client, peer_key, pools.clone());
-            let inbox = match role {
-                Role::Public | Role::Delegate => &inboxes.unlisted,
-                Role::Gateway | Role::Relay => &inboxes.main,
+            let thread = if let ClientId::Gateway(index) = client.client {
+                find_thread(index)
+            } else {
+                None
+            };
+            let (runtime, inbox) = match thread {
+                Some(GatewayThread { runtime, inbox }) => (runtime.handle().clone(), inbox),
+                None if role != Role::Relay => (Handle::current(), &inboxes.unlisted),
+                None => (Handle::current(), &inboxes.main),
             };
             let (connections, inbox) = (self.clone(), inbox.clone());
-            let runtime = if role == Role::Gateway { gateway_runtime } else { &Handle::current() };
             runtime.spawn(async move {
                 let Err(reason) = connections.read_requests(session, &mut receiver, &inbox).await;
                 tracing::debug!(%peer_address, ?role, %reason, "closed a connection");
@@ -143,7 +152,7 @@ impl Connections {
                 Ok(source) => source,
                 Err(rejection) => {
                     let response = Envelope { id: request.id, body: Response::Rejected(rejection) };
-                    self.send_reply(&RoutedResponse { connection, response });
+                    self.send_replies(vec![RoutedResponse { connection, response }]);
                     continue;
                 }
             };
@@ -162,10 +171,16 @@ impl Connections {
         }
     }
 
-    /// Queues a reply without blocking. Any thread may call it.
-    pub fn send_reply(&self, reply: &RoutedResponse) {
-        let frame = codec::encode(&reply.response);
-        monitoring::record_reply(&reply.response.body, frame.len());
-        self.senders.send_frame(reply.connection, frame.into());
+    /// Sends `replies` without blocking, those of one connection together. Any thread may call it.
+    pub fn send_replies(&self, mut replies: Vec<RoutedResponse>) {
+        let encode_reply = |reply: &RoutedResponse| {
+            let frame = codec::encode(&reply.response);
+            monitoring::record_reply(&reply.response.body, frame.len());
+            frame.into()
+        };
+        replies.sort_by_key(|reply| reply.connection);
+        for group in replies.chunk_by(|left, right| left.connection == right.connection) {
+            self.senders.send_frames(group[0].connection, group.iter().map(encode_reply));
+        }
     }
 }

@@ -9,9 +9,9 @@ use crate::{Event, IncomingRequest};
 
 /// Connections wait while this many inputs are in their queue. The state machine takes them between any
 /// two steps, and refuses the requests that exceed its budgets.
-const INBOX_CAPACITY: usize = 4096;
+pub const INBOX_CAPACITY: usize = 4096;
 /// Inputs taken between two steps, so that a flood of requests cannot stop the work on them.
-const MAX_INPUTS_PER_STEP: usize = 256;
+pub const MAX_INPUTS_PER_STEP: usize = 256;
 /// Refusing this many takes less time than one step for a gateway's batch.
 const MAX_UNLISTED_INPUTS_PER_STEP: usize = 16;
 

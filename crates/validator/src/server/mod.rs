@@ -1,24 +1,25 @@
-//! The validator process: the listed gateways' connections, all other connections, the state machine,
-//! the store and maintenance on a thread each, and a pool of workers for each class.
+//! The validator process. The gateway threads, the state thread and the store take turns at the state
+//! machine. The other threads send their events to the state thread.
 //!
 //! ```text
-//! connections --requests--> state --jobs--> workers --completions--> state
-//!                           state --commit--> store --replies--> connections
-//!                           state --snapshot chunks--> maintenance
+//! listed gateways --> gateway thread --commit--> store --> sockets
+//! other connections --requests--> state --jobs--> workers --completions--> state
+//!                                 state --snapshot chunks--> maintenance
 //! ```
 //!
-//! A validator with less than two cores has no workers for the listed gateways. One thread then serves
-//! all connections, runs the state machine and verifies those gateways' batches, which saves four
-//! wake-ups for each batch and keeps it in the cache.
+//! A validator with less than two cores has no gateway threads. One thread then serves all connections,
+//! runs the state task and verifies the listed gateways' batches.
 
 mod coalescing;
 mod connections;
 mod delegate_pools;
+mod gateway_thread;
 mod input;
 mod monitoring;
 mod router;
 mod senders;
 mod session;
+mod shared_machine;
 mod start_up;
 mod state;
 mod threads;
@@ -35,15 +36,16 @@ use tokio::runtime::Builder;
 use self::{
     coalescing::WakeUpCoalescer,
     connections::Connections,
+    gateway_thread::GatewayThread,
     input::Input,
     start_up::StartUp,
     threads::{BACKGROUND_NICENESS, Threads},
 };
 use crate::Config;
 
-/// Receiving batches and verifying certificates takes a quarter to a half of the workers' CPU time,
-/// and the workers are rarely more than half busy.
-const WORKERS_PER_GATEWAY_THREAD: usize = 4;
+/// The other half of the cores is for the kernel, the store, the other classes and backlogs. With four cores,
+/// a third thread gains nothing, and a single one saves a tenth of the CPU time for a quarter more latency.
+const WORKERS_PER_GATEWAY_THREAD: usize = 2;
 
 /// Runs the validator until SIGINT or SIGTERM.
 pub fn run(config: &Config) -> Result<()> {
@@ -86,19 +88,20 @@ pub fn run(config: &Config) -> Result<()> {
     let connections =
         Arc::new(Connections::new(start_up.network.clone(), coalescer, Some(account_finder)));
     let (threads, state) = Threads::start(components, &settings, connections.clone(), readiness)?;
-    let mut own_runtimes = None;
+    let start_thread =
+        |_| GatewayThread::start(start_up.network.clone(), Arc::downgrade(&state.machine));
+    let gateway_thread_count = settings.worker_count.div_ceil(WORKERS_PER_GATEWAY_THREAD);
+    let gateway_threads =
+        (0..gateway_thread_count).map(start_thread).collect::<Result<Vec<_>, _>>()?;
+    let mut state_runtime = None;
     if settings.worker_count > 0 {
-        let gateway_thread_count = settings.worker_count.div_ceil(WORKERS_PER_GATEWAY_THREAD);
-        own_runtimes =
-            Some([start_runtime("gateways", gateway_thread_count)?, start_runtime("state", 1)?]);
+        state_runtime = Some(start_runtime("state", 1)?);
         lower_thread_priority(BACKGROUND_NICENESS);
     }
-    let [gateway_runtime, state_runtime] =
-        own_runtimes.as_ref().map_or([&runtime; 2], <[_; 2]>::each_ref);
-    let state = state_runtime.spawn(state.run());
+    let state = state_runtime.as_ref().unwrap_or(&runtime).spawn(state.run());
     let serve = async {
         tokio::select! {
-            result = connections.serve(config, &settings.key, threads.get_inboxes(), gateway_runtime.handle()) => result?,
+            result = connections.serve(config, &settings.key, threads.get_inboxes(), &gateway_threads) => result?,
             () = shutdown => {}
         }
         // The connections stay open for the replies to admitted requests.

@@ -5,28 +5,32 @@ use std::sync::Arc;
 use flume::Sender;
 
 use super::connections::Connections;
-use crate::{Action, Job, TrafficClass};
+use crate::{Action, Job};
 
 /// Delivers actions. The admission budgets bound the job queues.
-#[derive(Clone)]
 pub struct Router {
     pub connections: Arc<Connections>,
-    /// By class. The jobs of a class without workers run on the state machine's thread.
-    pub pools: Vec<Option<Sender<Job>>>,
+    /// By class.
+    pub pools: Vec<Sender<Job>>,
 }
 
 impl Router {
-    pub fn has_workers(&self, class: TrafficClass) -> bool {
-        self.pools[class as usize].is_some()
+    /// Sends the replies among `actions`, and returns the jobs.
+    pub fn send_replies(&self, actions: Vec<Action>) -> Vec<Job> {
+        let (mut replies, mut jobs) = (Vec::new(), Vec::new());
+        for action in actions {
+            match action {
+                Action::Reply(reply) => replies.push(reply),
+                Action::Job(job) => jobs.push(job),
+            }
+        }
+        self.connections.send_replies(replies);
+        jobs
     }
 
-    pub fn route_action(&self, action: Action) {
-        match action {
-            Action::Reply(reply) => self.connections.send_reply(&reply),
-            Action::Job(job) => {
-                let pool = self.pools[job.get_class() as usize].as_ref();
-                pool.expect("no commit holds a job of a class without workers").send(job).ok();
-            }
+    pub fn start_jobs(&self, jobs: Vec<Job>) {
+        for job in jobs {
+            self.pools[job.get_class() as usize].send(job).ok();
         }
     }
 }

@@ -5,31 +5,36 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 use quorumpay_transport::FrameSender;
 
-use crate::{ConnectionId, RequestSource};
+use crate::{ConnectionId, RequestSource, Role};
 
 #[derive(Default)]
 pub struct Senders {
-    senders: RwLock<HashMap<ConnectionId, FrameSender>>,
+    senders: RwLock<HashMap<ConnectionId, (Role, FrameSender)>>,
 }
 
 impl Senders {
     pub fn insert_sender(&self, client: RequestSource, sender: FrameSender) {
-        self.senders.write().insert(client.connection, sender);
+        self.senders.write().insert(client.connection, (client.role, sender));
         metrics::gauge!("quorumpay_validator_connections").increment(1);
     }
 
     /// Also discards the queued frames, which nobody will read.
     pub fn remove_sender(&self, connection: ConnectionId) {
-        if let Some(sender) = self.senders.write().remove(&connection) {
+        if let Some((_, sender)) = self.senders.write().remove(&connection) {
             sender.abort();
             metrics::gauge!("quorumpay_validator_connections").decrement(1);
         }
     }
 
-    /// Queues `frame` without blocking, or disconnects a client whose queue is full.
-    pub fn send_frame(&self, connection: ConnectionId, frame: Bytes) {
-        let Some(sender) = self.senders.read().get(&connection).cloned() else { return };
-        if sender.try_send(frame).is_err() {
+    /// Sends `frames` without blocking, or disconnects a client whose queue is full. A listed gateway's
+    /// thread may be verifying a batch, so the caller writes to its socket.
+    pub fn send_frames(&self, connection: ConnectionId, mut frames: impl Iterator<Item = Bytes>) {
+        let Some((role, sender)) = self.senders.read().get(&connection).cloned() else { return };
+        let result = match role {
+            Role::Gateway => sender.try_send_inline(frames),
+            _ => frames.try_for_each(|frame| sender.try_send(frame)),
+        };
+        if result.is_err() {
             sender.abort();
         }
     }

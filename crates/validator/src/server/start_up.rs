@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use quorumpay_protocol::Network;
 use quorumpay_service::{Clock, Readiness, lower_thread_priority, start_runtime};
 use quorumpay_storage::FileLock;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Runtime;
 
 use super::{
     connections::Connections,
@@ -123,14 +123,13 @@ impl StartUp {
                 let Some(Input::Request(request, _)) = inputs.receive_input().await else {
                     continue;
                 };
-                connections.send_reply(&standby.handle_request(Clock::new().now(), request));
+                connections.send_replies(vec![standby.handle_request(Clock::new().now(), request)]);
                 report_progress(standby.get_active_count());
             }
             tracing::warn!("a quorum of others is active; starting a recovery");
         };
-        let runtime = Handle::current();
         tokio::select! {
-            result = connections.serve(&self.config, key, &inboxes, &runtime) => result,
+            result = connections.serve(&self.config, key, &inboxes, &[]) => result,
             () = answer_requests => Ok(()),
         }
     }

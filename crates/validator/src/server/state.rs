@@ -1,89 +1,64 @@
-//! The task that runs the state machine.
+//! The task that runs the state machine's timers, and its steps for everyone but the listed gateways.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use flume::Sender;
-use quorumpay_service::{Clock, Readiness, read_unix_time};
-use tokio::{task::yield_now, time::timeout_at};
+use quorumpay_service::Readiness;
+use tokio::{task::yield_now, time::sleep_until};
 
-use super::{
-    input::{Input, Inputs, ReceiptTimer},
-    monitoring,
-    router::Router,
-};
-use crate::{Action, Commit, Effect, Event, Validator};
+use super::{input::Inputs, monitoring, shared_machine::SharedMachine};
 
 /// How long the task runs before the connections on its thread, if there are any, get their turn.
 const TIME_SLICE: Duration = Duration::from_micros(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
-/// How long admitted requests may take to finish at shutdown.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct StateTask {
-    pub validator: Validator,
+    /// The other threads hold weak references, and so end with this task.
+    pub machine: Arc<SharedMachine>,
     pub inputs: Inputs,
-    pub commits: Sender<Commit>,
-    pub chunks: Sender<Option<Vec<u8>>>,
-    pub router: Router,
     pub readiness: Readiness,
+    /// Whether it replaces the gateway threads.
+    pub serves_gateways: bool,
 }
 
 impl StateTask {
-    /// Runs until [`Input::Stop`], and then until the admitted requests are answered.
-    pub async fn run(mut self) {
-        let clock = Clock::new();
-        let (mut next_status, mut slice_end) = (Duration::ZERO, Duration::ZERO);
-        let (mut stop_deadline, mut has_work) = (None, true);
-        while stop_deadline.is_none_or(|time| !self.validator.is_idle() && clock.now() < time) {
-            let mut first = None;
-            if !has_work && self.inputs.is_empty() {
-                let deadline = clock.to_instant(self.validator.get_next_timeout());
-                first = timeout_at(deadline, self.inputs.receive_input()).await.ok().flatten();
+    /// Runs until `Input::Stop`, and then until the admitted requests are answered.
+    pub async fn run(self) {
+        let Self { machine, mut inputs, readiness, serves_gateways } = self;
+        let SharedMachine { clock, router, work_due, .. } = &*machine;
+        let [mut wake_time, mut status_time, mut slice_end] = [Duration::ZERO; 3];
+        let (mut first_input, mut is_finished) = (None, false);
+        while !is_finished {
+            if first_input.is_none() && inputs.is_empty() && clock.now() < wake_time {
+                tokio::select! {
+                    input = inputs.receive_input() => first_input = input,
+                    () = work_due.notified() => {}
+                    () = sleep_until(clock.to_instant(wake_time)) => {}
+                }
                 slice_end = clock.now() + TIME_SLICE;
             } else if clock.now() >= slice_end {
                 yield_now().await;
                 slice_end = clock.now() + TIME_SLICE;
             }
-            let now = clock.now();
-            self.validator.set_unix_time(read_unix_time());
-            for input in first.into_iter().chain(self.inputs.take_queued()) {
-                match input {
-                    Input::Request(..) if stop_deadline.is_some() => {}
-                    Input::Request(request, timer) => {
-                        if let Some(ReceiptTimer { received_at, histogram }) = timer {
-                            histogram.record(received_at.elapsed());
-                        }
-                        self.validator.handle_event(now, Event::Request(request));
-                    }
-                    Input::Event(event) => self.validator.handle_event(now, event),
-                    Input::ContinueSnapshot { base_row_count } => {
-                        self.chunks.send(self.validator.continue_snapshot(base_row_count)).ok();
-                    }
-                    Input::Stop => stop_deadline = Some(now + DRAIN_TIMEOUT),
+            let mut status = None;
+            let step_inputs = first_input.take().into_iter().chain(inputs.take_queued());
+            let jobs = machine.run_turn(step_inputs, |state, now| {
+                let validator = &mut state.validator;
+                validator.run_step(now);
+                wake_time = validator.get_next_timeout();
+                state.wake_time = wake_time;
+                is_finished =
+                    state.stop_deadline.is_some_and(|time| validator.is_idle() || now >= time);
+                if now >= status_time {
+                    (status, status_time) = (Some(validator.get_status()), now + STATUS_INTERVAL);
                 }
+            });
+            match serves_gateways {
+                true => first_input = machine.run_jobs(jobs),
+                false => router.start_jobs(jobs),
             }
-            has_work = self.validator.run_step(now) | self.run_effects(&clock);
-            if now >= next_status {
-                monitoring::record_status(&self.validator.get_status(), &self.readiness);
-                next_status = now + STATUS_INTERVAL;
+            if let Some(status) = status {
+                monitoring::record_status(&status, &readiness);
             }
         }
-    }
-
-    /// Carries out the effects that are due, and returns whether a job ran here. It then leaves the
-    /// commit to the next call, so that batches which arrived meanwhile can share it.
-    fn run_effects(&mut self, clock: &Clock) -> bool {
-        while let Some(effect) = self.validator.poll_effect(clock.now()) {
-            match effect {
-                Effect::Action(Action::Job(job)) if !self.router.has_workers(job.get_class()) => {
-                    let completion = job.run();
-                    self.validator.handle_event(clock.now(), Event::Completed(completion));
-                    return true;
-                }
-                Effect::Action(action) => self.router.route_action(action),
-                Effect::Commit(commit) => drop(self.commits.send(commit)),
-            }
-        }
-        false
     }
 }

@@ -1,19 +1,21 @@
 //! The threads that carry out the state machine's effects.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, Weak},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
-use quorumpay_service::{Readiness, lower_thread_priority};
+use quorumpay_service::{Clock, Readiness, lower_thread_priority};
+use tokio::sync::Notify;
 
 use super::{
     connections::Connections,
     input::{Inbox, Inboxes, Input, create_queues},
     router::Router,
+    shared_machine::{MachineState, SharedMachine},
     state::StateTask,
 };
 use crate::{
@@ -52,22 +54,27 @@ impl Threads {
         let mut router = Router { connections, pools: Vec::new() };
         for class in TrafficClass::ALL {
             let ((pool, jobs), worker_count) = (unbounded(), settings.get_worker_count(class));
-            router.pools.push((worker_count > 0).then_some(pool));
-            for _ in 0..worker_count {
+            router.pools.push(pool);
+            for _ in 0..worker_count.max(1) {
                 let (name, jobs) = (format!("{class:?}-worker").to_lowercase(), jobs.clone());
                 threads.spawn(&name, move |inbox| run_worker(class, &jobs, inbox))?;
             }
         }
         let ((commits, commit_receiver), (snapshot_sender, snapshots)) = (bounded(1), bounded(1));
         let (chunks, chunk_receiver) = bounded(1);
-        let store_router = router.clone();
+        let state =
+            MachineState { validator, wake_time: Duration::ZERO, stop_deadline: None }.into();
+        let (clock, work_due) = (Clock::new(), Notify::new());
+        let machine = Arc::new(SharedMachine { state, clock, router, commits, chunks, work_due });
+        let store_machine = Arc::downgrade(&machine);
         threads.spawn("maintenance", move |inbox| {
             run_maintenance(maintenance, &snapshots, &chunk_receiver, inbox)
         })?;
-        threads.spawn("store", move |inbox| {
-            run_store(store, &commit_receiver, &store_router, &snapshot_sender, inbox)
+        threads.spawn("store", move |_| {
+            run_store(store, &commit_receiver, &store_machine, &snapshot_sender)
         })?;
-        Ok((threads, StateTask { validator, inputs, commits, chunks, router, readiness }))
+        let serves_gateways = settings.worker_count == 0;
+        Ok((threads, StateTask { machine, inputs, readiness, serves_gateways }))
     }
 
     /// Starts a thread whose error ends the process: after a failed sync, only a restart from the disk
@@ -100,9 +107,8 @@ impl Threads {
 fn run_store(
     mut store: LedgerStore,
     commits: &Receiver<Commit>,
-    router: &Router,
+    machine: &Weak<SharedMachine>,
     snapshots: &Sender<SnapshotRequest>,
-    inbox: &Inbox,
 ) -> Result<()> {
     let sync_seconds = metrics::histogram!("quorumpay_validator_commit_seconds");
     let written_bytes = metrics::counter!("quorumpay_validator_log_bytes_total");
@@ -113,8 +119,10 @@ fn run_store(
             sync_seconds.record(started_at.elapsed());
             written_bytes.increment(log_bytes as u64);
         }
-        inbox.blocking_send(Input::Event(Event::Committed)).ok();
-        committed.actions.into_iter().for_each(|action| router.route_action(action));
+        let Some(machine) = machine.upgrade() else { break };
+        let mut jobs = machine.router.send_replies(committed.actions);
+        jobs.extend(machine.run_turn([Input::Event(Event::Committed)], |_, _| {}));
+        machine.router.start_jobs(jobs);
         if let Some(request) = committed.snapshot {
             snapshots.send(request).ok();
         }

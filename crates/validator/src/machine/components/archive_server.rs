@@ -95,9 +95,8 @@ impl ArchiveServer {
         }
     }
 
-    /// Hands jobs to the workers, and returns whether there was one.
-    pub fn dispatch_queries(&mut self, outbox: &mut Outbox) -> bool {
-        let mut has_dispatched = false;
+    /// Hands jobs to the workers.
+    pub fn dispatch_queries(&mut self, outbox: &mut Outbox) {
         while let Some((permit, job)) = self.queues.iter_mut().find_map(QueryQueue::start_job) {
             let mut archives = MeteredArchives::new(self.archives.clone());
             outbox.start_job(Job::new(permit.class, move || {
@@ -105,9 +104,7 @@ impl ArchiveServer {
                 let result = job(permit, &mut archives);
                 JobResult::Query(result.into(), client, archives.get_read_bytes())
             }));
-            has_dispatched = true;
         }
-        has_dispatched
     }
 
     pub fn finish_query(&mut self, class: TrafficClass, client: ClientId, read_bytes: usize) {

@@ -25,8 +25,9 @@ use crate::machine::{
 
 /// Beyond this many signatures, a larger job gains little per signature and adds latency.
 const TARGET_JOB_TRANSFERS: usize = 2048;
-/// This many go to an idle worker at once, so that the batches of one tick are verified in parallel.
-const MIN_PARALLEL_JOB_TRANSFERS: usize = 256;
+/// This many go to an idle worker at once, so that a backlog is verified in parallel. A signature costs a
+/// fifth less among 768 than among 256.
+const MIN_PARALLEL_JOB_TRANSFERS: usize = 768;
 /// Unlisted clients send batches of one. Collecting them lets them share one multi-scalar
 /// multiplication, which makes a signature several times cheaper, and the wake-ups of their jobs. Each
 /// batch of a job delays the next job by this much, so the interval grows above 2,000 batches/s.

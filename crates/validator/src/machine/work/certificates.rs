@@ -4,8 +4,8 @@ use std::cell::OnceCell;
 
 use quorumpay_ledger::{RecordConverter, ResolvedAccounts};
 use quorumpay_protocol::{
-    BatchCertificate, Committee, EncodedRecord, HashedRecord, Network, Record, RecordId,
-    compact::CompactRecord, verify_votes,
+    BatchCertificate, Committee, EncodedRecord, HashedRecord, Network, PreparedSignature, Record,
+    RecordId, compact::CompactRecord, prepare_votes,
 };
 
 /// A certified record. One that arrived in the compact form has its genesis accounts resolved.
@@ -28,10 +28,35 @@ impl PendingCertificate {
     /// Returns the least leaf count for which the votes are valid, if there is one.
     pub fn verify_votes(&self, committee: &Committee) -> Option<u16> {
         *self.min_leaf_count.get_or_init(|| {
-            let BatchCertificate { batch_id, votes } = &self.certificate;
-            let leaf_count = votes.iter().map(|vote| vote.body.refused.get_end() as u16).max()?;
-            verify_votes(committee, batch_id, leaf_count, votes).ok().map(|_| leaf_count)
+            let (leaf_count, signatures) = self.prepare_votes(committee)?;
+            committee.get_prepared_keys().verify_batch(&signatures).then_some(leaf_count)
         })
+    }
+
+    /// Does [`Self::verify_votes`] for each of `certificates`. Four cost twice as much as one.
+    pub fn verify_together(committee: &Committee, certificates: &[&Self]) {
+        let (mut signatures, mut leaf_counts) = (Vec::new(), Vec::new());
+        for pending in certificates {
+            let (leaf_count, prepared) = pending.prepare_votes(committee).unzip();
+            signatures.extend(prepared.into_iter().flatten());
+            leaf_counts.push(leaf_count);
+        }
+        let is_valid =
+            signatures.is_empty() || committee.get_prepared_keys().verify_batch(&signatures);
+        for (pending, leaf_count) in certificates.iter().zip(leaf_counts) {
+            if is_valid {
+                pending.min_leaf_count.set(leaf_count).ok();
+            } else {
+                pending.verify_votes(committee);
+            }
+        }
+    }
+
+    /// Returns the least leaf count and the signatures, if the votes obey every other rule.
+    fn prepare_votes(&self, committee: &Committee) -> Option<(u16, Vec<PreparedSignature>)> {
+        let BatchCertificate { batch_id, votes } = &self.certificate;
+        let leaf_count = votes.iter().map(|vote| vote.body.refused.get_end() as u16).max()?;
+        Some((leaf_count, prepare_votes(committee, batch_id, leaf_count, votes).ok()?))
     }
 }
 
@@ -64,4 +89,29 @@ pub(crate) fn verify_compact_records(
         Some(VerifiedRecord { hashed, resolved_accounts })
     });
     checked.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::{BatchId, VoteBody, testing::TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn invalid_certificate_fails_alone_in_a_shared_verification() {
+        let test = TestNetwork::new(4, &[1]);
+        let create_certificate = |vote_count, signed_id| {
+            let body = VoteBody { refused: [4].into_iter().collect(), ..VoteBody::default() };
+            let sign_vote =
+                |signer| test.sign_vote(signer, &BatchId([signed_id; 32]), body.clone());
+            let votes = Vec::from_iter((0..vote_count).map(sign_vote)).into();
+            PendingCertificate::new(BatchCertificate { batch_id: BatchId([0; 32]), votes })
+        };
+        for (vote_count, signed_id, expected) in [(4, 0, Some(5)), (2, 0, None), (3, 1, None)] {
+            let pending = [create_certificate(vote_count, signed_id), create_certificate(3, 0)];
+            PendingCertificate::verify_together(test.network.get_committee(), &pending.each_ref());
+            let results = pending.map(|pending| pending.min_leaf_count.into_inner());
+            assert_eq!(results, [Some(expected), Some(Some(5))]);
+        }
+    }
 }
