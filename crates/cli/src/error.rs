@@ -127,23 +127,26 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         | ZeroAmount
         | InvalidRecipient
         | WrongNetwork { .. }
+        | WrongDevice { .. }
+        | AlreadySigned(_)
         | NotFound(_)
         | AlreadyExists(_)
         | InsecureMode { .. }
         | MalformedKey(_) => ErrorKind::InvalidInput,
         InvalidCertificate(_) | NotRecipient => ErrorKind::VerificationFailed,
         InsufficientFunds { .. } => ErrorKind::InsufficientFunds,
-        NotSent(_) => ErrorKind::NotSent,
+        NotSent(_) | Cancelled(_) | SignerFailed(_) => ErrorKind::NotSent,
         Timeout(_) => ErrorKind::Unfinished,
         PossibleRepeat { .. } => ErrorKind::NotConfirmed,
         HistoryUnavailable(_) => ErrorKind::Unavailable,
-        InUse(_) => ErrorKind::WalletInUse,
+        InUse(_) | Fenced => ErrorKind::WalletInUse,
         Indeterminate(_) | NeedsRestore | RestoreUnconfirmed { .. } => ErrorKind::NeedsRestore,
         KeyConflict(_) => ErrorKind::IdempotencyConflict,
         PassphraseRequired(_) | WrongPassphrase(_) => ErrorKind::Passphrase,
         QueueFull(_)
         | TooManyCertificates
         | UnsupportedVersion { .. }
+        | WrongKey
         | Corrupt(_)
         | Io(_)
         | Stopped => ErrorKind::Other,

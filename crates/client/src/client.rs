@@ -176,7 +176,17 @@ impl Client {
 
     /// Asks every validator about `slot`, and fails without a quorum of replies.
     pub async fn query_slot(&self, slot: Slot, proof: SlotProof) -> Result<SlotReport, Failure> {
-        match self.execute(Operation::QuerySlot { slot, proof, nonce: rand::random() }).await {
+        self.query_signed_slot(slot, proof, rand::random()).await
+    }
+
+    /// Like [`Self::query_slot`], with the caller's random `nonce`.
+    pub async fn query_signed_slot(
+        &self,
+        slot: Slot,
+        proof: SlotProof,
+        nonce: [u8; 16],
+    ) -> Result<SlotReport, Failure> {
+        match self.execute(Operation::QuerySlot { slot, proof, nonce }).await {
             Reply::Slot(report) => Ok(report),
             reply => Err(get_failure(&reply)),
         }

@@ -54,5 +54,5 @@ pub use reply::{
     CertifiedTransfer, Completion, Failure, Outcome, PendingReason, Refusal, Reply, SlotReport,
 };
 pub use validator_set::ValidatorSet;
-pub use verifier::{Verifier, remove_forged_reads};
+pub use verifier::{Verifier, remove_forged_reads, remove_forged_statements};
 pub use voting::views::Announcements;

@@ -160,7 +160,7 @@ pub fn remove_forged_reads(
 }
 
 /// Keeps the validly signed statements of distinct validators.
-pub(crate) fn remove_forged_statements<T: Statement>(
+pub fn remove_forged_statements<T: Statement>(
     network: &Network,
     context: &T::Context,
     statements: &mut Vec<Signed<T>>,

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::HashBatch;
 
 use crate::{
-    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, RecordId, Salt, Transfer,
-    TransferHeader, TransferId, TransferKind, VoteList,
+    BatchTree, CertificateError, Domain, Hash, IndexSet, Network, Output, RecordId, Salt, Slot,
+    Transfer, TransferHeader, TransferId, TransferKind, VoteList,
     codec::{self, DecodeError, read_list},
     limits::MAX_BATCH_TRANSFERS,
     merkle::MerkleTree,
@@ -161,6 +161,12 @@ pub enum CertificateFile {
     Payment(PaymentCertificate),
 }
 
+impl From<Certificate> for CertificateFile {
+    fn from(certificate: Certificate) -> Self {
+        Self::Transfer(certificate)
+    }
+}
+
 impl CertificateFile {
     const MAGIC: [u8; 4] = *b"QPCF";
     /// Version 2 adds kind 1 and shared refused sets. Its decoder reads version 1 too.
@@ -177,6 +183,22 @@ impl CertificateFile {
             _ => "not a certificate file".into(),
         };
         Err(codec::build_decode_error(reason).into())
+    }
+
+    pub fn get_slot(&self) -> &Slot {
+        match self {
+            Self::Transfer(certificate) => certificate.transfer.get_slot(),
+            Self::Payment(payment) => &payment.header.slot,
+        }
+    }
+
+    /// Iterates over the outputs that the file discloses, each with its index in the transfer.
+    pub fn iter_outputs(&self) -> impl Iterator<Item = (u16, &Output)> {
+        let (first_index, outputs) = match self {
+            Self::Transfer(certificate) => (0, certificate.transfer.get_outputs()),
+            Self::Payment(payment) => (payment.output_index, std::slice::from_ref(&payment.output)),
+        };
+        (first_index..=u16::MAX).zip(outputs)
     }
 
     pub fn verify(&self, network: &Network) -> Result<TransferId, CertificateError> {

@@ -5,12 +5,13 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use quorumpay_protocol::{Certificate, limits::MAX_OUTPUTS};
+use quorumpay_protocol::{Certificate, CertificateFile, limits::MAX_OUTPUTS};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
     Action, ActionResult, Effects, IdempotencyKey, Payment, PaymentStatus, PendingPayment,
-    Progress, Receipt, RestorePolicy, Store, WalletError, WalletHandle, WalletMachine,
+    Progress, Receipt, RestorePolicy, Store, UnfinishedPayment, WalletError, WalletHandle,
+    WalletMachine,
 };
 
 /// The commands of one step: enough to fill a transfer. Further callers wait.
@@ -21,10 +22,12 @@ type Responder<T> = oneshot::Sender<Result<T, WalletError>>;
 pub(crate) enum Command {
     Enqueue(Vec<Payment>),
     EnqueueWithDeadline(Payment, Duration),
+    ListUnfinished(oneshot::Sender<Vec<UnfinishedPayment>>),
+    Cancel(Vec<IdempotencyKey>),
     ConfirmRepeats(Vec<IdempotencyKey>),
     Import(Vec<Certificate>),
     AcceptMissingHistory,
-    Receive(Box<Certificate>),
+    Receive(Box<CertificateFile>),
     QueryState,
     Deliver,
     Restore(RestorePolicy),
@@ -37,6 +40,12 @@ pub(crate) type Call = (Command, Responder<Vec<PendingPayment>>);
 pub struct StepInput {
     calls: Vec<Call>,
     result: Option<ActionResult>,
+}
+
+impl StepInput {
+    pub fn has_failed_action(&self) -> bool {
+        matches!(self.result, Some(ActionResult::Failed(_)))
+    }
 }
 
 /// The outputs of one step, which no caller has seen yet.
@@ -90,9 +99,39 @@ impl<S: Store> Dispatcher<S> {
         Some(StepInput { calls, result })
     }
 
+    /// Reads or announces every entry of the store that the step of `input` will read. A read that
+    /// fails hides those that depend on it.
+    pub fn prefetch_input(&self, input: &StepInput) {
+        let state = &self.machine.state;
+        for (command, _) in &input.calls {
+            match command {
+                Command::Enqueue(payments) => {
+                    payments.iter().for_each(|each| state.prefetch_payment(each))
+                }
+                Command::EnqueueWithDeadline(payment, _) => state.prefetch_payment(payment),
+                Command::Cancel(keys) => keys.iter().for_each(|key| state.prefetch_number(key)),
+                Command::Import(certificates) => (certificates.iter())
+                    .for_each(|each| state.prefetch_unresolved(each.transfer.get_slot().sequence)),
+                Command::ListUnfinished(_)
+                | Command::ConfirmRepeats(_)
+                | Command::AcceptMissingHistory
+                | Command::Receive(_)
+                | Command::QueryState
+                | Command::Deliver
+                | Command::Restore(_) => {}
+            }
+        }
+    }
+
+    /// Makes `error` the result of every call.
+    pub fn stop_with_error(self, error: WalletError) {
+        let _ = self.progress.send(Err(error));
+    }
+
     /// Passes `input` to the machine, and commits.
-    pub fn execute_step(&mut self, now: Duration, input: StepInput) -> Step {
-        // Commands go first: a key that this step finishes must not be queued again in it.
+    pub fn execute_step(&mut self, now: Duration, mut input: StepInput) -> Step {
+        // A key that this step finishes must not be queued again in it, so what finishes keys goes last.
+        input.calls.sort_by_key(|(command, _)| matches!(command, Command::Cancel(_)));
         let answers = (input.calls.into_iter())
             .map(|(command, responder)| (responder, self.execute_command(command)))
             .collect();
@@ -134,6 +173,10 @@ impl<S: Store> Dispatcher<S> {
                 let status = self.machine.enqueue_with_deadline(&payment, deadline)?;
                 return Ok(vec![self.add_waiter(payment.key, status)]);
             }
+            Command::ListUnfinished(responder) => {
+                drop(responder.send(self.machine.list_unfinished()))
+            }
+            Command::Cancel(keys) => self.machine.cancel_payments(&keys)?,
             Command::ConfirmRepeats(keys) => self.machine.confirm_repeats(keys),
             Command::Import(certificates) => {
                 certificates.iter().try_for_each(|each| self.machine.import_certificate(each))?;

@@ -1,8 +1,9 @@
 //! The crate's error type.
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{fmt::Display, io, path::PathBuf, sync::Arc};
 
 use quorumpay_protocol::{Amount, CertificateError, NetworkId};
+use serde::Serialize;
 
 use crate::{
     IdempotencyKey, Obstacle,
@@ -31,7 +32,15 @@ pub enum WalletError {
     /// The wallet holds the payment, and makes it exactly once, after a restart too.
     #[error("the payment is not final at its timeout, and the wallet keeps it: {}", describe_delay(.0))]
     Timeout(Option<Obstacle>),
-    /// Nothing was queued. [`Wallet::confirm_repeats`](crate::Wallet::confirm_repeats) permits `keys`.
+    /// The wallet has forgotten the payment, so its idempotency key can be used again.
+    #[error("payment {0:?} was cancelled before it was signed")]
+    Cancelled(IdempotencyKey),
+    #[error("payment {0:?} is signed or finished, so nothing was cancelled")]
+    AlreadySigned(IdempotencyKey),
+    /// The wallet has forgotten the payment, so its idempotency key can be used again.
+    #[error("the signer failed, and the payment will not be made: {0}")]
+    SignerFailed(String),
+    /// Nothing was queued. [`confirm_repeats`](crate::WalletHandle::confirm_repeats) permits `keys`.
     #[error(
         "{} new payment(s) may repeat what another copy of this wallet has paid: {}",
         keys.len(),
@@ -68,6 +77,12 @@ pub enum WalletError {
     TooManyCertificates,
     #[error("the wallet belongs to network {expected}, but the network file has the id {actual}")]
     WrongNetwork { expected: NetworkId, actual: NetworkId },
+    #[error("the wallet's store belongs to another key")]
+    WrongKey,
+    #[error("the wallet is device {expected}, and cannot become device {actual}")]
+    WrongDevice { expected: u8, actual: u8 },
+    #[error("another writer has committed to the wallet's store, so this one has stopped")]
+    Fenced,
     #[error("{0} is not a wallet: it has no wallet.toml")]
     NotFound(PathBuf),
     #[error("{0} already exists, and a key is never overwritten")]
@@ -92,7 +107,27 @@ pub enum WalletError {
     Stopped,
 }
 
-fn describe_delay(obstacle: &Option<Obstacle>) -> String {
+/// Why a request to a gateway, an indexer or a signer has no result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[error("{code}: {detail}")]
+pub struct RequestError {
+    /// The code of an HTTP problem document, or the client's own, such as `unreachable`.
+    pub code: String,
+    pub detail: String,
+}
+
+impl RequestError {
+    pub fn new(code: &str, detail: impl Display) -> Self {
+        Self { code: code.into(), detail: detail.to_string() }
+    }
+
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.code == "outcome_unknown"
+    }
+}
+
+/// Returns the cause of a timeout.
+pub fn describe_delay(obstacle: &Option<Obstacle>) -> String {
     obstacle.as_ref().map_or("the network has not answered".into(), Obstacle::to_string)
 }
 

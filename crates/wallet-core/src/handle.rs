@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::Certificate;
+use quorumpay_protocol::{Certificate, CertificateFile};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    IdempotencyKey, Payment, Progress, Receipt, RestorePolicy, RestoreState, WalletError,
+    IdempotencyKey, Payment, Progress, Receipt, RestorePolicy, RestoreState, UnfinishedPayment,
+    WalletError,
     dispatcher::{Call, Command},
     pending_payment::{PendingPayment, ProgressReceiver, get_stop_reason},
 };
@@ -63,6 +64,19 @@ impl WalletHandle {
         self.send_command(Command::Enqueue(payments)).await
     }
 
+    /// Returns the payments that the wallet holds, in the order in which it will make them.
+    pub async fn list_unfinished(&self) -> Result<Vec<UnfinishedPayment>, WalletError> {
+        let (responder, payments) = oneshot::channel();
+        self.send_command(Command::ListUnfinished(responder)).await?;
+        payments.await.map_err(|_| get_stop_reason(&self.progress))
+    }
+
+    /// Durably drops the unsigned payments with `keys` and frees those keys, or fails with
+    /// [`WalletError::AlreadySigned`] and drops none.
+    pub async fn cancel_payments(&self, keys: Vec<IdempotencyKey>) -> Result<(), WalletError> {
+        self.send_command(Command::Cancel(keys)).await.map(drop)
+    }
+
     /// Waits until no payment is unfinished and the proven balance is fresh.
     pub async fn synchronize(&self) -> Result<Progress, WalletError> {
         self.wait_for_progress(|progress| progress.unfinished_count == 0).await?;
@@ -112,8 +126,11 @@ impl WalletHandle {
 
     /// Stores the certificate of a payment to this account, and waits until a quorum of validators
     /// has provably applied it.
-    pub async fn receive_certificate(&self, certificate: Certificate) -> Result<(), WalletError> {
-        self.send_command(Command::Receive(certificate.into())).await?;
+    pub async fn receive_certificate(
+        &self,
+        certificate: impl Into<CertificateFile>,
+    ) -> Result<(), WalletError> {
+        self.send_command(Command::Receive(Box::new(certificate.into()))).await?;
         self.deliver_certificates().await
     }
 
@@ -127,6 +144,11 @@ impl WalletHandle {
     /// Returns the durable state, with the reason for any delay.
     pub fn get_progress(&self) -> Result<Progress, WalletError> {
         self.progress.borrow().clone()
+    }
+
+    /// Waits until the wallet has stopped, as it does when its store fails.
+    pub async fn wait_until_stopped(&self) {
+        self.calls.closed().await;
     }
 
     async fn send_command(&self, command: Command) -> Result<Vec<PendingPayment>, WalletError> {

@@ -11,16 +11,19 @@ mod limits;
 mod machine;
 mod payment;
 mod pending_payment;
+mod signing;
 mod store;
 
 pub use dispatcher::{Dispatcher, Step, StepInput};
-pub use error::WalletError;
+pub use error::{RequestError, WalletError, describe_delay};
 pub use handle::WalletHandle;
 pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
 pub use machine::{
     Action, ActionResult, Effects, KeyOrigin, Obstacle, Progress, RestorePolicy, RestoreState,
-    StateQuery, StateReply, WalletMachine, initialize_store,
+    StateQuery, StateReply, StoreContents, StoredStatus, WalletMachine, import_store,
+    initialize_store, verify_slot_report,
 };
-pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt};
+pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt, UnfinishedPayment};
 pub use pending_payment::PendingPayment;
-pub use store::{MemoryStore, Store, WriteBatch};
+pub use signing::{AccountKey, SIGNER_TIMEOUT, sign_account_query};
+pub use store::{Fence, MemoryStore, Store, WriteBatch};

@@ -66,6 +66,13 @@ impl Payment {
     }
 }
 
+/// A payment that a wallet holds. It can be cancelled until it is signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnfinishedPayment {
+    pub payment: Payment,
+    pub is_signed: bool,
+}
+
 /// The proof that a payment is final.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {

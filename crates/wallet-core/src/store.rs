@@ -7,11 +7,18 @@ use parking_lot::Mutex;
 /// New values by key. `None` removes the key.
 pub type WriteBatch = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
+/// The fencing token of a writer's last commit. Each commit stores a higher one under `key`.
+#[derive(Clone, Copy, Debug)]
+pub struct Fence<'a> {
+    pub key: &'a [u8],
+    pub token: Option<&'a [u8]>,
+}
+
 /// A key-value store with atomic, durable commits, such as one table of a database.
 ///
-/// The implementation must exclude a second writer for as long as it is open: two writers could
-/// sign different transfers for one slot. It must report corruption, also one that hides a key, as
-/// [`io::ErrorKind::InvalidData`].
+/// Two writers could sign different transfers for one slot, so the implementation must exclude a
+/// second one, or override [`Self::commit_fenced_batch`]. It must report corruption, also one that
+/// hides a key, as [`io::ErrorKind::InvalidData`].
 pub trait Store: Send + 'static {
     /// Returns the last committed value of `key`.
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
@@ -19,6 +26,18 @@ pub trait Store: Send + 'static {
     /// Applies all of `batch`, and returns once it would survive a power loss. After an error or a
     /// crash, the store holds either all of the batch or none of it.
     fn commit_batch(&mut self, batch: &WriteBatch) -> io::Result<()>;
+
+    /// Commits `batch` only if the store still has the token of `fence`, and returns whether it did.
+    /// A store whose lock can expire must do both in one transaction.
+    fn commit_fenced_batch(&mut self, batch: &WriteBatch, fence: Fence) -> io::Result<bool> {
+        if self.read_value(fence.key)?.as_deref() != fence.token {
+            return Ok(false);
+        }
+        self.commit_batch(batch).map(|()| true)
+    }
+
+    /// Announces a read of `key`, to a store that fetches its values in batches.
+    fn prefetch_value(&self, _key: &[u8]) {}
 }
 
 /// A store for tests and simulations. Clones share the contents, so they outlive a wallet's crash.

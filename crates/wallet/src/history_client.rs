@@ -5,12 +5,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use quorumpay_indexer::{ClientError, Credential, IndexerClient};
-use quorumpay_protocol::{
-    Certificate, Network, Sequence, SigningKey, Slot,
-    access::{AccountQuery, QueryScope},
-};
+use quorumpay_protocol::{Certificate, Network, Sequence, Slot, access::QueryScope};
 use quorumpay_service::Clock;
 use tokio::time::{Instant, sleep};
+
+use crate::signer::AccountSigner;
 
 /// It includes the waits for the indexer's rate limit.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -19,15 +18,31 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval at which an indexer polls its sources.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Returns the unverified certificates at `sequences` from the first indexer that has them all, or none.
+pub(crate) async fn search_indexers(
+    network: &Network,
+    signer: &AccountSigner,
+    sequences: &[u64],
+) -> Vec<Certificate> {
+    for url in &network.get_file().indexers {
+        if let Ok(mut client) = HistoryClient::new(network, signer, url)
+            && let Ok(certificates) = client.fetch_certificates(sequences).await
+        {
+            return certificates;
+        }
+    }
+    Vec::new()
+}
+
 pub(crate) struct HistoryClient<'a> {
     network: &'a Network,
-    key: &'a SigningKey,
+    signer: &'a AccountSigner,
     client: IndexerClient,
 }
 
 impl<'a> HistoryClient<'a> {
-    pub fn new(network: &'a Network, key: &'a SigningKey, url: &str) -> anyhow::Result<Self> {
-        Ok(Self { network, key, client: IndexerClient::new(url, REQUEST_TIMEOUT)? })
+    pub fn new(network: &'a Network, signer: &'a AccountSigner, url: &str) -> anyhow::Result<Self> {
+        Ok(Self { network, signer, client: IndexerClient::new(url, REQUEST_TIMEOUT)? })
     }
 
     /// Returns an unverified certificate for the account's slot at each of `sequences`.
@@ -35,14 +50,13 @@ impl<'a> HistoryClient<'a> {
         &mut self,
         sequences: &[u64],
     ) -> anyhow::Result<Vec<Certificate>> {
-        let now = Clock::new().now();
-        let query = AccountQuery::sign(self.network.get_id(), self.key, QueryScope::History, now);
+        let query = self.signer.sign_query(QueryScope::History, Clock::new().now()).await?;
         self.client.set_credential(Credential::Query(query));
         try_join_all(sequences.iter().map(|sequence| self.fetch_certificate(*sequence))).await
     }
 
     async fn fetch_certificate(&self, sequence: u64) -> anyhow::Result<Certificate> {
-        let slot = Slot { sender: self.key.into(), sequence: Sequence(sequence) };
+        let slot = Slot { sender: self.signer.address, sequence: Sequence(sequence) };
         let address = self.network.format_address(&slot.sender);
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         let transfer = loop {

@@ -35,6 +35,7 @@ mod history_client;
 mod key_file;
 mod query_client;
 mod routes;
+mod signer;
 mod wallet;
 mod worker;
 
@@ -43,4 +44,5 @@ pub use file_store::FileStore;
 pub use key_file::{KeyFile, generate_key};
 pub use quorumpay_wallet_core::*;
 pub use routes::RouteRotation;
+pub use signer::{Signer, SignerError};
 pub use wallet::Wallet;

@@ -1,63 +1,82 @@
 //! Sends a [`StateQuery`] to every validator directly, and through a gateway if too few answer.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap, hash_map::Entry},
+    time::Duration,
+};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
 use quorumpay_client::{Client, Route, ValidatorConnection};
 use quorumpay_protocol::{
-    Network, SigningKey, ValidatorIndex,
-    access::{SlotProof, SlotQuery},
-    message::{Rejection, Request, Response, SlotState, SlotStatus},
+    Network, Sequence, Slot, ValidatorIndex,
+    access::{QueryScope, SlotProof, SlotQuery},
+    message::{Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_service::Clock;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, timeout, timeout_at},
+};
 
-use crate::{StateQuery, StateReply};
+use crate::{ActionResult, RequestError, StateQuery, StateReply, signer::AccountSigner};
 
 /// Covers a TLS handshake and two requests to the farthest validator, with retransmissions.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The slot proofs of one state query. Validators share each, because a signature may be a remote call.
+struct SlotProofs<'a> {
+    signer: &'a AccountSigner,
+    /// By the sequence, and the verifier's time in minutes if the wallet's clock is wrong.
+    signed: Mutex<HashMap<(Sequence, Option<u64>), SlotProof>>,
+}
+
+impl SlotProofs<'_> {
+    async fn sign_once(
+        &self,
+        sequence: Sequence,
+        verifier_time: Option<Duration>,
+    ) -> Result<SlotProof, RequestError> {
+        let mut signed = self.signed.lock().await;
+        let key = (sequence, verifier_time.map(|time| time.as_secs() / 60));
+        if let Entry::Vacant(entry) = signed.entry(key) {
+            let now = verifier_time.unwrap_or_else(|| Clock::new().now());
+            entry.insert(SlotProof::Query(
+                self.signer.sign_query(QueryScope::Slot(sequence), now).await?,
+            ));
+        }
+        Ok(signed[&key])
+    }
+}
+
 /// Returns the validators' replies. A validator whose public port is full still serves listed gateways.
 pub(crate) async fn collect_replies(
     network: &Network,
-    key: &SigningKey,
+    signer: &AccountSigner,
     client: &Client,
     state_query: &StateQuery,
-) -> BTreeMap<ValidatorIndex, StateReply> {
-    let direct_replies = query_validators(network, key, state_query).await;
-    let has_quorum = direct_replies.len() >= network.get_committee().get_quorum();
-    if has_quorum || client.get_config().route == Route::Direct {
-        return direct_replies;
-    }
-    let forwarded = timeout(QUERY_TIMEOUT, query_gateway(client, key, state_query)).await;
-    let mut replies = forwarded.ok().flatten().unwrap_or_default();
-    replies.extend(direct_replies);
-    replies
-}
-
-/// Returns the replies of the validators that have signed that they hold nothing for the slot, so a
-/// gateway cannot hide a lock. Returns `None` if the slot has a transfer, which needs direct replies.
-async fn query_gateway(
-    client: &Client,
-    key: &SigningKey,
-    StateQuery { read, slot, .. }: &StateQuery,
-) -> Option<BTreeMap<ValidatorIndex, StateReply>> {
-    let proof =
-        SlotProof::sign(client.get_network().get_id(), key, slot.sequence, Clock::new().now());
-    let (reads, report) = tokio::try_join!(
+) -> ActionResult {
+    let (StateQuery { read, slot, .. }, proofs) =
+        (state_query, SlotProofs { signer, signed: Mutex::default() });
+    let proof = match proofs.sign_once(slot.sequence, None).await {
+        Ok(proof) => proof,
+        Err(error) => return ActionResult::Failed(error),
+    };
+    let replies = query_validators(network, &proofs, state_query).await;
+    let forwarded = try_join(
         client.read_signed_accounts(slot.sender, slot.sequence, read.nonce),
-        client.query_slot(*slot, proof),
-    )
-    .ok()?;
-    let replies = reads.into_iter().filter_map(|read| {
-        let status = match report.states.iter().find(|state| state.signer == read.signer)?.body {
-            SlotState::Unlocked => SlotStatus::Open { lock: None, proof: None },
-            SlotState::SequenceGap => SlotStatus::SequenceGap,
-            SlotState::Applied | SlotState::Locked => return None,
-        };
-        Some((read.signer, StateReply { read, status, certificate: None }))
-    });
-    report.transfers.is_empty().then(|| replies.collect())
+        client.query_signed_slot(*slot, proof, read.nonce),
+    );
+    if replies.len() < network.get_committee().get_quorum()
+        && client.get_config().route != Route::Direct
+        && let Ok(Ok((reads, mut report))) = timeout(QUERY_TIMEOUT, forwarded).await
+    {
+        report.transfers.extend(replies.into_values().filter_map(|reply| match reply.status {
+            SlotStatus::Open { lock, .. } => Some(*lock?),
+            SlotStatus::Applied | SlotStatus::SequenceGap => None,
+        }));
+        return ActionResult::QueryGateway { reads, report };
+    }
+    ActionResult::QueryState(replies)
 }
 
 /// Returns the replies that arrive within the state query's grace period after the first quorum.
@@ -65,13 +84,13 @@ async fn query_gateway(
 /// State queries are rare, so each opens its own connections, and an idle wallet holds none.
 async fn query_validators(
     network: &Network,
-    key: &SigningKey,
+    proofs: &SlotProofs<'_>,
     state_query: &StateQuery,
 ) -> BTreeMap<ValidatorIndex, StateReply> {
     let committee = network.get_committee();
     let mut queries: FuturesUnordered<_> = committee
         .iter_indexes()
-        .map(|index| query_validator(network, key, index, state_query))
+        .map(|index| query_validator(network, proofs, index, state_query))
         .collect();
     let mut replies = BTreeMap::new();
     let mut deadline = Instant::now() + QUERY_TIMEOUT;
@@ -86,41 +105,38 @@ async fn query_validators(
 
 async fn query_validator(
     network: &Network,
-    key: &SigningKey,
+    proofs: &SlotProofs<'_>,
     validator: ValidatorIndex,
     state_query: &StateQuery,
 ) -> Option<(ValidatorIndex, StateReply)> {
     let connection = ValidatorConnection::connect(network, validator, None).await.ok()?;
     let query_slot = async |sequence, build_request: fn(SlotQuery) -> Request| {
-        let send_at = |time| {
-            connection.send_request(build_request(SlotQuery::sign(
-                network.get_id(),
-                key,
-                sequence,
-                time,
-            )))
+        let send_at = async |time| {
+            let proof = Some(proofs.sign_once(sequence, time).await.ok()?);
+            let query = SlotQuery { slot: Slot { sequence, ..state_query.slot }, proof };
+            connection.send_request(build_request(query)).await.ok()
         };
-        let response = send_at(Clock::new().now()).await?;
+        let response = send_at(None).await?;
         // A device with a wrong clock must still pay.
         if let Response::Rejected(Rejection::InvalidProof(error)) = response
             && let Some(time) = error.get_verifier_time()
         {
-            return send_at(time).await;
+            return send_at(Some(time)).await;
         }
-        Ok(response)
+        Some(response)
     };
-    let responses = tokio::try_join!(
+    let responses = tokio::join!(
         connection.send_request(Request::Read(state_query.read.clone())),
         query_slot(state_query.slot.sequence, |query| Request::QuerySlots(vec![query])),
     );
-    let (Response::Read(read), Response::Slots(mut statuses)) = responses.ok()? else {
+    let (Ok(Response::Read(read)), Some(Response::Slots(mut statuses))) = responses else {
         return None;
     };
     let mut certificate = None;
     if let Some(slot) = state_query.get_certificate_slot(&read.body) {
-        let response = query_slot(slot.sequence, Request::GetCertificate).await.ok()?;
-        let Response::Certificate(Some(last)) = response else { return None };
-        certificate = Some(last);
+        let response = query_slot(slot.sequence, Request::GetCertificate).await?;
+        let Response::Certificate(last) = response else { return None };
+        certificate = last;
     }
     Some((validator, StateReply { read, status: statuses.pop()?, certificate }))
 }

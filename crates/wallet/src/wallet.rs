@@ -3,15 +3,16 @@
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 use quorumpay_client::Client;
-use quorumpay_protocol::{Network, SigningKey};
+use quorumpay_protocol::Network;
 use tokio::{
     task::JoinHandle,
     time::{Instant, sleep_until},
 };
 
 use crate::{
-    Dispatcher, MAX_FETCHED_CERTIFICATES, Payment, Progress, Receipt, RestorePolicy, Store,
-    WalletError, WalletHandle, WalletMachine, history_client::HistoryClient, worker::run_worker,
+    AccountKey, Dispatcher, MAX_FETCHED_CERTIFICATES, Payment, Progress, Receipt, RestorePolicy,
+    Signer, Store, WalletError, WalletHandle, WalletMachine, history_client::HistoryClient,
+    signer::AccountSigner, worker::run_worker,
 };
 
 /// A running wallet. Share it with an `Arc`: concurrent payments leave together as one transfer.
@@ -26,7 +27,7 @@ pub struct Wallet {
     start: Instant,
     network: Arc<Network>,
     /// Signs the queries to indexers.
-    key: SigningKey,
+    signer: AccountSigner,
 }
 
 impl Deref for Wallet {
@@ -39,11 +40,27 @@ impl Deref for Wallet {
 
 impl Wallet {
     /// Runs `machine` on the current Tokio runtime, beginning with its unfinished payments.
+    ///
+    /// # Panics
+    /// If the machine has an [`AccountKey::External`], which needs [`Self::start_with_signer`].
     pub fn start(machine: WalletMachine<impl Store>, client: Client) -> Self {
-        let (network, key) = (machine.get_network().clone(), machine.get_key().clone());
+        let AccountKey::Local(key) = machine.get_key().clone() else {
+            panic!("a machine with an external key needs `Wallet::start_with_signer`");
+        };
+        Self::start_with_signer(machine, client, Arc::new(key))
+    }
+
+    /// Like [`Self::start`], for a machine that was opened with an [`AccountKey::External`].
+    pub fn start_with_signer(
+        machine: WalletMachine<impl Store>,
+        client: Client,
+        signer: Arc<dyn Signer>,
+    ) -> Self {
+        let (network, address) = (machine.get_network().clone(), machine.get_address());
+        let signer = AccountSigner { network_id: *network.get_id(), address, signer };
         let ((dispatcher, handle), start) = (Dispatcher::new(machine), Instant::now());
-        let worker = tokio::spawn(run_worker(dispatcher, client, start));
-        Self { handle, worker, start, network, key }
+        let worker = tokio::spawn(run_worker(dispatcher, client, signer.clone(), start));
+        Self { handle, worker, start, network, signer }
     }
 
     /// Like [`WalletHandle::pay`], but returns after `timeout`: with [`WalletError::NotSent`] if the payment
@@ -93,7 +110,7 @@ impl Wallet {
     }
 
     async fn import_from_indexer(&self, url: &str) -> anyhow::Result<()> {
-        let mut client = HistoryClient::new(&self.network, &self.key, url)?;
+        let mut client = HistoryClient::new(&self.network, &self.signer, url)?;
         loop {
             let missing = self.get_progress()?.missing_sequences;
             let sequences =

@@ -4,17 +4,19 @@ use std::sync::Arc;
 
 use futures::future::{Fuse, FutureExt, join_all};
 use quorumpay_client::{Client, Failure};
-use quorumpay_protocol::{Certificate, Network, Signed, SigningKey, Slot, message::ReadReply};
+use quorumpay_protocol::{CertificateFile, Network, Signed, Slot, message::ReadReply};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Action, ActionResult, Dispatcher, RouteRotation, Store, query_client::collect_replies,
+    Action, ActionResult, Dispatcher, RouteRotation, Store, history_client::search_indexers,
+    query_client::collect_replies, signer::AccountSigner,
 };
 
 /// Runs until the wallet's handle is dropped or its store fails. `start` is the origin of its time.
 pub(crate) async fn run_worker(
     mut dispatcher: Dispatcher<impl Store>,
     client: Client,
+    signer: AccountSigner,
     start: Instant,
 ) {
     let mut routes = RouteRotation::new(client, &dispatcher.get_machine().get_address());
@@ -35,22 +37,26 @@ pub(crate) async fn run_worker(
             routes.advance_route();
         }
         if let Some(action) = action {
-            let (network, key) = (machine.get_network().clone(), machine.get_key().clone());
-            in_flight.set(perform_action(network, key, routes.select_client(), action).fuse());
+            let network = machine.get_network().clone();
+            in_flight.set(perform_action(network, &signer, routes.select_client(), action).fuse());
         }
     }
 }
 
 async fn perform_action(
     network: Arc<Network>,
-    key: SigningKey,
+    signer: &AccountSigner,
     client: Client,
     action: Action,
 ) -> ActionResult {
     match action {
+        Action::Sign(id) => ActionResult::Sign(signer.sign_digest(id.0).await),
+        Action::FetchCertificates(sequences) => ActionResult::FetchCertificates(
+            search_indexers(&network, signer, &Vec::from_iter(sequences)).await,
+        ),
         Action::Submit(transfer) => ActionResult::Submit(client.submit(transfer).await),
         Action::QueryState(state_query) => {
-            ActionResult::QueryState(collect_replies(&network, &key, &client, &state_query).await)
+            collect_replies(&network, signer, &client, &state_query).await
         }
         Action::Deliver { certificates, nonce } => {
             let deliveries =
@@ -64,16 +70,19 @@ async fn perform_action(
 /// that a quorum lacks it: usually the gateway has delivered it, and a payroll's has 150 KB.
 async fn deliver_certificate(
     client: &Client,
-    certificate: Certificate,
+    certificate: CertificateFile,
     nonce: [u8; 16],
 ) -> Result<Vec<Signed<ReadReply>>, Failure> {
-    let Slot { sender, sequence } = *certificate.transfer.get_slot();
+    let Slot { sender, sequence } = *certificate.get_slot();
     let read_sender = || client.read_signed_accounts(sender, sequence + 1, nonce);
     let mut replies = read_sender().await.unwrap_or_default();
     replies.retain(|reply| reply.body.accounts[0].next_sequence > sequence);
     if replies.len() >= client.get_network().get_committee().get_quorum() {
         return Ok(replies);
     }
-    client.submit_certificate(certificate).await?;
+    match certificate {
+        CertificateFile::Transfer(certificate) => client.submit_certificate(certificate).await?,
+        CertificateFile::Payment(payment) => client.submit_payment_certificate(payment).await?,
+    }
     read_sender().await
 }

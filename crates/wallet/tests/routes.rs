@@ -1,7 +1,14 @@
 //! The async wallet against four validators on loopback, whose only gateways lie.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use futures::future::BoxFuture;
 use quorumpay_client::{
     Client, ClientConfig, Operation, Outcome, PendingReason, Refusal, Reply, Route,
     stream::{GATEWAY_OPTIONS, GatewayMessage, TaggedOperation, decode_frame},
@@ -43,6 +50,15 @@ async fn serve_false_replies(
 
 /// Starts the wallet of account 0. Accounts 0 and 1 have 100 base units each.
 fn start_wallet(outcome: Outcome<Box<Certificate>>) -> (ServedCluster, Client, Wallet) {
+    let (cluster, client, machine) =
+        open_machine(outcome, TestNetwork::derive_account_key(0).into());
+    (cluster, client.clone(), Wallet::start(machine, client))
+}
+
+fn open_machine(
+    outcome: Outcome<Box<Certificate>>,
+    account_key: AccountKey,
+) -> (ServedCluster, Client, WalletMachine<MemoryStore>) {
     let cluster = ServedCluster::start(TestNetwork::new(4, &[100, 100]), Role::Public);
     let (key, options) = (SigningKey::from_seed(&[7; 32]), ListenerOptions::new(GATEWAY_OPTIONS));
     let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key, options).unwrap();
@@ -55,15 +71,13 @@ fn start_wallet(outcome: Outcome<Box<Certificate>>) -> (ServedCluster, Client, W
         }
     });
 
-    let (network, key) =
-        (Arc::new(Network::new(file).unwrap()), TestNetwork::derive_account_key(0));
+    let network = Arc::new(Network::new(file).unwrap());
     let mut store = MemoryStore::default();
-    initialize_store(&mut store, (&key).into(), KeyOrigin::Generated).unwrap();
-    let machine = WalletMachine::open(network.clone(), key, store, rand::random()).unwrap();
+    initialize_store(&mut store, account_key.get_address(), KeyOrigin::Generated).unwrap();
+    let machine = WalletMachine::open(network.clone(), account_key, store, rand::random()).unwrap();
     let config =
         ClientConfig { timeout: Duration::from_secs(1), ..ClientConfig::new(Route::Gateways) };
-    let client = Client::connect(network, config);
-    (cluster, client.clone(), Wallet::start(machine, client))
+    (cluster, Client::connect(network, config), machine)
 }
 
 fn build_payment(key: &str) -> Payment {
@@ -132,4 +146,48 @@ async fn timeout_says_whether_the_wallet_keeps_the_payment() {
         assert!(matches!(result, Err(WalletError::NotSent(_))), "{result:?}");
     }
     assert_eq!(wallet.get_progress().unwrap().unfinished_count, 1);
+}
+
+#[derive(Default)]
+struct RemoteSigner {
+    is_down: AtomicBool,
+}
+
+impl Signer for RemoteSigner {
+    fn sign_digest(&self, digest: [u8; 32]) -> BoxFuture<'_, Result<[u8; 64], SignerError>> {
+        Box::pin(async move {
+            tokio::task::yield_now().await;
+            match self.is_down.load(Relaxed) {
+                true => Err("the HSM is down".into()),
+                false => Ok(TestNetwork::derive_account_key(0).sign(&digest)),
+            }
+        })
+    }
+}
+
+#[tokio::test]
+async fn signer_error_fails_that_payment_alone() {
+    let key = AccountKey::External(TestNetwork::derive_address(0));
+    let (_cluster, client, machine) =
+        open_machine(Outcome::Refused(Refusal::InsufficientFunds), key);
+    let signer = Arc::new(RemoteSigner::default());
+    let wallet = Wallet::start_with_signer(machine, client, signer.clone());
+    wallet.synchronize().await.unwrap();
+    signer.is_down.store(true, Relaxed);
+    let error = wallet.pay_with_timeout(build_payment("a"), TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, WalletError::SignerFailed(cause) if cause == "the HSM is down"));
+    signer.is_down.store(false, Relaxed);
+    assert_eq!(wallet.pay_with_timeout(build_payment("a"), TIMEOUT).await.unwrap().output_index, 0);
+}
+
+#[tokio::test]
+async fn cancellation_ends_the_waiting_call() {
+    let (cluster, _, wallet) = start_wallet(Outcome::Overloaded);
+    drop(cluster);
+    let payment = build_payment("a");
+    let pending = wallet.enqueue(vec![payment.clone()]).await.unwrap().remove(0);
+    let expected = UnfinishedPayment { payment: payment.clone(), is_signed: false };
+    assert_eq!(wallet.list_unfinished().await.unwrap(), [expected]);
+    wallet.cancel_payments(vec![payment.key]).await.unwrap();
+    assert!(matches!(pending.wait_for_receipt().await, Err(WalletError::Cancelled(_))));
 }

@@ -31,6 +31,14 @@ async fn wallet_pays_through_a_gateway_alone_unless_another_copy_has_signed() {
     assert_eq!(shell.run_command(&format!("{current} 0.000001"))["status"], "final");
     shell.expect_error(5, &format!("{current} 1"));
     for pay in [locked, outdated] {
-        shell.expect_error(14, &format!("{pay} 0.000001 --timeout 2"));
+        shell.expect_error(9, &format!("{pay} 0.000001"));
+    }
+    for name in ["wallet-1", "wallet-2"] {
+        let restored =
+            shell.run_command(&format!("wallet restore --network network.toml --wallet {name}"));
+        assert_eq!(
+            (&restored["next_sequence"], &restored["balance"]),
+            (&1.into(), &"0.000093".into())
+        );
     }
 }

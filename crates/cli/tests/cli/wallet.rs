@@ -1,9 +1,11 @@
 //! The wallet and certificate commands against a devnet.
 
-use std::{fs, process::Stdio, thread::sleep, time::Instant};
+use std::{fs, process::Stdio, sync::Arc, thread::sleep, time::Instant};
 
-use quorumpay_protocol::{Address, Network};
+use quorumpay_protocol::{Address, Amount, Memo, Network, Output};
+use quorumpay_wallet::{Payment, WalletDirectory};
 use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use crate::shell::{Shell, expect_exit_code};
 
@@ -236,4 +238,65 @@ fn closed_standard_output_is_not_an_error() {
         .output()
         .unwrap();
     assert_eq!((output.status.code(), output.stderr), (Some(0), Vec::new()));
+}
+
+#[test]
+fn pending_lists_payments_and_only_unsigned_ones_are_cancelled() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    let bob = shell.create_wallet("bob");
+    shell.signal_processes("gateway", Signal::KILL);
+    leave_payment_pending(
+        &shell,
+        &format!("wallet pay --wallet alice --to {bob} --amount 1 --idempotency-key signed"),
+    );
+    let network = Arc::new(Network::load(&shell.get_path("devnet/network.toml")).unwrap());
+    let output = Output {
+        recipient: network.parse_address(&bob).unwrap(),
+        amount: Amount(5),
+        memo: Memo::default(),
+    };
+    let payments =
+        ["a", "b"].map(|key| Payment { key: key.parse().unwrap(), output: output.clone() });
+    let mut machine = WalletDirectory::open(shell.get_path("alice"))
+        .unwrap()
+        .open_machine(network, None)
+        .unwrap();
+    machine.enqueue(&payments).unwrap();
+    machine.commit_changes().unwrap();
+    drop(machine);
+
+    assert!(shell.expect_error(3, "wallet cancel --wallet alice a signed").contains("is signed"));
+    assert!(shell.expect_error(3, "wallet cancel --wallet alice a typo").contains("typo"));
+    let list_payments = |command: &str, member: &str| {
+        let document = shell.run_command(&format!("wallet {command} --wallet alice"));
+        let payments = document[member].as_array().unwrap().iter();
+        Value::from_iter(payments.map(|each| json!([each["idempotency_key"], each["is_signed"]])))
+    };
+    assert_eq!(
+        list_payments("pending", "unfinished"),
+        json!([["signed", true], ["a", false], ["b", false]])
+    );
+    assert_eq!(list_payments("cancel a", "cancelled"), json!([["a", false]]));
+    assert_eq!(list_payments("cancel --all", "cancelled"), json!([["b", false]]));
+    shell.run_command("wallet resume --wallet alice --direct");
+    assert_eq!(shell.run_command("wallet balance --wallet bob --direct")["balance"], "1.000000");
+}
+
+#[test]
+fn two_devices_make_equal_payments_without_a_restore() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("phone", 100);
+    let shop = shell.create_wallet("shop");
+    shell.run_command("wallet export --wallet phone --key-file key.pem");
+    shell.run_command("wallet restore --wallet phone --device 1");
+    shell.run_command("wallet restore --wallet laptop --key-file key.pem --device 2");
+    shell.expect_error(3, "wallet restore --wallet laptop --device 1");
+    copy_wallet(&shell, "phone", "backup");
+    let pay = |name| format!("wallet pay --wallet {name} --to {shop} --amount 5");
+    for name in ["phone", "phone", "laptop", "phone", "laptop"] {
+        shell.run_command(&pay(name));
+    }
+    shell.expect_error(9, &pay("backup"));
+    shell.wait_for_balance("shop", 25);
 }

@@ -9,11 +9,12 @@ mod votes;
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use foldhash::HashMap;
+use quorumpay_driver::CertifiedTransfer;
 use quorumpay_ledger::{AccountIndex, Ledger, RecordConverter, SlotLocation};
 use quorumpay_protocol::{
-    Address, IncarnationVector, LogPosition, Memo, Network, Sequence, Signature, Signed,
-    SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, Vote, message::Request,
-    recovery::ReportPage,
+    Address, Certificate, IncarnationVector, LogPosition, Memo, Network, Record, Sequence,
+    Signature, Signed, SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, Vote,
+    message::Request, recovery::ReportPage,
 };
 
 use self::{
@@ -82,6 +83,8 @@ struct SlotState {
     signed: Vec<(TransferId, Signature)>,
     votes: SlotVotes,
     certified: Option<TransferId>,
+    /// The first record of the slot that a validator applied.
+    record: Option<Arc<Record>>,
 }
 
 struct ValidatorState {
@@ -256,6 +259,14 @@ impl Checker {
         self.slots.get(slot).is_some_and(|state| state.certified.is_some())
     }
 
+    /// Returns what an indexer has for `slot`.
+    pub fn find_certificate(&self, slot: &Slot) -> Option<Certificate> {
+        let record = Record::clone(self.slots.get(slot)?.record.as_ref()?);
+        let record = Arc::new(record.compute_hashes(self.network.get_id()).ok()?);
+        let mut transfers = CertifiedTransfer::iter_record(&record);
+        Some(transfers.find(|each| each.get_transfer().get_slot() == slot)?.to_certificate())
+    }
+
     /// Returns the certified transfer and output index of the payment with `memo`.
     pub fn find_payment(&self, memo: &Memo) -> Option<(TransferId, usize)> {
         self.payments.get(memo).copied()
@@ -270,6 +281,14 @@ impl Checker {
                 .expect("a new record expands");
             record.transfers.iter().try_for_each(|transfer| self.check_certified(transfer))?;
             self.validators[validator].history.apply_record(entry.chain, &record.transfers)?;
+            let record = Arc::new(record);
+            for transfer in &record.transfers {
+                self.slots
+                    .entry(*transfer.get_slot())
+                    .or_default()
+                    .record
+                    .get_or_insert(record.clone());
+            }
         }
         self.validators[validator].history.compare_ledger(validator, ledger)
     }

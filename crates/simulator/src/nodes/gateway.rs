@@ -6,7 +6,7 @@ use quorumpay_driver::{
     Completion, Driver, DriverConfig, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
     SpareVotes, verify_operations,
 };
-use quorumpay_protocol::{Address, Certificate, Sequence, Slot};
+use quorumpay_protocol::{Address, Certificate, Sequence, Slot, access::SlotProof};
 use quorumpay_validator::Role;
 use rand::Rng;
 
@@ -66,8 +66,16 @@ impl GatewayNode {
         &mut self,
         environment: &mut Environment,
         tag: Tag,
-        operation: Operation,
+        mut operation: Operation,
     ) -> Checked {
+        // A wallet with a wrong clock signs again, for the time of the gateway's HTTP response.
+        if let (Tag::Wallet { wallet, .. }, Operation::QuerySlot { slot, proof, .. }) =
+            (&tag, &mut operation)
+        {
+            let Environment { scenario, scheduler, .. } = &*environment;
+            let (key, now) = (&scenario.account_keys[*wallet], self.clock.get_time(scheduler));
+            *proof = SlotProof::sign(scenario.network.get_id(), key, slot.sequence, now);
+        }
         if matches!(operation, Operation::SubmitCertificate(_))
             && self.is_tampering(environment, &tag)
             && environment.scheduler.random.random()

@@ -2,16 +2,16 @@
 
 use std::{collections::BTreeMap, io, time::Duration};
 
-use quorumpay_driver::{Failure, Operation, Outcome, PendingReason, Reply};
+use quorumpay_driver::{Failure, Operation, Outcome, PendingReason, Reply, SlotReport};
 use quorumpay_protocol::{
-    Certificate, Sequence, Signed, Slot, ValidatorIndex,
+    Certificate, CertificateFile, Sequence, Signed, Slot, ValidatorIndex,
     access::SlotQuery,
     message::{Envelope, ReadReply, Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_validator::Role;
 use quorumpay_wallet::{
-    Action, ActionResult, KeyOrigin, MemoryStore, Payment, PaymentStatus, Receipt, StateQuery,
-    StateReply, Store, WalletError, WalletMachine, WriteBatch, initialize_store,
+    AccountKey, Action, ActionResult, KeyOrigin, MemoryStore, Payment, PaymentStatus, Receipt,
+    StateQuery, StateReply, Store, WalletError, WalletMachine, WriteBatch, initialize_store,
 };
 use rand::Rng;
 
@@ -58,7 +58,8 @@ struct PartialReply {
     validator_time: Option<Duration>,
     read: Option<Signed<ReadReply>>,
     status: Option<SlotStatus>,
-    certificate: Option<Box<Certificate>>,
+    /// The answer to `GetCertificate`, which is `None` if the certificate is pruned.
+    certificate: Option<Option<Box<Certificate>>>,
 }
 
 /// The action in flight, with the result that it has if it times out now.
@@ -250,6 +251,35 @@ impl WalletNode {
         self.action_count += 1;
         let mut delivery = None;
         let (result, operations) = match action {
+            Action::Sign(id) => (
+                ActionResult::Sign(Ok(environment.scenario.account_keys[self.index].sign(&id.0))),
+                Vec::new(),
+            ),
+            Action::FetchCertificates(sequences) => {
+                let sender = self.machine.get_address();
+                let slots = sequences.map(|sequence| Slot { sender, sequence: Sequence(sequence) });
+                let certificates =
+                    slots.filter_map(|slot| environment.checker.find_certificate(&slot));
+                (ActionResult::FetchCertificates(certificates.collect()), Vec::new())
+            }
+            // As the Python and TypeScript wallets always do.
+            Action::QueryState(StateQuery { read, slot, .. })
+                if environment.scheduler.random.random() =>
+            {
+                let (Slot { sender: address, sequence }, nonce) = (slot, read.nonce);
+                let proof = self
+                    .sign_query(environment, sequence, None)
+                    .proof
+                    .expect("the query is signed");
+                let operations = vec![
+                    Operation::ReadSigned { address, sequence, nonce },
+                    Operation::QuerySlot { slot, proof, nonce },
+                ];
+                (
+                    ActionResult::QueryGateway { reads: Vec::new(), report: SlotReport::default() },
+                    operations,
+                )
+            }
             Action::QueryState(state_query) => {
                 self.start_state_query(environment, state_query);
                 return Ok(());
@@ -267,20 +297,25 @@ impl WalletNode {
                 (result, vec![Operation::Submit { transfer, notify_spendable: false }])
             }
             Action::Deliver { certificates, nonce } => {
-                delivery = Some((
-                    certificates.iter().map(|each| *each.transfer.get_slot()).collect(),
-                    nonce,
-                ));
+                delivery =
+                    Some((certificates.iter().map(|each| *each.get_slot()).collect(), nonce));
                 let result =
                     ActionResult::Deliver(vec![Err(Failure::Unreachable); certificates.len()]);
-                let certificates = certificates.into_iter().map(Box::new);
-                (result, certificates.map(Operation::SubmitCertificate).collect())
+                let operations = certificates.into_iter().map(|file| match file {
+                    CertificateFile::Transfer(whole) => Operation::SubmitCertificate(whole.into()),
+                    CertificateFile::Payment(payment) => Operation::SubmitPayment(payment.into()),
+                });
+                (result, operations.collect())
             }
+        };
+        let timeout = match operations.len() {
+            0 => environment.scheduler.random.draw_ms(0..50),
+            _ => OPERATION_TIMEOUT,
         };
         for (item, operation) in operations.into_iter().enumerate() {
             self.send_operation(environment, item, operation);
         }
-        let deadline = environment.scheduler.now + OPERATION_TIMEOUT;
+        let deadline = environment.scheduler.now + timeout;
         self.action = Some(OpenAction { result, deadline, state_query: None, delivery });
         Ok(())
     }
@@ -305,6 +340,18 @@ impl WalletNode {
         };
         match (&mut action.result, reply) {
             (ActionResult::Submit(result), Reply::Outcome(outcome)) => *result = outcome,
+            (ActionResult::QueryGateway { reads, report }, Reply::SignedAccounts(replies)) => {
+                *reads = replies;
+                if report.states.is_empty() {
+                    return Ok(());
+                }
+            }
+            (ActionResult::QueryGateway { reads, report }, Reply::Slot(reply)) => {
+                *report = reply;
+                if reads.is_empty() {
+                    return Ok(());
+                }
+            }
             (ActionResult::Deliver(_), Reply::Acknowledged) => {
                 let (slots, nonce) = action.delivery.clone().expect("the action is a delivery");
                 let (address, sequence) = (slots[item].sender, slots[item].sequence + 1);
@@ -385,7 +432,7 @@ impl WalletNode {
         match body {
             Response::Read(read) => partial.read = Some(read),
             Response::Slots(mut statuses) => partial.status = statuses.pop(),
-            Response::Certificate(certificate) => partial.certificate = certificate,
+            Response::Certificate(certificate) => partial.certificate = Some(certificate),
             Response::Rejected(Rejection::InvalidProof(error)) => {
                 partial.validator_time = error.get_verifier_time()
             }
@@ -399,7 +446,7 @@ impl WalletNode {
             let reply = StateReply {
                 read: read.clone(),
                 status: status.clone(),
-                certificate: certificate.clone(),
+                certificate: certificate.clone().flatten(),
             };
             replies.insert(to_validator_index(validator), reply);
             let (now, committee) =
@@ -440,7 +487,10 @@ fn open_machine(
         remaining_commit_count: if is_fault_period { random.random_range(0..20) } else { u32::MAX },
         is_last_applied: random.random(),
     };
-    let (network, key) = (scenario.network.clone(), scenario.account_keys[index].clone());
-    let machine = WalletMachine::open(network, key, store, random.random());
+    let key = match random.random() {
+        true => AccountKey::Local(scenario.account_keys[index].clone()),
+        false => AccountKey::External(scenario.addresses[index]),
+    };
+    let machine = WalletMachine::open(scenario.network.clone(), key, store, random.random());
     (machine.expect("the store's contents are intact"), Clock::draw(random))
 }

@@ -77,12 +77,15 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Records the outputs of one of [`Progress::missing_sequences`](crate::Progress), and ignores any
-    /// other valid certificate.
+    /// other valid certificate. If the transfer is the wallet's own, its payments get their receipts.
     pub fn import_certificate(&mut self, certificate: &Certificate) -> Result<(), WalletError> {
-        certificate.verify(&self.network)?;
-        let slot = certificate.transfer.get_slot();
-        if slot.sender == self.get_address() && self.state.remove_missing_sequence(slot.sequence) {
-            self.state.record_foreign_outputs(&certificate.transfer);
+        let (transfer_id, transfer) = (certificate.verify(&self.network)?, &certificate.transfer);
+        if transfer.get_slot().sender == self.get_address() {
+            let is_own = self.state.resolve_transfer(transfer_id, certificate)?;
+            let was_missing = self.state.remove_missing_sequence(transfer.get_slot().sequence);
+            if was_missing && !is_own && !self.is_from_other_device(transfer) {
+                self.state.record_foreign_outputs(transfer);
+            }
         }
         Ok(())
     }

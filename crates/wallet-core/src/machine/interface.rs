@@ -2,35 +2,50 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal};
+use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal, SlotReport};
 use quorumpay_protocol::{
-    Amount, Certificate, Sequence, Signed, SignedTransfer, ValidatorIndex, message::ReadReply,
+    Amount, Certificate, CertificateFile, Sequence, Signature, Signed, SignedTransfer, TransferId,
+    ValidatorIndex, message::ReadReply,
 };
 
 use super::{StateQuery, StateReply};
-use crate::{IdempotencyKey, Receipt, WalletError};
+use crate::{IdempotencyKey, Receipt, RequestError, WalletError};
 
 /// Network I/O for the caller to perform. At most one action is in flight, and each gets one
 /// [`ActionResult`] of the same name, after a timeout if necessary.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
+    /// Have the external signer sign this id.
+    Sign(TransferId),
     Submit(SignedTransfer),
     QueryState(StateQuery),
     /// Hand each certificate to the validators, and then collect signed reads of its sender for the
     /// following sequence, with `nonce`.
     Deliver {
-        certificates: Vec<Certificate>,
+        certificates: Vec<CertificateFile>,
         nonce: [u8; 16],
     },
+    /// Ask the indexers for the account's certificates with these sequences.
+    FetchCertificates(Range<u64>),
 }
 
 #[derive(Clone, Debug)]
 pub enum ActionResult {
+    Sign(Result<Signature, String>),
     Submit(Outcome),
     /// The replies of the validators that answered.
     QueryState(BTreeMap<ValidatorIndex, StateReply>),
+    /// A gateway's answers to [`Action::QueryState`], both for the nonce of its read.
+    QueryGateway {
+        reads: Vec<Signed<ReadReply>>,
+        report: SlotReport,
+    },
     /// For each certificate, the signed reads of its sender.
     Deliver(Vec<Result<Vec<Signed<ReadReply>>, Failure>>),
+    /// The certificates that an indexer has, ascending.
+    FetchCertificates(Vec<Certificate>),
+    /// No gateway had a result for the action.
+    Failed(RequestError),
 }
 
 /// The outputs of one poll. The state that they depend on is durable.
@@ -78,6 +93,8 @@ pub enum Obstacle {
     InvalidReply,
     #[error("a certificate is not acknowledged: {0}")]
     Undelivered(Failure),
+    #[error(transparent)]
+    Request(RequestError),
 }
 
 /// A summary of a wallet's state.

@@ -3,7 +3,7 @@
 //! Two signed transfers for one slot can lock an account for good. These rules prevent that:
 //!
 //! - Nothing leaves except from [`WalletMachine::poll`], after its commit. So a transfer is durable
-//!   before anyone sees it, and it stays the pending transfer until a certificate closes its slot.
+//!   before anyone sees it, and it stays the pending transfer until its slot is provably used.
 //! - A transfer is signed only if a proven lower bound of the balance covers it, so the wallet never
 //!   has a reason to replace it.
 //! - After opening, the wallet signs nothing until a [`StateQuery`] of a quorum shows no transfer that
@@ -11,11 +11,14 @@
 //!   more until it is restored.
 
 mod admission;
+mod cancellation;
+mod devices;
 mod interface;
 mod provisional;
 mod results;
 mod state;
 mod state_query;
+mod used_slots;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -24,18 +27,19 @@ pub use interface::{
 };
 use provisional::ProvisionalQueue;
 use quorumpay_protocol::{
-    Address, Certificate, Network, Outputs, SigningKey, Slot, Transfer, limits::MAX_OUTPUTS,
-    message::ReadRequest,
+    Address, Certificate, CertificateFile, Network, Outputs, Sequence, Slot, Transfer,
+    limits::MAX_OUTPUTS, message::ReadRequest,
 };
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use state::State;
-pub use state::{KeyOrigin, initialize_store};
-pub use state_query::{StateQuery, StateReply};
+pub use state::{KeyOrigin, StoreContents, StoredStatus, import_store, initialize_store};
+pub use state_query::{StateQuery, StateReply, verify_slot_report};
 
 use crate::{
-    IdempotencyKey, Payment, Receipt, Store, WalletError, limits::MAX_RECEIVED_CERTIFICATES,
+    AccountKey, IdempotencyKey, Payment, Receipt, Store, WalletError,
+    limits::MAX_RECEIVED_CERTIFICATES,
 };
 
 /// The first grace period of a state query. It doubles after each failure, so that fast liars cannot
@@ -51,7 +55,9 @@ struct QueueEnds {
 
 /// The action that awaits its result.
 enum InFlight {
+    Sign(Transfer),
     Submit,
+    FetchCertificates,
     QueryState {
         state_query: StateQuery,
         queue_ends: QueueEnds,
@@ -68,8 +74,8 @@ enum InFlight {
 /// One account's wallet. Call [`Self::poll`] after any input and at [`Self::get_next_timeout`].
 pub struct WalletMachine<S> {
     network: Arc<Network>,
-    key: SigningKey,
-    state: State<S>,
+    key: AccountKey,
+    pub(crate) state: State<S>,
     /// It follows the durable queue of `state`.
     provisional: ProvisionalQueue,
     confirmed_keys: BTreeSet<IdempotencyKey>,
@@ -77,6 +83,13 @@ pub struct WalletMachine<S> {
     restore: RestoreState,
     in_flight: Option<InFlight>,
     needs_state_query: bool,
+    /// Whether a state query has found no lock since the last poll.
+    is_slot_unlocked: bool,
+    requested_device: Option<u8>,
+    /// The account has provably used every earlier sequence.
+    proven_sequence: Sequence,
+    /// Searches for the certificate of the next slot, since that proved to be used.
+    failed_lookup_count: u32,
     /// While a transfer stays pending, submissions alternate with state queries, which find the cause.
     is_submission_due: bool,
     /// Consecutive failed submissions and state queries.
@@ -93,13 +106,13 @@ impl<S: Store> WalletMachine<S> {
     /// opening.
     pub fn open(
         network: Arc<Network>,
-        key: SigningKey,
+        key: impl Into<AccountKey>,
         store: S,
         seed: [u8; 32],
     ) -> Result<Self, WalletError> {
-        let mut state = State::load(store)?;
-        if state.header.address != Address::from(&key) {
-            return Err(WalletError::Corrupt("its state belongs to another key".into()));
+        let (key, mut state) = (key.into(), State::load(store)?);
+        if state.header.address != key.get_address() {
+            return Err(WalletError::WrongKey);
         }
         let actual = *network.get_id();
         let expected = *state.header.network_id.get_or_insert(actual);
@@ -117,6 +130,10 @@ impl<S: Store> WalletMachine<S> {
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
             in_flight: None,
             needs_state_query: true,
+            is_slot_unlocked: false,
+            requested_device: None,
+            proven_sequence: Sequence::ZERO,
+            failed_lookup_count: 0,
             is_submission_due: true,
             failure_count: 0,
             route_failure_count: 0,
@@ -127,8 +144,7 @@ impl<S: Store> WalletMachine<S> {
         })
     }
 
-    /// Returns the key for signing the slot proofs of a state query.
-    pub fn get_key(&self) -> &SigningKey {
+    pub fn get_key(&self) -> &AccountKey {
         &self.key
     }
 
@@ -152,10 +168,10 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns the certificate of the account's last final transfer.
     pub fn read_last_certificate(&self) -> Result<Option<Arc<Certificate>>, WalletError> {
-        self.state.read_last_certificate()
+        Ok(self.state.get_last_certificate().cloned())
     }
 
-    /// Returns how many submissions and deliveries have ended without a result that validators have
+    /// Returns how many actions have ended without a result that validators have
     /// signed. After each, the caller moves to its next route.
     pub fn get_route_failure_count(&self) -> u64 {
         self.route_failure_count
@@ -179,13 +195,19 @@ impl<S: Store> WalletMachine<S> {
 
     /// Keeps the certificate of a payment to this account, and hands it to the validators until a
     /// quorum has applied it. That makes the credit spendable even if the payer has vanished.
-    pub fn receive_certificate(&mut self, certificate: Certificate) -> Result<(), WalletError> {
+    pub fn receive_certificate(
+        &mut self,
+        certificate: impl Into<CertificateFile>,
+    ) -> Result<(), WalletError> {
+        let (certificate, received) = (certificate.into(), self.state.get_received());
         certificate.verify(&self.network)?;
-        let (transfer, received) = (&certificate.transfer, self.state.get_received());
-        if transfer.get_outputs().iter().all(|output| output.recipient != self.get_address()) {
+        if certificate.iter_outputs().all(|(_, output)| output.recipient != self.get_address()) {
             return Err(WalletError::NotRecipient);
         }
-        if received.iter().all(|other| other.transfer != *transfer) {
+        // Validators apply a whole transfer even without a lock, so one output is no substitute for it.
+        let is_whole = |file: &CertificateFile| matches!(file, CertificateFile::Transfer(_));
+        let mut others = received.iter().filter(|other| other.get_slot() == certificate.get_slot());
+        if others.all(|other| is_whole(&certificate) && !is_whole(other)) {
             if received.len() == MAX_RECEIVED_CERTIFICATES {
                 return Err(WalletError::TooManyCertificates);
             }
@@ -214,6 +236,11 @@ impl<S: Store> WalletMachine<S> {
         self.request_state_query();
     }
 
+    /// Makes all changes durable, without starting an action.
+    pub fn commit_changes(&mut self) -> Result<(), WalletError> {
+        self.state.commit()
+    }
+
     /// Chooses the next action, commits all changes, and only then returns the outputs. After an
     /// error, the caller drops the machine and opens the store again.
     pub fn poll(&mut self, now: Duration) -> Result<Effects, WalletError> {
@@ -221,7 +248,8 @@ impl<S: Store> WalletMachine<S> {
             self.results.push((payment.key, Err(WalletError::NotSent(self.obstacle.clone()))));
         }
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
-        let action = is_due.then(|| self.start_action(now)).transpose()?;
+        let action = is_due.then(|| self.start_action(now));
+        self.is_slot_unlocked = false;
         self.state.commit()?;
         Ok(Effects { action, results: std::mem::take(&mut self.results) })
     }
@@ -259,29 +287,57 @@ impl<S: Store> WalletMachine<S> {
         self.state.get_received().len() + usize::from(self.state.header.is_last_undelivered)
     }
 
+    /// Returns how many payments of the queue are in the pending transfer, or in the one being signed.
+    fn count_signed_payments(&self) -> usize {
+        match (&self.in_flight, self.state.get_pending()) {
+            (Some(InFlight::Sign(transfer)), _) => self.count_payments(transfer),
+            (_, pending) => pending.map_or(0, |pending| self.count_payments(&pending.transfer)),
+        }
+    }
+
+    /// The queue is empty if `transfer` is that of another copy of this wallet.
+    fn count_payments(&self, transfer: &Transfer) -> usize {
+        match self.is_from_other_device(transfer) {
+            true => 0,
+            false => transfer.get_outputs().len().min(self.state.get_queue().len()),
+        }
+    }
+
     fn get_next_slot(&self) -> Slot {
         Slot { sender: self.get_address(), sequence: self.state.header.next_sequence }
     }
 
-    fn start_action(&mut self, now: Duration) -> Result<Action, WalletError> {
+    fn start_action(&mut self, now: Duration) -> Action {
         if self.get_undelivered_count() > 0 && self.delivery_time <= now {
             return self.start_delivery();
         }
-        if self.state.get_pending().is_none() && !self.needs_state_query {
-            self.sign_funded_payments();
+        if self.state.get_pending().is_none()
+            && self.is_state_current()
+            && let Some(transfer) = self.build_funded_transfer()
+        {
+            // No other code has a transfer signed.
+            let AccountKey::Local(key) = &self.key else {
+                let id = transfer.compute_id(self.network.get_id());
+                self.in_flight = Some(InFlight::Sign(transfer));
+                return Action::Sign(id);
+            };
+            self.state.set_pending(transfer.sign(self.network.get_id(), key));
+            self.is_submission_due = true;
         }
-        Ok(match self.state.get_pending().filter(|_| self.is_submission_due) {
+        match self.state.get_pending().filter(|_| self.is_submission_due) {
             Some(transfer) => {
                 self.in_flight = Some(InFlight::Submit);
                 Action::Submit(transfer.clone())
             }
+            None if self.is_next_slot_used() && self.needs_each_certificate() => {
+                self.start_lookup()
+            }
             None => self.start_state_query(),
-        })
+        }
     }
 
-    /// Signs the longest prefix of the queue that the proven balance covers, unless it is empty.
-    /// No other function signs a transfer.
-    fn sign_funded_payments(&mut self) {
+    /// Returns a transfer of the longest prefix of the queue that the proven balance covers.
+    fn build_funded_transfer(&mut self) -> Option<Transfer> {
         let mut balance = self.state.header.proven_balance;
         let payments = self.iter_unfinished().chain(self.provisional.iter_payments());
         let outputs: Outputs = (payments.take(MAX_OUTPUTS))
@@ -290,14 +346,11 @@ impl<S: Store> WalletMachine<S> {
                 Some(payment.output.clone())
             })
             .collect();
-        if !outputs.is_empty() {
+        (!outputs.is_empty()).then(|| {
             self.extend_durable_queue(outputs.len());
-            let random_bytes = self.nonce_generator.random();
-            let transfer = Transfer::new_randomized(self.get_next_slot(), outputs, random_bytes)
-                .expect("queued amounts are positive, and their sum is at most the balance");
-            self.state.set_pending(transfer.sign(self.network.get_id(), &self.key));
-            self.is_submission_due = true;
-        }
+            Transfer::new_randomized(self.get_next_slot(), outputs, self.draw_random_bytes())
+                .expect("queued amounts are positive, and their sum is at most the balance")
+        })
     }
 
     fn start_state_query(&mut self) -> Action {
@@ -319,15 +372,16 @@ impl<S: Store> WalletMachine<S> {
         Action::QueryState(state_query)
     }
 
-    fn start_delivery(&mut self) -> Result<Action, WalletError> {
+    fn start_delivery(&mut self) -> Action {
         let mut certificates = self.state.get_received().to_vec();
         let received_count = certificates.len();
         if self.state.header.is_last_undelivered {
-            certificates.extend(self.read_last_certificate()?.map(Arc::unwrap_or_clone));
+            certificates
+                .extend(self.state.get_last_certificate().map(|last| (**last).clone().into()));
         }
-        let slots = certificates.iter().map(|each| *each.transfer.get_slot()).collect();
+        let slots = certificates.iter().map(|each| *each.get_slot()).collect();
         let nonce = self.nonce_generator.random();
         self.in_flight = Some(InFlight::Deliver { slots, nonce, received_count });
-        Ok(Action::Deliver { certificates, nonce })
+        Action::Deliver { certificates, nonce }
     }
 }

@@ -3,9 +3,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_driver::{Failure, Outcome, build_read_request, remove_forged_reads};
+use quorumpay_driver::{Failure, Outcome, PendingReason, build_read_request, remove_forged_reads};
 use quorumpay_protocol::{
-    Amount, Certificate, Signed, SignedTransfer, Slot, TransferId, message::ReadReply,
+    Amount, Certificate, Signature, Signed, SignedTransfer, Slot, Transfer, TransferId,
+    message::ReadReply,
 };
 use quorumpay_sansio::Backoff;
 
@@ -13,7 +14,7 @@ use super::{
     ActionResult, InFlight, Obstacle, QueueEnds, RestorePolicy, RestoreState, WalletMachine,
     state::StoredStatus, state_query::VerifiedAccountState,
 };
-use crate::{Payment, Receipt, Store, WalletError};
+use crate::{Payment, Receipt, RequestError, Store, WalletError};
 
 /// The first delay is about the time that validators need to apply a certificate.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
@@ -28,6 +29,13 @@ impl<S: Store> WalletMachine<S> {
     /// If no action of that kind is in flight.
     pub fn handle_result(&mut self, now: Duration, result: ActionResult) {
         let result = match (self.in_flight.take(), result) {
+            (Some(InFlight::Sign(transfer)), ActionResult::Sign(signature)) => {
+                return self.handle_signature(transfer, signature);
+            }
+            (Some(InFlight::FetchCertificates), ActionResult::FetchCertificates(certificates)) => {
+                self.is_submission_due = true;
+                self.handle_lookup(now, certificates)
+            }
             (Some(InFlight::Submit), ActionResult::Submit(outcome)) => {
                 self.is_submission_due = false;
                 self.handle_outcome(now, outcome).inspect_err(|_| self.route_failure_count += 1)
@@ -36,12 +44,21 @@ impl<S: Store> WalletMachine<S> {
                 Some(InFlight::QueryState { state_query, queue_ends }),
                 ActionResult::QueryState(replies),
             ) => {
-                self.is_submission_due = true;
-                self.handle_findings(
+                let quorum = self.network.get_committee().get_quorum();
+                self.route_failure_count += u64::from(replies.len() < quorum);
+                self.handle_verified_state(
                     now,
                     state_query.verify_replies(&self.network, replies),
                     queue_ends,
                 )
+            }
+            (
+                Some(InFlight::QueryState { state_query, queue_ends }),
+                ActionResult::QueryGateway { reads, report },
+            ) => {
+                let verified = state_query.verify_gateway_replies(&self.network, reads, report);
+                self.handle_verified_state(now, verified, queue_ends)
+                    .inspect_err(|_| self.route_failure_count += 1)
             }
             (
                 Some(InFlight::Deliver { slots, nonce, received_count }),
@@ -52,6 +69,10 @@ impl<S: Store> WalletMachine<S> {
                 let results: Vec<_> = slots.into_iter().zip(reads).map(verify).collect();
                 return self.handle_acknowledgments(now, received_count, &results);
             }
+            (Some(InFlight::Deliver { .. }), ActionResult::Failed(error)) => {
+                return self.delay_delivery(now, Obstacle::Request(error));
+            }
+            (Some(action), ActionResult::Failed(error)) => Err(self.handle_failure(&action, error)),
             _ => panic!("the result does not match the action in flight"),
         };
         if let Err(obstacle) = result {
@@ -63,38 +84,95 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
+    fn handle_failure(&mut self, action: &InFlight, error: RequestError) -> Obstacle {
+        let is_submission = matches!(action, InFlight::Submit);
+        let is_unknown = is_submission && error.is_outcome_unknown();
+        self.failed_lookup_count += u32::from(is_unknown && self.is_next_slot_used());
+        self.route_failure_count += 1;
+        self.is_submission_due = !is_submission;
+        self.needs_state_query |= matches!(action, InFlight::QueryState { .. });
+        Obstacle::Request(error)
+    }
+
+    /// Nobody else has the transfer, so a signature that the wallet drops cannot lock the slot.
+    fn handle_signature(&mut self, transfer: Transfer, signature: Result<Signature, String>) {
+        let payment_count = self.count_payments(&transfer);
+        let cause = match signature.map(|signature| SignedTransfer { transfer, signature }) {
+            Ok(signed) if signed.verify(self.network.get_id()).is_some() => {
+                self.is_submission_due = true;
+                return self.state.set_pending(signed);
+            }
+            Ok(_) => "its signature is not valid for the account's key".into(),
+            Err(cause) => cause,
+        };
+        for payment in std::iter::from_fn(|| self.state.pop_payment(None)).take(payment_count) {
+            self.results.push((payment.key, Err(WalletError::SignerFailed(cause.clone()))));
+        }
+    }
+
     fn handle_outcome(&mut self, now: Duration, outcome: Outcome) -> Result<(), Obstacle> {
         let certificate = match outcome {
             Outcome::Final(certificate) | Outcome::Superseded(certificate) => certificate,
             Outcome::Invalid => return Err(Obstacle::InvalidReply),
             Outcome::Refused(refusal) => return Err(Obstacle::Refused(refusal)),
-            Outcome::Pending(reason) => return Err(Obstacle::Pending(reason)),
+            Outcome::Pending(reason) => {
+                let is_unknown = reason == PendingReason::OutcomeUnknown;
+                self.failed_lookup_count += u32::from(is_unknown && self.is_next_slot_used());
+                return Err(Obstacle::Pending(reason));
+            }
             Outcome::Overloaded => return Err(Obstacle::Overloaded),
         };
+        self.handle_certificate(now, certificate)
+    }
+
+    /// Closes the next slot if `certificate` is valid and for that slot.
+    pub(super) fn handle_certificate(
+        &mut self,
+        now: Duration,
+        certificate: Certificate,
+    ) -> Result<(), Obstacle> {
         let is_for_slot = *certificate.transfer.get_slot() == self.get_next_slot();
         let id = certificate.verify(&self.network).ok().filter(|_| is_for_slot);
         self.close_slot(now, id.ok_or(Obstacle::InvalidReply)?, certificate);
         Ok(())
     }
 
-    fn handle_findings(
+    fn handle_verified_state(
         &mut self,
         now: Duration,
         verified: VerifiedAccountState,
         queue_ends: QueueEnds,
     ) -> Result<(), Obstacle> {
-        let VerifiedAccountState { certificates, transfers, reply_count, balances } = verified;
-        if !certificates.is_empty() {
-            certificates.into_values().for_each(|(id, proof)| self.close_slot(now, id, proof));
+        let VerifiedAccountState { mut certificates, transfers, reply_count, balances, .. } =
+            verified;
+        let certified_end = certificates.keys().last().map(|last| *last + 1).unwrap_or_default();
+        self.proven_sequence =
+            self.proven_sequence.max(verified.signed_sequence).max(certified_end);
+        self.is_submission_due = true;
+        if self.is_next_slot_used() {
+            if let Some((id, certificate)) = certificates.remove(&self.state.header.next_sequence) {
+                self.close_slot(now, id, certificate);
+            }
+            if self.is_next_slot_used() && !self.needs_each_certificate() {
+                self.mark_outdated();
+                certificates.into_values().for_each(|(id, proof)| self.close_slot(now, id, proof));
+                if self.is_next_slot_used() {
+                    self.skip_used_slots();
+                }
+            }
             self.needs_state_query = true;
             return Ok(());
         }
         self.adopt_unknown_transfer(transfers);
         let committee = self.network.get_committee();
         let (quorum, validator_count) = (committee.get_quorum(), committee.get_size());
-        if balances.len() < quorum {
+        let usable_count = match self.state.get_pending() {
+            Some(_) => balances.len(),
+            None => balances.len().min(verified.disclosed_count),
+        };
+        if usable_count < quorum {
             self.needs_state_query = true;
-            return Err(Obstacle::TooFewReplies { reply_count: balances.len(), quorum });
+            return Err(Obstacle::TooFewReplies { reply_count: usable_count, quorum });
         }
         if self.state.get_pending().is_some() {
             return Ok(());
@@ -116,15 +194,24 @@ impl<S: Store> WalletMachine<S> {
             }
             _ => {}
         }
+        if !self.state.header.needs_restore {
+            self.is_slot_unlocked = true;
+            self.activate_device();
+        }
         Ok(())
     }
 
     /// If another copy has signed for the slot, makes the transfer with the most locks the pending
-    /// one: it is the likeliest to reach a quorum.
+    /// one: it is the likeliest to reach a quorum. A device completes that of another, unless it has its own.
     fn adopt_unknown_transfer(&mut self, mut transfers: Vec<SignedTransfer>) {
         let pending = self.state.get_pending().map(|pending| &pending.transfer);
-        if transfers.iter().any(|signed| Some(&signed.transfer) != pending) {
+        let is_from_other_copy = |SignedTransfer { transfer, .. }: &SignedTransfer| {
+            Some(transfer) != pending && !self.is_from_other_device(transfer)
+        };
+        if transfers.iter().any(is_from_other_copy) {
             self.mark_outdated();
+            self.state.set_pending(transfers.swap_remove(0));
+        } else if pending.is_none() && !transfers.is_empty() {
             self.state.set_pending(transfers.swap_remove(0));
         }
     }
@@ -150,26 +237,27 @@ impl<S: Store> WalletMachine<S> {
 
     /// Takes a verified certificate of this account for the next slot or a later one.
     fn close_slot(&mut self, now: Duration, transfer_id: TransferId, certificate: Certificate) {
+        let certificate = Arc::new(certificate);
         let transfer = &certificate.transfer;
-        if self.state.get_pending().is_none_or(|pending| pending.transfer != *transfer) {
+        let is_from_other_device = self.is_from_other_device(transfer);
+        let is_pending = self.state.get_pending().is_some_and(|own| own.transfer == *transfer);
+        if !is_pending && !is_from_other_device {
             self.mark_outdated();
         }
         let balance = &mut self.state.header.proven_balance;
         *balance = balance.checked_sub(transfer.get_total()).unwrap_or_default();
-        if self.state.header.needs_restore {
+        if self.state.header.needs_restore && !is_from_other_device {
             self.state.record_foreign_outputs(transfer);
         }
         self.state.record_certificate(transfer_id, &certificate);
-        (self.failure_count, self.obstacle) = (0, None);
+        (self.failed_lookup_count, self.failure_count, self.obstacle) = (0, 0, None);
         if self.state.get_received().is_empty() {
             self.delivery_time = now + DELIVERY_DELAY;
         }
 
-        let (sequence, output_count) = (transfer.get_slot().sequence, transfer.get_outputs().len());
-        let certificate = Arc::new(certificate);
-        for output_index in 0..output_count {
+        let sequence = transfer.get_slot().sequence;
+        for output_index in 0..self.count_payments(transfer) {
             let status = StoredStatus::Final { sequence, output_index: output_index as u16 };
-            // The queue is empty if the transfer is another copy's.
             let Some(payment) = self.state.pop_payment(Some(status)) else { break };
             let receipt = Receipt { transfer_id, output_index, certificate: certificate.clone() };
             self.results.push((payment.key, Ok(receipt)));
@@ -177,14 +265,19 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Another copy has signed. It may have spent the proven balance and made the queued payments.
-    fn mark_outdated(&mut self) {
+    pub(super) fn mark_outdated(&mut self) {
         self.state.header.needs_restore = true;
         self.state.header.proven_balance = Amount::ZERO;
         if self.restore == RestoreState::NotNeeded {
             self.restore = RestoreState::Needed;
         }
         self.extend_durable_queue(usize::MAX);
-        while let Some(payment) = self.state.pop_payment(Some(StoredStatus::Indeterminate)) {
+        self.finish_as_indeterminate(usize::MAX);
+    }
+
+    pub(super) fn finish_as_indeterminate(&mut self, payment_count: usize) {
+        let pop_payment = || self.state.pop_payment(Some(StoredStatus::Indeterminate));
+        for payment in std::iter::from_fn(pop_payment).take(payment_count) {
             self.results.push((payment.key.clone(), Err(WalletError::Indeterminate(payment.key))));
         }
     }
@@ -218,12 +311,16 @@ impl<S: Store> WalletMachine<S> {
             received.retain(|_| received_results.next().is_none_or(Result::is_err));
         });
         match results.iter().find_map(|result| result.err()) {
-            Some(failure) => {
-                self.route_failure_count += 1;
-                self.obstacle = Some(Obstacle::Undelivered(failure));
-                self.delivery_time = now + DELIVERY_DELAY;
-            }
-            None => drop(self.obstacle.take_if(|last| matches!(last, Obstacle::Undelivered(_)))),
+            Some(failure) => self.delay_delivery(now, Obstacle::Undelivered(failure)),
+            None => drop(self.obstacle.take_if(|last| {
+                matches!(last, Obstacle::Undelivered(_)) || self.failure_count == 0
+            })),
         }
+    }
+
+    fn delay_delivery(&mut self, now: Duration, obstacle: Obstacle) {
+        self.route_failure_count += 1;
+        self.obstacle = Some(obstacle);
+        self.delivery_time = now + DELIVERY_DELAY;
     }
 }

@@ -12,11 +12,15 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    Address, Amount, Certificate, NetworkId, Output, Sequence, SignedTransfer, Transfer,
-    TransferId, codec,
+    Address, Amount, Certificate, CertificateFile, NetworkId, Output, Sequence, SignedTransfer,
+    Transfer, TransferId, codec,
 };
 
-use crate::{IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError, WriteBatch};
+use super::devices::Device;
+use crate::{
+    Fence, IdempotencyKey, MAX_QUEUED_PAYMENTS, Payment, PaymentStatus, Receipt, Store,
+    WalletError, WriteBatch,
+};
 
 /// Version 2 only adds keys and transfers of kind 1, so a store of version 1 needs no conversion.
 const FORMAT_VERSION: u32 = 2;
@@ -30,7 +34,7 @@ enum StoreKey<'a> {
     Header,
     /// The signed transfer for the next sequence, if there is one.
     Pending,
-    /// The received certificates that await acknowledgment.
+    /// The received certificates of whole transfers that await acknowledgment.
     Received,
     /// The number of the payment with this key. Payments are numbered in the order of arrival.
     Number(&'a IdempotencyKey),
@@ -42,10 +46,27 @@ enum StoreKey<'a> {
     ForeignOutput(&'a Output),
     /// The ranges of sequences that another copy has used for unknown outputs.
     MissingSequences,
+    /// The received certificates of single outputs that await acknowledgment.
+    ReceivedPayments,
+    /// The [`Unresolved`] transfer of this missing sequence.
+    Unresolved([u8; 8]),
+    /// The [`Device`].
+    Device,
+    /// The number of commits.
+    FencingToken,
 }
 
+/// A transfer that the wallet signed for a slot whose outcome is unknown.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Unresolved {
+    transfer_id: TransferId,
+    first_number: u64,
+    payments: Vec<Payment>,
+}
+
+/// A [`PaymentStatus`] as the store has it.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) enum StoredStatus {
+pub enum StoredStatus {
     Unfinished,
     Final { sequence: Sequence, output_index: u16 },
     Indeterminate,
@@ -61,11 +82,11 @@ pub enum KeyOrigin {
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Header {
+pub(crate) struct Header {
     pub address: Address,
     /// Set on first use, because a treasury's wallet is older than its network.
     pub network_id: Option<NetworkId>,
-    /// One more than the sequence of the last certificate. Only a certificate advances it.
+    /// Only a certificate, or the signed reads of f + 1 validators, advance it.
     pub next_sequence: Sequence,
     /// A lower bound of the balance at `next_sequence`.
     pub proven_balance: Amount,
@@ -98,6 +119,50 @@ pub fn initialize_store(
     values.write(StoreKey::Version, &FORMAT_VERSION);
     values.write(StoreKey::Header, &header);
     Ok(store.commit_batch(&values.0)?)
+}
+
+/// A wallet's state, from a store of another layout.
+pub struct StoreContents {
+    pub address: Address,
+    pub next_sequence: Sequence,
+    pub proven_balance: Amount,
+    pub is_last_undelivered: bool,
+    pub needs_restore: bool,
+    pub pending: Option<SignedTransfer>,
+    pub received: Vec<CertificateFile>,
+    pub certificates: Vec<(TransferId, Certificate)>,
+    pub finished: Vec<(Payment, StoredStatus)>,
+    pub queue: Vec<Payment>,
+}
+
+/// Writes `contents` to an empty `store`, in two commits that the caller must make atomic.
+pub fn import_store(
+    store: &mut (impl Store + Clone),
+    contents: StoreContents,
+) -> Result<(), WalletError> {
+    initialize_store(store, contents.address, KeyOrigin::Imported)?;
+    let mut state = State::load(store.clone())?;
+    for (payment, status) in contents.finished {
+        state.push_payment(payment);
+        state.pop_payment(Some(status));
+    }
+    contents.queue.into_iter().for_each(|payment| state.push_payment(payment));
+    contents
+        .certificates
+        .iter()
+        .for_each(|(id, certificate)| state.write_certificate(*id, certificate));
+    contents.pending.into_iter().for_each(|transfer| state.set_pending(transfer));
+    state.update_received(|received| *received = contents.received);
+    let StoreContents { next_sequence, proven_balance, is_last_undelivered, needs_restore, .. } =
+        contents;
+    state.header = Header {
+        next_sequence,
+        proven_balance,
+        is_last_undelivered,
+        needs_restore,
+        ..state.header
+    };
+    state.commit()
 }
 
 #[derive(Default)]
@@ -134,13 +199,17 @@ impl StagedValues {
     }
 }
 
-pub(super) struct State<S> {
+pub(crate) struct State<S> {
     pub header: Header,
     committed_header: Header,
     /// The unfinished payments. If `pending` exists, its outputs are the first of them.
     queue: VecDeque<Payment>,
     pending: Option<SignedTransfer>,
-    received: Vec<Certificate>,
+    /// `None` also if the last slot closed without one.
+    last_certificate: Option<Arc<Certificate>>,
+    device: Option<Device>,
+    fencing_token: Option<u64>,
+    received: Vec<CertificateFile>,
     missing_sequences: Vec<Range<u64>>,
     staged: StagedValues,
     store: S,
@@ -156,12 +225,23 @@ impl<S: Store> State<S> {
             version => WalletError::check_version(FORMAT_VERSION, version)?,
         }
         let header: Header = staged.read_required(&store, StoreKey::Header)?;
+        let transfers: Vec<_> = staged.read(&store, StoreKey::Received)?.unwrap_or_default();
+        let payments: Vec<_> = staged.read(&store, StoreKey::ReceivedPayments)?.unwrap_or_default();
+        let transfers = transfers.into_iter().map(CertificateFile::Transfer);
+        let last_key = StoreKey::Certificate(header.next_sequence.0.wrapping_sub(1).to_be_bytes());
+        let last: Option<(TransferId, _)> = match header.is_last_undelivered {
+            true => Some(staged.read_required(&store, last_key)?),
+            false => staged.read(&store, last_key)?,
+        };
         let mut state = Self {
             committed_header: header.clone(),
             header,
             queue: VecDeque::new(),
             pending: staged.read(&store, StoreKey::Pending)?,
-            received: staged.read(&store, StoreKey::Received)?.unwrap_or_default(),
+            last_certificate: last.map(|(_, certificate)| certificate),
+            device: staged.read(&store, StoreKey::Device)?,
+            fencing_token: staged.read(&store, StoreKey::FencingToken)?,
+            received: transfers.chain(payments.into_iter().map(CertificateFile::Payment)).collect(),
             missing_sequences: staged.read(&store, StoreKey::MissingSequences)?.unwrap_or_default(),
             staged,
             store,
@@ -172,7 +252,10 @@ impl<S: Store> State<S> {
         if missing_count.is_none_or(|count| count > state.header.next_sequence.0) {
             return Err(WalletError::Corrupt("its ranges of missing sequences are invalid".into()));
         }
-        for number in state.header.queue_start..state.header.queue_end {
+        for number in state.get_queue_numbers().take(MAX_QUEUED_PAYMENTS) {
+            state.prefetch_value(StoreKey::Payment(number.to_be_bytes()));
+        }
+        for number in state.get_queue_numbers() {
             state.queue.push_back(state.read_payment(number)?.0);
         }
         Ok(state)
@@ -187,11 +270,16 @@ impl<S: Store> State<S> {
             self.staged.write(StoreKey::Header, &self.header);
             self.committed_header = self.header.clone();
         }
-        let batch = std::mem::take(&mut self.staged.0);
-        if !batch.is_empty() {
-            self.store.commit_batch(&batch).inspect_err(|_| self.has_failed = true)?;
+        if self.staged.0.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let next_token = self.fencing_token.map_or(1, |token| token.wrapping_add(1));
+        self.staged.write(StoreKey::FencingToken, &next_token);
+        let token = self.fencing_token.replace(next_token).map(|token| codec::encode(&token));
+        let fence = Fence { key: &codec::encode(&StoreKey::FencingToken), token: token.as_deref() };
+        let result = self.store.commit_fenced_batch(&std::mem::take(&mut self.staged.0), fence);
+        self.has_failed = !matches!(result, Ok(true));
+        result?.then_some(()).ok_or(WalletError::Fenced)
     }
 
     pub fn get_queue(&self) -> &VecDeque<Payment> {
@@ -227,17 +315,56 @@ impl<S: Store> State<S> {
         Some(payment)
     }
 
+    /// Frees the keys of the queued payments that `is_removed` selects, and renumbers the later ones.
+    pub fn remove_payments(&mut self, is_removed: impl Fn(&Payment) -> bool) {
+        let Some(index) = self.queue.iter().position(&is_removed) else { return };
+        let tail = self.queue.split_off(index);
+        for payment in &tail {
+            self.header.queue_end -= 1;
+            self.staged.remove(StoreKey::Payment(self.header.queue_end.to_be_bytes()));
+            self.staged.remove(StoreKey::Number(&payment.key));
+        }
+        tail.into_iter().filter(|each| !is_removed(each)).for_each(|each| self.push_payment(each));
+    }
+
+    /// Returns the number of the payment with `key`, if the key is used.
+    pub fn read_number(&self, key: &IdempotencyKey) -> Result<Option<u64>, WalletError> {
+        self.staged.read(&self.store, StoreKey::Number(key))
+    }
+
+    /// Reads or announces the entries that admitting `payment` needs, as far as the store has them.
+    pub fn prefetch_payment(&self, payment: &Payment) {
+        self.prefetch_value(StoreKey::ForeignOutput(&payment.output));
+        if let Ok(Some(number)) = self.read_number(&payment.key)
+            && let Ok((_, StoredStatus::Final { sequence, .. })) = self.read_payment(number)
+        {
+            self.prefetch_value(StoreKey::Certificate(sequence.0.to_be_bytes()));
+        }
+    }
+
+    pub fn prefetch_number(&self, key: &IdempotencyKey) {
+        self.prefetch_value(StoreKey::Number(key));
+    }
+
+    pub fn prefetch_unresolved(&self, sequence: Sequence) {
+        self.prefetch_value(StoreKey::Unresolved(sequence.0.to_be_bytes()));
+    }
+
+    fn prefetch_value(&self, key: StoreKey) {
+        self.store.prefetch_value(&codec::encode(&key));
+    }
+
     /// Returns the status of each payment, or an error if its key has another output.
     pub fn read_statuses(&self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
         // Thousands of payments can share one certificate.
         let mut certificates = BTreeMap::new();
         let read_status = |payment: &Payment| {
-            let Some(number) = self.staged.read(&self.store, StoreKey::Number(&payment.key))?
-            else {
+            let Some(number) = self.read_number(&payment.key)? else {
                 return Ok(PaymentStatus::Absent);
             };
             Ok(match self.read_payment(number)? {
                 (stored, _) if stored != *payment => Err(WalletError::KeyConflict(stored.key))?,
+                _ if number >= self.header.queue_end => Err(WalletError::Fenced)?,
                 (_, StoredStatus::Unfinished) => PaymentStatus::Unfinished,
                 (_, StoredStatus::Indeterminate) => PaymentStatus::Indeterminate,
                 (_, StoredStatus::Final { sequence, output_index }) => {
@@ -272,24 +399,70 @@ impl<S: Store> State<S> {
         self.staged.read_required(&self.store, StoreKey::Certificate(sequence.0.to_be_bytes()))
     }
 
-    pub fn read_last_certificate(&self) -> Result<Option<Arc<Certificate>>, WalletError> {
-        let sequence = self.header.next_sequence.get_previous();
-        sequence.map(|sequence| Ok(self.read_certificate(sequence)?.1)).transpose()
+    pub fn get_last_certificate(&self) -> Option<&Arc<Certificate>> {
+        self.last_certificate.as_ref()
+    }
+
+    fn write_certificate(&mut self, transfer_id: TransferId, certificate: &Certificate) {
+        let key = StoreKey::Certificate(certificate.transfer.get_slot().sequence.0.to_be_bytes());
+        self.staged.write(key, &(transfer_id, certificate));
     }
 
     /// Stores a verified certificate of this account, which closes its slot and all earlier ones.
-    pub fn record_certificate(&mut self, transfer_id: TransferId, certificate: &Certificate) {
-        let sequence = certificate.transfer.get_slot().sequence;
-        self.staged
-            .write(StoreKey::Certificate(sequence.0.to_be_bytes()), &(transfer_id, certificate));
+    pub fn record_certificate(&mut self, transfer_id: TransferId, certificate: &Arc<Certificate>) {
+        self.skip_to_sequence(certificate.transfer.get_slot().sequence);
+        self.write_certificate(transfer_id, certificate);
+        self.header.next_sequence += 1;
+        (self.last_certificate, self.header.is_last_undelivered) =
+            (Some(certificate.clone()), true);
+    }
+
+    /// Drops the pending transfer, and closes the slots before `sequence` without their certificates.
+    pub fn skip_to_sequence(&mut self, sequence: Sequence) {
         let skipped = self.header.next_sequence.0..sequence.0;
         if !skipped.is_empty() {
             self.update_missing_sequences(|missing| missing.push(skipped));
         }
         self.staged.remove(StoreKey::Pending);
-        self.pending = None;
-        self.header.next_sequence = sequence + 1;
-        self.header.is_last_undelivered = true;
+        (self.pending, self.last_certificate) = (None, None);
+        (self.header.next_sequence, self.header.is_last_undelivered) = (sequence, false);
+    }
+
+    /// Remembers that the pending transfer has the first `payment_count` payments of the queue.
+    pub fn record_unresolved(&mut self, network_id: &NetworkId, payment_count: usize) {
+        let Some(SignedTransfer { transfer, .. }) =
+            self.pending.as_ref().filter(|_| payment_count > 0)
+        else {
+            return;
+        };
+        let unresolved = Unresolved {
+            transfer_id: transfer.compute_id(network_id),
+            first_number: self.header.queue_start,
+            payments: self.queue.range(..payment_count).cloned().collect(),
+        };
+        self.staged
+            .write(StoreKey::Unresolved(self.header.next_sequence.0.to_be_bytes()), &unresolved);
+    }
+
+    /// Returns whether the verified `certificate` is that of an unresolved transfer, whose payments
+    /// then become final.
+    pub fn resolve_transfer(
+        &mut self,
+        transfer_id: TransferId,
+        certificate: &Certificate,
+    ) -> Result<bool, WalletError> {
+        let sequence = certificate.transfer.get_slot().sequence;
+        let key = StoreKey::Unresolved(sequence.0.to_be_bytes());
+        let unresolved: Option<Unresolved> = self.staged.read(&self.store, key)?;
+        let Some(own) = unresolved.filter(|own| own.transfer_id == transfer_id) else {
+            return Ok(false);
+        };
+        self.write_certificate(transfer_id, certificate);
+        for (output_index, payment) in (0..).zip(own.payments) {
+            let key = StoreKey::Payment((own.first_number + u64::from(output_index)).to_be_bytes());
+            self.staged.write(key, &(payment, StoredStatus::Final { sequence, output_index }));
+        }
+        Ok(true)
     }
 
     pub fn record_foreign_outputs(&mut self, transfer: &Transfer) {
@@ -335,12 +508,29 @@ impl<S: Store> State<S> {
         self.pending = Some(transfer);
     }
 
-    pub fn get_received(&self) -> &[Certificate] {
+    pub fn get_received(&self) -> &[CertificateFile] {
         &self.received
     }
 
-    pub fn update_received(&mut self, update: impl FnOnce(&mut Vec<Certificate>)) {
+    pub fn update_received(&mut self, update: impl FnOnce(&mut Vec<CertificateFile>)) {
         update(&mut self.received);
-        self.staged.write(StoreKey::Received, &self.received);
+        let (mut transfers, mut payments) = (Vec::new(), Vec::new());
+        for file in &self.received {
+            match file {
+                CertificateFile::Transfer(certificate) => transfers.push(certificate),
+                CertificateFile::Payment(payment) => payments.push(payment),
+            }
+        }
+        self.staged.write(StoreKey::Received, &transfers);
+        self.staged.write(StoreKey::ReceivedPayments, &payments);
+    }
+
+    pub fn get_device(&self) -> Option<Device> {
+        self.device
+    }
+
+    pub fn set_device(&mut self, device: Device) {
+        self.staged.write(StoreKey::Device, &device);
+        self.device = Some(device);
     }
 }

@@ -1,15 +1,16 @@
 //! State queries: what the validators know about the account's next slot, reduced to what is proven.
 //!
-//! A liar can withhold evidence but cannot invent it. A later sequence counts only with its
-//! certificate, a lock only with the account's own signature, and a balance only if f + 1 signed
-//! replies reach it.
+//! A liar can withhold evidence but cannot invent it. A lock counts only with the account's own
+//! signature, a balance only if f + 1 signed replies reach it, and a later sequence likewise or with its
+//! certificate.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
+use quorumpay_driver::{SlotReport, remove_forged_reads, remove_forged_statements};
 use quorumpay_protocol::{
     Amount, Certificate, Network, Sequence, Signed, SignedTransfer, Slot, SlotEvidence, TransferId,
     ValidatorIndex,
-    message::{ReadReply, ReadRequest, SlotStatus},
+    message::{ReadReply, ReadRequest, SlotState, SlotStatus},
 };
 
 /// Queries to send to every validator.
@@ -28,7 +29,8 @@ pub struct StateQuery {
 pub struct StateReply {
     pub read: Signed<ReadReply>,
     pub status: SlotStatus,
-    /// The answer to `Request::GetCertificate` for [`StateQuery::get_certificate_slot`].
+    /// The answer to `Request::GetCertificate` for [`StateQuery::get_certificate_slot`], unless it
+    /// is pruned.
     pub certificate: Option<Box<Certificate>>,
 }
 
@@ -43,6 +45,27 @@ pub(super) struct VerifiedAccountState {
     pub reply_count: usize,
     /// The signed balance of each validator that is exactly at the slot, descending.
     pub balances: Vec<Amount>,
+    /// The highest next sequence that f + 1 validators, and so an honest one, have signed.
+    pub signed_sequence: Sequence,
+    /// Validators whose locks cannot be hidden: they answered directly, or signed that they have none.
+    pub disclosed_count: usize,
+}
+
+/// Keeps the validly signed states of distinct validators, and up to two validly signed transfers.
+pub fn verify_slot_report(
+    network: &Network,
+    slot: Slot,
+    nonce: [u8; 16],
+    report: SlotReport,
+) -> SlotReport {
+    let (SlotReport { mut states, transfers, .. }, mut evidence) =
+        (report, SlotEvidence::new(slot));
+    remove_forged_statements(network, &(nonce, slot), &mut states);
+    for signed in transfers.into_iter().take(network.get_committee().get_size()) {
+        let status = SlotStatus::Open { lock: Some(signed.into()), proof: None };
+        SlotEvidence::add_statuses(network.get_id(), [(&mut evidence, status)]);
+    }
+    SlotReport::new(states, evidence.transfers.into_iter().map(|known| known.signed).collect())
 }
 
 impl StateQuery {
@@ -60,20 +83,21 @@ impl StateQuery {
         let mut verified = VerifiedAccountState::default();
         let mut evidence =
             SlotEvidence { max_transfers: usize::MAX, ..SlotEvidence::new(self.slot) };
-        let read_hash = self.read.compute_hash();
+        let (read_hash, mut sequences) = (self.read.compute_hash(), Vec::new());
         for (validator, StateReply { read, status, certificate }) in replies {
             if let Some(certificate) = certificate {
                 self.add_certificate(network, *certificate, &mut verified);
             }
             if let [account] = read.body.accounts[..]
-                && account.next_sequence <= self.slot.sequence
-                && status != SlotStatus::Applied
                 && read.signer == validator
                 && read.verify(network.get_committee(), &read_hash)
             {
-                verified.reply_count += 1;
-                if account.next_sequence == self.slot.sequence {
-                    verified.balances.push(account.balance);
+                sequences.push(account.next_sequence);
+                if account.next_sequence <= self.slot.sequence && status != SlotStatus::Applied {
+                    verified.reply_count += 1;
+                    if account.next_sequence == self.slot.sequence {
+                        verified.balances.push(account.balance);
+                    }
                 }
             }
             SlotEvidence::add_statuses(network.get_id(), [(&mut evidence, status)]);
@@ -86,7 +110,35 @@ impl StateQuery {
         });
         verified.transfers = evidence.transfers.into_iter().map(|known| known.signed).collect();
         verified.balances.sort_by_key(|balance| Reverse(*balance));
+        verified.signed_sequence = select_signed_sequence(network, sequences);
+        verified.disclosed_count = verified.reply_count;
         verified
+    }
+
+    pub(super) fn verify_gateway_replies(
+        &self,
+        network: &Network,
+        mut reads: Vec<Signed<ReadReply>>,
+        report: SlotReport,
+    ) -> VerifiedAccountState {
+        remove_forged_reads(network, &self.read, &mut reads);
+        let report = verify_slot_report(network, self.slot, self.read.nonce, report);
+        let unlocked_count =
+            report.states.iter().filter(|state| state.body == SlotState::Unlocked).count();
+        let accounts = reads.iter().map(|read| read.body.accounts[0]);
+        let at_slot =
+            accounts.clone().filter(|account| account.next_sequence == self.slot.sequence);
+        let mut balances = Vec::from_iter(at_slot.map(|account| account.balance));
+        balances.sort_by_key(|balance| Reverse(*balance));
+        let sequences = accounts.map(|account| account.next_sequence).collect();
+        VerifiedAccountState {
+            certificates: BTreeMap::new(),
+            reply_count: unlocked_count + usize::from(report.gap_count),
+            transfers: report.transfers,
+            balances,
+            signed_sequence: select_signed_sequence(network, sequences),
+            disclosed_count: unlocked_count,
+        }
     }
 
     fn add_certificate(
@@ -104,4 +156,9 @@ impl StateQuery {
             verified.certificates.insert(sequence, (id, certificate));
         }
     }
+}
+
+fn select_signed_sequence(network: &Network, mut sequences: Vec<Sequence>) -> Sequence {
+    sequences.sort_by_key(|sequence| Reverse(*sequence));
+    sequences.get(network.get_committee().get_max_faulty()).copied().unwrap_or_default()
 }

@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_protocol::{codec, testing::TestNetwork};
 use quorumpay_storage::{Disk, MemoryDisk, MemoryMachine, OpenMode, OsDisk};
 use quorumpay_wallet::*;
 use rand::{Rng, SeedableRng};
@@ -145,4 +145,27 @@ fn flip_bits(disk: &dyn Disk, offset: u64, mask: u8) {
     let (file, mut byte) = (disk.open_file("state.redb", OpenMode::Write).unwrap(), [0]);
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ mask], offset).unwrap();
+}
+
+#[test]
+fn second_writer_of_a_store_releases_no_transfer() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut first = model.open_machine(store.clone()).unwrap();
+    model.run_machine(&mut first);
+    model.sign_payments(&mut model.open_machine(store).unwrap(), &[build_payment("a", 1)]);
+    assert!(matches!(first.enqueue(&[build_payment("a", 1)]), Err(WalletError::Fenced)));
+    first.enqueue(&[build_payment("b", 1)]).unwrap();
+    assert!(matches!(first.poll(model.now), Err(WalletError::Fenced)));
+}
+
+/// The fuzzer found the first range.
+#[test]
+fn invalid_missing_sequences_are_a_corrupt_store() {
+    const MISSING_SEQUENCES_KEY: u8 = 8;
+    for ranges in [vec![(0x500_0000, 0xc300)], vec![(0, 1)], vec![(0, u64::MAX), (0u64, 1)]] {
+        let (mut store, value) = (create_store(KeyOrigin::Generated), codec::encode(&ranges));
+        store.commit_batch(&[(vec![MISSING_SEQUENCES_KEY], Some(value))].into()).unwrap();
+        let error = Model::new(1).open_machine(store).err().unwrap();
+        assert!(error.to_string().contains("missing sequences are invalid"), "{ranges:?}: {error}");
+    }
 }

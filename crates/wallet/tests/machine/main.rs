@@ -1,8 +1,12 @@
 //! The wallet's rules, against a model of the validators.
 
+mod cancellation;
 mod crashes;
 mod deadlines;
+mod devices;
 mod format;
 mod model;
 mod payments;
+mod pruning;
 mod restore;
+mod signer;

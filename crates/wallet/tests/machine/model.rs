@@ -4,8 +4,8 @@ use std::{cell::Cell, collections::BTreeMap, ops::Range, time::Duration};
 
 use quorumpay_client::{Failure, Outcome, PendingReason};
 use quorumpay_protocol::{
-    Address, Amount, Certificate, Memo, Output, Signed, SignedTransfer, Slot, Transfer,
-    ValidatorIndex,
+    Address, Amount, Certificate, CertificateFile, Memo, Output, Signed, SignedTransfer, Slot,
+    Transfer, ValidatorIndex,
     message::{ReadReply, ReadRequest, Request, Response},
     testing::TestNetwork,
 };
@@ -30,6 +30,9 @@ pub struct Model {
     pub delivered: Vec<Certificate>,
     /// Whether a certificate reaches the validators without a delivery by the wallet.
     pub distributes_certificates: bool,
+    /// Whether the validators have pruned every certificate.
+    pub is_pruned: bool,
+    pub has_indexer: bool,
     pub now: Duration,
     /// Gives each machine its own seed.
     open_count: Cell<u8>,
@@ -59,6 +62,8 @@ impl Model {
             certified: BTreeMap::new(),
             delivered: Vec::new(),
             distributes_certificates: true,
+            is_pruned: false,
+            has_indexer: true,
             now: Duration::ZERO,
             open_count: Cell::new(0),
         }
@@ -93,6 +98,28 @@ impl Model {
         outputs.map(|output| str::from_utf8(output.memo.as_bytes()).unwrap()).collect()
     }
 
+    /// Has `machine` sign a transfer of `payments`, and returns it unsent.
+    pub fn sign_payments(
+        &mut self,
+        machine: &mut WalletMachine<impl Store>,
+        payments: &[Payment],
+    ) -> SignedTransfer {
+        machine.enqueue(payments).unwrap();
+        loop {
+            self.now = self.now.max(machine.get_next_timeout().unwrap());
+            match machine.poll(self.now).unwrap().action.unwrap() {
+                Action::Submit(signed) => {
+                    machine.handle_result(self.now, ActionResult::Submit(Outcome::Overloaded));
+                    return signed;
+                }
+                action => {
+                    let result = self.perform_action(action);
+                    machine.handle_result(self.now, result);
+                }
+            }
+        }
+    }
+
     /// Runs `machine` until it is idle or has performed 20 actions.
     pub fn run_machine(&mut self, machine: &mut WalletMachine<impl Store>) -> PaymentResults {
         self.run_actions(machine, 20).unwrap()
@@ -117,6 +144,13 @@ impl Model {
 
     pub fn perform_action(&mut self, action: Action) -> ActionResult {
         match action {
+            Action::Sign(id) => {
+                ActionResult::Sign(Ok(TestNetwork::derive_account_key(0).sign(&id.0)))
+            }
+            Action::FetchCertificates(sequences) => {
+                let stored = self.certified.range(sequences).filter(|_| self.has_indexer);
+                ActionResult::FetchCertificates(stored.map(|(_, each)| each.clone()).collect())
+            }
             Action::Submit(signed) => ActionResult::Submit(self.submit_transfer(signed)),
             Action::QueryState(state_query) => {
                 ActionResult::QueryState(self.answer_state_query(&state_query))
@@ -133,6 +167,13 @@ impl Model {
     pub fn submit_transfer(&mut self, signed: SignedTransfer) -> Outcome {
         let (transfer, sequence) = (&signed.transfer, signed.transfer.get_slot().sequence);
         assert_eq!(self.sent.entry(sequence.0).or_insert(transfer.clone()), transfer);
+        if let Some(certified) = self.certified.get(&sequence.0) {
+            if self.is_pruned || self.certified.contains_key(&(sequence.0 + 1)) {
+                return Outcome::Pending(PendingReason::OutcomeUnknown);
+            } else if certified.transfer != *transfer {
+                return Outcome::Superseded(certified.clone());
+            }
+        }
         let mut votes = Vec::new();
         for index in self.reachable.clone() {
             if let Some(applied) = self.fetch_certificate(index, *transfer.get_slot())
@@ -162,9 +203,12 @@ impl Model {
 
     fn deliver_certificate(
         &mut self,
-        certificate: Certificate,
+        file: CertificateFile,
         nonce: [u8; 16],
     ) -> Result<Vec<Signed<ReadReply>>, Failure> {
+        let CertificateFile::Transfer(certificate) = file else {
+            panic!("expected a whole transfer")
+        };
         if self.reachable.len() < QUORUM {
             return Err(Failure::NoQuorum);
         }
@@ -225,7 +269,7 @@ impl Model {
 
     fn fetch_certificate(&mut self, index: usize, slot: Slot) -> Option<Box<Certificate>> {
         match self.cluster.send_intercepted_request(index, Request::GetCertificate(slot.into())) {
-            Some(Response::Certificate(certificate)) => certificate,
+            Some(Response::Certificate(certificate)) => certificate.filter(|_| !self.is_pruned),
             response => panic!("expected a certificate from validator {index}, got {response:?}"),
         }
     }

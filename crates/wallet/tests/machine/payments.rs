@@ -70,6 +70,8 @@ fn unknown_outcome_is_not_a_receipt() {
     for sequence in 0..2 {
         model.submit_transfer(model.cluster.test.sign_transfer(0, sequence, &[(2, 1)]));
     }
+    // The wallet resends its transfer, which the model would take for a second signature of one copy.
+    model.sent.clear();
     let outcome = Outcome::Pending(PendingReason::OutcomeUnknown);
     machine.handle_result(model.now, ActionResult::Submit(outcome));
     let results = model.run_machine(&mut machine);

@@ -5,6 +5,7 @@ mod history;
 mod keys;
 mod pay;
 mod payroll;
+mod pending;
 mod receive;
 mod repeats;
 mod restore;
@@ -30,6 +31,10 @@ pub enum Arguments {
     Pay(pay::Arguments),
     /// Pay every row of a CSV file exactly once.
     Payroll(payroll::Arguments),
+    /// List the unfinished payments, without making them.
+    Pending(pending::WalletArguments),
+    /// Drop unfinished payments that are not signed yet.
+    Cancel(pending::CancelArguments),
     /// Complete the payments that a crash or a timeout left unfinished.
     Resume(session::SessionArguments),
     /// Hand the certificate of an incoming transfer to the validators.
@@ -49,6 +54,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         Arguments::SignQuery(arguments) => sign_query::run(arguments, console),
         Arguments::Pay(arguments) => pay::run(arguments, console),
         Arguments::Payroll(arguments) => payroll::run(arguments, console),
+        Arguments::Pending(arguments) => pending::list_payments(arguments, console),
+        Arguments::Cancel(arguments) => pending::cancel_payments(arguments, console),
         Arguments::Resume(arguments) => resume::run(arguments, console),
         Arguments::Receive(arguments) => receive::run(arguments, console),
         Arguments::Export(arguments) => keys::export_key(arguments, console),

@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 
-use quorumpay_protocol::{CertificateFile, PaymentCertificate, Slot};
 use quorumpay_wallet::WalletError;
 use serde_json::json;
 
@@ -21,26 +20,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let file = read_certificate_file(&arguments.file)?;
     let session = Session::open(&arguments.session)?;
     let transfer_id = file.verify(&session.network).map_err(WalletError::from)?;
-    match file {
-        CertificateFile::Transfer(certificate) => {
-            session.run_wallet(session.open_machine()?, async |wallet| {
-                Ok(session.wait_for(wallet, wallet.receive_certificate(certificate)).await??)
-            })?
-        }
-        CertificateFile::Payment(payment) => submit_payment(&session, &payment)?,
-    }
+    session.run_wallet(session.open_machine()?, async |wallet| {
+        Ok(session.wait_for(wallet, wallet.receive_certificate(file)).await??)
+    })?;
     let text = format!("a quorum of validators has acknowledged transfer {transfer_id}");
     Ok(console.print_result(&json!({ "transfer_id": transfer_id }), text)?)
-}
-
-/// Resubmits `payment` until a quorum signs that the payer's sequence has passed its slot.
-fn submit_payment(session: &Session, payment: &PaymentCertificate) -> CommandResult {
-    if payment.output.recipient != session.directory.get_address() {
-        return Err(WalletError::NotRecipient.into());
-    }
-    let Slot { sender, sequence } = payment.header.slot;
-    session.retry_on_routes(async |client| {
-        client.submit_payment_certificate(payment.clone()).await?;
-        client.read_account(sender, sequence + 1).await.map(drop)
-    })
 }

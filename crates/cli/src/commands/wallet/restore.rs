@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Forget the transfers that no indexer supplies. The wallet may then repeat their payments.
     #[arg(long)]
     accept_missing_history: bool,
+    /// Make this wallet one of several devices of the account, for good. Each needs its own number.
+    #[arg(long, value_name = "0..255")]
+    device: Option<u8>,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -42,7 +45,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         import_key(key_file, &arguments)?;
     }
     let session = Session::open(&arguments.session)?;
-    let progress = session.run_wallet(session.open_machine()?, async |wallet| {
+    let mut machine = session.open_machine()?;
+    arguments.device.map(|number| machine.set_device(number)).transpose()?;
+    let progress = session.run_wallet(machine, async |wallet| {
         let restore =
             async |policy| session.wait_for(wallet, wallet.restore_sequence(policy)).await;
         match restore(RestorePolicy::AllValidators).await? {

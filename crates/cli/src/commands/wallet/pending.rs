@@ -1,0 +1,97 @@
+//! `quorumpay wallet pending` and `cancel`. Neither uses the network.
+
+use std::{collections::HashSet, fmt::Write, path::PathBuf, sync::Arc};
+
+use quorumpay_protocol::Network;
+use quorumpay_wallet::{
+    FileStore, IdempotencyKey, UnfinishedPayment, WalletDirectory, WalletMachine,
+};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::{
+    console::Console,
+    error::{CommandError, CommandResult, ErrorKind},
+    prompt::read_passphrase,
+    text::OutputView,
+};
+
+#[derive(clap::Args)]
+pub struct WalletArguments {
+    /// The wallet directory.
+    #[arg(long, env = "QUORUMPAY_WALLET", value_name = "DIRECTORY")]
+    wallet: PathBuf,
+    /// The network file.
+    #[arg(long, env = "QUORUMPAY_NETWORK", value_name = "FILE")]
+    network: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct CancelArguments {
+    #[command(flatten)]
+    wallet: WalletArguments,
+    /// The idempotency keys, as `wallet pending` prints them.
+    #[arg(value_name = "KEY", required_unless_present = "all")]
+    keys: Vec<IdempotencyKey>,
+    /// Cancel every payment that is not signed yet.
+    #[arg(long, conflicts_with = "keys")]
+    all: bool,
+}
+
+#[derive(Serialize)]
+struct UnfinishedView {
+    idempotency_key: IdempotencyKey,
+    #[serde(flatten)]
+    output: OutputView,
+    is_signed: bool,
+}
+
+impl WalletArguments {
+    fn open_machine(&self) -> CommandResult<WalletMachine<FileStore>> {
+        let network = Arc::new(Network::load(&self.network)?);
+        let directory = WalletDirectory::open(&self.wallet)?;
+        let passphrase = read_passphrase(&directory.read_key_file()?)?;
+        Ok(directory.open_machine(network, passphrase.as_deref())?)
+    }
+}
+
+pub fn list_payments(arguments: WalletArguments, console: Console) -> CommandResult {
+    let machine = arguments.open_machine()?;
+    print_payments(machine.get_network(), "unfinished", machine.list_unfinished(), console)
+}
+
+pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandResult {
+    let mut machine = arguments.wallet.open_machine()?;
+    let (mut payments, mut keys) = (machine.list_unfinished(), arguments.keys);
+    payments.retain(|each| !each.is_signed);
+    if arguments.all {
+        keys.extend(payments.iter().map(|each| each.payment.key.clone()));
+    }
+    machine.cancel_payments(&keys)?;
+    let mut unused_keys = HashSet::<_>::from_iter(keys);
+    payments.retain(|each| unused_keys.remove(&each.payment.key));
+    // After a typing error, the user would take a payment for cancelled that is not.
+    if let Some(key) = unused_keys.iter().min() {
+        let message =
+            format!("no unfinished payment has the key {key:?}, so nothing was cancelled");
+        return Err(CommandError::new(ErrorKind::InvalidInput, message));
+    }
+    machine.commit_changes()?;
+    print_payments(machine.get_network(), "cancelled", payments, console)
+}
+
+fn print_payments(
+    network: &Network,
+    status: &str,
+    payments: Vec<UnfinishedPayment>,
+    console: Console,
+) -> CommandResult {
+    let (mut text, mut views) = (format!("{} payment(s) {status}", payments.len()), Vec::new());
+    for UnfinishedPayment { payment, is_signed } in payments {
+        let (idempotency_key, output) = (payment.key, OutputView::new(network, &payment.output));
+        let state = if is_signed { "signed" } else { "not signed" };
+        write!(text, "\n{idempotency_key:?}, {state}: {output}")?;
+        views.push(UnfinishedView { idempotency_key, output, is_signed });
+    }
+    Ok(console.print_result(&json!({ status: views }), text)?)
+}

@@ -1,0 +1,41 @@
+//! Lists the unfinished payments, and cancels unsigned ones.
+
+use std::collections::BTreeSet;
+
+use super::{InFlight, WalletMachine};
+use crate::{IdempotencyKey, Store, UnfinishedPayment, WalletError};
+
+impl<S: Store> WalletMachine<S> {
+    /// Returns the unfinished payments in the order in which they will be made.
+    pub fn list_unfinished(&self) -> Vec<UnfinishedPayment> {
+        let signed_count = self.count_signed_payments();
+        let payments = self.iter_unfinished().chain(self.provisional.iter_payments()).cloned();
+        let describe =
+            |(index, payment)| UnfinishedPayment { payment, is_signed: index < signed_count };
+        payments.enumerate().map(describe).collect()
+    }
+
+    /// Ends the unsigned payments with `keys` as [`WalletError::Cancelled`], and frees their keys. It
+    /// ignores an unused key, and cancels nothing if one is signed or finished.
+    pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
+        let keys = BTreeSet::from_iter(keys);
+        let unsigned = self.iter_unfinished().skip(self.count_signed_payments());
+        let durable: BTreeSet<_> =
+            unsigned.filter_map(|payment| keys.get(&payment.key).copied()).collect();
+        for &key in keys.difference(&durable) {
+            if self.state.read_number(key)?.is_some() {
+                return Err(WalletError::AlreadySigned(key.clone()));
+            }
+        }
+        self.state.remove_payments(|payment| durable.contains(&payment.key));
+        if let Some(InFlight::QueryState { queue_ends, .. }) = &mut self.in_flight {
+            queue_ends.durable = queue_ends.durable.saturating_sub(durable.len() as u64);
+        }
+        for key in keys {
+            if durable.contains(key) || self.provisional.remove_payment(key).is_some() {
+                self.results.push((key.clone(), Err(WalletError::Cancelled(key.clone()))));
+            }
+        }
+        Ok(())
+    }
+}

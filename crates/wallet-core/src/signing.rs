@@ -1,0 +1,51 @@
+//! Keys that a wallet holds, and keys that stay in an HSM or a KMS.
+
+use std::time::Duration;
+
+use quorumpay_protocol::{
+    Address, Hash, NetworkId, Signature, SigningKey,
+    access::{AccountQuery, QueryScope},
+};
+
+use crate::RequestError;
+
+/// A KMS answers in tens of milliseconds, and its client library retries within seconds.
+pub const SIGNER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What signs a wallet's transfers.
+#[derive(Clone, Debug)]
+pub enum AccountKey {
+    Local(SigningKey),
+    /// Each signature is an [`Action::Sign`](crate::Action::Sign).
+    External(Address),
+}
+
+impl From<SigningKey> for AccountKey {
+    fn from(key: SigningKey) -> Self {
+        Self::Local(key)
+    }
+}
+
+impl AccountKey {
+    pub fn get_address(&self) -> Address {
+        match self {
+            Self::Local(key) => key.into(),
+            Self::External(address) => *address,
+        }
+    }
+}
+
+/// Does what [`AccountQuery::sign`] does, with any signer of `address`.
+pub async fn sign_account_query<F: Future<Output = Result<Signature, String>>>(
+    network_id: &NetworkId,
+    address: Address,
+    scope: QueryScope,
+    now: Duration,
+    sign_digest: impl FnOnce(Hash) -> F,
+) -> Result<AccountQuery, RequestError> {
+    let expires_at = now.saturating_add(AccountQuery::DEFAULT_LIFETIME).as_secs();
+    let signature =
+        sign_digest(AccountQuery::compute_digest(network_id, &address, scope, expires_at));
+    let signature = signature.await.map_err(|cause| RequestError::new("signer_failed", cause))?;
+    Ok(AccountQuery { expires_at, signature })
+}

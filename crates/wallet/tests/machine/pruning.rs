@@ -1,0 +1,90 @@
+//! A pending transfer whose slot is used, after the validators have pruned its certificate.
+
+use quorumpay_client::{Outcome, PendingReason};
+use quorumpay_protocol::{Amount, Sequence};
+use quorumpay_testkit::byzantine::ReadMutation::ReplaceSequences;
+use quorumpay_wallet::*;
+
+use crate::model::*;
+
+/// Returns a wallet that has not learned that "signed" is final, and has "queued" behind it.
+fn prune_pending_transfer() -> (Model, WalletMachine<MemoryStore>) {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut machine = model.open_machine(store.clone()).unwrap();
+    let signed = model.sign_payments(&mut machine, &[build_payment("signed", 60)]);
+    model.submit_transfer(signed);
+    model.is_pruned = true;
+    let mut machine = model.open_machine(store).unwrap();
+    machine.enqueue(&[build_payment("queued", 1)]).unwrap();
+    (model, machine)
+}
+
+#[test]
+fn indexer_supplies_the_receipt() {
+    let (mut model, mut machine) = prune_pending_transfer();
+    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Ok(_)), (_, Ok(_))]));
+    assert_eq!(model.get_paid_memos(), ["signed", "queued"]);
+}
+
+#[test]
+fn without_an_indexer_the_payment_is_never_repeated_and_resolves_later() {
+    let (mut model, mut machine) = prune_pending_transfer();
+    model.has_indexer = false;
+    assert!(matches!(
+        model.run_machine(&mut machine)[..],
+        [(_, Err(WalletError::Indeterminate(_))), (_, Err(WalletError::PossibleRepeat { .. }))]
+    ));
+    machine.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut machine);
+    let Progress { next_sequence, proven_balance, missing_transfer_count, .. } =
+        machine.get_progress();
+    assert_eq!(
+        (next_sequence, proven_balance, missing_transfer_count),
+        (Sequence(1), Amount(40), 1)
+    );
+    let payments = [build_payment("signed", 60), build_payment("queued", 1)];
+    assert_eq!(machine.enqueue(&payments[..1]).unwrap(), [PaymentStatus::Indeterminate]);
+
+    machine.import_certificate(&model.certified[&0]).unwrap();
+    let statuses = machine.enqueue(&payments).unwrap();
+    assert!(matches!(statuses[..], [PaymentStatus::Final(_), PaymentStatus::Absent]));
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["signed", "queued"]);
+}
+
+#[test]
+fn imported_key_is_restored_without_any_certificate() {
+    let (mut model, _) = prune_pending_transfer();
+    let mut machine = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
+    machine.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut machine);
+    let Progress { restore, next_sequence, missing_transfer_count, .. } = machine.get_progress();
+    assert_eq!(
+        (restore, next_sequence, missing_transfer_count),
+        (RestoreState::NotNeeded, Sequence(1), 1)
+    );
+}
+
+#[test]
+fn gateway_indexer_and_f_validators_cannot_close_a_slot() {
+    let mut model = Model::new(100);
+    let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    let signed = model.sign_payments(&mut machine, &[build_payment("a", 1)]);
+    let mut forged = model.cluster.test.certify_transfer(&signed);
+    forged.proof.votes = forged.proof.votes[..2].into();
+    (0..2).for_each(|index| model.cluster.set_mutation(index, ReplaceSequences(Sequence(1))));
+    for _ in 0..40 {
+        model.now = model.now.max(machine.get_next_timeout().unwrap());
+        let Effects { action, results } = machine.poll(model.now).unwrap();
+        assert!(results.is_empty());
+        let result = match action.unwrap() {
+            Action::Submit(_) => {
+                ActionResult::Submit(Outcome::Pending(PendingReason::OutcomeUnknown))
+            }
+            Action::FetchCertificates(_) => ActionResult::FetchCertificates(vec![forged.clone()]),
+            action => model.perform_action(action),
+        };
+        machine.handle_result(model.now, result);
+    }
+    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Ok(_))]));
+}

@@ -1,0 +1,30 @@
+//! A key outside the wallet.
+
+use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_wallet::*;
+
+use crate::model::*;
+
+#[test]
+fn signer_error_or_invalid_signature_fails_that_payment_alone() {
+    for signature in [Err("timeout".into()), Ok([1; 64])] {
+        let (mut model, key) =
+            (Model::new(100), AccountKey::External(TestNetwork::derive_address(0)));
+        let (network, store) =
+            (model.cluster.test.network.clone(), create_store(KeyOrigin::Generated));
+        let mut machine = WalletMachine::open(network, key, store, [0; 32]).unwrap();
+        model.run_machine(&mut machine);
+        let [first, second] = ["a", "b"].map(|key| [build_payment(key, 1)]);
+        machine.enqueue(&first).unwrap();
+        assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Sign(_))));
+        let key = first[0].key.clone();
+        assert!(matches!(machine.cancel_payments(&[key]), Err(WalletError::AlreadySigned(_))));
+        machine.enqueue(&second).unwrap();
+        machine.handle_result(model.now, ActionResult::Sign(signature));
+        let results = model.run_machine(&mut machine);
+        assert!(matches!(results[..], [(_, Err(WalletError::SignerFailed(_))), (_, Ok(_))]));
+        machine.enqueue(&first).unwrap();
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["b", "a"]);
+    }
+}
