@@ -4,7 +4,8 @@
 use std::{io, sync::Arc, time::Duration};
 
 use quorumpay_ledger::{
-    HashedBatch, Ledger, LedgerLoader, RecordConverter, RecordSource, decode_lock_entry,
+    HashedBatch, Ledger, LedgerLoader, RecordConverter, RecordImporter, RecordSource,
+    decode_lock_entry,
 };
 use quorumpay_protocol::{
     ArchivePosition, Batch, LogPosition, Sequence, SignedTransfer, Slot, ValidatorIndex, codec,
@@ -52,7 +53,9 @@ pub fn check_ledger(input: &[u8]) {
     let converter = RecordConverter::new(genesis.get_accounts());
     limit_memory(input, || (decode_lock_entry(input).ok(), converter.expand_record(input).ok()));
     if let Ok(exported) = converter.export_record(input) {
-        let imported = converter.import_record(&exported).map(|(record, _)| record);
+        let finder = genesis.get_accounts().create_finder();
+        let imported =
+            RecordImporter::default().import_record(&finder, &exported).map(|(record, _)| record);
         assert_eq!(
             imported.ok(),
             converter.expand_record(input).ok(),

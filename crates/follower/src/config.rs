@@ -53,10 +53,12 @@ impl Default for FollowerConfig {
 }
 
 /// The encoding in which records are fetched.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecordForm {
-    /// That of `CompactRecord`. Decoding it needs the genesis accounts.
+    /// That of `CompactRecord`. Decoding it needs the accounts that earlier records open.
     Compact,
+    /// That of `CompactRecord`, with no address truncated.
+    Untruncated,
     /// That of `EncodedRecord`.
     Full,
 }
@@ -65,7 +67,7 @@ impl RecordForm {
     pub(crate) fn build_request(self, positions: Vec<ArchivePosition>) -> Request {
         match self {
             Self::Compact => Request::FetchCompactRecords(positions),
-            Self::Full => Request::FetchRecords(positions),
+            Self::Untruncated | Self::Full => Request::FetchRecords(positions),
         }
     }
 
@@ -77,6 +79,10 @@ impl RecordForm {
             }
             (Self::Full, Some(Response::Records(records))) => {
                 records.into_iter().map(|record| record.0).collect()
+            }
+            (Self::Untruncated, Some(Response::Records(records))) => {
+                let records = records.iter().map_while(|record| record.decode().ok());
+                records.map(|record| record.encode_compact(&[]).0).collect()
             }
             _ => Vec::new(),
         }

@@ -13,7 +13,7 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Timer;
 
 use crate::{
-    config::FollowerConfig,
+    config::{FollowerConfig, RecordForm},
     downlink::Downlink,
     listing::Listing,
     missing::{BUFFER_BYTES, MissingRecord, MissingRecords, Stage},
@@ -37,11 +37,14 @@ const DUPLICATE_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
 /// The burst size at that rate: 1 MiB, or up to four chunks. An honest source serves a duplicate when
 /// a gateway delivers the same record during the fetch.
 const DUPLICATE_BURST: Duration = Duration::from_secs(8);
+/// How long a source is fetched without prefixes after one may have failed: twice the longest suspension.
+const UNTRUNCATED_DURATION: Duration = Duration::from_secs(120);
 
 /// Identifies the records of one `Effect::Fetch`.
 pub struct Chunk {
     pub(crate) source: ValidatorIndex,
     pub(crate) ids: Vec<RecordId>,
+    pub(crate) form: RecordForm,
     send_time: Duration,
 }
 
@@ -50,6 +53,8 @@ pub(crate) struct Fetcher {
     pub(crate) position: ArchivePosition,
     /// Whether the source also serves records beyond those that block the head of its queue.
     pub(crate) is_prefetch_enabled: bool,
+    preferred_form: RecordForm,
+    untruncated_end_time: Duration,
     available_fetch_count: usize,
     hedge_delay: Duration,
     max_hedge_delay: Duration,
@@ -68,6 +73,8 @@ impl Fetcher {
         Self {
             position: ArchivePosition::ZERO,
             is_prefetch_enabled: true,
+            preferred_form: config.record_form,
+            untruncated_end_time: Duration::ZERO,
             available_fetch_count: config.max_fetches_per_source,
             hedge_delay: MIN_HEDGE_DELAY,
             max_hedge_delay: config.max_hedge_delay,
@@ -77,6 +84,18 @@ impl Fetcher {
             duplicate_refill_time: Duration::ZERO,
             credit_bytes: 0,
         }
+    }
+
+    pub(crate) fn get_record_form(&self, now: Duration) -> RecordForm {
+        match self.preferred_form {
+            RecordForm::Compact if now < self.untruncated_end_time => RecordForm::Untruncated,
+            form => form,
+        }
+    }
+
+    /// An honest source's prefix fails if the sink has a colliding account that the source lacks.
+    pub(crate) fn disable_prefixes(&mut self, now: Duration) {
+        self.untruncated_end_time = now + UNTRUNCATED_DURATION;
     }
 
     /// Credits the source for a record that the sink lacked.
@@ -169,7 +188,10 @@ impl Fetcher {
         }
         downlink.start_fetch(timer.now, source);
         self.available_fetch_count -= 1;
-        Some((Chunk { source, send_time: timer.now, ids }, positions))
+        Some((
+            Chunk { source, form: self.get_record_form(timer.now), send_time: timer.now, ids },
+            positions,
+        ))
     }
 
     /// Buffers `records`, which answer a prefix of `chunk`. Returns whether some of the other
@@ -179,10 +201,13 @@ impl Fetcher {
         now: Duration,
         missing: &mut MissingRecords,
         downlink: &mut Downlink,
-        Chunk { source, send_time, ids }: Chunk,
-        records: Vec<Vec<u8>>,
+        Chunk { source, form, send_time, ids }: Chunk,
+        mut records: Vec<Vec<u8>>,
     ) -> bool {
         self.available_fetch_count += 1;
+        if (form, self.get_record_form(now)) == (RecordForm::Compact, RecordForm::Untruncated) {
+            records.clear();
+        }
         let byte_count: usize = records.iter().map(Vec::len).sum();
         if let Some(record_bytes) = byte_count.checked_div(records.len()) {
             self.hedge_delay = MIN_HEDGE_DELAY.max(2 * (now - send_time)).min(self.max_hedge_delay);

@@ -43,7 +43,6 @@ impl Source {
 /// After any inputs and at the timer's timeout, call [`Self::poll_records`] and [`Self::poll_lists`],
 /// and execute [`Self::take_effects`] in order. Methods panic if a source is outside the committee.
 pub struct ArchiveFollower {
-    record_form: RecordForm,
     /// By validator index. An entry that is not in `rotation` stays empty.
     sources: Vec<Source>,
     rotation: Vec<usize>,
@@ -80,7 +79,6 @@ impl ArchiveFollower {
             rotation.push(usize::from(source));
         }
         Self {
-            record_form: config.record_form,
             missing: MissingRecords::new(sources.len(), rotation.len()),
             downlink: Downlink::new(sources.len()),
             sources,
@@ -193,7 +191,7 @@ impl ArchiveFollower {
                 self.sink.sync_time,
             );
             if let Some((chunk, positions)) = chunk {
-                let request = self.record_form.build_request(positions);
+                let request = chunk.form.build_request(positions);
                 self.effects.push(Effect::Fetch { source: listing.source, request, chunk });
                 self.next_fetch_turn = turn + 1;
             }
@@ -265,7 +263,7 @@ impl ArchiveFollower {
     /// Buffers the records of `response`, which is `None` after a timeout or a disconnection.
     pub fn handle_records(&mut self, now: Duration, chunk: Chunk, response: Option<Response>) {
         let source = chunk.source;
-        let mut records = self.record_form.extract_records(response);
+        let mut records = chunk.form.extract_records(response);
         if !(1..=chunk.ids.len()).contains(&records.len()) {
             self.effects.push(Effect::Fault { source, fault: SourceFault::RequestFailed });
             records.clear();
@@ -303,12 +301,19 @@ impl ArchiveFollower {
             }
             self.missing.set_sent(&record.id, false);
             let is_first_failure = self.pipeline.record_failure(now);
+            let form = self.sources[usize::from(record.server)].fetcher.get_record_form(now);
             faulty_sources.extend(match result {
                 None => None,
-                // The sink has checked the id, so the bytes are right and the order is not.
-                Some(ApplyResult::Deferred(_) | ApplyResult::Declined) => {
-                    is_first_failure.then_some(batch.source)
+                Some(ApplyResult::Deferred(_) | ApplyResult::Declined) if !is_first_failure => None,
+                // An unknown prefix may be the fault of either source. Full addresses show of which.
+                Some(ApplyResult::Declined)
+                    if record.server != batch.source && form == RecordForm::Compact =>
+                {
+                    self.refetch_untruncated(now, record.server);
+                    None
                 }
+                // The order is wrong, or the source that gave it has also served the bytes.
+                Some(ApplyResult::Deferred(_) | ApplyResult::Declined) => Some(batch.source),
                 Some(_) => Some(record.server),
             });
         }
@@ -338,6 +343,11 @@ impl ArchiveFollower {
             suspension.record_failure(now);
             self.effects.push(Effect::Fault { source, fault: SourceFault::InvalidRecord });
         }
+        self.refetch_untruncated(now, source);
+    }
+
+    fn refetch_untruncated(&mut self, now: Duration, source: ValidatorIndex) {
+        self.sources[usize::from(source)].fetcher.disable_prefixes(now);
         self.missing.discard_buffered_records(source);
     }
 }

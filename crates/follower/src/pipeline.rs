@@ -15,7 +15,7 @@ use crate::{
     missing::{MissingRecords, Stage},
 };
 
-/// About 10,000 compact transfers between genesis accounts, which a validator expands to 2.5 MB.
+/// Up to 10,000 compact transfers, which a validator expands to 2.5 MB.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 /// Up to 150 ms of work at 2 million transfers/s, which covers a validator's verification and two
 /// group commits on a slow disk.

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use quorumpay_ledger::{AccountIndex, HashedBatch, Ledger, RecordConverter, RecordSource};
+use quorumpay_ledger::{HashedBatch, Ledger, RecordImporter, RecordSource};
 use quorumpay_protocol::{
     Address, Amount, Batch, BatchTree, Memo, Network, Output, Sequence, SignedTransfer, Slot,
     Transfer, genesis::write_genesis, message::ApplyResult, testing::TestNetwork,
@@ -20,10 +20,6 @@ const TRANSFERS_PER_PATH: usize = 2_000_000;
 
 fn make_address(account: usize) -> Address {
     Address(bytemuck::cast([account as u64; 4]))
-}
-
-fn parse_address(address: &Address) -> Option<AccountIndex> {
-    Some(AccountIndex(bytemuck::cast::<_, [u64; 4]>(address.0)[0] as u32))
 }
 
 /// Returns the result of `work`, and adds its duration to `total`.
@@ -67,8 +63,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     // As in a validator, importing must not load the accounts into the TLB of the ledger's thread.
     let ((jobs, job_receiver), (import_sender, imports)) = (mpsc::channel(), mpsc::channel());
     thread::spawn(move || {
-        job_receiver.iter().try_for_each(|(converter, compact): (RecordConverter, _)| {
-            import_sender.send(converter.import_record(&compact)).ok()
+        job_receiver.iter().try_for_each(|(finder, compact)| {
+            import_sender.send(RecordImporter::default().import_record(&finder, &compact)).ok()
         })
     });
 
@@ -91,9 +87,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for first in firsts.take(TRANSFERS_PER_PATH / batch_length) {
         let batch = draw_batch(first);
         record.transfers = batch.into_iter().map(|signed| signed.transfer).collect();
-        let addresses = record.transfers.iter().flat_map(Transfer::iter_addresses);
-        let compact = record.encode_compact(&addresses.map(parse_address).collect::<Vec<_>>());
-        jobs.send((RecordConverter::new(ledger.get_accounts()), compact))?;
+        let compact = record.encode_compact(&vec![true; 2 * batch_length]);
+        jobs.send((ledger.get_accounts().create_finder(), compact))?;
         let (imported, resolved_accounts) = imports.recv()??;
         let hashed = imported.compute_hashes(network.get_id())?;
         let late =

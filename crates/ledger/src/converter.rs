@@ -2,8 +2,7 @@
 
 use quorumpay_protocol::{
     Record, Transfer,
-    codec::DecodeError,
-    compact::{AccountIndex, CompactRecord, read_transfer},
+    compact::{AccountIndex, AccountIndexes, CompactRecord, read_transfer},
 };
 
 use crate::{
@@ -20,52 +19,33 @@ const TYPICAL_TRANSFER_BYTES: usize = 16;
 /// so covers every archive entry up to then.
 pub struct RecordConverter {
     addresses: AddressReader,
-    genesis_count: u32,
 }
 
 impl RecordConverter {
     pub fn new(accounts: &AccountStore) -> Self {
-        let addresses = accounts.get_table().get_address_reader().clone();
-        Self { addresses, genesis_count: accounts.get_genesis_count() }
+        Self { addresses: accounts.get_table().get_address_reader().clone() }
     }
 
     /// Restores the record that an entry of the record archive holds.
     pub fn expand_record(&self, payload: &[u8]) -> Result<Record, LoadError> {
-        Ok(self.decode_record(strip_version(payload)?, self.addresses.len())?.0)
+        Ok(self.decode_record(payload)?.0)
     }
 
-    /// Converts an entry of the record archive to the form that other validators can import.
+    /// Converts an entry of the record archive for a [`crate::RecordImporter`]. It truncates the address of
+    /// each account that predates the record and has a unique prefix.
     pub fn export_record(&self, payload: &[u8]) -> Result<CompactRecord, LoadError> {
+        let (record, accounts) = self.decode_record(payload)?;
+        let is_unique = |account| !self.addresses.has_ambiguous_prefix(account);
+        let is_truncated: Vec<_> =
+            accounts.iter().map(|account| account.is_some_and(is_unique)).collect();
+        Ok(record.encode_compact(&is_truncated))
+    }
+
+    fn decode_record(&self, payload: &[u8]) -> Result<(Record, AccountIndexes), LoadError> {
         let (mut record, accounts) =
             Record::decode_compact(strip_version(payload)?, self.addresses.len())?;
-        // Only genesis accounts have the same index at every validator.
-        let (shared, local): (Vec<_>, Vec<_>) = (accounts.into_iter())
-            .map(|account| match account {
-                Some(index) if index.0 < self.genesis_count => (account, None),
-                _ => (None, account),
-            })
-            .unzip();
-        restore_addresses(&self.addresses, &mut record.transfers, &local);
-        Ok(record.encode_compact(&shared))
-    }
-
-    /// Restores a record that another validator has exported, and resolves its genesis accounts. It
-    /// verifies nothing: a wrong account index gives a record whose votes do not certify it.
-    pub fn import_record(
-        &self,
-        record: &CompactRecord,
-    ) -> Result<(Record, ResolvedAccounts), DecodeError> {
-        self.decode_record(&record.0, self.genesis_count)
-    }
-
-    fn decode_record(
-        &self,
-        bytes: &[u8],
-        account_count: u32,
-    ) -> Result<(Record, ResolvedAccounts), DecodeError> {
-        let (mut record, accounts) = Record::decode_compact(bytes, account_count)?;
         restore_addresses(&self.addresses, &mut record.transfers, &accounts);
-        Ok((record, ResolvedAccounts(accounts)))
+        Ok((record, accounts))
     }
 }
 

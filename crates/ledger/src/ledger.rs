@@ -174,7 +174,7 @@ impl Ledger {
         self.create_applier().apply_record(hashed, &resolved, source)
     }
 
-    /// Applies a record from [`crate::RecordConverter::import_record`] that the caller has verified.
+    /// Applies a record from [`crate::RecordImporter::import_record`] that the caller has verified.
     pub fn apply_imported_record(
         &mut self,
         hashed: &HashedRecord,

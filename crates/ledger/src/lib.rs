@@ -13,7 +13,7 @@
 //! | `format`, `table` | the log's encoding; the memory layout and hash index of the accounts |
 //! | `replicated` | state that is equal at validators that have applied the same certificates |
 //! | `local` | state that depends on what this validator received, and in which order |
-//! | `voting`, `applying`, `snapshot`, `converter` | operations that span components |
+//! | `voting`, `applying`, `snapshot`, `converter`, `importer` | operations that span components |
 //! | `ledger` | the owner of the components |
 //! | `loader` | snapshot loading and log replay |
 //! | `cut` | the accounts at a checkpoint |
@@ -24,6 +24,7 @@ mod converter;
 mod cut;
 mod error;
 mod format;
+mod importer;
 mod ledger;
 mod loader;
 mod local;
@@ -42,6 +43,7 @@ pub use crate::{
     cut::{CutError, CutState, RowSorter},
     error::{Inconsistency, LoadError},
     format::decode_lock_entry,
+    importer::{ImportError, RecordImporter},
     ledger::{Counts, Ledger},
     loader::LedgerLoader,
     local::{

@@ -8,16 +8,16 @@
 //! The shape is `kind * 8192 + output count`, so each transfer states its kind, and kind 0 has the bytes
 //! of format version 1. The usual shape, kind 1 with one output, is written as 0 to save a byte.
 //!
-//! A validator's log and archive use its own indexes. Catch-up uses only those of genesis accounts,
-//! which are the same at every validator.
+//! A validator's log and archive use its own indexes. On the wire the only index is 0, which
+//! stands for the next [`KeyPrefix`](crate::KeyPrefix) of a list after the transfers.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Address, Amount, Hash, IndexSet, Memo, Output, Outputs, Record, Slot, Transfer, TransferKind,
-    VoteList,
+    Address, Amount, Hash, IndexSet, KEY_PREFIX_BYTES, Memo, Output, Outputs, Record, Slot,
+    Transfer, TransferKind, VoteList,
     batch::check_output_total,
     codec::{
         self, DecodeError, build_decode_error, encode_into, read_list, read_sequence, read_varint,
@@ -49,8 +49,8 @@ pub struct RecordHeader {
     pub votes: VoteList,
 }
 
-/// A [`RecordHeader`] and one compact transfer for each of its indexes, in which only genesis
-/// accounts have an account index. A relay forwards it without decoding it.
+/// A [`RecordHeader`], one compact transfer for each of its indexes, and the prefix of each truncated
+/// address. A relay forwards it without decoding it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CompactRecord(pub Vec<u8>);
 
@@ -59,43 +59,66 @@ impl CompactRecord {
     pub fn read_leaf_count(mut bytes: &[u8]) -> Option<u16> {
         u16::deserialize(&mut bytes).ok()
     }
+
+    /// The inverse of [`Record::encode_compact`]. A truncated address is its prefix followed by zeros.
+    pub fn decode(&self) -> Result<(Record, Vec<bool>), DecodeError> {
+        let mut bytes = &self.0[..];
+        let (mut record, accounts) = read_record(&mut bytes, 1)?;
+        let is_truncated: Vec<bool> = accounts.iter().map(Option::is_some).collect();
+        let addresses = record.transfers.iter_mut().flat_map(Transfer::iter_addresses_mut);
+        for (address, _) in addresses.zip(&is_truncated).filter(|(_, flag)| **flag) {
+            io::Read::read_exact(&mut bytes, &mut address.0[..KEY_PREFIX_BYTES])?;
+        }
+        check_end(bytes).map(|()| (record, is_truncated))
+    }
 }
 
 impl Record {
-    /// Encodes the record with `accounts` as in [`AccountIndexes`]. Beyond their end, it writes
-    /// addresses.
-    pub fn encode_compact(&self, accounts: &[Option<AccountIndex>]) -> CompactRecord {
+    /// `is_truncated` has a flag for each transfer's sender and then each recipient. Addresses beyond its
+    /// end are written in full.
+    pub fn encode_compact(&self, is_truncated: &[bool]) -> CompactRecord {
         let mut bytes = codec::encode(&(self.leaf_count, &self.indexes, &self.cover, &self.votes));
-        let mut accounts = accounts.iter().copied();
+        let mut accounts = is_truncated.iter().map(|flag| flag.then_some(AccountIndex(0)));
         for transfer in &self.transfers {
             push_transfer(transfer, &mut accounts, &mut bytes);
+        }
+        let addresses = self.transfers.iter().flat_map(Transfer::iter_addresses);
+        for (address, _) in addresses.zip(is_truncated).filter(|(_, flag)| **flag) {
+            bytes.extend_from_slice(address.get_key_prefix());
         }
         CompactRecord(bytes)
     }
 
-    /// Decodes a compact record whose account indexes are below `account_count`. The address of each
-    /// account with an index is left zero.
+    /// Decodes a record of a validator's own archive, whose account indexes are below `account_count`. The
+    /// address of each account with an index is left zero.
     pub fn decode_compact(
         mut bytes: &[u8],
         account_count: u32,
     ) -> Result<(Self, AccountIndexes), DecodeError> {
-        let RecordHeader { leaf_count, indexes, cover, votes } =
-            RecordHeader::deserialize(&mut bytes)?;
-        let transfer_count = indexes.len();
-        let mut transfers = Vec::with_capacity(transfer_count.min(bytes.len()));
-        let mut accounts = Vec::with_capacity(2 * transfers.capacity());
-        for _ in 0..transfer_count {
-            transfers.push(read_transfer(&mut bytes, account_count, &mut accounts)?);
-            check_output_total(accounts.len() - transfers.len())?;
-        }
-        if !bytes.is_empty() {
-            return Err(build_decode_error(format!(
-                "{} bytes follow the last transfer",
-                bytes.len()
-            ))
-            .into());
-        }
-        Ok((Self { leaf_count, indexes, cover, votes, transfers }, accounts))
+        let decoded = read_record(&mut bytes, account_count)?;
+        check_end(bytes).map(|()| decoded)
+    }
+}
+
+fn read_record(
+    bytes: &mut &[u8],
+    account_count: u32,
+) -> Result<(Record, AccountIndexes), DecodeError> {
+    let RecordHeader { leaf_count, indexes, cover, votes } = RecordHeader::deserialize(bytes)?;
+    let transfer_count = indexes.len();
+    let mut transfers = Vec::with_capacity(transfer_count.min(bytes.len()));
+    let mut accounts = Vec::with_capacity(2 * transfers.capacity());
+    for _ in 0..transfer_count {
+        transfers.push(read_transfer(bytes, account_count, &mut accounts)?);
+        check_output_total(accounts.len() - transfers.len())?;
+    }
+    Ok((Record { leaf_count, indexes, cover, votes, transfers }, accounts))
+}
+
+fn check_end(rest: &[u8]) -> Result<(), DecodeError> {
+    match rest.len() {
+        0 => Ok(()),
+        length => Err(build_decode_error(format!("{length} bytes follow the record")).into()),
     }
 }
 

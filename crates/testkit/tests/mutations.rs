@@ -2,7 +2,6 @@
 
 use quorumpay_protocol::{
     Amount, ArchivePosition, CheckpointRank, Incarnation, Sequence, ValidatorIndex,
-    compact::AccountIndex,
     message::{ReadRequest, RefusalReason, Request, Response, SlotStatus},
     recovery::Challenge,
     testing::TestNetwork,
@@ -126,7 +125,7 @@ fn archive_mutations_change_the_response() {
         Request::FetchRecords((0..RECORD_COUNT).map(ArchivePosition).collect()),
         mutations.clone(),
     );
-    let mutations = mutations.into_iter().chain([ReplaceRecipient(AccountIndex(3))]);
+    let mutations = mutations.into_iter().chain([ReplaceRecipient(TestNetwork::derive_address(3))]);
     check_mutations(
         &mut cluster,
         Request::FetchCompactRecords((0..RECORD_COUNT).map(ArchivePosition).collect()),

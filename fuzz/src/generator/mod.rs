@@ -17,7 +17,7 @@ use quorumpay_protocol::{
     ChainHash, EquivocationProof, Incarnation, IndexSet, LogPosition, Memo, Output, PartialBatch,
     PaymentCertificate, Record, RecordId, Sequence, Signed, SignedTransfer, Slot, Statement,
     Transfer, ValidatorIndex, Vote, VoteBody, VoteList,
-    compact::{AccountIndex, CompactRecord},
+    compact::CompactRecord,
     limits::{MAX_BATCH_TRANSFERS, MAX_MEMO_BYTES, MAX_OUTPUTS},
     recovery::{ArchiveCursor, Challenge},
 };
@@ -227,24 +227,22 @@ impl<'a> Generator<'a> {
         record
     }
 
-    /// Returns a record and the id to expect. An account index is sometimes wrong or out of range.
+    /// Returns a record and the id to expect. A prefix is sometimes unknown.
     fn generate_compact_record(&mut self) -> (RecordId, CompactRecord) {
         let record = self.generate_record();
         let mut id = *self.record_ids.last().expect("generate_record adds an id");
         let genesis_count = TEST.network.get_file().genesis.account_count as usize;
-        let find_account = |address: &Address| {
-            let index = (0..genesis_count).find(|index| get_address(*index) == *address)?;
-            Some(AccountIndex(index as u32))
-        };
+        let is_in_genesis =
+            |address: &Address| (0..genesis_count).any(|index| get_address(index) == *address);
         let addresses = record.transfers.iter().flat_map(Transfer::iter_addresses);
-        let mut accounts: Vec<_> = addresses.map(find_account).collect();
-        match (self.choose_index(16), accounts.first_mut()) {
-            (13, _) => id = self.generate_record_id(),
-            (14, Some(sender)) => *sender = Some(AccountIndex(self.generate_integer() as u32)),
-            (15, _) => accounts.clear(),
+        let mut is_truncated: Vec<_> = addresses.map(is_in_genesis).collect();
+        match self.choose_index(16) {
+            13 => id = self.generate_record_id(),
+            14 => is_truncated.fill(true),
+            15 => is_truncated.clear(),
             _ => {}
         }
-        (id, record.encode_compact(&accounts))
+        (id, record.encode_compact(&is_truncated))
     }
 
     fn generate_certificate(&mut self, slot: Slot) -> Box<Certificate> {

@@ -13,7 +13,7 @@ use quorumpay_protocol::{
     LockPosition, PartialBatch, PrefixedBatch, RecordId, Sequence, Signed, SignedTransfer,
     TransferId, ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
-    compact::{AccountIndex, CompactRecord},
+    compact::CompactRecord,
     evidence::{Acceptance, DoubleSigningRequest, Evidence, Heartbeat, InstanceId},
     message::{
         ApplyResult, AuditPage, Envelope, ReadReply, ReadRequest, RecordIds, RefusalReason,
@@ -58,9 +58,9 @@ fn describe_envelope(body: impl Debug + BorshSerialize) -> Value {
     describe_message(&body, &Envelope { id: ID, body: &body })
 }
 
-/// Writes the sender as a genesis index, and the recipient as an address.
+/// Writes the sender as a prefix, and the recipient as an address.
 fn encode_compact(certificate: &Certificate) -> CompactRecord {
-    certificate.to_record().unwrap().encode_compact(&[Some(AccountIndex(0)), None])
+    certificate.to_record().unwrap().encode_compact(&[true, false])
 }
 
 fn list_evidence(signed: &SignedTransfer, certificate: &Certificate) -> [Evidence; 2] {

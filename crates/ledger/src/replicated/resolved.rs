@@ -72,8 +72,20 @@ impl ResolvedAccounts {
         }
         let transfers = Arc::make_mut(batch).transfers.iter_mut();
         let addresses = transfers.flat_map(|signed| signed.transfer.iter_addresses_mut());
+        self.resolve_addresses(view, addresses, is_truncated)
+    }
+
+    /// Looks up the `addresses` whose account is still `None`, and returns whether it has restored every
+    /// truncated one.
+    pub(crate) fn resolve_addresses<'a>(
+        &mut self,
+        view: IndexView,
+        addresses: impl Iterator<Item = &'a mut Address>,
+        is_truncated: &[bool],
+    ) -> bool {
         let entries = addresses.zip(is_truncated.iter().copied()).zip(&mut self.0);
-        let unresolved: Vec<_> = entries.filter(|(_, account)| account.is_none()).collect();
+        let mut unresolved = Vec::with_capacity(is_truncated.len());
+        unresolved.extend(entries.filter(|(_, account)| account.is_none()));
         let found =
             view.find_many(unresolved.iter().map(|((address, flag), _)| (&**address, *flag)));
         let mut is_restored = true;

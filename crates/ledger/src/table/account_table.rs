@@ -134,9 +134,17 @@ impl AccountTable {
             self.map_rows(self.length);
             self.rows.set_address(account, *address);
             self.rows.publish_addresses(self.length);
-            self.index.insert(hash, account, &mut self.splits);
+            self.index_account(hash, account);
             account
         })
+    }
+
+    fn index_account(&mut self, hash: u32, account: AccountIndex) {
+        if let Some(oldest) = self.get_view().find_prefix(self.get_address(account)) {
+            self.rows.mark_ambiguous_prefix(oldest);
+            self.rows.mark_ambiguous_prefix(account);
+        }
+        self.index.insert(hash, account, &mut self.splits);
     }
 
     /// Makes the rows below `length` accessible.
@@ -228,7 +236,7 @@ impl AccountTable {
             let address = self.get_address(account);
             match self.get_view().find_address(address) {
                 Ok(_) => return Err(LoadError::RepeatedAddress(*address)),
-                Err(hash) => self.index.insert(hash, account, &mut self.splits),
+                Err(hash) => self.index_account(hash, account),
             }
         }
         Ok(())
@@ -296,6 +304,9 @@ mod tests {
         table.finish_loading().unwrap();
         for number in (0..2 * COUNT).step_by(7) {
             assert_eq!(table.find(&make_address(number)), Some(AccountIndex(number)));
+            let is_ambiguous =
+                table.get_address_reader().has_ambiguous_prefix(AccountIndex(number));
+            assert_eq!(is_ambiguous, number % 16 == 0);
         }
         assert_eq!(
             table.get_view().find_many([(&make_address(32), true)]),

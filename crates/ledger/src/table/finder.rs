@@ -69,6 +69,11 @@ impl<'a> IndexView<'a> {
         self.find_hashed(self.hasher.hash_prefix(address), address, false)
     }
 
+    /// Returns the oldest account with the prefix of `address`.
+    pub(super) fn find_prefix(self, address: &Address) -> Option<AccountIndex> {
+        self.find_hashed(self.hasher.hash_prefix(address), address, true).ok()
+    }
+
     /// Looks up many addresses, each with whether only its prefix is known. It takes three passes per
     /// group, so that the cache misses on the index overlap, and then those on the accounts.
     pub fn find_many<'b>(

@@ -12,7 +12,10 @@
 
 use std::{
     ops::{Index, IndexMut},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use memmap2::MmapRaw;
@@ -39,6 +42,8 @@ struct SharedBlock {
     /// A copy of the mapping's address, which saves a dependent load in each access.
     first_row: *mut Row,
     _memory: Arc<MmapRaw>,
+    /// One bit for each row, which is set if another account has its prefix.
+    ambiguous_prefixes: Arc<[AtomicU64; ROWS_PER_BLOCK / 64]>,
 }
 
 // SAFETY: the mapping belongs to no thread, and invariants 2 and 3 exclude data races.
@@ -65,6 +70,19 @@ impl AddressReader {
         unsafe { &(*self.locate_row(account)).address }
     }
 
+    /// Returns whether another account has the same prefix as `account`.
+    #[inline]
+    pub fn has_ambiguous_prefix(&self, account: AccountIndex) -> bool {
+        let (word, mask) = self.locate_ambiguity_bit(account);
+        word.load(Relaxed) & mask != 0
+    }
+
+    #[inline]
+    fn locate_ambiguity_bit(&self, AccountIndex(index): AccountIndex) -> (&AtomicU64, u64) {
+        let block = &self.blocks[index as usize / ROWS_PER_BLOCK];
+        (&block.ambiguous_prefixes[index as usize % ROWS_PER_BLOCK / 64], 1 << (index % 64))
+    }
+
     /// Returns a pointer to an aligned row inside a block. It panics beyond the last block.
     #[inline]
     fn locate_row(&self, AccountIndex(index): AccountIndex) -> *mut Row {
@@ -84,7 +102,12 @@ impl Rows {
 
     pub fn push_block(&mut self, block: Block<u8>) {
         let memory = Arc::new(block.into_raw());
-        let block = SharedBlock { first_row: memory.as_mut_ptr().cast(), _memory: memory };
+        let ambiguous_prefixes = Arc::new([const { AtomicU64::new(0) }; _]);
+        let block = SharedBlock {
+            first_row: memory.as_mut_ptr().cast(),
+            _memory: memory,
+            ambiguous_prefixes,
+        };
         Arc::make_mut(&mut self.0.blocks).push(block);
     }
 
@@ -98,6 +121,11 @@ impl Rows {
         assert!(account.0 >= self.0.length, "the address of {account:?} is already published");
         // SAFETY: the row is mapped, and no reader covers an address that is not published.
         unsafe { (*self.0.locate_row(account)).address = address };
+    }
+
+    pub fn mark_ambiguous_prefix(&mut self, account: AccountIndex) {
+        let (word, mask) = self.0.locate_ambiguity_bit(account);
+        word.fetch_or(mask, Relaxed);
     }
 
     /// Makes the addresses below `length` readable and immutable.

@@ -1,4 +1,4 @@
-use quorumpay_ledger::{RecordConverter, RecordSource};
+use quorumpay_ledger::{RecordConverter, RecordImporter, RecordSource};
 use quorumpay_protocol::{message::ApplyResult, testing::TestNetwork};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -39,8 +39,9 @@ fn any_delivery_order_with_duplicates_gives_the_same_state_and_supply() {
         for entry in ledger.take_changes().records {
             let converter = RecordConverter::new(ledger.get_accounts());
             let exported = converter.export_record(&entry.payload).unwrap();
-            let (record, resolved_accounts) =
-                RecordConverter::new(follower.get_accounts()).import_record(&exported).unwrap();
+            let (record, resolved_accounts) = RecordImporter::default()
+                .import_record(&follower.get_accounts().create_finder(), &exported)
+                .unwrap();
             assert_eq!(record, converter.expand_record(&entry.payload).unwrap(), "seed {seed}");
             let record = record.verify(&network.network).unwrap();
             let result = follower.apply_imported_record(&record, resolved_accounts);

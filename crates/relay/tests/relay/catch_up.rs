@@ -32,6 +32,22 @@ fn certificate_of_one_validator_reaches_all() {
 }
 
 #[test]
+fn prefix_collision_costs_a_second_fetch_only_if_the_peers_lack_the_colliding_account() {
+    for is_known_to_peers in [true, false] {
+        let mut cluster = Cluster::start(4);
+        (1..4).for_each(|index| _ = cluster.stop_relay(index));
+        let mut transfers =
+            [0, 1, 2].map(|sender| cluster.test.sign_transfer(sender, 0, &[(ACCOUNT_COUNT, 1)]));
+        transfers[0].transfer.iter_addresses_mut().last().unwrap().0[31] ^= 1;
+        let records = transfers.map(|signed| cluster.test.certify_batch(&[signed]));
+        cluster.apply_records(1..4, &records[1..]);
+        cluster.apply_records(if is_known_to_peers { 0..4 } else { 0..1 }, &records[..1]);
+        cluster.wait_until_applied(3 * SECOND, 0..1, 3);
+        assert_eq!(cluster.get_statistics(0).fetched_record_count == 2, is_known_to_peers);
+    }
+}
+
+#[test]
 fn relay_does_not_race_a_gateway() {
     let mut cluster = Cluster::start(4);
     for record in cluster.build_records(1, 0..30, 1) {
@@ -63,8 +79,8 @@ fn certificates_that_senders_withhold_do_not_make_the_relay_race_a_gateway() {
 fn backlog_is_fetched_once_evenly_and_in_causal_order() {
     let mut cluster = Cluster::start(7);
     cluster.stop_validator(0);
-    // A recipient outside the genesis keeps its address in a compact record: 16 MB, in about 20 chunks.
-    cluster.apply_records(1..7, &cluster.build_records_to(ACCOUNT_COUNT, 1, 0..1200, 400));
+    // The compact records fill about 20 chunks.
+    cluster.apply_records(1..7, &cluster.build_records_to(ACCOUNT_COUNT, 1, 0..1200, 1000));
     cluster.start_validator(0);
     cluster.wait_until(5 * SECOND, |cluster| {
         let status = cluster.get_status(0);

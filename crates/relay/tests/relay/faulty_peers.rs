@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use quorumpay_protocol::{
     Record, RecordId,
-    compact::AccountIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{Request, Response},
+    testing::TestNetwork,
 };
 use quorumpay_testkit::byzantine::{
     IdListMutation, Interceptor, Mutation, RecordMutation, ResponseMutator, serve_archive,
@@ -110,10 +110,21 @@ fn peers_that_serve_another_valid_record() {
 }
 
 #[test]
-fn peers_that_serve_wrong_account_indexes() {
-    for index in [2, ACCOUNT_COUNT as u32].map(AccountIndex) {
-        assert_failures_are_counted(&check_mutation(RecordMutation::ReplaceRecipient(index)));
-    }
+fn peers_that_serve_wrong_prefixes() {
+    let address = TestNetwork::derive_address(2);
+    assert_failures_are_counted(&check_mutation(RecordMutation::ReplaceRecipient(address)));
+}
+
+/// Another peer's order could have caused that, so it is not always counted as a failure.
+#[test]
+fn peers_that_serve_unknown_prefixes_are_not_asked_for_prefixes_again() {
+    let address = TestNetwork::derive_address(ACCOUNT_COUNT);
+    let cluster = check_mutation(RecordMutation::ReplaceRecipient(address));
+    let fetch_counts = [1, 2, 3].map(|peer| {
+        let requests = cluster.requests.iter().filter(|sent| sent.validator == peer);
+        requests.filter(|sent| matches!(sent.request, Request::FetchCompactRecords(_))).count()
+    });
+    assert_eq!(fetch_counts, [1; 3]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use quorumpay_protocol::{
     Address, ArchivePosition, EncodedRecord, Record, RecordId, Sequence, Slot,
-    compact::{AccountIndex, CompactRecord},
+    compact::CompactRecord,
     limits::{MAX_ARCHIVE_LENGTH, MAX_LIST_LENGTH},
     message::Response,
 };
@@ -70,8 +70,8 @@ pub enum RecordMutation {
     Substitute,
     /// Removes a vote from each record, or changes its first recipient.
     Invalidate,
-    /// Replaces the first recipient of each compact record.
-    ReplaceRecipient(AccountIndex),
+    /// Replaces the first recipient of each compact record by the prefix of this address.
+    ReplaceRecipient(Address),
 }
 
 impl Mutation for RecordMutation {
@@ -98,19 +98,17 @@ impl Mutation for RecordMutation {
                 })
             }
             (Self::Invalidate, Response::CompactRecords(records)) => {
-                rewrite_compact_records(records, |record, recipient| {
-                    match random.random_range(0..3) {
-                        0 => remove_first_vote(record),
-                        1 => {
-                            *recipient =
-                                Some(AccountIndex(recipient.map_or(0, |index| index.0 ^ 1)))
-                        }
-                        _ => *recipient = Some(AccountIndex(u32::MAX - 1)),
+                rewrite_compact_records(records, |record| match random.random_range(0..3) {
+                    0 => {
+                        remove_first_vote(record);
+                        None
                     }
+                    1 => Some(record.transfers[0].get_slot().sender),
+                    _ => Some(Address(random.random())),
                 })
             }
-            (Self::ReplaceRecipient(index), Response::CompactRecords(records)) => {
-                rewrite_compact_records(records, |_, recipient| *recipient = Some(*index))
+            (Self::ReplaceRecipient(address), Response::CompactRecords(records)) => {
+                rewrite_compact_records(records, |_| Some(*address))
             }
             (_, Response::Records(records)) => {
                 self.mutate_list(records, |record| &mut record.0, random)
@@ -161,15 +159,19 @@ fn rewrite_records(
     }
 }
 
-/// Lets `rewrite` change each of `records` that decodes, and the index of its first recipient.
+/// Lets `rewrite` change each of `records` that decodes, and return a first recipient, which is truncated.
 fn rewrite_compact_records(
     records: &mut [CompactRecord],
-    mut rewrite: impl FnMut(&mut Record, &mut Option<AccountIndex>),
+    mut rewrite: impl FnMut(&mut Record) -> Option<Address>,
 ) {
     for compact in records {
-        if let Ok((mut record, mut accounts)) = Record::decode_compact(&compact.0, u32::MAX) {
-            rewrite(&mut record, &mut accounts[1]);
-            *compact = record.encode_compact(&accounts);
+        if let Ok((mut record, mut is_truncated)) = compact.decode() {
+            if let Some(address) = rewrite(&mut record)
+                && let Some(recipient) = record.transfers[0].iter_addresses_mut().nth(1)
+            {
+                (*recipient, is_truncated[1]) = (address, true);
+            }
+            *compact = record.encode_compact(&is_truncated);
         }
     }
 }

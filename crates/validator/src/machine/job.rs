@@ -12,7 +12,7 @@ use super::{
     scheduler::Task,
     work::{
         batches::{UnsignedVote, VerifiedBatch},
-        certificates::VerifiedRecord,
+        certificates::{PendingImport, VerifiedRecord},
         checkpoint_builder::CheckpointResult,
     },
 };
@@ -52,7 +52,7 @@ pub(crate) enum JobResult {
     /// The batches of the verification with this serial number.
     Batches(u64, Vec<VerifiedBatch>),
     /// The records of the task with this serial number. An invalid one is `None`.
-    Records(u64, Vec<Option<VerifiedRecord>>),
+    Records(u64, Vec<Option<VerifiedRecord>>, PendingImport),
     /// The record for an `ApplyPayment` request.
     FoundRecord(AdmissionPermit, Box<VerifiedRecord>),
     /// The ids in the validator's own archive.

@@ -14,7 +14,7 @@ use super::{
     admission::AdmissionPermit,
     client::{ConnectionId, TrafficClass},
     work::{
-        certificates::{PendingCertificate, VerifiedRecord},
+        certificates::{PendingCertificate, PendingImport, VerifiedRecord},
         pages::VerifiedPage,
     },
 };
@@ -53,9 +53,13 @@ pub(crate) enum Task {
 /// An `Apply` or `ApplyCompact` request. It applies one record per step.
 pub(crate) struct ApplyTask {
     pub permit: AdmissionPermit,
-    serial: u64,
+    pub serial: u64,
     /// `None` until they are verified. An invalid record is `None`.
     pub records: Option<vec::IntoIter<Option<VerifiedRecord>>>,
+    /// The records with an unknown prefix, which are `None` in `records`.
+    pub unresolved: PendingImport,
+    /// Whether `unresolved` has been tried again after all earlier tasks.
+    pub is_retried: bool,
     pub results: Vec<ApplyResult>,
 }
 
@@ -164,7 +168,14 @@ impl Scheduler {
     ) -> u64 {
         self.next_serial += 1;
         let (serial, records) = (self.next_serial, records.map(Vec::into_iter));
-        self.push_back(Task::Apply(ApplyTask { permit, serial, records, results: Vec::new() }));
+        self.push_back(Task::Apply(ApplyTask {
+            permit,
+            serial,
+            records,
+            unresolved: PendingImport::default(),
+            is_retried: false,
+            results: Vec::new(),
+        }));
         serial
     }
 
@@ -174,11 +185,13 @@ impl Scheduler {
         class: TrafficClass,
         serial: u64,
         records: Vec<Option<VerifiedRecord>>,
+        unresolved: PendingImport,
     ) {
         let task = self.queues[class as usize].iter_mut().find_map(|task| match task {
             Task::Apply(task) if task.serial == serial => Some(task),
             _ => None,
         });
-        task.expect("the task waits for its job").records = Some(records.into_iter());
+        let task = task.expect("the task waits for its job");
+        (task.records, task.unresolved) = (Some(records.into_iter()), unresolved);
     }
 }

@@ -470,8 +470,8 @@ impl Validator {
             JobResult::SignedVotes(barrier, votes) => {
                 release_votes(context, availability.phase, barrier, votes)
             }
-            JobResult::Records(serial, records) => {
-                self.scheduler.fill_records(class, serial, records)
+            JobResult::Records(serial, records, unresolved) => {
+                self.scheduler.fill_records(class, serial, records, unresolved)
             }
             JobResult::FoundRecord(permit, record) => {
                 self.scheduler.push_records(permit, Some(vec![Some(*record)]));

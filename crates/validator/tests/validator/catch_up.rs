@@ -2,7 +2,7 @@
 
 use quorumpay_protocol::{
     ArchivePosition, Record, RecordId,
-    compact::{AccountIndex, CompactRecord},
+    compact::CompactRecord,
     message::{ApplyResult, Rejection, Request, Response},
 };
 use quorumpay_validator::{RequestSource, Role};
@@ -38,12 +38,12 @@ fn start_cluster() -> Cluster {
 }
 
 #[test]
-fn exported_record_has_indexes_for_genesis_accounts_only_and_applies_elsewhere() {
+fn exported_record_has_prefixes_for_all_existing_accounts_and_applies_elsewhere() {
     let mut cluster = start_cluster();
     let record = certify_payment(&cluster, NEW_ACCOUNTS[0], 0, 2);
     cluster.send_request(0, Request::Apply(vec![record.encode()]));
 
-    let exported = record.encode_compact(&[None, Some(AccountIndex(2))]);
+    let exported = record.encode_compact(&[true, true]);
     let response = cluster
         .send_request(0, Request::FetchCompactRecords([2, 3, 0].map(ArchivePosition).into()));
     assert_eq!(response, Response::CompactRecords(vec![exported.clone()]));
@@ -58,26 +58,48 @@ fn exported_record_has_indexes_for_genesis_accounts_only_and_applies_elsewhere()
 }
 
 #[test]
-fn wrong_index_id_or_length_is_invalid_and_changes_nothing() {
+fn wrong_prefix_id_or_length_is_invalid_and_changes_nothing() {
     let mut cluster = start_cluster();
     let record = certify_payment(&cluster, 2, 0, NEW_ACCOUNTS[1]);
     let (id, status) = (compute_id(&cluster, &record), cluster.get_status(1));
-    let encode = |recipient: Option<u32>| {
-        record.encode_compact(&[Some(AccountIndex(2)), recipient.map(AccountIndex)])
-    };
-    // The second is the recipient's true index at validator 1, but not a genesis index.
-    let wrong_indexes = [0, GENESIS_COUNT as u32, 5, u32::MAX].map(|index| encode(Some(index)));
-    let CompactRecord(bytes) = encode(None);
+    let encode = || record.encode_compact(&[true, true]);
+    let mut wrong_prefix = record.clone();
+    wrong_prefix.transfers = certify_payment(&cluster, 2, 0, NEW_ACCOUNTS[0]).transfers;
+    let CompactRecord(bytes) = encode();
     let wrong_lengths = [bytes[..bytes.len() - 1].to_vec(), [&bytes[..], &[0]].concat()];
-    for compact in wrong_indexes.into_iter().chain(wrong_lengths.map(CompactRecord)) {
+    for compact in wrong_lengths
+        .map(CompactRecord)
+        .into_iter()
+        .chain([wrong_prefix.encode_compact(&[true, true])])
+    {
         assert_eq!(apply_compact(&mut cluster, id, compact), ApplyResult::Invalid);
     }
-    assert_eq!(
-        apply_compact(&mut cluster, RecordId::default(), encode(None)),
-        ApplyResult::Invalid
-    );
+    assert_eq!(apply_compact(&mut cluster, RecordId::default(), encode()), ApplyResult::Invalid);
     assert_eq!(cluster.get_status(1), status);
-    assert_eq!(apply_compact(&mut cluster, id, encode(None)), ApplyResult::Applied(id));
+    assert_eq!(apply_compact(&mut cluster, id, encode()), ApplyResult::Applied(id));
+}
+
+#[test]
+fn prefix_resolves_to_an_account_that_a_record_in_flight_opens_and_is_otherwise_declined() {
+    for request_length in 1..=5 {
+        let mut cluster = Cluster::start(4, GENESIS_COUNT);
+        // Nothing opens account 20.
+        let records =
+            [(0, 10), (10, 11), (20, 13), (11, 12), (1, 14)].map(|(sender, recipient)| {
+                let record = certify_payment(&cluster, sender, 0, recipient);
+                (compute_id(&cluster, &record), record.encode_compact(&[true]))
+            });
+        let requests = records.chunks(request_length).map(|records| {
+            (RequestSource::new(1, Role::Relay), Request::ApplyCompact(records.to_vec()))
+        });
+        let replies = cluster.exchange_requests(1, requests.collect());
+        let responses: Vec<_> = replies.into_iter().map(|reply| reply.response.body).collect();
+
+        let mut results = records.map(|(id, _)| ApplyResult::Applied(id));
+        results[2] = ApplyResult::Declined;
+        let expected = results.chunks(request_length).map(|chunk| Response::Applied(chunk.into()));
+        assert_eq!(responses, expected.collect::<Vec<_>>());
+    }
 }
 
 #[test]

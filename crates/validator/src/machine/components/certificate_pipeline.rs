@@ -2,9 +2,9 @@
 
 use std::{mem, time::Duration};
 
-use quorumpay_ledger::{Ledger, RecordConverter, RecordSource};
+use quorumpay_ledger::{Ledger, RecordSource};
 use quorumpay_protocol::{
-    BatchCertificate, BatchTree, EncodedRecord, IndexSet, Network, RecordId, Vote,
+    BatchCertificate, BatchTree, EncodedRecord, IndexSet, RecordId, Vote,
     compact::CompactRecord,
     get_certified_indexes,
     message::{ApplyResult, Rejection, Response},
@@ -25,9 +25,7 @@ use crate::machine::{
     policy::Availability,
     scheduler::{ApplyTask, Scheduler, Task},
     stage_times::Stage,
-    work::certificates::{
-        PendingCertificate, VerifiedRecord, verify_compact_records, verify_records,
-    },
+    work::certificates::{PendingCertificate, PendingImport, VerifiedRecord, verify_records},
 };
 
 struct CertifyRequest {
@@ -76,9 +74,20 @@ impl CertificatePipeline {
             return None;
         }
         let records = task.records.as_mut().expect("only a verified task is ready");
+        // Earlier tasks may have opened the missing accounts while this one was verified.
+        if !task.unresolved.is_empty() && !mem::replace(&mut task.is_retried, true) {
+            let unresolved = mem::take(&mut task.unresolved);
+            start_import(context, task.permit.class, task.serial, records.collect(), unresolved);
+            task.records = None;
+            return Some(Task::Apply(task));
+        }
         if let Some(record) = records.next() {
+            let failure = match task.unresolved.contains(task.results.len()) {
+                true => ApplyResult::Declined,
+                false => ApplyResult::Invalid,
+            };
             let apply_record = |record| self.apply_record(context, task.permit.role, record);
-            let result = record.map_or(ApplyResult::Invalid, apply_record);
+            let result = record.map_or(failure, apply_record);
             if let Some(id) = result.get_applied_id() {
                 recovery.add_applied_id(id);
             }
@@ -252,7 +261,11 @@ pub(crate) fn queue_records(
     permit: AdmissionPermit,
     records: Vec<EncodedRecord>,
 ) {
-    start_verification(context, scheduler, permit, |network| verify_records(records, network));
+    let (class, network) = (permit.class, context.signer.network.clone());
+    let serial = scheduler.push_records(permit, None);
+    context.outbox.start_job(Job::new(class, move || {
+        JobResult::Records(serial, verify_records(records, &network), PendingImport::default())
+    }));
 }
 
 pub(crate) fn queue_compact_records(
@@ -261,20 +274,23 @@ pub(crate) fn queue_compact_records(
     permit: AdmissionPermit,
     records: Vec<(RecordId, CompactRecord)>,
 ) {
-    let converter = RecordConverter::new(context.ledger.get_accounts());
-    start_verification(context, scheduler, permit, move |network| {
-        verify_compact_records(&records, &converter, network)
-    });
+    let (class, results) = (permit.class, records.iter().map(|_| None).collect());
+    let serial = scheduler.push_records(permit, None);
+    start_import(context, class, serial, results, PendingImport::new(records));
 }
 
-/// Queues a task that waits for a job to run `verify`.
-fn start_verification(
+/// Starts the job for which the task with `serial` waits.
+fn start_import(
     context: &mut Context,
-    scheduler: &mut Scheduler,
-    permit: AdmissionPermit,
-    verify: impl FnOnce(&Network) -> Vec<Option<VerifiedRecord>> + Send + 'static,
+    class: TrafficClass,
+    serial: u64,
+    mut results: Vec<Option<VerifiedRecord>>,
+    mut import: PendingImport,
 ) {
-    let (class, network) = (permit.class, context.signer.network.clone());
-    let serial = scheduler.push_records(permit, None);
-    context.outbox.start_job(Job::new(class, move || JobResult::Records(serial, verify(&network))));
+    let (finder, network) =
+        (context.ledger.get_accounts().create_finder(), context.signer.network.clone());
+    context.outbox.start_job(Job::new(class, move || {
+        import.verify_records(&finder, &network, &mut results);
+        JobResult::Records(serial, results, import)
+    }));
 }

@@ -2,13 +2,13 @@
 
 use std::cell::OnceCell;
 
-use quorumpay_ledger::{RecordConverter, ResolvedAccounts};
+use quorumpay_ledger::{AccountFinder, ImportError, RecordImporter, ResolvedAccounts};
 use quorumpay_protocol::{
     BatchCertificate, Committee, EncodedRecord, HashedRecord, Network, PreparedSignature, Record,
     RecordId, compact::CompactRecord, prepare_votes,
 };
 
-/// A certified record. One that arrived in the compact form has its genesis accounts resolved.
+/// A certified record. One that arrived in the compact form has its accounts resolved.
 pub(crate) struct VerifiedRecord {
     pub hashed: HashedRecord,
     pub resolved_accounts: Option<ResolvedAccounts>,
@@ -71,24 +71,51 @@ pub(crate) fn verify_records(
         .collect()
 }
 
-/// A record whose id differs from the one beside it is invalid.
-pub(crate) fn verify_compact_records(
-    compact: &[(RecordId, CompactRecord)],
-    converter: &RecordConverter,
-    network: &Network,
-) -> Vec<Option<VerifiedRecord>> {
-    let mut account_lists = Vec::with_capacity(compact.len());
-    let records = compact.iter().map(|(_, record)| {
-        let (record, resolved_accounts) = converter.import_record(record).ok().unzip();
-        account_lists.push(resolved_accounts);
-        record
-    });
-    let verified = Record::verify_all(records, network).into_iter().zip(account_lists);
-    let checked = verified.zip(compact).map(|((hashed, resolved_accounts), (id, _))| {
-        let hashed = hashed.filter(|hashed| hashed.compute_id() == *id)?;
-        Some(VerifiedRecord { hashed, resolved_accounts })
-    });
-    checked.collect()
+/// The records of an `ApplyCompact` request that are not verified yet, each with its offset in the request.
+#[derive(Default)]
+pub(crate) struct PendingImport {
+    records: Vec<(usize, (RecordId, CompactRecord))>,
+    importer: RecordImporter,
+}
+
+impl PendingImport {
+    pub fn new(records: Vec<(RecordId, CompactRecord)>) -> Self {
+        Self { records: records.into_iter().enumerate().collect(), ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    pub fn contains(&self, offset: usize) -> bool {
+        self.records.binary_search_by_key(&offset, |(offset, _)| *offset).is_ok()
+    }
+
+    /// Stores each valid record at its offset of `results`, and keeps only those with an unknown prefix.
+    /// A record whose id differs from the one beside it is invalid.
+    pub fn verify_records(
+        &mut self,
+        finder: &AccountFinder,
+        network: &Network,
+        results: &mut [Option<VerifiedRecord>],
+    ) {
+        let (mut records, mut expectations) = (Vec::new(), Vec::new());
+        self.records.retain(|(offset, (id, compact))| {
+            match self.importer.import_record(finder, compact) {
+                Ok((record, accounts)) => {
+                    records.push(Some(record));
+                    expectations.push((*offset, *id, Some(accounts)));
+                    false
+                }
+                Err(error) => matches!(error, ImportError::UnknownPrefix),
+            }
+        });
+        let verified = Record::verify_all(records, network).into_iter().zip(expectations);
+        for (hashed, (offset, id, resolved_accounts)) in verified {
+            let hashed = hashed.filter(|hashed| hashed.compute_id() == id);
+            results[offset] = hashed.map(|hashed| VerifiedRecord { hashed, resolved_accounts });
+        }
+    }
 }
 
 #[cfg(test)]
