@@ -20,7 +20,9 @@ impl Host {
         let disk = self.disks.get_disks().archive;
         for name in disk.list_files().unwrap_or_default() {
             // An unfinished file is its chunks alone, and the simulation's accounts fit in one.
-            if name.starts_with("checkpoint.")
+            // The checker knows only the transfers that an honest validator has applied.
+            if environment.scenario.is_honest(self.index)
+                && name.starts_with("checkpoint.")
                 && name.ends_with(".tmp")
                 && let Ok(Some(bytes)) = read_file(&*disk, &name)
                 && let rows = EncodedRows(bytes)
