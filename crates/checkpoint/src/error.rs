@@ -11,7 +11,7 @@ pub type Result<T> = std::result::Result<T, CheckpointError>;
 pub enum CheckpointError {
     #[error(transparent)]
     Storage(#[from] StorageError),
-    #[error("the certificate is not valid in this network: {0}")]
+    #[error(transparent)]
     InvalidCertificate(CertificateError),
     #[error("chunk {index} is invalid: {error}")]
     InvalidChunk { index: u32, error: ChunkError },

@@ -15,6 +15,8 @@ pub enum CertificateError {
     SupersededVote(ValidatorIndex),
     #[error("invalid vote signature: the votes are not for this transfer, Merkle path and network")]
     InvalidSignature,
+    #[error("invalid signature: the signatures are not for this checkpoint and network")]
+    InvalidCheckpointSignature,
     #[error("fewer than a quorum of the votes accept the transfer at index {index}")]
     NotAccepted { index: usize },
     #[error("a leaf index is missing or not below the leaf count {leaf_count}")]

@@ -16,6 +16,7 @@ use crate::{
     access::{AccessError, Delegation, SlotQuery},
     checkpoint::{
         CheckpointCertificate, CheckpointInput, CheckpointProgress, CheckpointTask, Chunk,
+        CutAnswer, CutQuery,
     },
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
@@ -196,6 +197,38 @@ pub enum Response {
     Chunk(Option<Chunk>),
     CheckpointProgress(Box<CheckpointProgress>),
     CheckpointTask(Box<CheckpointTask>),
+}
+
+impl CutQuery {
+    pub fn to_request(&self) -> Request {
+        match self {
+            Self::Cut => Request::GetCheckpointProgress,
+            &Self::Ids { start, limit } => {
+                Request::ListRecords { start, limit, checkpoint: CheckpointRank::ZERO }
+            }
+            Self::Records(positions) => Request::FetchRecords(positions.clone()),
+        }
+    }
+}
+
+impl CutAnswer {
+    /// Takes the answer from the publisher's `response` to [`CutQuery::to_request`], if it sent one.
+    pub fn new(query: &CutQuery, response: Option<Response>) -> Self {
+        match (query, response) {
+            (CutQuery::Cut, Some(Response::CheckpointProgress(progress))) => {
+                Self::Cut(progress.cut)
+            }
+            (CutQuery::Ids { .. }, Some(Response::RecordIds(list))) => {
+                Self::Ids { start: list.start.position, ids: list.ids }
+            }
+            (CutQuery::Records(positions), Some(Response::Records(records)))
+                if !positions.is_empty() =>
+            {
+                Self::Records { first: positions[0], records }
+            }
+            _ => Self::Unavailable,
+        }
+    }
 }
 
 /// Why a validator did not serve a request.

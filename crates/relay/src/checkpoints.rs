@@ -9,7 +9,7 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    CheckpointRank, Committee, IncarnationVector, ValidatorIndex,
+    Committee, IncarnationVector, ValidatorIndex,
     checkpoint::{
         Checkpoint, CheckpointCertificate, CheckpointInput, CheckpointProgress,
         CheckpointSignature, CheckpointTask, CheckpointVote, CutAnswer, CutQuery,
@@ -69,11 +69,8 @@ impl CheckpointCollector {
             }
             (RequestKind::Query(query), response) => {
                 self.queried_publishers.remove(&reply.validator);
-                let answer = response.and_then(|response| extract_answer(query, response));
-                let input = CheckpointInput::Answer(
-                    reply.validator,
-                    answer.unwrap_or(CutAnswer::Unavailable),
-                );
+                let input =
+                    CheckpointInput::Answer(reply.validator, CutAnswer::new(&query, response));
                 send_input(context, input, RequestKind::SubmitAnswer);
             }
             // The next query is ready after one step of a worker.
@@ -98,11 +95,7 @@ impl CheckpointCollector {
             && context.network.get_committee().contains(publisher)
             && self.queried_publishers.insert(publisher)
         {
-            context.send_request(
-                publisher,
-                &build_request(query.clone()),
-                RequestKind::Query(query),
-            );
+            context.send_request(publisher, &query.to_request(), RequestKind::Query(query));
         }
         if self.tally.as_ref().map(|tally| tally.checkpoint) != task.signed {
             self.tally = task.signed.map(Tally::new);
@@ -199,29 +192,6 @@ impl Tally {
             signatures: signatures.values().cloned().collect(),
         })
     }
-}
-
-fn build_request(query: CutQuery) -> Request {
-    match query {
-        CutQuery::Cut => Request::GetCheckpointProgress,
-        CutQuery::Ids { start, limit } => {
-            Request::ListRecords { start, limit, checkpoint: CheckpointRank::ZERO }
-        }
-        CutQuery::Records(positions) => Request::FetchRecords(positions),
-    }
-}
-
-fn extract_answer(query: CutQuery, response: Response) -> Option<CutAnswer> {
-    Some(match (query, response) {
-        (CutQuery::Cut, Response::CheckpointProgress(progress)) => CutAnswer::Cut(progress.cut),
-        (CutQuery::Ids { .. }, Response::RecordIds(list)) => {
-            CutAnswer::Ids { start: list.start.position, ids: list.ids }
-        }
-        (CutQuery::Records(positions), Response::Records(records)) => {
-            CutAnswer::Records { first: *positions.first()?, records }
-        }
-        _ => return None,
-    })
 }
 
 fn send_input(

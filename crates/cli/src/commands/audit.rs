@@ -14,14 +14,30 @@ use crate::{
     error::{CommandError, CommandResult, ErrorKind},
 };
 
+/// The options of a command that reads all accounts.
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct AuditorArguments {
     /// The network file.
     #[arg(long, value_name = "FILE", env = "QUORUMPAY_NETWORK")]
-    network: PathBuf,
+    pub network: PathBuf,
     /// The auditor's key file, with its delegation beside it [default: auditor.key beside the network file].
     #[arg(long, value_name = "FILE", env = "QUORUMPAY_AUDITOR_KEY")]
     key: Option<PathBuf>,
+}
+
+impl AuditorArguments {
+    pub fn load_credential(&self, network: &Network) -> CommandResult<DelegateCredential> {
+        let key_path =
+            self.key.clone().unwrap_or_else(|| self.network.with_file_name(AUDITOR_KEY_NAME));
+        DelegateCredential::load(&key_path, network.get_committee())
+            .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    auditor: AuditorArguments,
     /// How long to wait for the validators to converge.
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     timeout: u32,
@@ -37,11 +53,8 @@ struct Document<'a> {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
-    let network = Network::load(&arguments.network)?;
-    let key_path =
-        arguments.key.unwrap_or_else(|| arguments.network.with_file_name(AUDITOR_KEY_NAME));
-    let credential = DelegateCredential::load(&key_path, network.get_committee())
-        .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;
+    let network = Network::load(&arguments.auditor.network)?;
+    let credential = arguments.auditor.load_credential(&network)?;
     let validators: Vec<_> = network.get_committee().iter_indexes().collect();
     let runtime = Runtime::new()?;
     let timeout = Duration::from_secs(arguments.timeout.into());

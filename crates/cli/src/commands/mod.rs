@@ -6,6 +6,7 @@ mod bench;
 #[cfg(feature = "testnet")]
 mod byzantine;
 mod certificate;
+mod checkpoint;
 mod completions;
 mod delegation;
 #[cfg(feature = "testnet")]
@@ -58,6 +59,9 @@ pub enum Command {
     Status(status::Arguments),
     /// Compare the validators' accounts with each other and with the supply.
     Audit(audit::Arguments),
+    /// List, export and verify the balances that a quorum of validators has certified.
+    #[command(subcommand)]
+    Checkpoint(checkpoint::Arguments),
     /// Run a validator that lies, in the place of `validator run`. For test networks only.
     #[cfg(feature = "testnet")]
     Byzantine(byzantine::Arguments),
@@ -88,6 +92,7 @@ impl Command {
             Self::Devnet(arguments) => devnet::run(arguments, console),
             Self::Status(arguments) => status::run(arguments, console),
             Self::Audit(arguments) => audit::run(arguments, console),
+            Self::Checkpoint(arguments) => checkpoint::run(arguments, console),
             #[cfg(feature = "testnet")]
             Self::Byzantine(arguments) => byzantine::run(arguments),
             #[cfg(feature = "testnet")]

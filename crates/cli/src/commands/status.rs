@@ -2,11 +2,13 @@
 
 use std::path::PathBuf;
 
+use quorumpay_monitor::checkpoints::list_checkpoints;
 use quorumpay_monitor::double_signing::{DoubleSigner, find_double_signers};
 use quorumpay_monitor::status::{NetworkStatus, ValidatorStatus, fetch_network_status};
 use quorumpay_protocol::{Network, recovery::Phase};
 use tokio::runtime::Runtime;
 
+use super::checkpoint::CheckpointView;
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
@@ -24,16 +26,27 @@ struct Document<'a> {
     #[serde(flatten)]
     status: &'a NetworkStatus,
     double_signers: Vec<DoubleSigner>,
+    checkpoint: Option<CheckpointView>,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let network = Network::load(&arguments.network)?;
-    let queries =
-        async { tokio::join!(fetch_network_status(&network), find_double_signers(&network)) };
-    let (status, double_signers) = Runtime::new()?.block_on(queries);
-    let findings = String::from_iter(double_signers.iter().map(|signer| format!("{signer}\n")));
+    let queries = async {
+        tokio::join!(
+            fetch_network_status(&network),
+            find_double_signers(&network),
+            list_checkpoints(&network)
+        )
+    };
+    let (status, double_signers, checkpoints) = Runtime::new()?.block_on(queries);
+    let checkpoint = checkpoints
+        .unwrap_or_default()
+        .first()
+        .map(|newest| CheckpointView::from(newest.certificate.checkpoint));
+    let mut findings = String::from_iter(double_signers.iter().map(|signer| format!("{signer}\n")));
+    findings.extend(checkpoint.iter().map(|newest| format!("newest checkpoint, {newest}\n")));
     console.print_result(
-        &Document { status: &status, double_signers },
+        &Document { status: &status, double_signers, checkpoint },
         format_args!("{}\n{findings}{}", format_table(&status), summarize_status(&status)),
     )?;
     match status.tolerated_failures {

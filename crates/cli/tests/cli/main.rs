@@ -5,6 +5,7 @@ mod admission;
 mod audit;
 mod bench;
 mod byzantine;
+mod checkpoint;
 mod devnet;
 mod exhaustion;
 mod export;

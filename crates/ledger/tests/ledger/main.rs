@@ -1,6 +1,7 @@
 //! The ledger's rules, and its reconstruction from a snapshot and a log.
 
 mod apply;
+mod cut;
 mod durability;
 mod openings;
 mod report;

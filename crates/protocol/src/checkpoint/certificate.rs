@@ -61,6 +61,6 @@ impl CheckpointCertificate {
         let signatures =
             prepare_quorum(committee, &self.checkpoint, &self.signatures, |view| &view.0)?;
         let is_valid = committee.get_prepared_keys().verify_batch(&signatures);
-        is_valid.then_some(()).ok_or(CertificateError::InvalidSignature)
+        is_valid.then_some(()).ok_or(CertificateError::InvalidCheckpointSignature)
     }
 }

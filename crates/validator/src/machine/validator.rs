@@ -142,14 +142,15 @@ impl Validator {
                 return true;
             }
         }
-        if now >= self.checkpoints.get_step_time() {
+        let is_checkpoint_step_due = now >= self.checkpoints.get_step_time();
+        if is_checkpoint_step_due {
             let availability = self.get_availability();
             self.checkpoints.run_step(&mut self.context, availability);
         }
         match self.scheduler.select_step(now >= self.housekeeping_time) {
             Some(Step::Task(task)) => self.run_task(task),
             Some(Step::Housekeeping) => self.run_housekeeping(),
-            None => return false,
+            None => return is_checkpoint_step_due,
         }
         true
     }
