@@ -314,3 +314,22 @@ tests:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
               summary: A second process has run with the validator's key, and neither votes until an operator acts.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_checkpoint_overdue_seconds{instance="bad"}
+        values: 0+60x70
+      - series: quorumpay_validator_applied_transfers_total{instance="bad"}
+        values: 0+5x70
+      - series: quorumpay_validator_checkpoint_overdue_seconds{instance="idle"}
+        values: 0+60x70
+      - series: quorumpay_validator_applied_transfers_total{instance="idle"}
+        values: 5x70
+    alert_rule_test:
+      - {alertname: QuorumPayCheckpointOverdue, eval_time: 55m}
+      - alertname: QuorumPayCheckpointOverdue
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The validator has applied transfers for an hour without storing the checkpoint that is due.

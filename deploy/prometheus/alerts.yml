@@ -47,6 +47,12 @@ groups:
         annotations:
           summary: At the present rate, a disk is full within a day.
 
+      - alert: QuorumPayCheckpointOverdue
+        expr: quorumpay_validator_checkpoint_overdue_seconds > 3600 and increase(quorumpay_validator_applied_transfers_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The validator has applied transfers for an hour without storing the checkpoint that is due.
+
       - alert: QuorumPaySlowCommits
         expr: histogram_quantile(0.99, rate(quorumpay_validator_commit_seconds_bucket[5m])) > 0.01
         for: 10m

@@ -5,6 +5,7 @@
 //! choices give plausible values, large ones give the limits of each type, and after the end of the
 //! input every choice is 0.
 
+mod checkpoints;
 mod double_signing;
 mod requests;
 mod responses;

@@ -109,6 +109,7 @@ impl Generator<'_> {
                 })
             }
             25 | 26 => Request::DoubleSigning(self.generate_double_signing_request()),
+            27 => self.generate_checkpoint_request(),
             _ => Request::Recover(self.generate_recovery_input()),
         }
     }

@@ -96,14 +96,14 @@ impl Generator<'_> {
             Request::Report { challenge, announcements, .. } => {
                 Response::Report(self.generate_page(signer, challenge, announcements.clone()))
             }
+            Request::GetCheckpointProgress => self.generate_checkpoint_progress(signer),
+            Request::AdvanceCheckpoint(_) => self.generate_checkpoint_task(),
             Request::Recover(_) => Response::Task(self.generate_task()),
             Request::SubmitProofs(_) | Request::Announce(_) => Response::Done,
             Request::DoubleSigning(request) => self.generate_double_signing_response(request),
             Request::GetStatus
             | Request::Audit { .. }
             | Request::ListCheckpoints
-            | Request::GetCheckpointProgress
-            | Request::AdvanceCheckpoint(_)
             | Request::FetchChunk { .. }
             | Request::AcknowledgeRecords(_)
             | Request::Authorize(_)

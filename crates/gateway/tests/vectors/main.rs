@@ -5,6 +5,7 @@
 
 mod authorization;
 mod certificates;
+mod checkpoints;
 mod messages;
 mod signatures;
 mod slots;

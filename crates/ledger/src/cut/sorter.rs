@@ -1,4 +1,4 @@
-//! A merge sort of the accounts by address, in short steps and with 4 bytes per account. Its cost does
+//! A merge sort of the accounts by address, in short steps and with 2 bytes per account. Its cost does
 //! not depend on the distribution of the addresses, which senders choose.
 
 use std::{
@@ -15,8 +15,8 @@ use quorumpay_protocol::{
 use super::packed::PackedStates;
 use crate::table::{AddressReader, PREFETCH_GROUP_LENGTH, prefetch};
 
-/// The accounts of one run. Sorting them takes about 10 ms, and 40 million accounts are 153 runs.
-const RUN_LENGTH: u32 = 1 << 18;
+/// The accounts of one run. Sorting them takes about 2 ms, and 40 million accounts are 611 runs.
+const RUN_LENGTH: u32 = 1 << u16::BITS;
 
 /// Orders like the address, and compares as an integer unless the first 8 bytes are equal.
 type SortKey = (u64, Address);
@@ -25,9 +25,11 @@ fn get_leading_bytes(address: &Address) -> u64 {
     u64::from_be_bytes(*address.0.first_chunk().expect("an address has 32 bytes"))
 }
 
-/// Both lists descend by address, and `rows` continues `accounts`.
+/// Both lists descend by address, and `rows` continues `offsets`.
 struct Run {
-    accounts: Vec<AccountIndex>,
+    first_index: u32,
+    /// Account indexes, less `first_index`.
+    offsets: Vec<u16>,
     rows: Vec<Row>,
 }
 
@@ -35,9 +37,14 @@ impl Run {
     /// Returns the key of the lowest row. It reads rows in groups, so that their cache misses overlap.
     fn peek_key(&mut self, states: &PackedStates, addresses: &AddressReader) -> Option<SortKey> {
         if self.rows.is_empty() {
-            let start = self.accounts.len().saturating_sub(PREFETCH_GROUP_LENGTH);
-            prefetch(self.accounts[start..].iter().map(|account| addresses.get_address(*account)));
-            self.rows.extend(self.accounts.drain(start..).map(|account| Row {
+            let start = self.offsets.len().saturating_sub(PREFETCH_GROUP_LENGTH);
+            let to_account = |offset| AccountIndex(self.first_index + u32::from(offset));
+            prefetch(
+                self.offsets[start..]
+                    .iter()
+                    .map(|offset| addresses.get_address(to_account(*offset))),
+            );
+            self.rows.extend(self.offsets.drain(start..).map(to_account).map(|account| Row {
                 address: *addresses.get_address(account),
                 state: states.get_state(account).to_unsigned().expect("every state is in range"),
             }));
@@ -81,8 +88,8 @@ impl RowSorter {
             equal_keys
                 .sort_unstable_by_key(|(_, account)| Reverse(addresses.get_address(*account)));
         }
-        let mut run =
-            Run { accounts: keys.iter().map(|(_, account)| *account).collect(), rows: Vec::new() };
+        let offsets = keys.iter().map(|(_, account)| (account.0 - start) as u16).collect();
+        let mut run = Run { first_index: start, offsets, rows: Vec::new() };
         heads.extend(run.peek_key(states, addresses).map(|key| Reverse((key, runs.len()))));
         runs.push(run);
         true

@@ -8,8 +8,8 @@ use quorumpay_protocol::{
 
 use crate::support::{apply_batch, create_ledger};
 
-/// More than one run of the sort, and 67 pages of the copy.
-const ACCOUNT_COUNT: u64 = 66 * 4096;
+/// More than one run of the sort, and 19 pages of the copy.
+const ACCOUNT_COUNT: u64 = 18 * 4096;
 
 /// Returns addresses out of order, of which many share their first 8 bytes.
 fn derive_address(account: u64) -> Address {

@@ -46,7 +46,8 @@ fn certify_payment(cluster: &Cluster, sender: usize, sequence: u64, recipient: u
 fn run_to_next_interval(cluster: &mut Cluster) -> usize {
     let start_s = (cluster.now.as_secs() + 1).next_multiple_of(INTERVAL.as_secs());
     cluster.run_for(Duration::from_secs(start_s) + Duration::from_millis(10) - cluster.now);
-    (start_s / TURN.as_secs()) as usize % cluster.nodes.len()
+    let turn_number = (start_s / TURN.as_secs()) as usize;
+    (turn_number + turn_number / 43) % cluster.nodes.len()
 }
 
 fn get_newest(cluster: &mut Cluster, index: usize) -> Option<Checkpoint> {

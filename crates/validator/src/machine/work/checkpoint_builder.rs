@@ -20,7 +20,7 @@ use super::{
 const WRITE_DURATION_PER_ROW: Duration = Duration::from_nanos(1400);
 /// Paces the archive passes and the sort to about half of a core.
 const ARCHIVE_STEP_INTERVAL: Duration = Duration::from_millis(8);
-const SORT_STEP_INTERVAL: Duration = Duration::from_millis(20);
+const SORT_STEP_INTERVAL: Duration = Duration::from_millis(5);
 /// An address, a balance of 10 bytes, and counts of 3 bytes each.
 const RESERVED_BYTES_PER_ROW: u64 = 48;
 

@@ -47,7 +47,8 @@ pub(crate) struct CheckpointSigner {
     step_time: Duration,
     /// The Unix time of the first step. A network without a checkpoint counts intervals from it.
     start_time: Option<Duration>,
-    due_since: Option<Duration>,
+    /// Since when the newest stored checkpoint has needed a successor.
+    outdated_since: Option<Duration>,
     /// The last turn in which the validator took a base, and its incarnation then.
     joined: Option<(Turn, Incarnation)>,
     attempt: Option<Attempt>,
@@ -65,7 +66,7 @@ impl CheckpointSigner {
             min_free_bytes: settings.min_free_bytes,
             step_time: Duration::ZERO,
             start_time: None,
-            due_since: None,
+            outdated_since: None,
             joined: None,
             attempt: None,
             attempt_serial: 0,
@@ -163,17 +164,13 @@ impl CheckpointSigner {
     fn follow_schedule(&mut self, context: &mut Context, availability: Availability) {
         let (unix_time, turn) = (context.get_unix_time(), self.find_turn(context));
         self.start_time.get_or_insert(unix_time);
-        if let Some(file) = self.archives.checkpoints.list_files().first() {
-            gauge!("quorumpay_validator_checkpoint_timestamp_seconds")
-                .set(file.get_checkpoint().time_s as f64);
+        let newest_file = self.archives.checkpoints.list_files().into_iter().next();
+        if let Some(file) = &newest_file {
             self.record_certificate(context, file.get_certificate());
         }
-        let is_due = self.is_due(context, turn);
-        self.due_since = is_due.then(|| self.due_since.unwrap_or(context.now));
-        let overdue =
-            self.due_since.map_or(Duration::ZERO, |time| context.now.saturating_sub(time));
-        gauge!("quorumpay_validator_checkpoint_overdue_seconds").set(overdue);
+        self.record_metrics(context, turn, newest_file.map(|file| *file.get_checkpoint()));
 
+        let is_due = self.is_outdated(self.get_certified(), context, turn);
         self.check_availability(context, availability);
         let has_joined = self.joined.is_some_and(|(joined, _)| joined == turn);
         // A validator that is slower than the quorum finishes, so that it holds the checkpoint too.
@@ -213,17 +210,29 @@ impl CheckpointSigner {
         )
     }
 
-    fn get_certified_count(&self) -> u64 {
-        self.progress.certificate.as_ref().map_or(0, |newest| newest.checkpoint.transfer_count)
+    fn record_metrics(&mut self, context: &Context, turn: Turn, stored: Option<Checkpoint>) {
+        let is_outdated = self.is_outdated(stored, context, turn);
+        self.outdated_since = is_outdated.then(|| self.outdated_since.unwrap_or(context.now));
+        let overdue = context.now.saturating_sub(self.outdated_since.unwrap_or(context.now));
+        gauge!("quorumpay_validator_checkpoint_overdue_seconds").set(overdue);
+        gauge!("quorumpay_validator_checkpoint_time_seconds")
+            .set(stored.map_or(0, |stored| stored.time_s) as f64);
     }
 
-    /// Returns whether the newest checkpoint lacks a transfer, and is from an earlier interval than `turn`.
-    fn is_due(&self, context: &Context, turn: Turn) -> bool {
-        let newest = self.progress.certificate.as_ref();
-        let last_time =
-            newest.map(|newest| Duration::from_secs(newest.checkpoint.time_s)).or(self.start_time);
+    fn get_certified(&self) -> Option<Checkpoint> {
+        self.progress.certificate.as_ref().map(|newest| newest.checkpoint)
+    }
+
+    fn get_certified_count(&self) -> u64 {
+        self.get_certified().map_or(0, |newest| newest.transfer_count)
+    }
+
+    /// Returns whether `newest` lacks a transfer, and is from an earlier interval than `turn`.
+    fn is_outdated(&self, newest: Option<Checkpoint>, context: &Context, turn: Turn) -> bool {
+        let last_time = newest.map(|newest| Duration::from_secs(newest.time_s)).or(self.start_time);
         let count_intervals = |time: Duration| time.as_nanos() / self.interval.as_nanos();
-        context.ledger.get_counts().applied_transfers > self.get_certified_count()
+        context.ledger.get_counts().applied_transfers
+            > newest.map_or(0, |newest| newest.transfer_count)
             && last_time.is_some_and(|time| count_intervals(time) < count_intervals(turn.start))
     }
 
@@ -294,7 +303,7 @@ impl CheckpointSigner {
         let (unix_time, turn) = (context.get_unix_time(), self.find_turn(context));
         let attempt = self.attempt.as_ref();
         let signed = self.progress.vote.as_ref().map(|vote| vote.checkpoint);
-        let is_due = self.is_due(context, turn);
+        let is_due = self.is_outdated(self.get_certified(), context, turn);
         let poll_delay = match is_due || attempt.is_some() {
             true => ((turn.end - turn.start) / POLLS_PER_TURN).min(MAX_POLL_DELAY),
             false => turn.end - unix_time,

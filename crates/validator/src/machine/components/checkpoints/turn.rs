@@ -14,6 +14,9 @@ const MAX_PUBLISHING_DELAY: Duration = Duration::from_secs(10);
 const DURATION_PER_ACCOUNT: Duration = Duration::from_nanos(2500);
 /// Fewer accounts than this do not lengthen a turn.
 const ACCOUNT_GROUP_SIZE: u32 = 1 << 16;
+/// The rotation skips a validator after this prime number of turns. Otherwise the same one could start
+/// every interval, and keep f honest validators from ever holding a checkpoint.
+const TURNS_PER_SHIFT: u64 = 43;
 
 /// The time for one attempt at a checkpoint. Every validator publishes a cut, and signs that of the first
 /// one that has any, in an order that starts at the next validator in each turn.
@@ -54,7 +57,8 @@ impl Turn {
     }
 
     pub fn get_publisher(&self, skipped_count: usize) -> ValidatorIndex {
-        ValidatorIndex(((self.number as usize + skipped_count) % self.validator_count) as u8)
+        let first = self.number + self.number / TURNS_PER_SHIFT;
+        ValidatorIndex(((first as usize + skipped_count) % self.validator_count) as u8)
     }
 
     /// Returns until when signers wait for a publisher whose clock may be behind.
@@ -92,5 +96,17 @@ mod tests {
         let turns = [1000, 1_000_000, 40_000_000].map(|count| find_turn(600, count));
         assert_eq!(turns.map(|turn| (turn.end - turn.start).as_secs()), [30, 32, 134]);
         assert_eq!(find_turn(60, 39_000_000), find_turn(86_400, 41_000_000));
+    }
+
+    #[test]
+    fn every_validator_starts_an_interval_within_a_day() {
+        let interval = Duration::from_mins(10);
+        for validator_count in [4, 10, 40] {
+            let turns =
+                (0..144).map(|number| Turn::new(interval * number, interval, 1, validator_count));
+            let publishers =
+                std::collections::BTreeSet::from_iter(turns.map(|turn| turn.get_publisher(0)));
+            assert_eq!(publishers.len(), validator_count);
+        }
     }
 }
