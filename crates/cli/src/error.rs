@@ -126,6 +126,7 @@ fn classify_wallet_error(error: &WalletError) -> ErrorKind {
         InvalidKeyLength(_)
         | ZeroAmount
         | InvalidRecipient
+        | ReservedMemo
         | WrongNetwork { .. }
         | WrongDevice { .. }
         | AlreadySigned(_)

@@ -44,6 +44,9 @@ pub enum Counter {
     /// Signatures for a cut that lacks transfers which the signer has applied.
     CheckpointsBehindLedger,
     CheckpointsAfterRecovery,
+    PaidOpeningFees,
+    /// Votes on a request that showed other validators' votes.
+    EndorsedVotes,
     Deferrals,
     DeclinedRecords,
     CheckedReads,

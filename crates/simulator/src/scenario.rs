@@ -7,6 +7,7 @@ use quorumpay_protocol::{
     ValidatorIndex, testing::TestNetwork,
 };
 use quorumpay_testkit::byzantine::ResponseMutator;
+use quorumpay_validator::OpeningAllowance;
 use rand::Rng;
 
 use crate::{
@@ -59,14 +60,18 @@ impl Scenario {
             false => LARGE_BALANCE,
         };
         let mut balances: Vec<u64> = (0..GENESIS_ACCOUNT_COUNT).map(draw_balance).collect();
-        let TestNetwork { network, validator_keys, genesis } =
-            TestNetwork::new(validator_count, &balances);
+        let test = TestNetwork::new(validator_count, &balances);
         balances.resize(ACCOUNT_COUNT, 0);
         let account_keys: Vec<_> =
             (0..ACCOUNT_COUNT).map(TestNetwork::derive_account_key).collect();
 
         let max_faulty = (validator_count - 1) / 3;
         let is_directed = max_faulty > 1 && random.random_ratio(1, 8);
+        // The transfers of a directed attack pay no fee, and must be locked where its script puts them.
+        let opening_fee = Amount(if is_directed { 0 } else { random.draw_item(&[0, 10]) });
+        let fee_account = random.draw_item(&[WALLET_ACCOUNTS.start, ACCOUNT_COUNT - 1]);
+        let TestNetwork { network, validator_keys, genesis } =
+            test.with_opening_fee(opening_fee, fee_account);
         let mut compromised =
             random.draw_items(&Vec::from_iter(0..validator_count), validator_count);
         let uncompromised = compromised.split_off(max_faulty);
@@ -115,6 +120,14 @@ impl Scenario {
     /// Returns whether `validator` runs the real code alone, so that every invariant holds for it.
     pub fn is_honest(&self, validator: usize) -> bool {
         self.behaviors[validator] == Behavior::Honest
+    }
+
+    /// Only f + 1 validators have an allowance, so an unpaid opening completes only if the others are
+    /// shown their votes.
+    pub fn build_opening_allowance(&self, validator: usize) -> OpeningAllowance {
+        let has_allowance = self.uncompromised[..=self.get_max_faulty()].contains(&validator);
+        let burst_count = if has_allowance { ACCOUNT_COUNT - GENESIS_ACCOUNT_COUNT } else { 0 };
+        OpeningAllowance::new(burst_count as u32, Duration::from_millis(300))
     }
 
     pub fn build_output(&self, recipient: usize, amount: u64, memo: &str) -> Output {

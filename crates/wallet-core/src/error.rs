@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, io, path::PathBuf, sync::Arc};
 
-use quorumpay_protocol::{Amount, CertificateError, NetworkId};
+use quorumpay_protocol::{Amount, CertificateError, NetworkId, OpeningFee};
 use serde::Serialize;
 
 use crate::{
@@ -26,6 +26,8 @@ pub enum WalletError {
          could spend the payment"
     )]
     InvalidRecipient,
+    #[error("the memo {:?} is reserved for the opening fee", OpeningFee::MEMO)]
+    ReservedMemo,
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error("the payment was not signed before its timeout, and will not be made: {}", describe_delay(.0))]
     NotSent(Option<Obstacle>),
@@ -53,9 +55,10 @@ pub enum WalletError {
     QueueFull(usize),
     /// The wallet has forgotten the payment, so its idempotency key can be used again.
     #[error(
-        "insufficient funds: {amount} is needed and the balance is {balance}; nothing was signed"
+        "insufficient funds: {amount} {} needed and the balance is {balance}; nothing was signed",
+        if *.opening_fee == Amount::ZERO { "is".into() } else { format!("and opening fees of {} are", .opening_fee) }
     )]
-    InsufficientFunds { amount: Amount, balance: Amount },
+    InsufficientFunds { amount: Amount, opening_fee: Amount, balance: Amount },
     #[error(
         "another copy of this wallet has signed a transfer, and may have made payment {0:?}; this \
          copy will not make it. Restore the wallet, and check the account's history before paying \

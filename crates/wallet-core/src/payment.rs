@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::is_valid_public_key;
-use quorumpay_protocol::{Amount, Certificate, Output, TransferId};
+use quorumpay_protocol::{Amount, Certificate, OpeningFee, Output, TransferId};
 use serde::Serialize;
 
 use crate::WalletError;
@@ -60,6 +60,9 @@ impl Payment {
         if self.output.amount == Amount::ZERO {
             return Err(WalletError::ZeroAmount);
         }
+        if self.output.memo.as_bytes() == OpeningFee::MEMO.as_bytes() {
+            return Err(WalletError::ReservedMemo);
+        }
         is_valid_public_key(&self.output.recipient.0)
             .then_some(())
             .ok_or(WalletError::InvalidRecipient)
@@ -81,6 +84,13 @@ pub struct Receipt {
     pub output_index: usize,
     /// Discloses every payment of the transfer. [`Certificate::iter_payments`] separates them.
     pub certificate: Arc<Certificate>,
+}
+
+impl Receipt {
+    /// Returns the opening fees of the whole transfer, which all of its receipts share.
+    pub fn get_opening_fee(&self) -> Amount {
+        self.certificate.transfer.split_opening_fee().1
+    }
 }
 
 /// What a wallet knows about a payment.

@@ -58,6 +58,9 @@ async fn perform_action(
         Action::QueryState(state_query) => {
             collect_replies(&network, signer, &client, &state_query).await
         }
+        Action::ReadRecipients(request) => {
+            ActionResult::ReadRecipients(client.read_signed_batch(request).await)
+        }
         Action::Deliver { certificates, nonce } => {
             let deliveries =
                 certificates.into_iter().map(|each| deliver_certificate(&client, each, nonce));

@@ -4,15 +4,18 @@ use quorumpay_client::{Outcome, Refusal, Route};
 use quorumpay_gateway::http::schema;
 use quorumpay_harness::cluster::ClusterOptions;
 use quorumpay_protocol::{
-    Address, Amount, Batch, BatchTree, Memo, OpeningFee, Output, PartialBatch, Sequence, Signed,
-    SignedTransfer, Slot, Vote,
+    Address, AddressPrefix, Amount, Batch, BatchTree, Memo, OpeningFee, Output, PartialBatch,
+    Sequence, Signed, SignedTransfer, Slot, Vote,
     limits::MAX_OUTPUTS,
     message::{ReadReply, ReadRequest, RefusalReason, Rejection, Request, Response},
     testing::TestNetwork,
 };
 use serde_json::{Value, json};
 
-use crate::network::{TestCluster, wait_until};
+use crate::{
+    network::{TestCluster, wait_until},
+    shell::Shell,
+};
 
 const FEE: Amount = OpeningFee::DEFAULT_AMOUNT;
 const FEE_ACCOUNT: usize = 3;
@@ -153,4 +156,44 @@ async fn http_api_collects_signed_reads_of_several_accounts() {
         let (_, problem) = read_accounts(accounts).await;
         assert!(problem["detail"].as_str().unwrap().contains("1 to 1024 addresses"), "{problem}");
     }
+}
+
+#[test]
+fn pay_and_payroll_add_the_fee_and_show_it_apart() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    shell.wait_for_balance("devnet/wallets/treasury", 999_999_900);
+    let bob = shell.create_wallet("bob");
+    let pay = format!("wallet pay --wallet alice --to {bob} --amount");
+    let message = shell.expect_error(5, &format!("{pay} 100"));
+    assert!(message.contains("100.000000 and opening fees of 0.010000"), "{message}");
+    let first = shell.run_command(&format!("{pay} 1.99 --certificate first"));
+    assert_eq!([&first["amount"], &first["opening_fee"]], ["1.990000", "0.010000"]);
+    shell.run_command("wallet receive first --wallet bob");
+    assert_eq!(shell.run_command(&format!("{pay} 1"))["opening_fee"], "0.000000");
+    shell.wait_for_balance("alice", 97);
+
+    // These exceed both one transfer and the allowance.
+    let prefix = AddressPrefix::new("qpt").unwrap();
+    let format_row =
+        |index| format!("{},0.001\n", prefix.format_address(&TestNetwork::derive_address(index)));
+    let rows = String::from_iter((0..9000).map(format_row));
+    let payroll = "wallet payroll rows.csv --wallet alice --run-id a";
+    shell.write_file("rows.csv", format!("address,amount\n{rows}{bob},2\n"));
+    let message = shell.expect_error(5, &format!("{payroll} --yes"));
+    assert!(message.contains("11.000000 and opening fees of 90.000000"), "{message}");
+    let alice = shell.run_command("wallet address --wallet alice");
+    let alice = alice["address"].as_str().unwrap();
+    shell.run_command(&format!(
+        "wallet pay --wallet devnet/wallets/treasury --to {alice} --amount 4"
+    ));
+    for (options, unpaid, paid) in
+        [("--dry-run --direct", 90, 0), ("--yes", 0, 90), ("--yes", 0, 0)]
+    {
+        let summary = shell.run_command(&format!("{payroll} {options}"));
+        let amounts =
+            ["total", "unpaid_opening_fees", "paid_opening_fees"].map(|key| summary[key].clone());
+        assert_eq!(amounts, [11, unpaid, paid].map(|coins| format!("{coins}.000000")));
+    }
+    shell.wait_for_balance("alice", 0);
 }

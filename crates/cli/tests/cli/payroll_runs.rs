@@ -70,7 +70,7 @@ fn changed_row_is_shown_beside_the_paid_one_and_does_not_block_a_new_address() {
         assert_eq!(summary["skipped"]["amount"], "3950.000000");
         assert!(shell.read_file("results.csv").contains("3950.000000,\"May\",\"skipped\""));
     }
-    shell.wait_for_balance("firm", 100_000 - 3900 - 100);
+    shell.wait_for_balance_less_fees("firm", 100_000 - 3900 - 100, 2);
 }
 
 #[test]

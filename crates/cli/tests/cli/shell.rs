@@ -9,6 +9,7 @@ use std::{
 };
 
 use quorumpay_harness::cluster::spawn_child;
+use quorumpay_protocol::Amount;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -128,13 +129,20 @@ impl Shell {
     /// Waits until the wallet `name` has exactly `coins`, and returns its account.
     #[track_caller]
     pub fn wait_for_balance(&self, name: &str, coins: u64) -> Value {
+        self.wait_for_balance_less_fees(name, coins, 0)
+    }
+
+    /// [`Self::wait_for_balance`], less the default fee for `opening_count` accounts.
+    #[track_caller]
+    pub fn wait_for_balance_less_fees(&self, name: &str, coins: u64, opening_count: u64) -> Value {
+        let expected = Amount(coins * 1_000_000 - opening_count * 10_000);
         let deadline = Instant::now() + TIMEOUT;
         loop {
             let account = self.run_command(&format!("wallet balance --wallet {name} --direct"));
-            if account["balance"] == format!("{coins}.000000") {
+            if account["balance"] == expected.to_string() {
                 return account;
             }
-            assert!(Instant::now() < deadline, "{name} has {account}, expected {coins}");
+            assert!(Instant::now() < deadline, "{name} has {account}, expected {expected}");
             std::thread::sleep(Duration::from_millis(50));
         }
     }

@@ -60,6 +60,8 @@ fn new_payment_reports_the_pending_one_and_a_retry_is_not_a_second_payment() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
     let pay = format!("wallet pay --wallet alice --to {}", shell.create_wallet("bob"));
+    // Afterwards the wallet signs for this recipient without a read through a gateway.
+    shell.run_command(&format!("{pay} --amount 8"));
     shell.signal_processes("gateway", Signal::KILL);
 
     leave_payment_pending(&shell, &format!("{pay} --amount 1"));
@@ -72,7 +74,7 @@ fn new_payment_reports_the_pending_one_and_a_retry_is_not_a_second_payment() {
         (&other["is_repeat"], &other["resumed"][0]["amount"]),
         (&false.into(), &"2.000000".into())
     );
-    assert_eq!(shell.wait_for_balance("bob", 7)["credit_count"], 3);
+    assert_eq!(shell.wait_for_balance("bob", 15)["credit_count"], 4);
 }
 
 #[test]
@@ -185,7 +187,7 @@ fn payment_that_timed_out_unsigned_is_not_made_later() {
         "wallet pay --wallet devnet/wallets/treasury --to {alice} --amount 1000"
     ));
     shell.run_command(&format!("{pay} --amount 3"));
-    shell.wait_for_balance("alice", 1097);
+    shell.wait_for_balance_less_fees("alice", 1097, 1);
 }
 
 #[test]
@@ -245,6 +247,7 @@ fn pending_lists_payments_and_only_unsigned_ones_are_cancelled() {
     let shell = Shell::start_devnet();
     shell.create_funded_wallet("alice", 100);
     let bob = shell.create_wallet("bob");
+    shell.run_command(&format!("wallet pay --wallet alice --to {bob} --amount 20"));
     shell.signal_processes("gateway", Signal::KILL);
     leave_payment_pending(
         &shell,
@@ -280,7 +283,7 @@ fn pending_lists_payments_and_only_unsigned_ones_are_cancelled() {
     assert_eq!(list_payments("cancel a", "cancelled"), json!([["a", false]]));
     assert_eq!(list_payments("cancel --all", "cancelled"), json!([["b", false]]));
     shell.run_command("wallet resume --wallet alice --direct");
-    assert_eq!(shell.run_command("wallet balance --wallet bob --direct")["balance"], "1.000000");
+    assert_eq!(shell.run_command("wallet balance --wallet bob --direct")["balance"], "21.000000");
 }
 
 #[test]

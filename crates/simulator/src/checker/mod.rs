@@ -246,7 +246,9 @@ impl Checker {
         require!(state.votes.has_quorum(id), QuorumOfVotes, "{id} is certified without them");
         self.coverage.increment(Counter::CertifiedTransfers);
         self.checkpoints.record_transfer(transfer);
-        for (index, output) in transfer.get_outputs().iter().enumerate() {
+        let (payments, opening_fee) = transfer.split_opening_fee();
+        self.coverage.add(Counter::PaidOpeningFees, (opening_fee.0 > 0).into());
+        for (index, output) in payments.iter().enumerate() {
             if !output.memo.as_bytes().is_empty() {
                 let other = self.payments.insert(output.memo.clone(), (id, index));
                 require!(other.is_none(), ExactlyOnce, "{id} repeats the payment {other:?}");

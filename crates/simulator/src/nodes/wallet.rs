@@ -296,6 +296,10 @@ impl WalletNode {
                 let result = ActionResult::Submit(Outcome::Pending(PendingReason::Unreachable));
                 (result, vec![Operation::Submit { transfer, notify_spendable: false }])
             }
+            Action::ReadRecipients(request) => {
+                let result = ActionResult::ReadRecipients(Err(Failure::Unreachable));
+                (result, vec![Operation::ReadSignedBatch(request)])
+            }
             Action::Deliver { certificates, nonce } => {
                 delivery =
                     Some((certificates.iter().map(|each| *each.get_slot()).collect(), nonce));
@@ -351,6 +355,9 @@ impl WalletNode {
                 if reads.is_empty() {
                     return Ok(());
                 }
+            }
+            (ActionResult::ReadRecipients(result), Reply::SignedAccounts(replies)) => {
+                *result = Ok(replies)
             }
             (ActionResult::Deliver(_), Reply::Acknowledged) => {
                 let (slots, nonce) = action.delivery.clone().expect("the action is a delivery");

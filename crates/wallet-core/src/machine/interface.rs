@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, ops::Range};
 use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal, SlotReport};
 use quorumpay_protocol::{
     Amount, Certificate, CertificateFile, Sequence, Signature, Signed, SignedTransfer, TransferId,
-    ValidatorIndex, message::ReadReply,
+    ValidatorIndex,
+    message::{ReadReply, ReadRequest},
 };
 
 use super::{StateQuery, StateReply};
@@ -19,6 +20,8 @@ pub enum Action {
     Sign(TransferId),
     Submit(SignedTransfer),
     QueryState(StateQuery),
+    /// Collect a quorum of signed replies, which show the recipients that need an opening fee.
+    ReadRecipients(ReadRequest),
     /// Hand each certificate to the validators, and then collect signed reads of its sender for the
     /// following sequence, with `nonce`.
     Deliver {
@@ -40,6 +43,7 @@ pub enum ActionResult {
         reads: Vec<Signed<ReadReply>>,
         report: SlotReport,
     },
+    ReadRecipients(Result<Vec<Signed<ReadReply>>, Failure>),
     /// For each certificate, the signed reads of its sender.
     Deliver(Vec<Result<Vec<Signed<ReadReply>>, Failure>>),
     /// The certificates that an indexer has, ascending.
@@ -95,6 +99,8 @@ pub enum Obstacle {
     Undelivered(Failure),
     #[error(transparent)]
     Request(RequestError),
+    #[error("cannot read whether the recipients have accounts: {0}")]
+    UnreadRecipients(Failure),
 }
 
 /// A summary of a wallet's state.

@@ -14,6 +14,7 @@ mod admission;
 mod cancellation;
 mod devices;
 mod interface;
+mod openings;
 mod provisional;
 mod results;
 mod state;
@@ -25,10 +26,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 pub use interface::{
     Action, ActionResult, Effects, Obstacle, Progress, RestorePolicy, RestoreState,
 };
+use openings::RecipientReads;
+pub use openings::verify_existence;
 use provisional::ProvisionalQueue;
 use quorumpay_protocol::{
-    Address, Certificate, CertificateFile, Network, Outputs, Sequence, Slot, Transfer,
-    limits::MAX_OUTPUTS, message::ReadRequest,
+    Address, Certificate, CertificateFile, Network, Sequence, Slot, Transfer, message::ReadRequest,
 };
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
@@ -58,6 +60,7 @@ enum InFlight {
     Sign(Transfer),
     Submit,
     FetchCertificates,
+    ReadRecipients(ReadRequest),
     QueryState {
         state_query: StateQuery,
         queue_ends: QueueEnds,
@@ -79,6 +82,7 @@ pub struct WalletMachine<S> {
     /// It follows the durable queue of `state`.
     provisional: ProvisionalQueue,
     confirmed_keys: BTreeSet<IdempotencyKey>,
+    recipient_reads: RecipientReads,
     nonce_generator: ChaCha20Rng,
     restore: RestoreState,
     in_flight: Option<InFlight>,
@@ -126,6 +130,7 @@ impl<S: Store> WalletMachine<S> {
             state,
             provisional: ProvisionalQueue::default(),
             confirmed_keys: BTreeSet::new(),
+            recipient_reads: RecipientReads::default(),
             nonce_generator: ChaCha20Rng::from_seed(seed),
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
             in_flight: None,
@@ -248,7 +253,11 @@ impl<S: Store> WalletMachine<S> {
             self.results.push((payment.key, Err(WalletError::NotSent(self.obstacle.clone()))));
         }
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
-        let action = is_due.then(|| self.start_action(now));
+        let action = is_due.then(|| self.start_action(now)).transpose()?;
+        // An absent recipient may have an account by the time of the next transfer.
+        if self.state.get_pending().is_some() || self.get_unfinished_count() == 0 {
+            self.recipient_reads = RecipientReads::default();
+        }
         self.is_slot_unlocked = false;
         self.state.commit()?;
         Ok(Effects { action, results: std::mem::take(&mut self.results) })
@@ -299,7 +308,7 @@ impl<S: Store> WalletMachine<S> {
     fn count_payments(&self, transfer: &Transfer) -> usize {
         match self.is_from_other_device(transfer) {
             true => 0,
-            false => transfer.get_outputs().len().min(self.state.get_queue().len()),
+            false => transfer.split_opening_fee().0.len().min(self.state.get_queue().len()),
         }
     }
 
@@ -307,24 +316,30 @@ impl<S: Store> WalletMachine<S> {
         Slot { sender: self.get_address(), sequence: self.state.header.next_sequence }
     }
 
-    fn start_action(&mut self, now: Duration) -> Action {
+    fn start_action(&mut self, now: Duration) -> Result<Action, WalletError> {
         if self.get_undelivered_count() > 0 && self.delivery_time <= now {
-            return self.start_delivery();
+            return Ok(self.start_delivery());
+        }
+        if self.state.get_pending().is_none()
+            && !self.needs_state_query
+            && let Some(read) = self.start_recipient_read()?
+        {
+            return Ok(read);
         }
         if self.state.get_pending().is_none()
             && self.is_state_current()
-            && let Some(transfer) = self.build_funded_transfer()
+            && let Some(transfer) = self.build_funded_transfer()?
         {
             // No other code has a transfer signed.
             let AccountKey::Local(key) = &self.key else {
                 let id = transfer.compute_id(self.network.get_id());
                 self.in_flight = Some(InFlight::Sign(transfer));
-                return Action::Sign(id);
+                return Ok(Action::Sign(id));
             };
             self.state.set_pending(transfer.sign(self.network.get_id(), key));
             self.is_submission_due = true;
         }
-        match self.state.get_pending().filter(|_| self.is_submission_due) {
+        Ok(match self.state.get_pending().filter(|_| self.is_submission_due) {
             Some(transfer) => {
                 self.in_flight = Some(InFlight::Submit);
                 Action::Submit(transfer.clone())
@@ -333,24 +348,18 @@ impl<S: Store> WalletMachine<S> {
                 self.start_lookup()
             }
             None => self.start_state_query(),
-        }
+        })
     }
 
     /// Returns a transfer of the longest prefix of the queue that the proven balance covers.
-    fn build_funded_transfer(&mut self) -> Option<Transfer> {
-        let mut balance = self.state.header.proven_balance;
-        let payments = self.iter_unfinished().chain(self.provisional.iter_payments());
-        let outputs: Outputs = (payments.take(MAX_OUTPUTS))
-            .map_while(|payment| {
-                balance = balance.checked_sub(payment.output.amount)?;
-                Some(payment.output.clone())
-            })
-            .collect();
-        (!outputs.is_empty()).then(|| {
+    fn build_funded_transfer(&mut self) -> Result<Option<Transfer>, WalletError> {
+        let (mut outputs, fee) = self.select_funded_outputs()?;
+        Ok((!outputs.is_empty()).then(|| {
             self.extend_durable_queue(outputs.len());
+            outputs.extend(fee);
             Transfer::new_randomized(self.get_next_slot(), outputs, self.draw_random_bytes())
                 .expect("queued amounts are positive, and their sum is at most the balance")
-        })
+        }))
     }
 
     fn start_state_query(&mut self) -> Action {

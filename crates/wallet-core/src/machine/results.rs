@@ -73,6 +73,10 @@ impl<S: Store> WalletMachine<S> {
                 return self.delay_delivery(now, Obstacle::Request(error));
             }
             (Some(action), ActionResult::Failed(error)) => Err(self.handle_failure(&action, error)),
+            (Some(InFlight::ReadRecipients(request)), ActionResult::ReadRecipients(replies)) => {
+                let result = self.handle_recipient_read(request, replies);
+                result.inspect_err(|_| self.route_failure_count += 1)
+            }
             _ => panic!("the result does not match the action in flight"),
         };
         if let Err(obstacle) = result {
@@ -219,8 +223,10 @@ impl<S: Store> WalletMachine<S> {
     /// Refuses the leading payments that exceed `balance`. A payment that arrived during the state query
     /// may rely on a later credit, so it waits for the next one.
     fn refuse_unfunded_payments(&mut self, balance: Amount, queue_ends: QueueEnds) {
-        let is_unfunded = |payment: &Payment| payment.output.amount > balance;
         loop {
+            let opening_fee = self.get_next_opening_fee();
+            let is_unfunded =
+                |payment: &Payment| Some(payment.output.amount) > balance.checked_sub(opening_fee);
             let is_earlier = self.state.get_queue_numbers().start < queue_ends.durable;
             let refused = match self.state.get_queue().front() {
                 Some(first) if is_earlier && is_unfunded(first) => self.state.pop_payment(None),
@@ -230,7 +236,8 @@ impl<S: Store> WalletMachine<S> {
                 }),
             };
             let Some(payment) = refused else { return };
-            let error = WalletError::InsufficientFunds { amount: payment.output.amount, balance };
+            let amount = payment.output.amount;
+            let error = WalletError::InsufficientFunds { amount, opening_fee, balance };
             self.results.push((payment.key, Err(error)));
         }
     }
@@ -255,6 +262,10 @@ impl<S: Store> WalletMachine<S> {
             self.delivery_time = now + DELIVERY_DELAY;
         }
 
+        let (payments, opening_fee) = transfer.split_opening_fee();
+        if opening_fee > Amount::ZERO {
+            payments.iter().for_each(|each| self.state.record_existing_account(&each.recipient));
+        }
         let sequence = transfer.get_slot().sequence;
         for output_index in 0..self.count_payments(transfer) {
             let status = StoredStatus::Final { sequence, output_index: output_index as u16 };

@@ -54,6 +54,8 @@ enum StoreKey<'a> {
     Device,
     /// The number of commits.
     FencingToken,
+    /// Present if this recipient provably has an account.
+    ExistingAccount(&'a Address),
 }
 
 /// A transfer that the wallet signed for a slot whose outcome is unknown.
@@ -473,6 +475,14 @@ impl<S: Store> State<S> {
 
     pub fn is_foreign_output(&self, output: &Output) -> Result<bool, WalletError> {
         Ok(self.staged.read::<Sequence>(&self.store, StoreKey::ForeignOutput(output))?.is_some())
+    }
+
+    pub fn record_existing_account(&mut self, address: &Address) {
+        self.staged.write(StoreKey::ExistingAccount(address), &true);
+    }
+
+    pub fn is_existing_account(&self, address: &Address) -> Result<bool, WalletError> {
+        Ok(self.staged.read(&self.store, StoreKey::ExistingAccount(address))?.unwrap_or(false))
     }
 
     pub fn get_missing_sequences(&self) -> &[Range<u64>] {

@@ -6,6 +6,7 @@ mod deadlines;
 mod devices;
 mod format;
 mod model;
+mod openings;
 mod payments;
 mod pruning;
 mod restore;

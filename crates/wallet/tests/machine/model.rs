@@ -55,8 +55,12 @@ impl Model {
     }
 
     pub fn with_balances(balances: &[u64]) -> Self {
+        Self::from_cluster(Cluster::start(TestNetwork::new(VALIDATOR_COUNT, balances)))
+    }
+
+    pub fn from_cluster(cluster: Cluster) -> Self {
         Self {
-            cluster: Cluster::start(TestNetwork::new(VALIDATOR_COUNT, balances)),
+            cluster,
             reachable: 0..VALIDATOR_COUNT,
             sent: BTreeMap::new(),
             certified: BTreeMap::new(),
@@ -155,6 +159,9 @@ impl Model {
             Action::QueryState(state_query) => {
                 ActionResult::QueryState(self.answer_state_query(&state_query))
             }
+            Action::ReadRecipients(request) => {
+                ActionResult::ReadRecipients(Ok(self.collect_reads(request)))
+            }
             Action::Deliver { certificates, nonce } => {
                 let results =
                     certificates.into_iter().map(|proof| self.deliver_certificate(proof, nonce));
@@ -224,7 +231,11 @@ impl Model {
         address: Address,
         nonce: [u8; 16],
     ) -> Vec<Signed<ReadReply>> {
-        let request = Request::Read(ReadRequest { nonce, addresses: vec![address] });
+        self.collect_reads(ReadRequest { nonce, addresses: vec![address] })
+    }
+
+    fn collect_reads(&mut self, request: ReadRequest) -> Vec<Signed<ReadReply>> {
+        let request = Request::Read(request);
         let read_account =
             |index| match self.cluster.send_intercepted_request(index, request.clone()) {
                 Some(Response::Read(reply)) => reply,

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use quorumpay_protocol::{Network, Sequence, TransferId};
+use quorumpay_protocol::{Amount, Network, Sequence, TransferId};
 use quorumpay_wallet::{IdempotencyKey, Payment, Receipt, RestoreState, Wallet, WalletError};
 use serde::Serialize;
 use serde_json::json;
@@ -28,17 +28,26 @@ pub struct PaymentView {
 #[derive(Serialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
 enum Status {
-    Final { transfer_id: TransferId, sequence: Sequence, output_index: usize },
-    Failed { reason: String },
+    /// `opening_fee` is that of the whole transfer.
+    Final {
+        transfer_id: TransferId,
+        sequence: Sequence,
+        output_index: usize,
+        opening_fee: Amount,
+    },
+    Failed {
+        reason: String,
+    },
 }
 
 impl PaymentView {
     pub fn new(network: &Network, payment: &Payment, result: &PaymentResult) -> Self {
         let status = match result {
-            Ok(Receipt { transfer_id, output_index, certificate }) => Status::Final {
+            Ok(receipt @ Receipt { transfer_id, output_index, certificate }) => Status::Final {
                 transfer_id: *transfer_id,
                 sequence: certificate.transfer.get_slot().sequence,
                 output_index: *output_index,
+                opening_fee: receipt.get_opening_fee(),
             },
             Err(error) => Status::Failed { reason: error.to_string() },
         };
@@ -50,11 +59,17 @@ impl PaymentView {
 impl fmt::Display for PaymentView {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.status {
-            Status::Final { transfer_id, sequence, output_index } => write!(
-                formatter,
-                "final: {}\n  transfer {transfer_id}, sequence {sequence}, output {output_index}",
-                self.output
-            ),
+            Status::Final { transfer_id, sequence, output_index, opening_fee } => {
+                write!(
+                    formatter,
+                    "final: {}\n  transfer {transfer_id}, sequence {sequence}, output {output_index}",
+                    self.output
+                )?;
+                if *opening_fee > Amount::ZERO {
+                    write!(formatter, "\n  opening fee of the transfer: {opening_fee}")?;
+                }
+                Ok(())
+            }
             Status::Failed { reason } => write!(formatter, "failed: {}\n  {reason}", self.output),
         }
     }
@@ -116,7 +131,7 @@ pub fn run(arguments: SessionArguments, console: Console) -> CommandResult {
         // A command that was killed just before it printed its result has left no other trace.
         text = "no payment is unfinished".into();
         if let Some(last) =
-            last_certificate.as_ref().and_then(|last| last.transfer.get_outputs().last())
+            last_certificate.as_ref().and_then(|last| last.transfer.split_opening_fee().0.last())
         {
             text += &format!("; the last final one is {}", OutputView::new(&session.network, last));
         }

@@ -125,7 +125,7 @@ impl Session {
     }
 
     /// Repeats `operation` until it succeeds or the timeout has passed, each time on the next route.
-    fn retry_on_routes<T>(
+    pub fn retry_on_routes<T>(
         &self,
         operation: impl AsyncFn(Client) -> Result<T, Failure>,
     ) -> CommandResult<T> {

@@ -203,6 +203,7 @@ impl Host {
             snapshot_interval_bytes: random.draw_item(&[200, 2000, 20_000]),
             checkpoint_interval: scenario.checkpoint_interval,
             min_free_bytes: MIN_FREE_BYTES,
+            opening_allowance: scenario.build_opening_allowance(self.index),
             log: LogConfig {
                 segment_size: BLOCK_SIZE as u64 * random.draw_item(&[1, 3, 8]),
                 prepared_segment_count: random.random_range(0..=2),

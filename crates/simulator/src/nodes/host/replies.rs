@@ -32,6 +32,11 @@ impl Host {
                 Response::Vote(reply) => has_accepted_leaves(request, &reply.vote),
                 _ => true,
             });
+        if let (Some(Request::PartialVote(partial)), Response::Vote(_)) =
+            (request, &reply.response.body)
+        {
+            coverage.add(Counter::EndorsedVotes, (!partial.endorsements.is_empty()).into());
+        }
         match (request, &reply.response.body) {
             // A wrongly restored address gives a transfer that nobody has signed, which the checker detects.
             (Some(Request::PrefixedVote(prefixed)), Response::Vote(reply)) => {

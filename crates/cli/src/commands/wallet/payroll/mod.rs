@@ -6,17 +6,19 @@
 
 mod comparison;
 mod keys;
+mod openings;
 mod repeats;
 mod results;
 mod rows;
 
-use std::{fmt, fs, path::PathBuf, time::UNIX_EPOCH};
+use std::{collections::BTreeMap, fmt, fs, path::PathBuf, time::UNIX_EPOCH};
 
 use anyhow::Context;
 use clap::builder::NonEmptyStringValueParser;
 use comparison::Comparison;
 use indicatif::{ProgressBar, ProgressStyle};
 use keys::StoredRun;
+use openings::estimate_opening_fees;
 use quorumpay_protocol::Amount;
 use quorumpay_wallet::{
     FileStore, Payment, Progress, RestoreState, Wallet, WalletError, WalletMachine,
@@ -95,6 +97,10 @@ struct Summary<'a> {
     already_paid: Subtotal,
     indeterminate: Subtotal,
     skipped: Subtotal,
+    /// Due for the unpaid rows. No other amount includes it.
+    unpaid_opening_fees: Amount,
+    /// In the transfers of the rows that this command has paid. No other amount includes it.
+    paid_opening_fees: Amount,
 }
 
 /// One command's payroll with the current result of each row.
@@ -106,6 +112,8 @@ struct Run<'a> {
     payments: Vec<Payment>,
     omitted_row_count: usize,
     results: Vec<RowResult>,
+    /// The fees of the rows that are not queued yet.
+    unpaid_opening_fees: Amount,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -199,14 +207,26 @@ impl<'a> Run<'a> {
         let statuses = machine.read_statuses(&payments)?;
         confirm_repeats(machine, &payments, &statuses, arguments.allow_repeat)?;
         let mut statuses = statuses.into_iter();
-        let results = (has_payment.into_iter())
+        let results: Vec<_> = (has_payment.into_iter())
             .filter_map(|has_payment| match has_payment {
                 true => statuses.next().map(RowResult::from),
                 false => Some(RowResult { status: RowStatus::Skipped, receipt: None }),
             })
             .collect();
         let omitted_row_count = comparison.omitted.len();
-        Ok(Self { arguments, session, payroll, payments, omitted_row_count, results })
+        let recipients = (payroll.outputs.iter().zip(&results))
+            .filter(|(_, result)| result.status == RowStatus::Unpaid)
+            .map(|(output, _)| output.recipient);
+        let unpaid_opening_fees = estimate_opening_fees(session, machine, recipients.collect())?;
+        Ok(Self {
+            arguments,
+            session,
+            payroll,
+            payments,
+            omitted_row_count,
+            results,
+            unpaid_opening_fees,
+        })
     }
 
     /// Checks a dry run, which must not start the wallet: that would pay its unfinished payments.
@@ -221,12 +241,11 @@ impl<'a> Run<'a> {
     }
 
     fn check_funds(&self, balance: Amount) -> CommandResult {
-        match self.summarize().unpaid.amount {
-            amount if amount > balance => {
-                Err(WalletError::InsufficientFunds { amount, balance }.into())
-            }
-            _ => Ok(()),
+        let (amount, opening_fee) = (self.summarize().unpaid.amount, self.unpaid_opening_fees);
+        if Some(amount) > balance.checked_sub(opening_fee) {
+            return Err(WalletError::InsufficientFunds { amount, opening_fee, balance }.into());
         }
+        Ok(())
     }
 
     async fn pay_rows(&mut self, wallet: &Wallet, console: Console) -> CommandResult {
@@ -249,6 +268,7 @@ impl<'a> Run<'a> {
         }
 
         let handles = wallet.enqueue(std::mem::take(&mut self.payments)).await?;
+        self.unpaid_opening_fees = Amount::ZERO;
         for result in self.results.iter_mut().filter(|result| result.status == RowStatus::Unpaid) {
             result.status = RowStatus::Unfinished;
         }
@@ -300,6 +320,10 @@ impl<'a> Run<'a> {
                 amount: sum.amount.checked_add(amount).expect("the file's total fits"),
             })
         };
+        let paid = self.results.iter().filter(|result| result.status == RowStatus::Paid);
+        let fees_by_transfer: BTreeMap<_, _> = (paid.flat_map(|result| &result.receipt))
+            .map(|receipt| (receipt.transfer_id, receipt.get_opening_fee().0))
+            .collect();
         Summary {
             run_id: &self.arguments.run_id,
             table: &self.payroll.table,
@@ -314,6 +338,8 @@ impl<'a> Run<'a> {
             already_paid: compute_subtotal(RowStatus::AlreadyPaid),
             indeterminate: compute_subtotal(RowStatus::Indeterminate),
             skipped: compute_subtotal(RowStatus::Skipped),
+            unpaid_opening_fees: self.unpaid_opening_fees,
+            paid_opening_fees: Amount(fees_by_transfer.values().sum()),
         }
     }
 }
@@ -350,6 +376,12 @@ impl fmt::Display for Summary<'_> {
         for (name, Subtotal { row_count, amount }) in subtotals {
             if row_count > 0 {
                 write!(formatter, "\n{name}: {row_count} row(s), {amount}")?;
+            }
+        }
+        for (name, fees) in [("to pay", self.unpaid_opening_fees), ("paid", self.paid_opening_fees)]
+        {
+            if fees > Amount::ZERO {
+                write!(formatter, "\nopening fees {name}, beyond the total: {fees}")?;
             }
         }
         Ok(())

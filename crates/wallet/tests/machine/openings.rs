@@ -1,0 +1,112 @@
+//! The opening fee is 10. Accounts from 10 on are not in the genesis, and validators have no allowance.
+
+use std::time::Duration;
+
+use quorumpay_protocol::{Amount, testing::TestNetwork};
+use quorumpay_testkit::{Cluster, byzantine::ReadMutation};
+use quorumpay_validator::OpeningAllowance;
+use quorumpay_wallet::*;
+
+use crate::model::*;
+
+const FEE_ACCOUNT: usize = 2;
+
+fn open_wallet(balance: u64) -> (Model, MemoryStore, WalletMachine<MemoryStore>) {
+    let test =
+        TestNetwork::new(VALIDATOR_COUNT, &[balance, 1]).with_opening_fee(Amount(10), FEE_ACCOUNT);
+    let model = Model::from_cluster(Cluster::start_with_settings(test, |_, settings| {
+        settings.opening_allowance = OpeningAllowance::new(0, Duration::from_secs(1));
+    }));
+    let store = create_store(KeyOrigin::Generated);
+    let machine = model.open_machine(store.clone()).unwrap();
+    (model, store, machine)
+}
+
+fn build_payment_to(recipient: usize, key: &str, units: u64) -> Payment {
+    let mut payment = build_payment(key, units);
+    payment.output.recipient = TestNetwork::derive_address(recipient);
+    payment
+}
+
+/// Returns the payment count and the fee of each certified transfer.
+fn list_transfers(model: &Model) -> Vec<(usize, u64)> {
+    let parts = model.certified.values().map(|each| each.transfer.split_opening_fee());
+    parts.map(|(payments, fee)| (payments.len(), fee.0)).collect()
+}
+
+#[test]
+fn each_new_recipient_costs_one_fee_and_one_read() {
+    let (mut model, store, mut machine) = open_wallet(100);
+    let build_payments = |round| {
+        let recipients = [10, 1, 10, 11, FEE_ACCOUNT].into_iter().enumerate();
+        Vec::from_iter(
+            recipients.map(|(index, to)| build_payment_to(to, &format!("{round}{index}"), 1)),
+        )
+    };
+    machine.enqueue(&build_payments("a")).unwrap();
+    let results = model.run_machine(&mut machine);
+    assert_eq!(results.len(), 5);
+    assert_eq!(results[0].1.as_ref().unwrap().get_opening_fee(), Amount(20));
+
+    let mut machine = model.open_machine(store).unwrap();
+    machine.enqueue(&build_payments("b")).unwrap();
+    // The state query and the submission.
+    model.run_actions(&mut machine, 2).unwrap();
+    assert_eq!(list_transfers(&model), [(5, 20), (5, 0)]);
+}
+
+#[test]
+fn fee_output_is_not_the_receipt_of_a_later_payment() {
+    let (mut model, store, mut machine) = open_wallet(100);
+    machine.enqueue(&[build_payment_to(10, "first", 1)]).unwrap();
+    model.run_actions(&mut machine, 3).unwrap();
+    let mut machine = model.open_machine(store).unwrap();
+    machine.enqueue(&[build_payment_to(FEE_ACCOUNT, "second", 10)]).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["first", "quorumpay:opening-fee", "second"]);
+    let result = machine.enqueue(&[build_payment("quorumpay:opening-fee", 10)]);
+    assert!(matches!(result, Err(WalletError::ReservedMemo)));
+}
+
+#[test]
+fn balance_must_cover_the_fee() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    machine
+        .enqueue(&[build_payment_to(10, "large", 91), build_payment_to(10, "small", 90)])
+        .unwrap();
+    let results = model.run_machine(&mut machine);
+    let message = results[0].1.as_ref().unwrap_err().to_string();
+    assert!(message.contains("0.000091 and opening fees of 0.000010 are needed"), "{message}");
+    assert_eq!(list_transfers(&model), [(1, 10)]);
+}
+
+#[test]
+fn full_transfer_leaves_an_output_for_the_fee() {
+    let (mut model, _, mut machine) = open_wallet(100_000);
+    let payments =
+        (0..4200).map(|index| build_payment_to(10 + index % 4100, &index.to_string(), 1));
+    machine.enqueue(&Vec::from_iter(payments)).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(list_transfers(&model), [(4095, 40_950), (105, 50)]);
+}
+
+#[test]
+fn liars_neither_cause_nor_prevent_a_fee() {
+    for (recipient, false_balance, expected_fee) in [(1, 0, 0), (10, 5, 10)] {
+        let (mut model, _, mut machine) = open_wallet(100);
+        model.set_down_count(2);
+        for liar in 0..2 {
+            model.cluster.set_mutation(liar, ReadMutation::ReplaceBalances(Amount(false_balance)));
+        }
+        machine.enqueue(&[build_payment_to(recipient, "a", 1)]).unwrap();
+        model.run_actions(&mut machine, 1).unwrap();
+        // The gateway first withholds an honest reply.
+        let mut result = model.perform_action(machine.poll(model.now).unwrap().action.unwrap());
+        let ActionResult::ReadRecipients(Ok(replies)) = &mut result else { panic!("{result:?}") };
+        replies.pop();
+        machine.handle_result(model.now, result);
+        assert_eq!(machine.get_route_failure_count(), 1);
+        model.run_machine(&mut machine);
+        assert_eq!(list_transfers(&model), [(1, expected_fee)]);
+    }
+}
