@@ -28,12 +28,22 @@ const MAJORITY: i32 = 0xe8;
 pub fn hash_messages<const BLOCK_COUNT: usize>(
     messages: &[[Block; BLOCK_COUNT]; LANE_COUNT],
 ) -> [[u8; 32]; LANE_COUNT] {
-    let mut state = INITIAL_STATE.map(|word| _mm512_set1_epi32(word as i32));
+    // `array::map` lacks the target features, and so would not inline its closure.
+    let mut state = [_mm512_setzero_si512(); 8];
+    for (words, initial) in state.iter_mut().zip(INITIAL_STATE) {
+        *words = _mm512_set1_epi32(initial as i32);
+    }
     for block_index in 0..BLOCK_COUNT {
-        let rows = messages.each_ref().map(|message| swap_bytes(cast(message[block_index])));
+        let mut rows = [_mm512_setzero_si512(); LANE_COUNT];
+        for (row, message) in rows.iter_mut().zip(messages) {
+            *row = swap_bytes(cast(message[block_index]));
+        }
         compress(&mut state, transpose(rows));
     }
-    cast(transpose(state.map(|words| swap_bytes(words))))
+    for words in &mut state {
+        *words = swap_bytes(*words);
+    }
+    cast(transpose(state))
 }
 
 #[inline]

@@ -75,16 +75,10 @@ fn check_equation(
     encodings.push(NEGATED_BASE_POINT);
     encodings.extend(batch.iter().map(SignedDigest::get_commitment));
     let base_index = batch.len();
-    let hints: &mut [[[u8; 32]; 2]] = bytemuck::cast_slice_mut(hints);
-    coordinates.resize(encodings.len(), [0; 32]);
-    coordinates[base_index] = BASE_POINT_X;
-    for (index, hint) in hints.iter().enumerate() {
-        [coordinates[index], coordinates[base_index + 1 + index]] = *hint;
-    }
-    let all_decoded = append_hinted_points(encodings, coordinates, points);
-    for (index, hint) in hints.iter_mut().enumerate() {
-        *hint = [coordinates[index], coordinates[base_index + 1 + index]];
-    }
+    let all_decoded = match hints {
+        [] => append_points(encodings, points),
+        _ => decode_with_hints(encodings, bytemuck::cast_slice_mut(hints), coordinates, points),
+    };
     if !all_decoded {
         return false;
     }
@@ -101,6 +95,27 @@ fn check_equation(
         msm::multiply(points, scalars, buckets),
         msm::multiply(points, high_scalars, buckets),
     ])
+}
+
+/// [`append_points`] for the terms of [`check_equation`]. Uses and corrects `hints`.
+#[apply(vectorized)]
+fn decode_with_hints(
+    encodings: &[[u8; 32]],
+    hints: &mut [[[u8; 32]; 2]],
+    coordinates: &mut Vec<[u8; 32]>,
+    points: &mut Vec<AffinePoint>,
+) -> bool {
+    let base_index = hints.len();
+    coordinates.resize(encodings.len(), [0; 32]);
+    coordinates[base_index] = BASE_POINT_X;
+    for (index, hint) in hints.iter().enumerate() {
+        [coordinates[index], coordinates[base_index + 1 + index]] = *hint;
+    }
+    let all_decoded = append_hinted_points(encodings, coordinates, points);
+    for (index, hint) in hints.iter_mut().enumerate() {
+        *hint = [coordinates[index], coordinates[base_index + 1 + index]];
+    }
+    all_decoded
 }
 
 /// Precomputed multiples of a fixed set of public keys: 2.5 KiB per key.

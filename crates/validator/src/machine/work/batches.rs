@@ -102,6 +102,10 @@ pub(crate) fn verify_batches(network: &Network, staged: Vec<StagedBatch>) -> Vec
         VerifiedBatch { permit, hashed_batch, partial_indexes, precheck, tree }
     };
     let mut batches: Vec<VerifiedBatch> = staged.into_iter().map(hash_batch).collect();
+    if signature_hints.iter().all(|hint| *hint == MISSING_HINT) {
+        // The verification would otherwise compute them.
+        signature_hints.clear();
+    }
     for invalid in signatures.find_invalid(&mut signature_hints) {
         batches[ends.partition_point(|end| *end <= invalid)].tree =
             Err(Rejection::InvalidSignature);
