@@ -46,6 +46,7 @@ pub use self::{
     validator::Validator,
 };
 pub(crate) use self::{
+    components::vote_pipeline::compute_public_interval,
     components::{
         attestations::AttestationRound,
         double_signing::{DUPLICATE_MESSAGE, DuplicateMarker, EvidenceStore},

@@ -5,31 +5,33 @@
 //! reads all requests that have arrived, and writes each connection's replies together.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicU32, Ordering},
     time::Duration,
 };
 
-/// The shortest interval between two verifications of unlisted clients' batches, for which a request
-/// would otherwise wait in the state machine.
-const POLL_DELAY: Duration = Duration::from_millis(4);
+use crate::machine::compute_public_interval;
+
+/// The thread also serves catch-up, whose round trips this lengthens.
+const MAX_POLL_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct WakeUpCoalescer {
-    has_vote_request: AtomicBool,
+    vote_request_count: AtomicU32,
 }
 
 impl WakeUpCoalescer {
     /// Records a vote request with `transfer_count` transfers from an unlisted connection. An unlisted
     /// gateway's larger batches are coalesced already.
     pub fn record_vote_request(&self, transfer_count: usize) {
-        self.has_vote_request.fetch_or(transfer_count == 1, Ordering::Relaxed);
+        self.vote_request_count.fetch_add((transfer_count == 1).into(), Ordering::Relaxed);
     }
 
-    /// Returns how long the thread sleeps, now that it has no task to run.
+    /// Returns how long the thread sleeps, now that it has no task to run. A request would otherwise
+    /// spend that time in the state machine, until the next verification.
     pub fn take_poll_delay(&self) -> Duration {
-        match self.has_vote_request.swap(false, Ordering::Relaxed) {
-            true => POLL_DELAY,
-            false => Duration::ZERO,
+        match self.vote_request_count.swap(0, Ordering::Relaxed) {
+            0 => Duration::ZERO,
+            count => compute_public_interval(count).min(MAX_POLL_DELAY),
         }
     }
 }
@@ -44,7 +46,9 @@ mod tests {
         coalescer.record_vote_request(300);
         assert_eq!(coalescer.take_poll_delay(), Duration::ZERO);
         [1, 1, 300].into_iter().for_each(|count| coalescer.record_vote_request(count));
-        assert_eq!(coalescer.take_poll_delay(), POLL_DELAY);
+        assert_eq!(coalescer.take_poll_delay(), Duration::from_millis(4));
+        (0..100).for_each(|_| coalescer.record_vote_request(1));
+        assert_eq!(coalescer.take_poll_delay(), MAX_POLL_DELAY);
         assert_eq!(coalescer.take_poll_delay(), Duration::ZERO);
     }
 }

@@ -35,6 +35,11 @@ const PUBLIC_DELAY_PER_BATCH: Duration = Duration::from_micros(500);
 const MIN_PUBLIC_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_PUBLIC_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Returns the time from a verification of `batch_count` batches of unlisted clients to the next.
+pub(crate) fn compute_public_interval(batch_count: u32) -> Duration {
+    (PUBLIC_DELAY_PER_BATCH * batch_count).clamp(MIN_PUBLIC_INTERVAL, MAX_PUBLIC_INTERVAL)
+}
+
 /// The batches of one class, from their precheck to their certificate.
 pub(crate) struct VotePipeline {
     class: TrafficClass,
@@ -124,9 +129,7 @@ impl VotePipeline {
         self.staged_transfer_count = 0;
         self.running_jobs.insert(serial);
         if self.class == TrafficClass::Public {
-            let interval = PUBLIC_DELAY_PER_BATCH * staged.len() as u32;
-            self.next_dispatch_time =
-                context.now + interval.clamp(MIN_PUBLIC_INTERVAL, MAX_PUBLIC_INTERVAL);
+            self.next_dispatch_time = context.now + compute_public_interval(staged.len() as u32);
         }
         let network = context.signer.network.clone();
         let work = move || JobResult::Batches(serial, verify_batches(&network, staged));
