@@ -1,5 +1,7 @@
 //! Signals, panics, threads and resource limits.
 
+use std::time::Duration;
+
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
@@ -47,6 +49,29 @@ pub fn start_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<
 /// share of a busy core by 1.25. A failure costs only speed, and is ignored.
 pub fn lower_thread_priority(niceness: i32) {
     rustix::process::nice(niceness).ok();
+}
+
+/// Sets the time slice of the calling thread. Its share of a busy core stays the same, but when it wakes, it
+/// preempts a thread with a longer slice. This needs Linux 6.12. A failure costs only latency, and is ignored.
+#[allow(unsafe_code)]
+pub fn set_time_slice(time_slice: Duration) {
+    #[cfg(target_os = "linux")]
+    if let Ok(niceness) = rustix::process::getpriority_process(None) {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: 0,
+            sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+            sched_nice: niceness,
+            sched_priority: 0,
+            sched_runtime: time_slice.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel accesses only the `size` bytes of `attributes`, during the call.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = time_slice;
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns it. The usual soft limit of

@@ -9,12 +9,13 @@ use std::{
 };
 
 use quorumpay_protocol::Network;
-use quorumpay_service::start_runtime;
+use quorumpay_service::{set_time_slice, start_runtime};
 use tokio::{runtime::Runtime, sync::mpsc, task::yield_now};
 
 use super::{
     input::{INBOX_CAPACITY, Inbox, Input, MAX_INPUTS_PER_STEP},
     shared_machine::SharedMachine,
+    threads::GATEWAY_TIME_SLICE,
 };
 use crate::IncomingRequest;
 
@@ -37,6 +38,7 @@ async fn serve_requests(
     machine: Weak<SharedMachine>,
     mut receiver: mpsc::Receiver<Input>,
 ) {
+    set_time_slice(GATEWAY_TIME_SLICE);
     while let Some(first_input) = receiver.recv().await {
         // The connections first read every frame that has arrived.
         yield_now().await;

@@ -1,5 +1,5 @@
-//! The validator process. The gateway threads, the state thread and the store take turns at the state
-//! machine. The other threads send their events to the state thread.
+//! The validator process. The gateway threads, their workers, the state thread and the store take turns at
+//! the state machine. The other threads send their events to the state thread.
 //!
 //! ```text
 //! listed gateways --> gateway thread --commit--> store --> sockets
@@ -28,8 +28,8 @@ use std::{pin::pin, sync::Arc, thread};
 
 use anyhow::{Context, Result};
 use quorumpay_service::{
-    AdminServer, Readiness, abort_on_panic, init_logging, lower_thread_priority, start_runtime,
-    wait_for_shutdown,
+    AdminServer, Readiness, abort_on_panic, init_logging, lower_thread_priority, set_time_slice,
+    start_runtime, wait_for_shutdown,
 };
 use tokio::runtime::Builder;
 
@@ -39,7 +39,7 @@ use self::{
     gateway_thread::GatewayThread,
     input::Input,
     start_up::StartUp,
-    threads::{BACKGROUND_NICENESS, Threads},
+    threads::{BACKGROUND_NICENESS, STATE_TIME_SLICE, Threads},
 };
 use crate::Config;
 
@@ -95,7 +95,8 @@ pub fn run(config: &Config) -> Result<()> {
         (0..gateway_thread_count).map(start_thread).collect::<Result<Vec<_>, _>>()?;
     let mut state_runtime = None;
     if settings.worker_count > 0 {
-        state_runtime = Some(start_runtime("state", 1)?);
+        let state_runtime = state_runtime.insert(start_runtime("state", 1)?);
+        state_runtime.spawn(async { set_time_slice(STATE_TIME_SLICE) });
         lower_thread_priority(BACKGROUND_NICENESS);
     }
     let state = state_runtime.as_ref().unwrap_or(&runtime).spawn(state.run());

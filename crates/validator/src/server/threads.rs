@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use flume::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
-use quorumpay_service::{Clock, Readiness, lower_thread_priority};
+use quorumpay_service::{Clock, Readiness, lower_thread_priority, set_time_slice};
 use tokio::sync::Notify;
 
 use super::{
@@ -26,6 +26,12 @@ use crate::{
 /// For loading the state and for the connections of unlisted clients and relays. Both can keep a core
 /// busy, and yield it to the traffic of listed gateways.
 pub const BACKGROUND_NICENESS: i32 = 5;
+/// The kernel's minimum. A commit wakes the store five times, and each would wait for a busy core.
+const STORE_TIME_SLICE: Duration = Duration::from_micros(100);
+/// Above one step, and below the gateway threads, which wait for the mutex that this thread is handed.
+pub const STATE_TIME_SLICE: Duration = Duration::from_micros(300);
+/// Below the kernel's default on two or more cores, so that a batch preempts the workers.
+pub const GATEWAY_TIME_SLICE: Duration = Duration::from_micros(700);
 /// The time between two checks of free space and of archive write-back.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause between two steps of a snapshot or of preparing a segment.
@@ -51,21 +57,22 @@ impl Threads {
     ) -> Result<(Self, StateTask)> {
         let (inboxes, inputs) = create_queues();
         let mut threads = Self { inboxes, handles: Vec::new() };
-        let mut router = Router { connections, pools: Vec::new() };
-        for class in TrafficClass::ALL {
-            let ((pool, jobs), worker_count) = (unbounded(), settings.get_worker_count(class));
-            router.pools.push(pool);
-            for _ in 0..worker_count.max(1) {
-                let (name, jobs) = (format!("{class:?}-worker").to_lowercase(), jobs.clone());
-                threads.spawn(&name, move |inbox| run_worker(class, &jobs, inbox))?;
-            }
-        }
+        let (pools, job_queues): (_, Vec<_>) =
+            TrafficClass::ALL.iter().map(|_| unbounded()).unzip();
+        let router = Router { connections, pools };
         let ((commits, commit_receiver), (snapshot_sender, snapshots)) = (bounded(1), bounded(1));
         let (chunks, chunk_receiver) = bounded(1);
         let state =
             MachineState { validator, wake_time: Duration::ZERO, stop_deadline: None }.into();
         let (clock, work_due) = (Clock::new(), Notify::new());
         let machine = Arc::new(SharedMachine { state, clock, router, commits, chunks, work_due });
+        for (class, jobs) in TrafficClass::ALL.into_iter().zip(job_queues) {
+            let name = format!("{class:?}-worker").to_lowercase();
+            for _ in 0..settings.get_worker_count(class).max(1) {
+                let (jobs, machine) = (jobs.clone(), Arc::downgrade(&machine));
+                threads.spawn(&name, move |inbox| run_worker(class, &jobs, &machine, inbox))?;
+            }
+        }
         let store_machine = Arc::downgrade(&machine);
         threads.spawn("maintenance", move |inbox| {
             run_maintenance(maintenance, &snapshots, &chunk_receiver, inbox)
@@ -110,6 +117,7 @@ fn run_store(
     machine: &Weak<SharedMachine>,
     snapshots: &Sender<SnapshotRequest>,
 ) -> Result<()> {
+    set_time_slice(STORE_TIME_SLICE);
     let sync_seconds = metrics::histogram!("quorumpay_validator_commit_seconds");
     let written_bytes = metrics::counter!("quorumpay_validator_log_bytes_total");
     for commit in commits {
@@ -130,10 +138,20 @@ fn run_store(
     Ok(())
 }
 
-fn run_worker(class: TrafficClass, jobs: &Receiver<Job>, inbox: &Inbox) -> Result<()> {
+fn run_worker(
+    class: TrafficClass,
+    jobs: &Receiver<Job>,
+    machine: &Weak<SharedMachine>,
+    inbox: &Inbox,
+) -> Result<()> {
     lower_thread_priority(get_niceness(class));
     for job in jobs {
-        inbox.blocking_send(Input::Event(Event::Completed(job.run()))).ok();
+        let completion = Input::Event(Event::Completed(job.run()));
+        if class != TrafficClass::Gateway {
+            inbox.blocking_send(completion).ok();
+        } else if let Some(machine) = machine.upgrade() {
+            machine.router.start_jobs(machine.run_urgent_turn([completion]));
+        }
     }
     Ok(())
 }
