@@ -43,7 +43,16 @@ impl CheckpointWriter {
         let (_, root) = chunk
             .verify(checkpoint)
             .map_err(|error| CheckpointError::InvalidChunk { index, error })?;
-        if self.has_chunk(index) { Ok(()) } else { self.write_chunk(index, &chunk.rows, root) }
+        self.insert_verified_chunk(chunk, root)
+    }
+
+    /// [`Self::insert_chunk`] for a caller that has `root` from [`Chunk::verify`].
+    pub fn insert_verified_chunk(
+        &mut self,
+        Chunk { index, rows, .. }: &Chunk,
+        root: Hash,
+    ) -> Result<()> {
+        if self.has_chunk(*index) { Ok(()) } else { self.write_chunk(*index, rows, root) }
     }
 
     pub fn has_chunk(&self, index: u32) -> bool {

@@ -19,9 +19,12 @@
 //! | lists endless known ids | one page in each of its turns, once it is past twice the sink's length |
 //! | serves valid duplicates | as many bytes as it served usefully, 1 MiB, and then 128 KiB/s |
 //! | keeps changing its chain hash | one reset of its cursor in each backoff delay |
+//!
+//! A sink that lacks pruned records first obtains a checkpoint through a [`CheckpointDownload`].
 
 mod config;
 mod downlink;
+mod download;
 mod effect;
 mod fetch;
 mod follower;
@@ -32,6 +35,7 @@ mod pipeline;
 pub use config::{
     FollowerConfig, MAX_RESPONSE_DURATION, PAGE_INTERVAL, PAGE_LENGTH, RecordForm, SinkState,
 };
+pub use download::{CheckpointDownload, ChunkFetch};
 pub use effect::{Effect, SourceFault};
 pub use fetch::Chunk;
 pub use follower::ArchiveFollower;

@@ -128,6 +128,11 @@ impl<'a> RecordApplier<'a> {
         decision
     }
 
+    pub fn retry_all_deferred_transfers(mut self) {
+        self.retry_queue.extend(self.local.deferred.iter_positions());
+        self.retry_deferred_transfers();
+    }
+
     /// Archives the record of the transfers that were applied since the previous record.
     pub fn archive_record(&mut self, batch_id: &BatchId, header: &RecordHeader, payload: Vec<u8>) {
         self.local.incarnations.record_votes(batch_id, &header.votes);

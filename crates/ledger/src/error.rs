@@ -20,6 +20,10 @@ pub enum LoadError {
     WrongNetwork { expected: NetworkId, actual: NetworkId },
     #[error("the log follows the installation of checkpoint {0}, whose snapshot is missing")]
     MissingSnapshot(CheckpointRank),
+    #[error(
+        "the archive lacks {excess_count} transfers that were applied beyond checkpoint {checkpoint}"
+    )]
+    MissingTransfers { checkpoint: CheckpointRank, excess_count: u64 },
     #[error("stored data is corrupt: {0}")]
     Malformed(#[from] DecodeError),
     #[error("stored data does not fit the state before it: {0}")]

@@ -25,6 +25,7 @@ mod cut;
 mod error;
 mod format;
 mod importer;
+mod installation;
 mod ledger;
 mod loader;
 mod local;
@@ -44,6 +45,7 @@ pub use crate::{
     error::{Inconsistency, LoadError},
     format::decode_lock_entry,
     importer::{ImportError, RecordImporter},
+    installation::InstallationPlan,
     ledger::{Counts, Ledger},
     loader::LedgerLoader,
     local::{

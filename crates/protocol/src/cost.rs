@@ -66,6 +66,7 @@ impl Request {
             | Self::ListCheckpoints
             | Self::GetCheckpointProgress
             | Self::AdvanceCheckpoint(_)
+            | Self::Sync(_)
             | Self::FetchChunk { .. }
             | Self::AcknowledgeRecords(_)
             | Self::DoubleSigning(_) => RequestClass::Query,
@@ -122,6 +123,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::AcknowledgeRecords(_)
         | Request::GetCheckpointProgress
         | Request::AdvanceCheckpoint(_)
+        | Request::Sync(_)
         | Request::DoubleSigning(_) => 0,
     }
 }

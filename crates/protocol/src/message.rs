@@ -16,7 +16,7 @@ use crate::{
     access::{AccessError, Delegation, SlotQuery},
     checkpoint::{
         CheckpointCertificate, CheckpointInput, CheckpointProgress, CheckpointTask, Chunk,
-        CutAnswer, CutQuery,
+        CutAnswer, CutQuery, SyncInput, SyncStatus,
     },
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
@@ -130,6 +130,8 @@ pub enum Request {
     GetCheckpointProgress,
     /// Accepted from the validator's own relay only. Answered by [`Response::CheckpointTask`].
     AdvanceCheckpoint(CheckpointInput),
+    /// Accepted from the validator's own relay only. Answered by [`Response::Sync`].
+    Sync(SyncInput),
 }
 
 impl Request {
@@ -197,6 +199,7 @@ pub enum Response {
     Chunk(Option<Chunk>),
     CheckpointProgress(Box<CheckpointProgress>),
     CheckpointTask(Box<CheckpointTask>),
+    Sync(SyncStatus),
 }
 
 impl CutQuery {
@@ -258,6 +261,8 @@ pub enum Rejection {
     MalformedBatch,
     #[error("the prefixes do not resolve to a batch with `batch_id`; send the full addresses")]
     UnresolvedPrefix,
+    #[error("the chunk is not part of the checkpoint that the validator is receiving")]
+    InvalidChunk,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

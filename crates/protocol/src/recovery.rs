@@ -120,6 +120,8 @@ pub enum RecoveryTask {
         announcements: Vec<Announcement>,
         #[borsh(deserialize_with = "read_validator_list")]
         steps: Vec<(ValidatorIndex, ReportStep)>,
+        /// The validator's newest checkpoint. Each report request carries it.
+        checkpoint: CheckpointRank,
     },
     /// The validator is in [`Phase::Duplicate`], which no input ends.
     Halted,

@@ -31,12 +31,20 @@ pub struct Options {
     pub seed: u64,
     /// The relay remembers between one and two times this many of its validator's record ids.
     pub id_window_length: usize,
+    /// A checkpoint replaces records that peers still have only if it saves more transfers than this.
+    pub min_skipped_transfer_count: u64,
 }
 
 impl Options {
     pub fn new(own_validator: ValidatorIndex, seed: u64) -> Self {
-        // Over nine minutes at 1,600 records/s, in two hash tables of 2^20 buckets: 19 MB.
-        Self { own_validator, seed, id_window_length: 900_000 }
+        Self {
+            own_validator,
+            seed,
+            // Over nine minutes at 1,600 records/s, in two hash tables of 2^20 buckets: 19 MB.
+            id_window_length: 900_000,
+            // About a second of catch-up.
+            min_skipped_transfer_count: 1_000_000,
+        }
     }
 }
 
@@ -67,6 +75,7 @@ pub(crate) struct Context<K> {
     pub(crate) network: Arc<Network>,
     pub(crate) own_validator: ValidatorIndex,
     pub(crate) id_window_length: usize,
+    pub(crate) min_skipped_transfer_count: u64,
     pub(crate) random: ChaCha8Rng,
     pub(crate) statistics: Statistics,
     pub(crate) timer: Timer,
@@ -86,6 +95,7 @@ impl<K> Context<K> {
             network,
             own_validator: options.own_validator,
             id_window_length: options.id_window_length,
+            min_skipped_transfer_count: options.min_skipped_transfer_count,
             random: ChaCha8Rng::seed_from_u64(options.seed),
             statistics: Statistics { peer_failure_counts, ..Statistics::default() },
             timer: Timer::default(),
@@ -137,6 +147,7 @@ impl<K> Context<K> {
             Request::ListRecords { .. }
                 | Request::FetchRecords(_)
                 | Request::FetchCompactRecords(_)
+                | Request::FetchChunk { .. }
                 | Request::Report { .. }
         );
         let state = RequestState { kind: kind.into(), send_time: now, has_large_response };

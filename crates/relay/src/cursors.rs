@@ -3,13 +3,14 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_protocol::{ValidatorIndex, recovery::ArchiveCursor};
+use quorumpay_protocol::{CheckpointRank, ValidatorIndex, recovery::ArchiveCursor};
 use quorumpay_storage::{Disk, decode_envelope, encode_envelope, read_file, replace_file};
 
 const FILE_NAME: &str = "cursors";
 const MAGIC: [u8; 4] = *b"QPRC";
 
-/// States that an archive with the prefix `own_cursor` covers these prefixes of the peers' archives.
+/// States that `checkpoint` and an archive with the prefix `own_cursor` cover these prefixes of the
+/// peers' archives.
 ///
 /// Chain hashes identify all the prefixes, so a cursor set that is stale, or from another validator
 /// or network, is detected and costs only time. The default one states nothing.
@@ -17,6 +18,13 @@ const MAGIC: [u8; 4] = *b"QPRC";
 pub struct CatchUpCursors {
     pub(crate) own_cursor: ArchiveCursor,
     pub(crate) peer_cursors: Vec<ArchiveCursor>,
+    #[borsh(deserialize_with = "read_trailing_checkpoint")]
+    pub(crate) checkpoint: CheckpointRank,
+}
+
+/// The file of a release without checkpoints ends before this field.
+fn read_trailing_checkpoint(reader: &mut impl io::Read) -> io::Result<CheckpointRank> {
+    Ok(CheckpointRank::deserialize_reader(reader).unwrap_or_default())
 }
 
 impl CatchUpCursors {
@@ -60,6 +68,7 @@ mod tests {
         CatchUpCursors {
             own_cursor: build_cursor(9),
             peer_cursors: (0..4).map(build_cursor).collect(),
+            checkpoint: CheckpointRank::ZERO,
         }
     }
 

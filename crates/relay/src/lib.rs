@@ -21,6 +21,7 @@ mod double_signing;
 mod recovery;
 mod relay;
 mod server;
+mod state_sync;
 mod statistics;
 
 pub use config::Config;

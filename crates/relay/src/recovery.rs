@@ -65,6 +65,8 @@ pub(crate) struct RecoveryClient {
     poll_time: Option<Duration>,
     jobs: Vec<RetryState>,
     follower: ArchiveFollower,
+    /// The highest checkpoint that a report has named.
+    reported_checkpoint: CheckpointRank,
 }
 
 impl RecoveryClient {
@@ -73,6 +75,7 @@ impl RecoveryClient {
         let sources = committee.iter_indexes().map(|index| (index, ArchiveCursor::default()));
         Self {
             task: None,
+            reported_checkpoint: CheckpointRank::ZERO,
             poll_time: Some(Duration::ZERO),
             jobs: committee.iter_indexes().map(|_| RetryState::IDLE).collect(),
             follower: ArchiveFollower::new(now, FollowerConfig::default(), committee, sources),
@@ -81,6 +84,11 @@ impl RecoveryClient {
 
     pub(crate) fn is_validator_active(&self) -> bool {
         self.task == Some(RecoveryTask::Idle)
+    }
+
+    /// Returns whether a report names a checkpoint that the recovering validator lacks.
+    pub(crate) fn needs_checkpoint(&self) -> bool {
+        matches!(self.task, Some(RecoveryTask::Report { checkpoint, .. }) if checkpoint < self.reported_checkpoint)
     }
 
     /// Sends the requests that are due. `is_catching_up(peer, position)` tells whether catch-up is
@@ -148,14 +156,12 @@ impl RecoveryClient {
     fn build_request(&self, step: Step) -> Option<Request> {
         Some(match (self.task.as_ref()?, step) {
             (RecoveryTask::Attest { challenge, .. }, _) => Request::Attest(*challenge),
-            (RecoveryTask::Report { challenge, announcements, .. }, Step::Page { start }) => {
+            (
+                RecoveryTask::Report { challenge, announcements, checkpoint, .. },
+                Step::Page { start },
+            ) => {
                 let (challenge, announcements) = (*challenge, announcements.clone());
-                Request::Report {
-                    challenge,
-                    announcements,
-                    start,
-                    checkpoint: CheckpointRank::ZERO,
-                }
+                Request::Report { challenge, announcements, start, checkpoint: *checkpoint }
             }
             (_, Step::Chain { start, end }) => Request::ListRecords {
                 start,
@@ -206,6 +212,9 @@ impl RecoveryClient {
                 self.poll_time = Some(context.timer.now + interval);
             }
             (RequestKind::FetchInput(step), response) => {
+                if let Some(Response::Report(page)) = &response {
+                    self.reported_checkpoint = self.reported_checkpoint.max(page.body.checkpoint);
+                }
                 let list = match &response {
                     Some(Response::RecordIds(list)) => Some(list.clone()),
                     _ => None,

@@ -16,6 +16,7 @@ use crate::{
     context::{Context, FIRST_REQUEST_ID, Options, OutgoingFrame, RequestResult},
     double_signing::{self, DoubleSigningMonitor},
     recovery::{self, RecoveryClient},
+    state_sync::{self, Backlog, StateSync},
 };
 
 /// The component that sent a request, and what that component needs to handle the reply.
@@ -25,6 +26,7 @@ enum RequestKind {
     Abandoned(abandoned::RequestKind),
     DoubleSigning(double_signing::RequestKind),
     Checkpoint(checkpoints::RequestKind),
+    StateSync(state_sync::RequestKind),
 }
 
 /// One validator's relay, without I/O.
@@ -38,6 +40,7 @@ pub struct Relay {
     resolver: StaleLockResolver,
     double_signing: DoubleSigningMonitor,
     checkpoints: CheckpointCollector,
+    state_sync: StateSync,
 }
 
 impl Relay {
@@ -49,6 +52,7 @@ impl Relay {
             catch_up: CatchUp::new(&mut context, cursors),
             double_signing: DoubleSigningMonitor::default(),
             checkpoints: CheckpointCollector::default(),
+            state_sync: StateSync::new(&context),
             resolver: StaleLockResolver::new(&mut context),
             context,
         }
@@ -63,6 +67,7 @@ impl Relay {
             self.restart(&self.get_cursors());
         } else {
             self.catch_up.set_connected(validator, true);
+            self.state_sync.handle_connected(validator);
         }
     }
 
@@ -105,8 +110,17 @@ impl Relay {
         if context.is_connected(context.own_validator) {
             self.double_signing.poll(context);
             self.catch_up.set_active_validators(self.resolver.driver.get_active_validators(now));
-            self.catch_up.poll(context);
-            self.recovery.poll(context, |peer, end| self.catch_up.is_approaching(peer, end, now));
+            let max_faulty = context.network.get_committee().get_max_faulty();
+            let backlog = match self.recovery.needs_checkpoint() {
+                true => Backlog::Pruned,
+                false => self.catch_up.classify_backlog(max_faulty),
+            };
+            self.state_sync.poll(context, backlog);
+            let is_paused = self.state_sync.replaces_catch_up();
+            self.catch_up.poll(context, is_paused);
+            self.recovery.poll(context, |peer, end| {
+                is_paused || self.catch_up.is_approaching(peer, end, now)
+            });
             if self.recovery.is_validator_active() {
                 self.resolver.poll_locks(context);
                 self.checkpoints.poll(context);
@@ -147,6 +161,7 @@ impl Relay {
         Statistics {
             lag_record_count: self.catch_up.get_lag(max_faulty),
             missing_record_count: self.catch_up.get_missing_count() as u64,
+            missing_chunk_count: self.state_sync.count_missing_chunks() as u64,
             ..self.context.statistics.clone()
         }
     }
@@ -158,6 +173,7 @@ impl Relay {
         self.catch_up = CatchUp::new(&mut self.context, cursors);
         self.double_signing = DoubleSigningMonitor::default();
         self.checkpoints = CheckpointCollector::default();
+        self.state_sync = StateSync::new(&self.context);
         self.resolver.restart(&self.context);
     }
 
@@ -175,6 +191,14 @@ impl Relay {
                 self.double_signing.handle_reply(context, kind, reply)
             }
             RequestKind::Checkpoint(kind) => self.checkpoints.handle_reply(context, kind, reply),
+            RequestKind::StateSync(kind) => {
+                self.state_sync.handle_reply(context, kind, reply);
+                let checkpoint = self.state_sync.get_own_checkpoint();
+                if checkpoint.is_some_and(|rank| self.catch_up.set_checkpoint(rank).is_err()) {
+                    tracing::warn!("the validator has lost a checkpoint; resetting all cursors");
+                    self.restart(&CatchUpCursors::default());
+                }
+            }
             RequestKind::Abandoned(kind) => self.resolver.handle_reply(context, kind, reply),
             RequestKind::CatchUp(kind) => {
                 if self.catch_up.handle_reply(context, kind, reply).is_err() {
@@ -213,5 +237,11 @@ impl From<double_signing::RequestKind> for RequestKind {
 impl From<checkpoints::RequestKind> for RequestKind {
     fn from(kind: checkpoints::RequestKind) -> Self {
         Self::Checkpoint(kind)
+    }
+}
+
+impl From<state_sync::RequestKind> for RequestKind {
+    fn from(kind: state_sync::RequestKind) -> Self {
+        Self::StateSync(kind)
     }
 }

@@ -10,6 +10,8 @@ pub struct Statistics {
     pub lag_record_count: u64,
     /// The listed records that are waiting to be fetched or applied.
     pub missing_record_count: u64,
+    /// The chunks that the download of a checkpoint still needs.
+    pub missing_chunk_count: u64,
     pub fetched_record_count: u64,
     pub fetched_byte_count: u64,
     /// Fetched records of which every transfer was already applied.
@@ -28,6 +30,7 @@ impl Statistics {
     pub(crate) fn export_metrics(&self) {
         gauge!("quorumpay_relay_lag_records").set(self.lag_record_count as f64);
         gauge!("quorumpay_relay_missing_records").set(self.missing_record_count as f64);
+        gauge!("quorumpay_relay_missing_chunks").set(self.missing_chunk_count as f64);
         for (name, count) in [
             ("quorumpay_relay_fetched_records_total", self.fetched_record_count),
             ("quorumpay_relay_fetched_bytes_total", self.fetched_byte_count),

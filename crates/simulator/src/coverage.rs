@@ -47,6 +47,13 @@ pub enum Counter {
     PaidOpeningFees,
     /// Votes on a request that showed other validators' votes.
     EndorsedVotes,
+    InstalledCheckpoints,
+    /// The validator had applied transfers beyond the installed checkpoint.
+    InstallationsBehindLedger,
+    MultiChunkInstallations,
+    CrashesInInstallation,
+    LaterReportPages,
+    ReportsOfSuffixes,
     Deferrals,
     DeclinedRecords,
     CheckedReads,

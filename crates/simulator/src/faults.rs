@@ -54,6 +54,8 @@ enum Kind {
     /// Any number of validators restart on empty directories or old copies, and may start to recover.
     WrongPath,
     RestartClient,
+    /// A validator misses some certificates, and its relay returns only after others may have pruned them.
+    LongOutage,
 }
 
 const KINDS: [Kind; 11] = [
@@ -78,9 +80,12 @@ pub fn draw_damage(random: &mut Random) -> Damage {
 pub fn schedule_faults(environment: &mut Environment) {
     let period = environment.scenario.fault_period;
     let kinds = environment.scheduler.random.draw_subset(&KINDS);
-    for _ in 0..environment.scheduler.random.random_range(0..=20) {
-        let random = &mut environment.scheduler.random;
-        let (kind, start) = (random.draw_item(&kinds), period.mul_f64(random.random()));
+    let random = &mut environment.scheduler.random;
+    let mut faults =
+        Vec::from_iter(environment.scenario.has_long_outage.then_some(Kind::LongOutage));
+    faults.extend((0..random.random_range(0..=20)).map(|_| random.draw_item(&kinds)));
+    for kind in faults {
+        let start = period.mul_f64(environment.scheduler.random.random());
         for (time, fault) in draw_faults(environment, kind, start) {
             environment.scheduler.schedule_at(time, Event::Fault(fault));
         }
@@ -117,6 +122,23 @@ fn draw_faults(
             };
             let directions = random.draw_subset(&[Direction::ToValidator, Direction::ToClient]);
             vec![(start, Fault::Partition { clients, validators, directions, end })]
+        }
+        Kind::LongOutage => {
+            let directions = vec![Direction::ToValidator];
+            let create_partition = |clients, validators, end| {
+                (
+                    start / 4,
+                    Fault::Partition { clients, validators, directions: directions.clone(), end },
+                )
+            };
+            vec![
+                create_partition(links.clients.clone(), vec![validator], start),
+                create_partition(
+                    vec![ClientId::Relay(validator)],
+                    validators,
+                    scenario.fault_period,
+                ),
+            ]
         }
         Kind::Crash => {
             let crash = random.draw_item(&[Crash::Kill, Crash::PowerLoss]);

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Address, Amount, Memo, Network, Output, Sequence, SignedTransfer, SigningKey, Slot,
-    ValidatorIndex, testing::TestNetwork,
+    ValidatorIndex, checkpoint::CHUNK_ROWS, limits::MAX_LIST_LENGTH, testing::TestNetwork,
 };
 use quorumpay_testkit::byzantine::ResponseMutator;
 use quorumpay_validator::OpeningAllowance;
@@ -24,6 +24,7 @@ const GENESIS_ACCOUNT_COUNT: usize = ATTACK_ACCOUNTS.end;
 pub const ACCOUNT_COUNT: usize = GENESIS_ACCOUNT_COUNT + 4;
 /// The balance of a wallet or of an attacker. It covers all of their ordinary payments.
 pub const LARGE_BALANCE: u64 = 1_000_000;
+pub const DORMANT_BALANCE: u64 = 1;
 /// More than the supply.
 pub const OVERDRAFT_AMOUNT: u64 = LARGE_BALANCE * ACCOUNT_COUNT as u64;
 
@@ -34,6 +35,8 @@ pub struct Scenario {
     pub validator_keys: Vec<SigningKey>,
     pub account_keys: Vec<SigningKey>,
     pub addresses: Vec<Address>,
+    /// Further genesis accounts that never change, and give each checkpoint a second chunk.
+    pub dormant_addresses: Vec<Address>,
     /// The f validators whose keys the adversary holds.
     pub compromised: Vec<usize>,
     /// The other validators.
@@ -44,7 +47,12 @@ pub struct Scenario {
     pub is_directed: bool,
     pub fault_period: Duration,
     pub gateway_count: usize,
+    /// Whether validators prune as early as they can, and one is likely to need a checkpoint.
+    pub has_long_outage: bool,
     pub checkpoint_interval: Duration,
+    /// Each start of a validator draws its `archive_limit_bytes` from these.
+    pub archive_limits: Vec<Option<u64>>,
+    pub report_page_length: usize,
     /// Whether the validators' clocks agree, which only the liveness of checkpoints needs.
     pub has_synchronized_clocks: bool,
 }
@@ -60,10 +68,24 @@ impl Scenario {
             false => LARGE_BALANCE,
         };
         let mut balances: Vec<u64> = (0..GENESIS_ACCOUNT_COUNT).map(draw_balance).collect();
-        let test = TestNetwork::new(validator_count, &balances);
+        let has_long_outage = random.random_ratio(1, 4);
+        // A second chunk makes a run about five times as slow.
+        let dormant_count = if has_long_outage && validator_count <= 5 && random.random_ratio(1, 6)
+        {
+            CHUNK_ROWS
+        } else {
+            0
+        };
+        let test = TestNetwork::new(
+            validator_count,
+            &[&balances[..], &vec![DORMANT_BALANCE; dormant_count]].concat(),
+        );
         balances.resize(ACCOUNT_COUNT, 0);
-        let account_keys: Vec<_> =
-            (0..ACCOUNT_COUNT).map(TestNetwork::derive_account_key).collect();
+        let mut account_keys: Vec<_> =
+            (0..ACCOUNT_COUNT + dormant_count).map(TestNetwork::derive_account_key).collect();
+        let dormant_keys =
+            account_keys.drain(GENESIS_ACCOUNT_COUNT..GENESIS_ACCOUNT_COUNT + dormant_count);
+        let dormant_addresses = dormant_keys.map(|key| Address::from(&key)).collect();
 
         let max_faulty = (validator_count - 1) / 3;
         let is_directed = max_faulty > 1 && random.random_ratio(1, 8);
@@ -88,14 +110,30 @@ impl Scenario {
             validator_keys,
             addresses: account_keys.iter().map(Address::from).collect(),
             account_keys,
+            dormant_addresses,
+            has_long_outage,
             compromised,
             uncompromised,
             behaviors,
             is_directed,
             fault_period: random.draw_ms(1000..if validator_count > 10 { 3000 } else { 6000 }),
             gateway_count: random.random_range(1..=3),
-            checkpoint_interval: Duration::from_secs(random.draw_item(&[1, 1, 2])),
-            has_synchronized_clocks: random.random_ratio(3, 4),
+            checkpoint_interval: Duration::from_millis(if has_long_outage {
+                500
+            } else {
+                random.draw_item(&[1000, 1000, 2000])
+            }),
+            // A limit of 1 gives each record its own segment, and deletes it as soon as that is allowed.
+            archive_limits: match has_long_outage {
+                true => vec![Some(1)],
+                false => random.draw_subset(&[Some(1), Some(20_000), None]),
+            },
+            report_page_length: if is_directed {
+                MAX_LIST_LENGTH
+            } else {
+                random.draw_item(&[1, 3, MAX_LIST_LENGTH])
+            },
+            has_synchronized_clocks: has_long_outage || random.random_ratio(3, 4),
         }
     }
 

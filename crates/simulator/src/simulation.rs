@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    codec,
+    Amount, codec,
     message::{Envelope, Rejection, Request, Response},
     recovery::Phase,
 };
@@ -318,7 +318,9 @@ impl Simulation {
             require!(slot.is_none(), Liveness, "validator {index} has not applied {slot:?}");
             let is_equal = ledger.get_accounts().read_states(&scenario.addresses) == expected;
             require!(is_equal, Liveness, "validators {first} and {index} have different accounts");
-            let supply = ledger.get_accounts().compute_audit_page(0, 0, None).balance_sum;
+            let read_page = |start| ledger.get_accounts().compute_audit_page(start, 0, None);
+            let pages = std::iter::successors(Some(read_page(0)), |page| page.next.map(read_page));
+            let supply = Amount(pages.map(|page| page.balance_sum.0).sum());
             let is_conserved = supply == scenario.network.get_file().genesis.supply;
             require!(is_conserved, LedgerRules, "validator {index} has a supply of {supply}");
             let count = checker.checkpoints.get_certified_transfer_count();

@@ -26,7 +26,9 @@ pub fn run_until_idle(
                     {
                         maintenance.write_snapshot(Some(&chunk))?;
                     }
-                    maintenance.write_snapshot(None)?;
+                    if let Some(event) = maintenance.write_snapshot(None)? {
+                        validator.handle_event(now, event);
+                    }
                 }
                 committed.actions
             }

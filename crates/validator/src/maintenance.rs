@@ -1,17 +1,18 @@
-//! Disk work that must stay off the commit path: snapshots, log segments and archive write-back.
+//! Disk work that must stay off the commit path: snapshots, log segments, archive write-back and pruning.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use quorumpay_ledger::count_base_rows;
 use quorumpay_storage::{
     ArchiveReader, CommitPosition, Disk, SegmentAllocator, SnapshotWriter, StorageError,
 };
 
-use crate::{Retention, Settings, machine::Archives};
+use crate::{Event, Retention, Settings, machine::Archives};
 
 /// The ledger has started a snapshot of the state with this log position and these archive lengths.
 pub struct SnapshotRequest {
     pub(crate) position: CommitPosition,
+    pub(crate) is_installation: bool,
     pub(crate) archives: [(ArchiveReader, u64); 2],
 }
 
@@ -23,6 +24,7 @@ pub struct Maintenance {
     retention: Arc<Retention>,
     min_free_bytes: u64,
     snapshot: Option<(SnapshotWriter, SnapshotRequest)>,
+    is_installing: bool,
 }
 
 impl Maintenance {
@@ -40,6 +42,7 @@ impl Maintenance {
             retention,
             min_free_bytes: settings.min_free_bytes,
             snapshot: None,
+            is_installing: false,
         }
     }
 
@@ -57,13 +60,18 @@ impl Maintenance {
         Ok(self.get_headroom()? < self.min_free_bytes)
     }
 
-    /// Prepares part of a log segment and syncs recent archive entries. Returns whether more
-    /// segment work is due.
+    /// Prepares part of a log segment, syncs recent archive entries and prunes old ones. Returns
+    /// whether more such work is due.
     pub fn prepare_files(&self) -> Result<bool, StorageError> {
         for archive in &self.archives {
             archive.write_back()?;
         }
-        Ok(ignore_full_disk(self.allocator.prepare())?.unwrap_or(false))
+        let has_pruned = match ignore_full_disk(self.retention.prune_segment()) {
+            // The scrub reports and repairs a damaged index record.
+            Err(error) if error.is_data_loss() => false,
+            result => result?.unwrap_or(false),
+        };
+        Ok(ignore_full_disk(self.allocator.prepare())?.unwrap_or(false) || has_pruned)
     }
 
     /// Prepares one whole segment, unless there is one or the disk is full. Without it, the first
@@ -79,8 +87,15 @@ impl Maintenance {
     /// [`crate::Validator::continue_snapshot`], up to and including `None`.
     pub fn start_snapshot(&mut self, request: SnapshotRequest) -> Result<(), StorageError> {
         let writer = ignore_full_disk(SnapshotWriter::create(&self.allocator, request.position))?;
+        self.is_installing = request.is_installation;
         self.snapshot = writer.map(|writer| (writer, request));
         Ok(())
+    }
+
+    /// Returns whether the validator waits for the snapshot in progress. That snapshot needs no pacing, and
+    /// should pause while a disk is full, because abandoning it is an error.
+    pub fn is_installing(&self) -> bool {
+        self.is_installing
     }
 
     /// Returns the argument of [`crate::Validator::continue_snapshot`].
@@ -89,10 +104,26 @@ impl Maintenance {
     }
 
     /// Appends a chunk, or completes the snapshot. A snapshot that fills the disk is abandoned, and
-    /// the log keeps its segments until a later one succeeds.
-    pub fn write_snapshot(&mut self, chunk: Option<&[u8]>) -> Result<(), StorageError> {
-        let Some((mut writer, request)) = self.snapshot.take() else { return Ok(()) };
-        if self.is_disk_full()? {
+    /// the log keeps its segments until a later one succeeds. The caller passes any event to the validator.
+    pub fn write_snapshot(&mut self, chunk: Option<&[u8]>) -> Result<Option<Event>, StorageError> {
+        let is_durable = self.write_chunk(chunk)?;
+        if !self.is_installing || self.snapshot.is_some() {
+            return Ok(None);
+        }
+        if !is_durable {
+            let message = "the disk has no space for the snapshot of an installed checkpoint";
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message).into());
+        }
+        self.is_installing = false;
+        tracing::info!("installed a checkpoint");
+        metrics::counter!("quorumpay_validator_installed_checkpoints_total").increment(1);
+        Ok(Some(Event::Installed))
+    }
+
+    /// Returns whether the snapshot is complete and durable.
+    fn write_chunk(&mut self, chunk: Option<&[u8]>) -> Result<bool, StorageError> {
+        let Some((mut writer, request)) = self.snapshot.take() else { return Ok(false) };
+        if !self.is_installing && self.is_disk_full()? {
             tracing::warn!("abandoned a snapshot because the disk is full");
         } else if let Some(chunk) = chunk {
             let result = match count_base_rows(chunk) {
@@ -110,9 +141,10 @@ impl Maintenance {
                     "completed a snapshot"
                 );
                 metrics::counter!("quorumpay_validator_snapshots_total").increment(1);
+                return Ok(true);
             }
         }
-        Ok(())
+        Ok(false)
     }
 }
 

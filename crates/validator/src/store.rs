@@ -179,6 +179,7 @@ impl LedgerStore {
         if !has_snapshot && log_bytes == 0 {
             ledger.record_network_id();
         }
+        ledger.retry_deferred_transfers();
         if let Integrity::Lost(reason) = integrity {
             tracing::warn!(%reason, "the log may lack votes that were sent; recovering");
             ledger.set_recovering(true);
@@ -234,6 +235,7 @@ impl LedgerStore {
         self.retention.set_covered_prefix(commit.prunable_prefix);
         let snapshot = commit.starts_snapshot.then(|| SnapshotRequest {
             position: durable.get_position(),
+            is_installation: commit.is_installation,
             archives: [&self.records, &self.locks].map(|a| (a.get_reader(), a.get_length())),
         });
         Ok(Committed { actions: durable.into_inner(), snapshot })

@@ -104,6 +104,7 @@ impl Generator<'_> {
             Request::GetStatus
             | Request::Audit { .. }
             | Request::ListCheckpoints
+            | Request::Sync(_)
             | Request::FetchChunk { .. }
             | Request::AcknowledgeRecords(_)
             | Request::Authorize(_)
@@ -190,6 +191,7 @@ impl Generator<'_> {
                 RecoveryTask::Attest { challenge, missing }
             }
             _ => RecoveryTask::Report {
+                checkpoint: CheckpointRank(self.generate_integer()),
                 challenge,
                 announcements: self.generate_list(Self::generate_announcement),
                 steps: self.generate_list(|this| (this.generate_validator(), this.generate_step())),

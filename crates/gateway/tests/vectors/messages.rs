@@ -210,7 +210,12 @@ fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Res
         Response::Report(wrap_statement(page).into()),
         Response::Task(RecoveryTask::Idle),
         Response::Task(RecoveryTask::Attest { challenge: CHALLENGE, missing: vec![SIGNER] }),
-        Response::Task(RecoveryTask::Report { challenge: CHALLENGE, announcements, steps }),
+        Response::Task(RecoveryTask::Report {
+            checkpoint: CheckpointRank(3),
+            challenge: CHALLENGE,
+            announcements,
+            steps,
+        }),
         Response::Status(Status {
             phase: Phase::Active,
             incarnation: Incarnation(1),

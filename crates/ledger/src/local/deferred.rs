@@ -95,6 +95,17 @@ impl DeferredSet {
         }
     }
 
+    pub fn iter_positions(&self) -> impl Iterator<Item = DeferredPosition> {
+        self.slots.values().copied()
+    }
+
+    /// Rebuilds the set after `accounts` have changed without its knowledge.
+    pub fn remove_applied_slots(&mut self, accounts: &mut AccountStore) {
+        for deferred in std::mem::take(self).records.into_values() {
+            self.insert_record(accounts, Arc::unwrap_or_clone(deferred.record));
+        }
+    }
+
     /// Removes the applied `slot` of `sender`, and adds its next slot to `retry_queue` if deferred.
     #[inline]
     pub fn handle_debit(

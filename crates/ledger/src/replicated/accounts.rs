@@ -18,6 +18,8 @@ use crate::{
 
 /// Accounts in one audit page: about 0.3 ms of work, and 64 accounts per bucket on average.
 const AUDIT_PAGE_ACCOUNTS: u32 = 1 << 14;
+/// The last record of an account whose last debit came with a checkpoint: the highest 40-bit position.
+const NO_RECORD: ArchivePosition = ArchivePosition((1 << 40) - 1);
 
 /// The accounts. It never lends its table mutably, so no change can bypass a snapshot in progress.
 pub struct AccountStore {
@@ -37,6 +39,10 @@ impl AccountStore {
         states.into_iter().map(Option::unwrap_or_default).collect()
     }
 
+    pub fn find_account(&self, address: &Address) -> Option<AccountIndex> {
+        self.table.find(address)
+    }
+
     pub fn create_finder(&self) -> AccountFinder {
         self.table.get_view().to_finder()
     }
@@ -46,6 +52,7 @@ impl AccountStore {
         let account = &self.table[self.table.find(&slot.sender)?];
         (account.get_next_sequence().get_previous() == Some(slot.sequence))
             .then(|| account.get_last_record())
+            .filter(|position| *position != NO_RECORD)
     }
 
     /// Summarizes the accounts of one page from the index `start`, and lists those in `bucket`.
@@ -139,6 +146,20 @@ impl AccountStore {
         account.advance_sequence();
         account.set_last_record(record_position);
         self.applied_count += 1;
+    }
+
+    /// Replaces the state of `index` by `state`, which follows from further transfers that the archive
+    /// lacks. Returns whether those include a debit.
+    pub(crate) fn advance_state(&mut self, index: AccountIndex, state: &AccountState) -> bool {
+        let account = self.get_account_mut(index);
+        let debit_count = (state.next_sequence.get_distance_from(account.get_next_sequence()))
+            .expect("a sequence never decreases");
+        account.set_state(state);
+        if debit_count > 0 {
+            account.set_last_record(NO_RECORD);
+        }
+        self.applied_count += debit_count;
+        debit_count > 0
     }
 
     /// Starts a scan of the accounts as they are now.

@@ -3,6 +3,7 @@
 mod certificate;
 mod rows;
 mod signing;
+mod sync;
 
 pub use self::{
     certificate::{
@@ -13,4 +14,5 @@ pub use self::{
         CheckpointInput, CheckpointProgress, CheckpointTask, CheckpointVote, Cut, CutAnswer,
         CutQuery,
     },
+    sync::{SyncInput, SyncStatus},
 };

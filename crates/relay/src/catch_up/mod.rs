@@ -13,10 +13,10 @@ use std::time::Duration;
 use quorumpay_driver::ValidatorSet;
 use quorumpay_follower::{
     ApplyBatch, ArchiveFollower, Chunk, Effect, FollowerConfig, ListOutcome, Listing,
-    PAGE_INTERVAL, SinkState,
+    PAGE_INTERVAL, PAGE_LENGTH, SinkState,
 };
 use quorumpay_protocol::{
-    ArchivePosition, RecordId, ValidatorIndex,
+    ArchivePosition, CheckpointRank, RecordId, ValidatorIndex,
     compact::CompactRecord,
     message::{ApplyResult, Response},
 };
@@ -30,6 +30,7 @@ use self::{
 use crate::{
     context::{Context, RequestResult},
     cursors::CatchUpCursors,
+    state_sync::Backlog,
 };
 
 /// Recovery stops waiting for a peer's queue that has not advanced for this long.
@@ -56,6 +57,8 @@ pub(crate) struct CatchUp {
     /// By validator index.
     searches: Vec<ArchiveSearch>,
     polling: PollingPolicy,
+    /// Covers the records that the peers' cursors have skipped.
+    checkpoint: CheckpointRank,
 }
 
 impl CatchUp {
@@ -68,12 +71,14 @@ impl CatchUp {
         for peer in peers {
             follower.set_connected(peer, context.is_connected(peer));
         }
+        follower.set_checkpoint(cursors.checkpoint);
         let window = IdWindow::new(context.id_window_length, context.random.random());
         Self {
             follower,
             own_archive: OwnArchive::new(cursors.own_cursor, window, now),
             searches: committee.iter_indexes().map(ArchiveSearch::new).collect(),
             polling: PollingPolicy::default(),
+            checkpoint: cursors.checkpoint,
         }
     }
 
@@ -81,6 +86,34 @@ impl CatchUp {
         CatchUpCursors {
             own_cursor: self.own_archive.get_cursor(),
             peer_cursors: self.iter_listings().map(Listing::get_covered_cursor).collect(),
+            checkpoint: self.checkpoint,
+        }
+    }
+
+    /// Takes the own validator's newest checkpoint, which decreases only if its state was replaced.
+    pub(crate) fn set_checkpoint(
+        &mut self,
+        checkpoint: CheckpointRank,
+    ) -> Result<(), ArchiveRebuilt> {
+        if checkpoint > self.checkpoint {
+            self.checkpoint = checkpoint;
+            self.follower.set_checkpoint(checkpoint);
+        }
+        (checkpoint == self.checkpoint).then_some(()).ok_or(ArchiveRebuilt)
+    }
+
+    pub(crate) fn classify_backlog(&self, max_faulty: usize) -> Backlog {
+        let pruned_count =
+            self.iter_listings().filter(|listing| listing.needs_checkpoint()).count();
+        // Otherwise an honest peer still has every missing record.
+        if pruned_count > max_faulty {
+            Backlog::Pruned
+        } else if pruned_count > 0
+            || self.iter_listings().any(|listing| listing.get_lag() > PAGE_LENGTH as u64)
+        {
+            Backlog::Long
+        } else {
+            Backlog::Short
         }
     }
 
@@ -126,7 +159,7 @@ impl CatchUp {
         }
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context<impl From<RequestKind>>) {
+    pub(crate) fn poll(&mut self, context: &mut Context<impl From<RequestKind>>, is_paused: bool) {
         if let Some((request, acknowledged)) = self.own_archive.poll_request(&mut context.timer) {
             context.send_own_request(&request, RequestKind::ListOwn { acknowledged });
         }
@@ -138,7 +171,7 @@ impl CatchUp {
         self.update_sink_state();
         let search_count = self.searches.iter().filter(|search| search.is_running()).count();
         for search in &mut self.searches {
-            self.follower.set_paused(search.peer, search.is_running());
+            self.follower.set_paused(search.peer, is_paused || search.is_running());
         }
         self.follower.poll_records(&mut context.timer);
         self.follower.poll_lists(&mut context.timer, self.polling.get_rotation_interval());

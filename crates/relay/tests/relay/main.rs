@@ -7,6 +7,7 @@ mod checkpoints;
 mod cluster;
 mod double_signing;
 mod faulty_peers;
+mod pruning;
 mod recovery;
 mod server;
 mod slow_link;

@@ -7,8 +7,8 @@ use quorumpay_protocol::{
     message::{ApplyResult, Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_testkit::byzantine::{
-    CheckpointMutation, IdListMutation, Mutation, REFUSAL_REASONS, ReadMutation, RecordMutation,
-    ReportMutation, SigningContext, VoteMutation, corrupt_signature,
+    CheckpointMutation, ChunkMutation, IdListMutation, Mutation, PruningMutation, REFUSAL_REASONS,
+    ReadMutation, RecordMutation, ReportMutation, SigningContext, VoteMutation, corrupt_signature,
 };
 use quorumpay_validator::RoutedResponse;
 use rand::Rng;
@@ -171,6 +171,10 @@ pub fn tamper_with_response(
         (1, Response::CompactRecords(_) | Response::Records(_)) => &RecordMutation::Truncate(0),
         (2, Response::CompactRecords(_) | Response::Records(_)) => &RecordMutation::FlipBit,
         (index @ 0..6, Response::CheckpointProgress(_)) => &CheckpointMutation::ALL[index],
+        (index @ 0..5, Response::Chunk(_)) => &ChunkMutation::ALL[index],
+        (0, Response::Checkpoints(_)) => &ChunkMutation::Omit,
+        (1, Response::Checkpoints(_)) => &ChunkMutation::Alter,
+        (3, Response::RecordIds(_)) => &PruningMutation,
         _ => return,
     };
     let mutator = scenario.create_mutator(validator);

@@ -2,15 +2,20 @@
 
 use std::collections::BTreeMap;
 
+use borsh::BorshDeserialize;
 use foldhash::{HashMap, HashSet};
 use quorumpay_ledger::Ledger;
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Incarnation, Sequence, StateRoot, Transfer, ValidatorIndex,
-    checkpoint::{Checkpoint, CheckpointVote, Row},
+    AccountState, Address, Amount, CheckpointRank, Incarnation, Sequence, StateRoot, Transfer,
+    ValidatorIndex,
+    checkpoint::{CHUNK_ROWS, Checkpoint, CheckpointVote, ChunkTree, EncodedRows, Row},
 };
 
 use super::{Checked, require};
-use crate::{Counter, Coverage, scenario::Scenario};
+use crate::{
+    Counter, Coverage,
+    scenario::{DORMANT_BALANCE, Scenario},
+};
 
 /// Each account's next sequence, in the order of the scenario.
 type Cut = Vec<Sequence>;
@@ -22,7 +27,9 @@ fn includes_cut(cut: &Cut, other: &Cut) -> bool {
 pub struct CheckpointChecker {
     addresses: Vec<Address>,
     genesis_balances: Vec<u64>,
+    dormant_addresses: Vec<Address>,
     certified_transfers: Vec<Transfer>,
+    checked_files: HashSet<Vec<u8>>,
     /// The cuts of the rows that validators have written.
     cuts: HashMap<StateRoot, Cut>,
     /// What the next signature of a validator in one incarnation must include.
@@ -37,7 +44,9 @@ impl CheckpointChecker {
         Self {
             addresses: scenario.addresses.clone(),
             genesis_balances: scenario.balances.clone(),
+            dormant_addresses: scenario.dormant_addresses.clone(),
             certified_transfers: Vec::new(),
+            checked_files: HashSet::default(),
             cuts: HashMap::default(),
             lower_bounds: HashMap::default(),
             checked_signatures: HashSet::default(),
@@ -54,11 +63,53 @@ impl CheckpointChecker {
         self.lower_bounds.insert((validator, incarnation), self.read_cut(ledger));
     }
 
-    /// Checks that `rows` are the result of exactly the certified transfers below their sequences.
-    pub fn check_rows(&mut self, root: StateRoot, rows: &[Row]) -> Checked {
-        let sequences: HashMap<_, _> =
-            rows.iter().map(|row| (row.address, row.state.next_sequence)).collect();
-        let get_sequence = |address| sequences.get(address).copied().unwrap_or_default();
+    /// Checks a file without a certificate, which consists of its chunks, once it has all in order.
+    pub fn check_unfinished_file(&mut self, bytes: Vec<u8>) -> Checked {
+        if self.checked_files.contains(&bytes) {
+            return Ok(());
+        }
+        let mut rest = &bytes[..];
+        let rows = Vec::from_iter(std::iter::from_fn(|| Row::deserialize(&mut rest).ok()));
+        let is_complete =
+            rows.len() > self.dormant_addresses.len() && EncodedRows::new(&rows).0 == bytes;
+        self.checked_files.insert(bytes);
+        if !is_complete || !rows.is_sorted_by_key(|row| row.address) {
+            return Ok(());
+        }
+        let roots = (rows.chunks(CHUNK_ROWS))
+            .map(|rows| EncodedRows::new(rows).compute_root().expect("the chunk is well-formed"));
+        self.check_rows(ChunkTree::build(roots).expect("there is a row").get_root(), &rows)
+    }
+
+    /// Returns `accounts` after the transfers that the certified `checkpoint` has beyond them.
+    pub fn compute_installed_accounts(
+        &self,
+        checkpoint: CheckpointRank,
+        accounts: &[AccountState],
+        coverage: &mut Coverage,
+    ) -> Checked<Vec<AccountState>> {
+        let root = self.certified_roots.get(&checkpoint.0);
+        require!(
+            root.is_some(),
+            Checkpoints,
+            "the installed checkpoint {checkpoint} is not certified"
+        );
+        let cut = &self.cuts[&self.certified_roots[&checkpoint.0]];
+        let own_cut: Cut = accounts.iter().map(|account| account.next_sequence).collect();
+        coverage.increment(Counter::InstalledCheckpoints);
+        coverage.add(Counter::InstallationsBehindLedger, (!includes_cut(cut, &own_cut)).into());
+        coverage.add(Counter::MultiChunkInstallations, (!self.dormant_addresses.is_empty()).into());
+        let union = cut.iter().zip(own_cut).map(|(sequence, own)| own.max(*sequence));
+        let sequences: HashMap<_, _> = self.addresses.iter().zip(union).collect();
+        let states = self.compute_states(|address| sequences[address]);
+        Ok(self.addresses.iter().map(|address| states[address]).collect())
+    }
+
+    /// Returns the scenario's accounts after the certified transfers below `get_sequence` of their sender.
+    fn compute_states(
+        &self,
+        get_sequence: impl Fn(&Address) -> Sequence,
+    ) -> BTreeMap<Address, AccountState> {
         let build_state =
             |units: &u64| AccountState { balance: Amount(*units), ..Default::default() };
         let mut states: BTreeMap<_, _> = self
@@ -80,6 +131,17 @@ impl CheckpointChecker {
                 }
             }
         }
+        states
+    }
+
+    /// Checks that `rows` are the result of exactly the certified transfers below their sequences.
+    fn check_rows(&mut self, root: StateRoot, rows: &[Row]) -> Checked {
+        let sequences: HashMap<_, _> =
+            rows.iter().map(|row| (row.address, row.state.next_sequence)).collect();
+        let get_sequence = |address: &Address| sequences.get(address).copied().unwrap_or_default();
+        let mut states = self.compute_states(get_sequence);
+        let dormant = AccountState { balance: Amount(DORMANT_BALANCE), ..Default::default() };
+        states.extend(self.dormant_addresses.iter().map(|address| (*address, dormant)));
         states.retain(|_, state| *state != AccountState::default());
         let is_funded = states.values().all(|state| state.balance.0.cast_signed() >= 0);
         let expected =

@@ -1,10 +1,10 @@
 //! A reference ledger for one validator, which keeps the state after every record.
 //!
 //! The states form a tree, because a rolled-back disk continues from an earlier one. The archive's
-//! chain hash identifies the state that a restarted validator must have.
+//! chain hash and the last installed checkpoint identify the state that a restarted validator must have.
 
 use foldhash::HashMap;
-use quorumpay_ledger::Ledger;
+use quorumpay_ledger::{Installation, Ledger};
 use quorumpay_protocol::{AccountState, Address, Amount, Hash, Slot, Transfer};
 
 use super::{Checked, require};
@@ -16,7 +16,12 @@ pub struct StateId(usize);
 
 const GENESIS: StateId = StateId(0);
 
+/// The chain hash of the archive, and the last installation.
+type StateKey = (Hash, Installation);
+
 struct State {
+    key: StateKey,
+    children: Vec<StateId>,
     parent: Option<StateId>,
     accounts: Vec<AccountState>,
 }
@@ -25,7 +30,6 @@ pub struct History {
     addresses: Vec<Address>,
     account_indexes: HashMap<Address, usize>,
     states: Vec<State>,
-    states_by_chain: HashMap<Hash, StateId>,
     current: StateId,
     durable: StateId,
     /// For each account, the maximum of each field over all states that were ever durable.
@@ -41,8 +45,12 @@ impl History {
             addresses: scenario.addresses.clone(),
             account_indexes: scenario.addresses.iter().copied().zip(0..).collect(),
             maxima: accounts.clone(),
-            states: vec![State { parent: None, accounts }],
-            states_by_chain: HashMap::from_iter([(Hash::default(), GENESIS)]),
+            states: vec![State {
+                key: StateKey::default(),
+                children: Vec::new(),
+                parent: None,
+                accounts,
+            }],
             current: GENESIS,
             durable: GENESIS,
         }
@@ -68,12 +76,27 @@ impl History {
                 recipient.credit_count += 1;
             }
         }
-        // A recovery may repeat the records of a log that later returns.
-        self.current = *self.states_by_chain.entry(chain).or_insert_with(|| {
-            self.states.push(State { parent: Some(self.current), accounts });
-            StateId(self.states.len() - 1)
-        });
+        self.advance_state((chain, self.states[self.current.0].key.1), accounts);
         Ok(())
+    }
+
+    pub fn install_checkpoint(&mut self, installation: Installation, accounts: Vec<AccountState>) {
+        self.advance_state((self.states[self.current.0].key.0, installation), accounts);
+    }
+
+    fn advance_state(&mut self, key: StateKey, accounts: Vec<AccountState>) {
+        let (parent, new_id) = (self.current, StateId(self.states.len()));
+        // A recovery may repeat the records of a log that later returns.
+        let mut children = self.states[parent.0].children.iter().copied();
+        self.current = children.find(|child| self.states[child.0].key == key).unwrap_or(new_id);
+        if self.current == new_id {
+            self.states[parent.0].children.push(new_id);
+            self.states.push(State { key, children: Vec::new(), parent: Some(parent), accounts });
+        }
+    }
+
+    pub fn get_current_accounts(&self) -> &[AccountState] {
+        &self.states[self.current.0].accounts
     }
 
     pub fn compare_ledger(&self, validator: usize, ledger: &Ledger) -> Checked {
@@ -114,9 +137,13 @@ impl History {
     /// Continues from the state that `ledger` was rebuilt to, which must include the durable one.
     pub fn restore_state(&mut self, validator: usize, ledger: &Ledger) -> Checked {
         let cursor = ledger.get_log().get_archive_cursor();
-        let restored = self.states_by_chain.get(&cursor.chain.0).copied();
+        let key = (cursor.chain.0, ledger.get_checkpoints().get_last_installation());
+        let restored = (0..self.states.len()).map(StateId).find(|state| {
+            self.states[state.0].key == key
+                && self.iter_ancestors(*state).any(|id| id == self.durable)
+        });
         require!(
-            restored.is_some_and(|state| self.iter_ancestors(state).any(|id| id == self.durable)),
+            restored.is_some(),
             Durability,
             "validator {validator} restarted at {cursor:?}, which lacks a committed record"
         );

@@ -295,6 +295,22 @@ impl Checker {
         self.validators[validator].history.compare_ledger(validator, ledger)
     }
 
+    /// Checks `ledger` just after it has installed a checkpoint.
+    pub fn check_installation(&mut self, validator: usize, ledger: &Ledger) -> Checked {
+        let (history, installation) = (
+            &mut self.validators[validator].history,
+            ledger.get_checkpoints().get_last_installation(),
+        );
+        let accounts = self.checkpoints.compute_installed_accounts(
+            installation.checkpoint,
+            history.get_current_accounts(),
+            &mut self.coverage,
+        )?;
+        history.install_checkpoint(installation, accounts);
+        self.check_records(validator, ledger, 0)?;
+        self.check_locks(validator, ledger)
+    }
+
     /// Returns what a commit that starts now makes durable.
     pub fn start_commit(&self, validator: usize, ledger: &Ledger) -> CommitPoint {
         CommitPoint {
@@ -310,16 +326,20 @@ impl Checker {
 
     /// Checks that a restarted validator has every durable record, and every lock that it voted for.
     pub fn check_restart(&mut self, validator: usize, ledger: &Ledger) -> Checked {
-        let ValidatorState { history, accepted, stored_count, .. } =
-            &mut self.validators[validator];
+        let ValidatorState { history, stored_count, .. } = &mut self.validators[validator];
         let restored_count = count_stored_transfers(ledger);
         require!(
             restored_count >= *stored_count,
             Durability,
             "validator {validator} restarted with {restored_count} of {stored_count} transfers"
         );
-        let slots: Vec<Slot> = accepted.iter().map(|(transfer, _)| *transfer.get_slot()).collect();
         history.restore_state(validator, ledger)?;
+        self.check_locks(validator, ledger)
+    }
+
+    fn check_locks(&self, validator: usize, ledger: &Ledger) -> Checked {
+        let accepted = &self.validators[validator].accepted;
+        let slots: Vec<Slot> = accepted.iter().map(|(transfer, _)| *transfer.get_slot()).collect();
         for (slot, location) in slots.iter().zip(ledger.get_locks().locate_slots(&slots)) {
             require!(
                 matches!(
@@ -327,7 +347,7 @@ impl Checker {
                     SlotLocation::Applied | SlotLocation::Open { lock: Some(_), .. }
                 ),
                 OneVotePerSlot,
-                "validator {validator} restarted without its lock on {slot:?}"
+                "validator {validator} has lost its lock on {slot:?}"
             );
         }
         Ok(())
@@ -364,23 +384,28 @@ impl Checker {
         Ok(())
     }
 
-    /// Checks a report of one page as it leaves an honest validator. It must reveal every pending vote
+    /// Checks a report page as it leaves an honest validator. It must reveal every pending vote in its range
     /// that the subject's announcement does not fence, and hold only locks that the subject can adopt.
     pub fn check_report(
         &mut self,
         subject: ValidatorIndex,
         report: &Signed<ReportPage>,
+        ledger: &Ledger,
     ) -> Checked {
-        let (reporter, ReportPage { announcements, locks, .. }) = (report.signer, &report.body);
+        let (reporter, ReportPage { start, next, announcements, locks, .. }) =
+            (report.signer, &report.body);
         let ValidatorState { history, accepted, reported_view, .. } =
             &mut self.validators[usize::from(reporter)];
         announcements.iter().for_each(|a| reported_view.raise_incarnation(a.signer, a.body));
         let unfunded = locks.iter().find(|lock| !history.was_spendable(&lock.transfer));
         require!(unfunded.is_none(), CompleteReports, "validator {reporter} reported {unfunded:?}");
         let announced = announcements.iter().find(|a| a.signer == subject).map(|a| a.body);
+        let range = *start..next.unwrap_or(u32::MAX);
         for (transfer, view) in accepted {
+            let sender = ledger.get_accounts().find_account(&transfer.get_slot().sender);
             require!(
                 Some(view.get_incarnation(subject)) >= announced
+                    || sender.is_some_and(|sender| !range.contains(&sender.0))
                     || history.is_applied(transfer.get_slot())
                     || locks.iter().any(|lock| lock.transfer == *transfer),
                 CompleteReports,

@@ -107,6 +107,7 @@ fn start_relay(
     let random = &mut environment.scheduler.random;
     let mut options = Options::new(to_validator_index(validator), random.random());
     options.id_window_length = random.draw_item(&[4, 1000]);
+    options.min_skipped_transfer_count = random.draw_item(&[0, 1000]);
     (Relay::new(environment.scenario.network.clone(), options, cursors), Clock::draw(random))
 }
 

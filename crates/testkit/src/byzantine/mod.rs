@@ -10,6 +10,7 @@ mod mutator;
 mod reads;
 mod recovery;
 mod scripted_archive;
+mod state_sync;
 mod votes;
 
 pub use self::{
@@ -19,5 +20,6 @@ pub use self::{
     reads::ReadMutation,
     recovery::{AttestationMutation, ReportMutation},
     scripted_archive::serve_archive,
+    state_sync::{ChunkMutation, PruningMutation},
     votes::{REFUSAL_REASONS, VoteMutation},
 };

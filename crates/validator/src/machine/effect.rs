@@ -21,6 +21,8 @@ pub enum Event {
     Completed(Completion),
     /// The last [`Commit`] is durable. It precedes the completion of any job of that commit.
     Committed,
+    /// The snapshot of an installed checkpoint is durable. See [`crate::Maintenance::write_snapshot`].
+    Installed,
     /// Whether a disk has too little free space.
     DiskFull(bool),
 }
@@ -47,6 +49,8 @@ pub struct Commit {
     pub(crate) changes: Changes,
     pub(crate) actions: Uncommitted<Vec<Action>>,
     pub(crate) starts_snapshot: bool,
+    /// Whether that snapshot is the only record of an installed checkpoint.
+    pub(crate) is_installation: bool,
     pub(crate) prunable_prefix: CoveredPrefix,
     pub(crate) watermark: WatermarkUpdate,
 }

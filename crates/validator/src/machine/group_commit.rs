@@ -7,7 +7,7 @@
 
 use std::{mem, time::Duration};
 
-use quorumpay_ledger::Ledger;
+use quorumpay_ledger::{InstallationPlan, Ledger};
 use quorumpay_storage::Uncommitted;
 use rand::Rng;
 
@@ -37,6 +37,9 @@ pub(crate) struct GroupCommit {
     log_bytes: u64,
     /// Stays true until the host has taken the end of the snapshot.
     pub is_snapshot_running: bool,
+    /// Holds back the next commit, and with it all that depends on an installed checkpoint, until the
+    /// snapshot of that is durable.
+    pub is_installing: bool,
 }
 
 impl GroupCommit {
@@ -50,6 +53,7 @@ impl GroupCommit {
             snapshot_interval,
             log_bytes: log_bytes + sample_snapshot_jitter(snapshot_interval.get_bytes(0), rng),
             is_snapshot_running: false,
+            is_installing: false,
         }
     }
 
@@ -78,14 +82,14 @@ impl GroupCommit {
     }
 
     pub fn is_backlogged(&self, ledger: &Ledger) -> bool {
-        self.commits.is_running() && self.get_backlog_bytes(ledger) >= MAX_BACKLOG_BYTES
+        self.is_blocked() && self.get_backlog_bytes(ledger) >= MAX_BACKLOG_BYTES
     }
 
     /// Returns when the next commit is due, if one is needed and none is running. `has_gateway_work`
     /// says that more votes for listed gateways are about to join it.
     pub fn get_commit_time(&self, ledger: &Ledger, has_gateway_work: bool) -> Option<Duration> {
         let changes = ledger.get_log().get_changes();
-        if self.commits.is_running() || (self.withheld.is_empty() && changes.is_empty()) {
+        if self.is_blocked() || (self.withheld.is_empty() && changes.is_empty()) {
             return None;
         }
         if let Some(time) = self.first_vote_time {
@@ -97,17 +101,25 @@ impl GroupCommit {
         Some(last_sync_time.map_or(Duration::ZERO, |time| time + MAX_COMMIT_INTERVAL))
     }
 
+    pub fn can_start_snapshot(&self, ledger: &Ledger, is_disk_full: bool) -> bool {
+        !ledger.get_log().get_changes().log.is_empty() && !self.is_snapshot_running && !is_disk_full
+    }
+
+    /// An `installation` needs [`Self::can_start_snapshot`], and follows the commit's changes.
     pub fn start_commit(
         &mut self,
         now: Duration,
         ledger: &mut Ledger,
         is_disk_full: bool,
         watermark: WatermarkUpdate,
+        installation: Option<InstallationPlan>,
         rng: &mut impl Rng,
     ) -> Commit {
         self.commits.start_commit();
         self.first_vote_time = None;
         self.withheld_cost = 0;
+        let can_start_snapshot = self.can_start_snapshot(ledger, is_disk_full);
+        let prunable_prefix = ledger.get_checkpoints().get_prunable_prefix();
         let changes = ledger.take_changes();
         let needs_sync = !changes.log.is_empty();
         if needs_sync {
@@ -115,12 +127,14 @@ impl GroupCommit {
             self.log_bytes += changes.log.len() as u64;
         }
         let interval_bytes = self.snapshot_interval.get_bytes(ledger.get_counts().accounts);
-        let starts_snapshot = needs_sync
-            && self.log_bytes >= interval_bytes
-            && !self.is_snapshot_running
-            && !is_disk_full;
+        self.is_installing = installation.is_some();
+        let starts_snapshot =
+            self.is_installing || (can_start_snapshot && self.log_bytes >= interval_bytes);
         if starts_snapshot {
-            ledger.start_snapshot();
+            match installation {
+                Some(plan) => ledger.install_checkpoint(plan),
+                None => ledger.start_snapshot(),
+            }
             self.is_snapshot_running = true;
             self.log_bytes = sample_snapshot_jitter(interval_bytes, rng);
         }
@@ -128,13 +142,18 @@ impl GroupCommit {
             changes,
             actions: mem::take(&mut self.withheld),
             starts_snapshot,
-            prunable_prefix: ledger.get_checkpoints().get_prunable_prefix(),
+            is_installation: self.is_installing,
+            prunable_prefix,
             watermark,
         }
     }
 
     pub fn finish_commit(&mut self) {
         self.commits.finish_commit();
+    }
+
+    fn is_blocked(&self) -> bool {
+        self.commits.is_running() || self.is_installing
     }
 
     fn get_backlog_bytes(&self, ledger: &Ledger) -> usize {

@@ -14,6 +14,7 @@ use super::{
         batches::{UnsignedVote, VerifiedBatch},
         certificates::{PendingImport, VerifiedRecord},
         checkpoint_builder::CheckpointResult,
+        download::DownloadResult,
     },
 };
 
@@ -44,7 +45,7 @@ pub struct Completion(pub(super) TrafficClass, pub(super) JobResult);
 
 impl Completion {
     pub fn is_checkpoint_step(&self) -> bool {
-        matches!(self.1, JobResult::Checkpoint(_))
+        matches!(self.1, JobResult::Checkpoint(_) | JobResult::Download(..))
     }
 }
 
@@ -59,6 +60,7 @@ pub(crate) enum JobResult {
     ArchivedIds(Vec<RecordId>),
     Resume(Task),
     Checkpoint(CheckpointResult),
+    Download(AdmissionPermit, DownloadResult),
     /// The result of a job of the archive server, its client, and the bytes that it has read.
     Query(Box<JobResult>, ClientId, usize),
     /// Votes whose locks are durable at the barrier.

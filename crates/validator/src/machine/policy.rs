@@ -5,6 +5,7 @@
 
 use quorumpay_protocol::{
     access::SlotQuery,
+    checkpoint::SyncInput,
     evidence::DoubleSigningRequest,
     message::{Rejection, Request},
     recovery::{Phase, RecoveryInput},
@@ -98,6 +99,10 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
             RecoveryInput::Page(_) | RecoveryInput::Chain { .. } => {
                 (OwnRelay, Query, AnyPhase, Writes)
             }
+        },
+        Request::Sync(input) => match input {
+            SyncInput::Poll => (OwnRelay, Query, AnyPhase, Reads),
+            SyncInput::Start(_) | SyncInput::Chunk(_) => (OwnRelay, Query, AnyPhase, Writes),
         },
         Request::DoubleSigning(request) => match request {
             DoubleSigningRequest::SignHeartbeat(_) | DoubleSigningRequest::ExchangeHeartbeat(_) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_ledger::OpeningAllowance;
-use quorumpay_protocol::{Network, SigningKey};
+use quorumpay_protocol::{Network, SigningKey, limits::MAX_LIST_LENGTH};
 use quorumpay_storage::LogConfig;
 
 use super::client::TrafficClass;
@@ -34,6 +34,8 @@ pub struct Settings {
     /// `None` is half of the space that no other file uses.
     pub archive_limit_bytes: Option<u64>,
     pub opening_allowance: OpeningAllowance,
+    /// The most accounts in one page of a recovery report: 1 to [`MAX_LIST_LENGTH`].
+    pub report_page_length: usize,
     pub log: LogConfig,
 }
 
@@ -51,6 +53,7 @@ impl Settings {
             min_free_bytes: DEFAULT_MIN_FREE_BYTES,
             archive_limit_bytes: None,
             opening_allowance: OpeningAllowance::default(),
+            report_page_length: MAX_LIST_LENGTH,
             log: LogConfig::default(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use quorumpay_ledger::{Ledger, ResolvedAccounts};
+use quorumpay_ledger::{InstallationPlan, Ledger, ResolvedAccounts};
 use quorumpay_protocol::{
     HintedBatch, Incarnation, ValidatorIndex,
     message::{ReadReply, Rejection, Request, Response, Status},
@@ -17,6 +17,7 @@ use super::{
     components::{
         archive_server::ArchiveServer,
         certificate_pipeline::{CertificatePipeline, queue_compact_records, queue_records},
+        checkpoint_receiver::CheckpointReceiver,
         checkpoints::CheckpointSigner,
         double_signing::{DoubleSigningDetector, DuplicateMarker, EvidenceStore},
         lock_queries::{
@@ -68,6 +69,7 @@ pub struct Validator {
     report_server: ReportServer,
     archive_server: ArchiveServer,
     checkpoints: CheckpointSigner,
+    checkpoint_receiver: CheckpointReceiver,
     double_signing: Arc<DoubleSigningDetector>,
     is_disk_full: bool,
     housekeeping_time: Duration,
@@ -105,7 +107,8 @@ impl Validator {
             vote_pipelines: TrafficClass::ALL
                 .map(|class| VotePipeline::new(class, settings.get_worker_count(class))),
             certificate_pipeline: CertificatePipeline::default(),
-            report_server: ReportServer::default(),
+            report_server: ReportServer::new(settings.report_page_length),
+            checkpoint_receiver: CheckpointReceiver::new(archives.clone()),
             checkpoints: CheckpointSigner::new(archives.clone(), &settings),
             archive_server: ArchiveServer::new(archives),
             double_signing: Arc::new(double_signing),
@@ -126,6 +129,7 @@ impl Validator {
                 group_commit.finish_commit();
                 self.archive_server.release_committed_queries(group_commit);
             }
+            Event::Installed => self.context.outbox.group_commit.is_installing = false,
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
         }
     }
@@ -170,11 +174,18 @@ impl Validator {
             return Some(Effect::Action(action));
         }
         self.get_commit_time().filter(|time| *time <= now)?;
+        let installation = self.prepare_installation();
         let Context { ledger, rng, outbox, .. } = &mut self.context;
         outbox.stage_times.start_commit();
         let watermark = self.recovery.get_watermark_update();
-        let commit =
-            outbox.group_commit.start_commit(now, ledger, self.is_disk_full, watermark, rng);
+        let commit = outbox.group_commit.start_commit(
+            now,
+            ledger,
+            self.is_disk_full,
+            watermark,
+            installation,
+            rng,
+        );
         Some(Effect::Commit(commit))
     }
 
@@ -243,6 +254,18 @@ impl Validator {
             is_catching_up: self.certificate_pipeline.sync_state.is_catching_up(self.context.now),
             is_disk_full: self.is_disk_full,
         }
+    }
+
+    /// Returns the plan for a received checkpoint, if the commit that is due can install it.
+    fn prepare_installation(&mut self) -> Option<InstallationPlan> {
+        let context = &mut self.context;
+        if !context.outbox.group_commit.can_start_snapshot(&context.ledger, self.is_disk_full) {
+            return None;
+        }
+        let plan = self.checkpoint_receiver.take_plan(&context.ledger)?;
+        self.checkpoints.abandon_attempt(context, anyhow::anyhow!("it is installing a checkpoint"));
+        self.recovery.restart_reports(context);
+        Some(plan)
     }
 
     fn get_commit_time(&self) -> Option<Duration> {
@@ -432,6 +455,7 @@ impl Validator {
                     Ok(Response::Chunk(archives.read_chunk(&root, index)?))
                 })
             }
+            Request::Sync(input) => self.checkpoint_receiver.handle_input(context, permit, input),
             Request::GetCheckpointProgress => {
                 let progress = self.checkpoints.get_progress().clone().into();
                 context
@@ -478,6 +502,10 @@ impl Validator {
                 self.scheduler.push_records(permit, Some(vec![Some(*record)]));
             }
             JobResult::ArchivedIds(ids) => recovery.add_archived_ids(ids),
+            JobResult::Download(permit, result) => {
+                let sync_state = &mut self.certificate_pipeline.sync_state;
+                self.checkpoint_receiver.handle_step(context, sync_state, permit, result)
+            }
             JobResult::Checkpoint(result) => {
                 self.checkpoints.handle_result(context, availability, result)
             }

@@ -188,14 +188,19 @@ fn run_maintenance(
             inbox.blocking_send(Input::Event(Event::DiskFull(is_full))).ok();
         }
         let has_segment_work = maintenance.prepare_files()?;
-        if is_snapshot_running {
+        if is_snapshot_running && !(is_full && maintenance.is_installing()) {
             let input =
                 Input::ContinueSnapshot { base_row_count: maintenance.get_base_row_count() };
             // Either call fails only once the state machine has stopped.
             let Ok(()) = inbox.blocking_send(input) else { return Ok(()) };
             let Ok(chunk) = chunks.recv() else { return Ok(()) };
-            maintenance.write_snapshot(chunk.as_deref())?;
+            if let Some(event) = maintenance.write_snapshot(chunk.as_deref())? {
+                inbox.blocking_send(Input::Event(event)).ok();
+            }
             is_snapshot_running = chunk.is_some();
+            if maintenance.is_installing() {
+                continue;
+            }
             let seconds = chunk.map_or(0.0, |chunk| chunk.len() as f64 / SNAPSHOT_BYTES_PER_SECOND);
             thread::sleep(
                 Duration::from_secs_f64(seconds).clamp(MAINTENANCE_PAUSE, MAX_SNAPSHOT_PAUSE),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use quorumpay_protocol::{
     Incarnation,
-    checkpoint::CheckpointInput,
+    checkpoint::{CheckpointInput, SyncInput},
     codec,
     message::{Envelope, Request},
     recovery::Phase,
@@ -41,6 +41,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 const MAINTENANCE_PAUSE: Duration = Duration::from_millis(4);
 /// A few commits, each of which takes one block.
 const MIN_FREE_BYTES: u64 = 8 * BLOCK_SIZE as u64;
+const INSTALLATIONS_PER_CRASH: u32 = 3;
 
 pub enum HostEvent {
     Start,
@@ -204,6 +205,8 @@ impl Host {
             checkpoint_interval: scenario.checkpoint_interval,
             min_free_bytes: MIN_FREE_BYTES,
             opening_allowance: scenario.build_opening_allowance(self.index),
+            archive_limit_bytes: random.draw_item(&scenario.archive_limits),
+            report_page_length: scenario.report_page_length,
             log: LogConfig {
                 segment_size: BLOCK_SIZE as u64 * random.draw_item(&[1, 3, 8]),
                 prepared_segment_count: random.random_range(0..=2),
@@ -280,7 +283,7 @@ impl Host {
                 | Request::PrefixedVote(_)
                 | Request::Read(_)
                 | Request::ReadUnsigned(_)
-                | Request::Report { start: 0, .. }
+                | Request::Report { .. }
         ) {
             process
                 .requests
@@ -288,7 +291,9 @@ impl Host {
                 .or_default()
                 .push(request.body.clone());
         }
-        if let Request::AdvanceCheckpoint(CheckpointInput::Certificate(certificate)) = &request.body
+        if let Request::AdvanceCheckpoint(CheckpointInput::Certificate(certificate))
+        | Request::Sync(SyncInput::Start(certificate)) = &request.body
+            && certificate.verify(environment.scenario.network.get_committee()).is_ok()
         {
             let Environment { checker, scheduler, .. } = environment;
             checker
@@ -369,11 +374,17 @@ impl Host {
                 "validator {index} started a recovery without a disk loss"
             );
 
+            let point = environment.checker.start_commit(index, validator.get_ledger());
+            let installation = validator.get_ledger().get_checkpoints().get_last_installation();
             let effects: Vec<Effect> = std::iter::from_fn(|| validator.poll_effect(now)).collect();
+            let has_installed =
+                validator.get_ledger().get_checkpoints().get_last_installation() != installation;
+            if has_installed && is_honest {
+                environment.checker.check_installation(index, validator.get_ledger())?;
+            }
             process.checked_record_count =
                 validator.get_ledger().get_log().get_changes().records.len();
             let timeout = process.clock.to_true_time(validator.get_next_timeout());
-            let point = environment.checker.start_commit(index, validator.get_ledger());
             for effect in effects {
                 match effect {
                     Effect::Action(action) => self.route_action(environment, action)?,
@@ -387,6 +398,13 @@ impl Host {
                         self.schedule_event(environment, delay, HostEvent::Commit(commit, point));
                     }
                 }
+            }
+            if has_installed {
+                self.crash_randomly(
+                    environment,
+                    INSTALLATIONS_PER_CRASH,
+                    Counter::CrashesInInstallation,
+                );
             }
             let scheduler = &mut environment.scheduler;
             if !has_work || scheduler.random.random_ratio(1, 16) {
@@ -425,9 +443,9 @@ impl Host {
     fn run_maintenance(&mut self, environment: &mut Environment) -> Checked {
         let Some(process) = &mut self.process else { return Ok(()) };
         match process.run_maintenance_step() {
-            Ok((is_disk_full, delay)) => {
+            Ok((events, delay)) => {
                 self.schedule_event(environment, delay, HostEvent::Maintain);
-                self.deliver_event(environment, validator::Event::DiskFull(is_disk_full))
+                events.into_iter().try_for_each(|event| self.deliver_event(environment, event))
             }
             Err(error) => {
                 environment.scheduler.coverage.increment(Counter::FatalDiskErrors);
@@ -460,20 +478,24 @@ impl Host {
 }
 
 impl Process {
-    /// Does one iteration of the maintenance thread. Returns whether a disk is full, and the pause.
-    fn run_maintenance_step(&mut self) -> Result<(bool, Duration), StorageError> {
+    /// Does one iteration of the maintenance thread. Returns its events, and the pause.
+    fn run_maintenance_step(&mut self) -> Result<(Vec<validator::Event>, Duration), StorageError> {
         let ValidatorComponents { validator, maintenance, .. } = &mut self.parts;
         let is_disk_full = maintenance.is_disk_full()?;
         let has_segment_work = maintenance.prepare_files()?;
+        let mut events = vec![validator::Event::DiskFull(is_disk_full)];
+        if is_disk_full && maintenance.is_installing() {
+            return Ok((events, MAINTENANCE_INTERVAL));
+        }
         if self.is_snapshot_running {
             let chunk = validator.continue_snapshot(maintenance.get_base_row_count());
-            maintenance.write_snapshot(chunk.as_deref())?;
+            events.extend(maintenance.write_snapshot(chunk.as_deref())?);
             self.is_snapshot_running = chunk.is_some();
         } else if let Some(request) = self.snapshot_request.take() {
             self.is_snapshot_running = true;
             maintenance.start_snapshot(request)?;
         }
         let is_busy = has_segment_work || self.is_snapshot_running;
-        Ok((is_disk_full, if is_busy { MAINTENANCE_PAUSE } else { MAINTENANCE_INTERVAL }))
+        Ok((events, if is_busy { MAINTENANCE_PAUSE } else { MAINTENANCE_INTERVAL }))
     }
 }

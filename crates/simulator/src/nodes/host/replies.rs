@@ -65,7 +65,16 @@ impl Host {
                 }
             }
             (Some(Request::Report { challenge, .. }), Response::Report(page)) => {
-                checker.check_report(challenge.subject, page)?;
+                checker.check_report(
+                    challenge.subject,
+                    page,
+                    process.parts.validator.get_ledger(),
+                )?;
+                coverage.add(Counter::LaterReportPages, (page.body.start > 0).into());
+                coverage.add(
+                    Counter::ReportsOfSuffixes,
+                    (page.body.suffix_start.position.0 > 0).into(),
+                );
                 coverage.add(Counter::ReportedLocks, page.body.locks.len() as u64);
             }
             (_, Response::Task(RecoveryTask::Report { announcements, .. })) => {

@@ -4,6 +4,7 @@ pub(super) mod archive_server;
 pub(super) mod attestations;
 mod batch_cache;
 pub(super) mod certificate_pipeline;
+pub(super) mod checkpoint_receiver;
 pub(super) mod checkpoints;
 mod cover_cache;
 pub(super) mod double_signing;

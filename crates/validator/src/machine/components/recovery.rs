@@ -24,6 +24,7 @@ use quorumpay_protocol::{
     recovery::{Attestation, Challenge, Phase, RecoveryInput, RecoveryTask},
 };
 use quorumpay_storage::ArchiveReader;
+use rand::Rng;
 
 use super::{
     attestations::AttestationRound, double_signing::DuplicateMarker,
@@ -227,6 +228,15 @@ impl Recovery {
         self.send_task(context, permit);
     }
 
+    /// Has all reports requested again, so that they start after a checkpoint that is being installed.
+    /// The new nonce excludes pages that were requested before.
+    pub fn restart_reports(&mut self, context: &mut Context) {
+        if let Stage::Reporting { challenge, reports } = &mut self.stage {
+            challenge.nonce = context.rng.random();
+            reports.values_mut().for_each(|report| *report = Report::default());
+        }
+    }
+
     fn find_report(
         &mut self,
         reporter: ValidatorIndex,
@@ -388,6 +398,7 @@ impl Recovery {
                 steps: (reports.iter().filter(|_| is_loaded))
                     .filter_map(|(reporter, report)| Some((*reporter, report.get_step()?)))
                     .collect(),
+                checkpoint: context.ledger.get_checkpoints().get_newest(),
             },
         };
         context.outbox.queue_reply_after_commit(permit, Response::Task(task));

@@ -37,8 +37,8 @@ struct CutoffScope {
     own_incarnation: Incarnation,
 }
 
-#[derive(Default)]
 pub(crate) struct ReportServer {
+    page_length: usize,
     /// Any delegate may request a report, so each connection has its own, which no other can move.
     cutoffs: BTreeMap<ConnectionId, Cutoff>,
 }
@@ -63,6 +63,10 @@ pub(crate) fn record_request_view(
 }
 
 impl ReportServer {
+    pub fn new(page_length: usize) -> Self {
+        Self { page_length, cutoffs: BTreeMap::new() }
+    }
+
     /// Sends the page from account `start`, after [`record_request_view`] has succeeded. The subject
     /// has `checkpoint`.
     pub fn send_page(
@@ -77,7 +81,7 @@ impl ReportServer {
         let (cutoff, ledger) =
             (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
         let (accounts, next) =
-            ledger.get_locks().list_locks(AccountIndex(start), MAX_LIST_LENGTH, cutoff);
+            ledger.get_locks().list_locks(AccountIndex(start), self.page_length, cutoff);
         let announcements = ledger.get_incarnations().get_announcements();
         let (archive, checkpoints) =
             (ledger.get_log().get_archive_cursor(), *ledger.get_checkpoints());

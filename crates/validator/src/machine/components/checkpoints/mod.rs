@@ -150,10 +150,11 @@ impl CheckpointSigner {
                 self.record_certificate(context, &certificate)
             }
             CheckpointResult::Stored(
-                Checkpoint { transfer_count, row_count, root, .. },
+                checkpoint @ Checkpoint { transfer_count, row_count, root, .. },
                 covered_end,
             ) => {
                 tracing::info!(transfer_count, row_count, %root, %covered_end, "stored a certified checkpoint");
+                context.ledger.record_checkpoint(checkpoint.get_rank(), covered_end);
                 counter!("quorumpay_validator_certified_checkpoints_total").increment(1);
             }
             CheckpointResult::None => {}
@@ -248,7 +249,7 @@ impl CheckpointSigner {
         }
     }
 
-    fn abandon_attempt(&mut self, context: &mut Context, reason: anyhow::Error) {
+    pub fn abandon_attempt(&mut self, context: &mut Context, reason: anyhow::Error) {
         let Some(attempt) = self.attempt.take() else { return };
         let (publisher, transfer_count) = (attempt.get_publisher(), attempt.get_transfer_count());
         tracing::info!(%publisher, transfer_count, "signed no checkpoint in this turn: {reason:#}");
@@ -328,7 +329,7 @@ fn start_job(context: &mut Context, work: impl FnOnce() -> CheckpointResult + Se
 }
 
 /// Freeing a copy of the accounts or removing a file takes too long for the state thread.
-fn drop_on_worker(context: &mut Context, value: Option<impl Send + 'static>) {
+pub(super) fn drop_on_worker(context: &mut Context, value: Option<impl Send + 'static>) {
     if value.is_some() {
         start_job(context, || {
             drop(value);

@@ -1,0 +1,268 @@
+//! State sync: hands the own validator the newest certified checkpoint, if it needs pruned records or is
+//! so far behind that this is faster than catch-up. The validator verifies everything.
+
+use std::time::Duration;
+
+use quorumpay_follower::{CheckpointDownload, ChunkFetch};
+use quorumpay_protocol::{
+    CheckpointRank, ValidatorIndex,
+    checkpoint::{Checkpoint, CheckpointCertificate, SyncInput, SyncStatus},
+    message::{Rejection, Request, Response},
+};
+use quorumpay_sansio::{Backoff, BackoffTimer};
+
+use crate::context::{Context, RequestResult};
+
+/// Between two polls of the own validator, and between two lists of a peer, while there is a backlog.
+/// Otherwise each is asked only when it connects.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Between two polls once the validator has every chunk.
+const INSTALLATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Downloading and installing this many rows takes about as long as catching up on one transfer.
+const ROWS_PER_TRANSFER: u64 = 2;
+const START_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
+
+/// What catch-up and recovery know about the records that the own validator lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Backlog {
+    Short,
+    /// Some peer claims that they are many, or pruned.
+    Long,
+    /// Only a newer checkpoint has some of them.
+    Pruned,
+}
+
+/// Each number is `download_serial` at the time of the request.
+pub(crate) enum RequestKind {
+    List,
+    Poll(u64),
+    Start(Checkpoint),
+    Fetch(u64, ChunkFetch),
+    Submit(u64, ChunkFetch),
+}
+
+#[derive(Clone, Default)]
+struct Source {
+    is_listing: bool,
+    /// When the last list arrived on the present connection.
+    list_time: Option<Duration>,
+    checkpoints: Vec<CheckpointRank>,
+}
+
+pub(crate) struct StateSync {
+    min_skipped_transfer_count: u64,
+    status: Option<SyncStatus>,
+    /// When the last poll was answered, or `None` before the first.
+    poll_time: Option<Duration>,
+    is_polling: bool,
+    /// By validator index. The own validator is one, because it may store a checkpoint that its state lacks.
+    sources: Vec<Source>,
+    /// It is verified.
+    newest: Option<CheckpointCertificate>,
+    download: Option<CheckpointDownload>,
+    download_serial: u64,
+    is_starting: bool,
+    start_backoff: BackoffTimer,
+}
+
+impl StateSync {
+    pub(crate) fn new<K>(context: &Context<K>) -> Self {
+        Self {
+            min_skipped_transfer_count: context.min_skipped_transfer_count,
+            status: None,
+            poll_time: None,
+            is_polling: false,
+            sources: vec![Source::default(); context.network.get_committee().get_size()],
+            newest: None,
+            download: None,
+            download_serial: 0,
+            is_starting: false,
+            start_backoff: BackoffTimer::new(START_BACKOFF),
+        }
+    }
+
+    /// Returns the own validator's newest checkpoint, once it has answered.
+    pub(crate) fn get_own_checkpoint(&self) -> Option<CheckpointRank> {
+        self.status.map(|status| status.checkpoint)
+    }
+
+    /// Returns whether a download is about to replace the records that catch-up would fetch next.
+    pub(crate) fn replaces_catch_up(&self) -> bool {
+        self.download.is_some() && self.is_far_behind()
+    }
+
+    pub(crate) fn count_missing_chunks(&self) -> usize {
+        self.download.as_ref().map_or(0, CheckpointDownload::count_missing_chunks)
+    }
+
+    pub(crate) fn handle_connected(&mut self, validator: ValidatorIndex) {
+        self.sources[usize::from(validator)].list_time = None;
+    }
+
+    pub(crate) fn poll(&mut self, context: &mut Context<impl From<RequestKind>>, backlog: Backlog) {
+        let is_needed = backlog == Backlog::Pruned || self.is_far_behind();
+        let is_busy = is_needed || backlog == Backlog::Long || self.download.is_some();
+        let interval = match &self.download {
+            Some(download) if download.count_missing_chunks() == 0 => INSTALLATION_POLL_INTERVAL,
+            _ => POLL_INTERVAL,
+        };
+        if !self.is_polling
+            && self
+                .poll_time
+                .is_none_or(|time| is_busy && context.timer.poll_deadline(time + interval))
+        {
+            self.is_polling = true;
+            send_input(context, SyncInput::Poll, RequestKind::Poll(self.download_serial));
+        }
+        for (index, source) in context.network.get_committee().iter_indexes().zip(&mut self.sources)
+        {
+            if !source.is_listing
+                && context.is_connected(index)
+                && source
+                    .list_time
+                    .is_none_or(|time| is_busy && context.timer.poll_deadline(time + POLL_INTERVAL))
+            {
+                source.is_listing = true;
+                context.send_request(index, &Request::ListCheckpoints, RequestKind::List);
+            }
+        }
+        self.poll_download(context);
+        if is_needed
+            && self.download.is_none()
+            && !(self.is_starting || self.is_polling)
+            && let Some((certificate, status)) = self.newest.as_ref().zip(self.status)
+            && certificate.checkpoint.get_rank() > status.checkpoint
+            && context.timer.poll_deadline(self.start_backoff.get_end_time())
+        {
+            self.is_starting = true;
+            self.start_backoff.record_failure(context.timer.now);
+            let kind = RequestKind::Start(certificate.checkpoint);
+            send_input(context, SyncInput::Start(certificate.clone()), kind);
+        }
+    }
+
+    fn poll_download(&mut self, context: &mut Context<impl From<RequestKind>>) {
+        let Some(download) = &mut self.download else { return };
+        let (rank, committee) =
+            (download.get_checkpoint().get_rank(), context.network.get_committee());
+        let holders = Vec::from_iter(committee.iter_indexes().filter(|index| {
+            context.is_connected(*index)
+                && self.sources[usize::from(*index)].checkpoints.contains(&rank)
+        }));
+        // The honest validators may have deleted it in favor of newer ones.
+        if holders.len() <= committee.get_max_faulty()
+            && download.count_missing_chunks() > 0
+            && self.newest.as_ref().is_some_and(|newest| newest.checkpoint.get_rank() > rank)
+        {
+            return self.replace_download(None);
+        }
+        for source in holders {
+            while let Some((request, fetch)) = download.poll_fetch(&mut context.timer, source) {
+                context.send_request(
+                    source,
+                    &request,
+                    RequestKind::Fetch(self.download_serial, fetch),
+                );
+            }
+        }
+    }
+
+    pub(crate) fn handle_reply(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        kind: RequestKind,
+        RequestResult { validator, response, .. }: RequestResult,
+    ) {
+        match kind {
+            RequestKind::List => self.handle_list(context, validator, response),
+            RequestKind::Poll(serial) => {
+                (self.is_polling, self.poll_time) = (false, Some(context.timer.now));
+                if serial == self.download_serial {
+                    self.handle_status(response);
+                }
+            }
+            RequestKind::Start(checkpoint) => {
+                self.is_starting = false;
+                let committee = context.network.get_committee();
+                self.replace_download(Some(CheckpointDownload::new(checkpoint, committee)));
+                if !self.handle_status(response) {
+                    self.replace_download(None);
+                }
+            }
+            RequestKind::Fetch(serial, _) | RequestKind::Submit(serial, _)
+                if serial != self.download_serial => {}
+            RequestKind::Fetch(serial, fetch) => match fetch.extract_chunk(response) {
+                Some(chunk) => {
+                    send_input(context, SyncInput::Chunk(chunk), RequestKind::Submit(serial, fetch))
+                }
+                None => {
+                    context.record_peer_failure(fetch.source);
+                    self.finish_fetch(context.timer.now, fetch, false);
+                }
+            },
+            RequestKind::Submit(_, fetch) => {
+                if response == Some(Response::Rejected(Rejection::InvalidChunk)) {
+                    context.record_peer_failure(fetch.source);
+                }
+                let is_stored = self.handle_status(response);
+                self.finish_fetch(context.timer.now, fetch, is_stored);
+            }
+        }
+    }
+
+    fn handle_list<K>(
+        &mut self,
+        context: &mut Context<K>,
+        validator: ValidatorIndex,
+        response: Option<Response>,
+    ) {
+        let source = &mut self.sources[usize::from(validator)];
+        (source.is_listing, source.list_time) = (false, Some(context.timer.now));
+        let Some(Response::Checkpoints(certificates)) = response else { return };
+        source.checkpoints = certificates.iter().map(|each| each.checkpoint.get_rank()).collect();
+        let known = self.newest.as_ref().map(|newest| newest.checkpoint.get_rank());
+        let first = certificates.into_iter().next();
+        if let Some(newer) = first.filter(|first| Some(first.checkpoint.get_rank()) > known) {
+            match newer.verify(context.network.get_committee()) {
+                Ok(()) => self.newest = Some(newer),
+                Err(_) => context.record_peer_failure(validator),
+            }
+        }
+    }
+
+    /// Ends a download that is no longer the validator's target. Returns whether `response` is a status.
+    fn handle_status(&mut self, response: Option<Response>) -> bool {
+        let Some(Response::Sync(status)) = response else { return false };
+        if self.get_own_checkpoint() < Some(status.checkpoint) {
+            self.start_backoff.reset();
+        }
+        self.status = Some(status);
+        let rank = self.download.as_ref().map(|download| download.get_checkpoint().get_rank());
+        if rank.is_some() && rank != status.target {
+            self.replace_download(None);
+        }
+        true
+    }
+
+    fn replace_download(&mut self, download: Option<CheckpointDownload>) {
+        self.download = download;
+        self.download_serial += 1;
+    }
+
+    fn finish_fetch(&mut self, now: Duration, fetch: ChunkFetch, is_stored: bool) {
+        if let Some(download) = &mut self.download {
+            download.finish_fetch(now, fetch, is_stored);
+        }
+    }
+
+    fn is_far_behind(&self) -> bool {
+        let Some((newest, status)) = self.newest.as_ref().zip(self.status) else { return false };
+        let threshold = u64::from(newest.checkpoint.row_count) / ROWS_PER_TRANSFER;
+        newest.checkpoint.transfer_count.saturating_sub(status.applied_count)
+            > threshold.max(self.min_skipped_transfer_count)
+    }
+}
+
+fn send_input(context: &mut Context<impl From<RequestKind>>, input: SyncInput, kind: RequestKind) {
+    context.send_own_request(&Request::Sync(input), kind);
+}

@@ -1,0 +1,358 @@
+//! Validators delete the records that checkpoints cover, and others install those checkpoints.
+
+use std::{ops::Range, time::Duration};
+
+use quorumpay_protocol::{
+    AccountState, ArchivePosition, EquivocationProof, Record, SignedTransfer,
+    access::SlotQuery,
+    checkpoint::CHUNK_ROWS,
+    message::{ApplyResult, Request, Response, SlotStatus},
+    recovery::{Phase, RecoveryInput},
+    testing::TestNetwork,
+};
+use quorumpay_storage::Disk;
+use quorumpay_testkit::{
+    Role,
+    byzantine::{ChunkMutation, PruningMutation},
+};
+
+use crate::cluster::{ACCOUNT_COUNT, Cluster};
+
+const INTERVAL: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(8);
+const GENESIS_BALANCE: u64 = 1 << 40;
+/// The sender of [`add_checkpoints`].
+const BUSY_ACCOUNT: usize = 9;
+
+/// Starts validators that delete each record as soon as they may.
+fn start_cluster(validator_count: usize, account_count: usize) -> Cluster {
+    let mut cluster = Cluster::start_with_accounts(validator_count, account_count);
+    for index in 0..validator_count {
+        let settings = &mut cluster.nodes[index].settings;
+        settings.checkpoint_interval = INTERVAL;
+        (settings.archive_limit_bytes, settings.snapshot_interval_bytes) = (Some(1), 1);
+        cluster.stop_validator(index);
+        cluster.start_validator(index);
+        wait_until_active(&mut cluster, index);
+    }
+    cluster
+}
+
+#[track_caller]
+fn wait_until_active(cluster: &mut Cluster, index: usize) {
+    cluster.wait_until(TIMEOUT, |cluster| cluster.get_status(index).phase == Phase::Active);
+}
+
+fn wipe_validator(cluster: &mut Cluster, index: usize) {
+    cluster.stop_validator(index);
+    cluster.nodes[index].data.wipe();
+    cluster.nodes[index].archive.wipe();
+    cluster.start_validator(index);
+}
+
+/// Returns the newest checkpoint that a validator includes, and the last one that it has installed.
+fn get_ranks(cluster: &mut Cluster, index: usize) -> (u64, u64) {
+    let table = cluster.nodes[index].get_components().validator.get_ledger().get_checkpoints();
+    (table.get_newest().0, table.get_last_installation().checkpoint.0)
+}
+
+/// Returns the state of the first accounts of the genesis, and of the first one after those.
+fn read_states(cluster: &mut Cluster, index: usize) -> Vec<AccountState> {
+    let addresses = Vec::from_iter((0..=ACCOUNT_COUNT).map(TestNetwork::derive_address));
+    let ledger = cluster.nodes[index].get_components().validator.get_ledger();
+    ledger.get_accounts().read_states(&addresses)
+}
+
+fn add_records(cluster: &mut Cluster, validators: Range<usize>, record_count: u64) {
+    let first = read_states(cluster, validators.start)[BUSY_ACCOUNT].next_sequence.0;
+    cluster.apply_records(
+        validators,
+        &cluster.build_records(BUSY_ACCOUNT, first..first + record_count, 1),
+    );
+}
+
+/// Has `validators` certify `checkpoint_count` checkpoints, each after three new records.
+fn add_checkpoints(cluster: &mut Cluster, validators: Range<usize>, checkpoint_count: usize) {
+    for _ in 0..checkpoint_count {
+        add_records(cluster, validators.clone(), 3);
+        let applied_count = cluster.get_status(validators.start).applied_count;
+        cluster.wait_until(4 * TIMEOUT, |cluster| {
+            validators.clone().all(|index| get_ranks(cluster, index).0 == applied_count)
+        });
+        validators.clone().for_each(|index| prune_archive(cluster, index));
+    }
+}
+
+fn prune_archive(cluster: &mut Cluster, index: usize) {
+    // The reply follows a commit.
+    cluster.send_request(index, Role::Gateway, Request::GetStatus);
+    let retention = cluster.nodes[index].get_components().maintenance.get_retention();
+    while retention.prune_segment().unwrap() {}
+}
+
+fn get_archive_start(cluster: &mut Cluster, index: usize) -> u64 {
+    let request = Request::ListRecords {
+        start: ArchivePosition::ZERO,
+        limit: 0,
+        checkpoint: Default::default(),
+    };
+    match cluster.send_request(index, Role::Delegate, request) {
+        Response::RecordIds(list) => list.start.position.0,
+        response => panic!("validator {index}: {response:?}"),
+    }
+}
+
+fn query_slot(cluster: &mut Cluster, index: usize, transfer: &SignedTransfer) -> SlotStatus {
+    match cluster.send_request(index, Role::Gateway, Request::QuerySlots(vec![transfer.into()])) {
+        Response::Slots(mut statuses) => statuses.remove(0),
+        response => panic!("validator {index}: {response:?}"),
+    }
+}
+
+fn certify_payment(
+    cluster: &Cluster,
+    sender: usize,
+    sequence: u64,
+    output: (usize, u64),
+) -> Record {
+    cluster.test.certify_batch(&[cluster.test.sign_transfer(sender, sequence, &[output])])
+}
+
+#[track_caller]
+fn assert_convergence(cluster: &mut Cluster, applied_count: u64) {
+    cluster.wait_until_applied(TIMEOUT, 0..cluster.nodes.len(), applied_count);
+    let expected = read_states(cluster, 0);
+    (1..cluster.nodes.len()).for_each(|index| assert_eq!(read_states(cluster, index), expected));
+}
+
+#[test]
+fn pruning_ends_at_the_second_newest_checkpoint_and_needs_an_exceeded_limit() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    cluster.nodes[1].settings.archive_limit_bytes = Some(10_000);
+    cluster.stop_validator(1);
+    cluster.start_validator(1);
+    for expected in [0, 3, 6] {
+        add_checkpoints(&mut cluster, 0..4, 1);
+        assert_eq!([0, 1].map(|index| get_archive_start(&mut cluster, index)), [expected, 0]);
+    }
+}
+
+#[test]
+fn records_that_a_consumer_lacks_stay_until_the_disk_is_nearly_full() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    let consumer =
+        cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+    consumer.set(ArchivePosition(2));
+    add_checkpoints(&mut cluster, 0..4, 3);
+    assert_eq!(get_archive_start(&mut cluster, 0), 2);
+
+    let disk = &cluster.nodes[0].archive;
+    disk.set_capacity(Some(disk.get_used_bytes() + 200));
+    prune_archive(&mut cluster, 0);
+    assert!((3..=6).contains(&get_archive_start(&mut cluster, 0)));
+}
+
+#[test]
+fn every_validator_is_wiped_in_turn_and_no_balance_or_lock_is_lost() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    let dormant = ACCOUNT_COUNT;
+    cluster.apply_records(0..4, &[certify_payment(&cluster, 1, 0, (dormant, 7))]);
+    let conflicting = [3, 4].map(|recipient| cluster.test.sign_transfer(2, 0, &[(recipient, 1)]));
+    cluster.lock_transfers(0..2, &conflicting[..1]);
+    cluster.lock_transfers(2..4, &conflicting[1..]);
+    let proof = EquivocationProof(conflicting.clone());
+    cluster.send_request(0, Role::Gateway, Request::SubmitProofs(vec![proof]));
+    let status = query_slot(&mut cluster, 0, &conflicting[0]);
+    add_checkpoints(&mut cluster, 0..4, 4);
+    assert_eq!(query_slot(&mut cluster, 0, &conflicting[0]), status);
+
+    for index in 0..4 {
+        wipe_validator(&mut cluster, index);
+        wait_until_active(&mut cluster, index);
+        assert_eq!(get_ranks(&mut cluster, index), (13, 13));
+        let status = query_slot(&mut cluster, index, &conflicting[0]);
+        assert!(matches!(status, SlotStatus::Open { proof: Some(_), .. }), "{status:?}");
+    }
+    let payment = [cluster.test.sign_transfer(dormant, 0, &[(5, 7)])];
+    cluster.lock_transfers(0..4, &payment);
+    cluster.apply_records(0..1, &[cluster.test.certify_batch(&payment)]);
+    assert_convergence(&mut cluster, 14);
+    assert_eq!(read_states(&mut cluster, 0)[5].balance.0, GENESIS_BALANCE + 7);
+}
+
+#[test]
+fn emptied_account_keeps_its_sequence_and_its_pruned_certificate_is_not_applied_again() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    let emptying = [cluster.test.sign_transfer(1, 0, &[(2, GENESIS_BALANCE)])];
+    let record = cluster.test.certify_batch(&emptying);
+    cluster.apply_records(0..4, std::slice::from_ref(&record));
+    add_checkpoints(&mut cluster, 0..4, 2);
+    wipe_validator(&mut cluster, 3);
+    wait_until_active(&mut cluster, 3);
+    cluster.apply_records(0..4, &[certify_payment(&cluster, 2, 0, (1, GENESIS_BALANCE))]);
+
+    // Validator 0 has pruned the record, and validator 3 has never had it.
+    for index in [0, 3] {
+        let response =
+            cluster.send_request(index, Role::Gateway, Request::Apply(vec![record.encode()]));
+        assert!(
+            matches!(&response, Response::Applied(results) if matches!(results[..], [ApplyResult::Duplicate(_)]))
+        );
+        let lookup = Request::GetCertificate(SlotQuery::from(&emptying[0]));
+        assert_eq!(cluster.send_request(index, Role::Public, lookup), Response::Certificate(None));
+        assert_eq!(query_slot(&mut cluster, index, &emptying[0]), SlotStatus::Applied);
+        assert_eq!(read_states(&mut cluster, index)[1].balance.0, GENESIS_BALANCE);
+    }
+}
+
+#[test]
+fn installation_keeps_open_locks_and_the_transfers_that_only_this_validator_has() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    let cursors = cluster.stop_relay(3);
+    cluster.nodes[3].interceptor = Some(Box::new(|_, _| None));
+    let [open, passed] = [1, 2].map(|sender| cluster.test.sign_transfer(sender, 0, &[(0, 1)]));
+    cluster.lock_transfers(3..4, &[open.clone(), passed.clone()]);
+    let unique = [
+        certify_payment(&cluster, 3, 0, (ACCOUNT_COUNT, 5)),
+        certify_payment(&cluster, ACCOUNT_COUNT, 0, (0, 2)),
+    ];
+    cluster.apply_records(3..4, &unique);
+    let deferred = certify_payment(&cluster, 2, 1, (3, 1));
+    cluster.send_request(3, Role::Gateway, Request::Apply(vec![deferred.encode()]));
+    add_records(&mut cluster, 0..4, 1);
+    cluster.apply_records(0..3, &[cluster.test.certify_batch(std::slice::from_ref(&passed))]);
+    add_checkpoints(&mut cluster, 0..3, 2);
+
+    cluster.start_relay(3, &cursors);
+    cluster.wait_until(TIMEOUT, |cluster| get_ranks(cluster, 3) == (8, 8));
+    cluster.nodes[3].machine.power_cycle();
+    cluster.stop_validator(3);
+    cluster.start_validator(3);
+    wait_until_active(&mut cluster, 3);
+    let status = cluster.get_status(3);
+    assert_eq!((status.incarnation.0, status.applied_count, status.lock_count), (0, 11, 1));
+    let expected = SlotStatus::Open { lock: Some(open.clone().into()), proof: None };
+    assert_eq!(query_slot(&mut cluster, 3, &open), expected);
+    cluster.nodes[3].interceptor = None;
+    // Its relay also completes the open lock.
+    cluster.wait_until_applied(4 * TIMEOUT, 0..4, 12);
+    assert_convergence(&mut cluster, 12);
+}
+
+#[test]
+fn log_without_the_snapshot_of_its_installation_starts_a_recovery() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    add_checkpoints(&mut cluster, 0..4, 2);
+    cluster.nodes[3].settings.snapshot_interval_bytes = 1 << 30;
+    wipe_validator(&mut cluster, 3);
+    wait_until_active(&mut cluster, 3);
+    cluster.run_for(Duration::from_millis(100));
+    cluster.stop_validator(3);
+    let disk = &cluster.nodes[3].data;
+    for name in disk.list_files().unwrap().iter().filter(|name| name.starts_with("snapshot.")) {
+        disk.remove_file(name).unwrap();
+    }
+    cluster.start_validator(3);
+    assert_eq!(cluster.get_status(3).phase, Phase::Recovering);
+    assert_convergence(&mut cluster, 6);
+}
+
+#[test]
+fn one_honest_source_suffices_when_the_others_serve_wrong_chunks_or_none() {
+    let mut cluster = start_cluster(4, 2 * CHUNK_ROWS + 1);
+    add_checkpoints(&mut cluster, 0..4, 2);
+    for mutation in ChunkMutation::ALL.map(Some).into_iter().chain([None]) {
+        for index in 0..2 {
+            let mut mutate = mutation.map(|mutation| {
+                cluster.set_mutation(index, mutation);
+                cluster.nodes[index].interceptor.take().unwrap()
+            });
+            // Without a mutation, the source stalls.
+            cluster.nodes[index].interceptor =
+                Some(Box::new(move |request, response| match request {
+                    Request::FetchChunk { .. } => mutate.as_mut()?(request, response),
+                    _ => Some(response),
+                }));
+        }
+        cluster.requests.clear();
+        wipe_validator(&mut cluster, 3);
+        wait_until_active(&mut cluster, 3);
+        assert_convergence(&mut cluster, 6);
+        let mut fetches = cluster
+            .requests
+            .iter()
+            .filter(|sent| matches!(sent.request, Request::FetchChunk { .. }));
+        assert!(fetches.any(|sent| sent.validator < 2), "{mutation:?}");
+    }
+}
+
+#[test]
+fn download_moves_to_a_newer_checkpoint_when_its_own_is_deleted() {
+    let mut cluster = start_cluster(4, CHUNK_ROWS + 1);
+    add_checkpoints(&mut cluster, 0..4, 2);
+    for node in &mut cluster.nodes[..3] {
+        node.interceptor = Some(Box::new(|request, response| {
+            (!matches!(request, Request::FetchChunk { index: 1, .. })).then_some(response)
+        }));
+    }
+    wipe_validator(&mut cluster, 3);
+    cluster.wait_until(TIMEOUT, |cluster| cluster.get_statistics(3).missing_chunk_count == 1);
+    add_checkpoints(&mut cluster, 0..3, 2);
+    assert_eq!(
+        (cluster.get_status(3).phase, cluster.get_status(3).applied_count),
+        (Phase::Recovering, 0)
+    );
+
+    cluster.nodes.iter_mut().for_each(|node| node.interceptor = None);
+    wait_until_active(&mut cluster, 3);
+    assert_eq!(get_ranks(&mut cluster, 3), (12, 12));
+}
+
+#[test]
+fn false_claim_of_pruning_causes_no_download() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    let cursors = cluster.stop_relay(3);
+    add_checkpoints(&mut cluster, 0..3, 1);
+    cluster.set_mutation(0, PruningMutation);
+    cluster.start_relay(3, &cursors);
+    cluster.run_for(TIMEOUT);
+    assert_convergence(&mut cluster, 3);
+    assert!(
+        !cluster.requests.iter().any(|sent| matches!(sent.request, Request::FetchChunk { .. }))
+    );
+}
+
+#[test]
+fn validator_that_has_every_transfer_of_a_download_installs_nothing() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    let cursors = cluster.stop_relay(3);
+    add_checkpoints(&mut cluster, 0..3, 2);
+    add_records(&mut cluster, 3..4, 6);
+    cluster.start_relay(3, &cursors);
+    cluster.wait_until(TIMEOUT, |cluster| get_ranks(cluster, 3) == (6, 0));
+    add_records(&mut cluster, 0..1, 1);
+    assert_convergence(&mut cluster, 7);
+}
+
+#[test]
+fn recovery_reads_only_the_records_after_the_checkpoint_even_if_nothing_is_pruned() {
+    for history_length in [100, 1000] {
+        let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+        for node in &mut cluster.nodes {
+            node.get_components().maintenance.get_retention().add_consumer("export");
+        }
+        add_records(&mut cluster, 0..4, history_length);
+        add_checkpoints(&mut cluster, 0..4, 4);
+        add_records(&mut cluster, 0..4, 5);
+        cluster.served_counts.clear();
+        wipe_validator(&mut cluster, 3);
+        wait_until_active(&mut cluster, 3);
+        assert_convergence(&mut cluster, history_length + 17);
+        assert_eq!(get_archive_start(&mut cluster, 0), 0);
+        let chains = cluster.requests.iter().map(|sent| match &sent.request {
+            Request::Recover(RecoveryInput::Chain { ids, .. }) => ids.len(),
+            _ => 0,
+        });
+        assert_eq!(chains.max(), Some(5), "after {history_length} records");
+    }
+}

@@ -1,0 +1,180 @@
+//! Receives a checkpoint from the own relay, stores it, and has the ledger install it.
+//!
+//! Workers verify and store the chunks, whose rows stay in memory. The installation is then one long
+//! step, in which nothing else sees the ledger. A validator that proves to have applied the whole
+//! checkpoint skips that step, so only one that lacks transfers ever pauses.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::Context as _;
+use quorumpay_ledger::{InstallationPlan, Ledger};
+use quorumpay_protocol::{
+    ArchivePosition,
+    checkpoint::{Checkpoint, Row, SyncInput, SyncStatus},
+    message::{Rejection, Response},
+};
+
+use super::{checkpoints::drop_on_worker, sync_state::SyncState};
+use crate::machine::{
+    admission::AdmissionPermit,
+    context::Context,
+    job::{Job, JobResult},
+    work::{
+        archives::Archives,
+        download::{DownloadFile, DownloadResult, DownloadStep},
+    },
+};
+
+/// Frees the rows of a download that the relay has given up. One chunk may take a minute.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(120);
+
+struct Download {
+    file: Arc<DownloadFile>,
+    chunks: BTreeMap<u32, Vec<Row>>,
+    /// Whether the ledger included each chunk when it arrived.
+    is_included: bool,
+    is_stored: bool,
+    chunk_time: Duration,
+}
+
+impl Download {
+    fn get_checkpoint(&self) -> Checkpoint {
+        self.file.certificate.checkpoint
+    }
+}
+
+pub(crate) struct CheckpointReceiver {
+    archives: Archives,
+    download: Option<Download>,
+}
+
+impl CheckpointReceiver {
+    pub fn new(archives: Archives) -> Self {
+        Self { archives, download: None }
+    }
+
+    pub fn handle_input(
+        &mut self,
+        context: &mut Context,
+        permit: AdmissionPermit,
+        input: SyncInput,
+    ) {
+        let newest = context.ledger.get_checkpoints().get_newest();
+        if self.download.as_ref().is_some_and(|download| {
+            download.get_checkpoint().get_rank() <= newest
+                || context.now >= download.chunk_time + CHUNK_TIMEOUT
+        }) {
+            drop_on_worker(context, self.download.take());
+        }
+        match (input, &self.download) {
+            (SyncInput::Start(certificate), _) if certificate.checkpoint.get_rank() > newest => {
+                drop_on_worker(context, self.download.take());
+                let (store, network) =
+                    (self.archives.checkpoints.clone(), context.signer.network.clone());
+                start_job(context, permit, move || {
+                    DownloadFile::create(&store, &network, certificate)
+                });
+            }
+            (SyncInput::Chunk(chunk), Some(download)) => {
+                let file = download.file.clone();
+                start_job(context, permit, move || file.insert_chunk(&chunk));
+            }
+            _ => self.send_status(context, permit),
+        }
+    }
+
+    pub fn handle_step(
+        &mut self,
+        context: &mut Context,
+        sync_state: &mut SyncState,
+        permit: AdmissionPermit,
+        result: DownloadResult,
+    ) {
+        let (file, step) = match result {
+            Ok(step) => step,
+            Err(error) => {
+                tracing::warn!("cannot store a checkpoint from the relay: {error:#}");
+                drop_on_worker(context, self.download.take());
+                return self.send_status(context, permit);
+            }
+        };
+        let checkpoint @ Checkpoint { transfer_count, row_count, .. } = file.certificate.checkpoint;
+        match (step, self.download.as_mut().filter(|download| Arc::ptr_eq(&download.file, &file))) {
+            (DownloadStep::Created, _) => {
+                tracing::info!(transfer_count, row_count, "receiving a checkpoint");
+                let download = Download {
+                    file,
+                    chunks: BTreeMap::new(),
+                    is_included: true,
+                    is_stored: false,
+                    chunk_time: context.now,
+                };
+                drop_on_worker(context, self.download.replace(download));
+            }
+            (DownloadStep::InvalidChunk, _) => {
+                return context.outbox.reject_request(context.now, permit, Rejection::InvalidChunk);
+            }
+            (DownloadStep::Chunk(index, rows), Some(download)) => {
+                download.chunk_time = context.now;
+                download.is_included = download.is_included && context.ledger.includes_rows(&rows);
+                // A chunk stands for its share of the missing transfers.
+                let missing_count =
+                    transfer_count.saturating_sub(context.ledger.get_counts().applied_transfers);
+                let share = missing_count / u64::from(checkpoint.get_chunk_count());
+                let age =
+                    context.get_unix_time().saturating_sub(Duration::from_secs(checkpoint.time_s));
+                sync_state.record_catch_up(context.now, age, share.try_into().unwrap_or(u32::MAX));
+                let is_new = download.chunks.insert(index, rows).is_none();
+                if is_new && download.chunks.len() == checkpoint.get_chunk_count() as usize {
+                    let store = self.archives.checkpoints.clone();
+                    return start_job(context, permit, move || file.finish(&store));
+                }
+            }
+            (DownloadStep::Stored, Some(download)) if download.is_included => {
+                context.ledger.record_checkpoint(checkpoint.get_rank(), ArchivePosition::ZERO);
+                drop_on_worker(context, self.download.take());
+            }
+            (DownloadStep::Stored, Some(download)) => download.is_stored = true,
+            (DownloadStep::Chunk(..) | DownloadStep::Stored, None) => {}
+        }
+        self.send_status(context, permit);
+    }
+
+    /// Ends a complete download, and returns the plan for installing it into `ledger`.
+    pub fn take_plan(&mut self, ledger: &Ledger) -> Option<InstallationPlan> {
+        let download = self.download.take_if(|download| download.is_stored)?;
+        let rank = download.get_checkpoint().get_rank();
+        if rank <= ledger.get_checkpoints().get_newest() {
+            return None;
+        }
+        let applied_count = ledger.get_counts().applied_transfers;
+        tracing::info!(transfer_count = rank.0, applied_count, "installing a checkpoint");
+        let plan = ledger.plan_installation(rank, download.chunks.into_values(), |position| {
+            let entry = self.archives.records.read_entry(position.0)?;
+            anyhow::Ok(entry.with_context(|| format!("record {position} is not written"))?.payload)
+        });
+        plan.inspect_err(|error| tracing::error!("cannot install checkpoint {rank}: {error:#}"))
+            .ok()
+    }
+
+    fn send_status(&self, context: &mut Context, permit: AdmissionPermit) {
+        if self.download.as_ref().is_some_and(|download| download.is_stored) {
+            // The installation's snapshot needs a commit with a log entry, and this one changes nothing.
+            context.ledger.record_network_id();
+        }
+        let status = SyncStatus {
+            checkpoint: context.ledger.get_checkpoints().get_newest(),
+            applied_count: context.ledger.get_counts().applied_transfers,
+            target: self.download.as_ref().map(|download| download.get_checkpoint().get_rank()),
+        };
+        context.outbox.queue_reply_after_commit(permit, Response::Sync(status));
+    }
+}
+
+fn start_job(
+    context: &mut Context,
+    permit: AdmissionPermit,
+    work: impl FnOnce() -> DownloadResult + Send + 'static,
+) {
+    context.outbox.start_job(Job::new(permit.class, || JobResult::Download(permit, work())));
+}
