@@ -61,6 +61,8 @@ pub enum Inconsistency {
     UnknownLockSender(Slot),
     #[error("the sender of the lock for {0:?} is already locked")]
     RepeatedLock(Slot),
+    #[error("the archived slot of account {} is invalid", .0.0)]
+    InvalidArchivedSlot(AccountIndex),
     #[error("a deferred record is invalid: {0}")]
     InvalidDeferredRecord(CertificateError),
 }

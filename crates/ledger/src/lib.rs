@@ -52,7 +52,9 @@ pub use crate::{
         change_log::{ArchiveEntry, ChangeLog, Changes, LockArchiveCursor},
         checkpoints::{CheckpointTable, CoveredPrefix, Installation},
         incarnations::IncarnationTable,
-        locks::{LockReader, MAX_RECENT_LOCK_AGE, RecentLock, SlotLocation, TransferLocation},
+        locks::{
+            LockReader, LockedId, MAX_RECENT_LOCK_AGE, RecentLock, SlotLocation, TransferLocation,
+        },
         openings::OpeningAllowance,
     },
     replicated::{AccountStore, ResolvedAccounts},

@@ -6,34 +6,53 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use borsh::BorshDeserialize;
 use quorumpay_protocol::{
     ArchivePosition, Batch, BatchId, LogPosition, NetworkId, Record, SignedTransfer,
-    compact::AccountIndex,
+    codec::get_encoded_length, compact::AccountIndex,
 };
 
 use crate::{
     batch::HashedBatch,
     converter::expand_transfers,
     error::{Inconsistency, LoadError},
-    format::{LogEntry, LoggedLocks, split_record_entry, strip_version},
+    format::{ConflictKind, LogEntry, LoggedLocks, split_record_entry, strip_version},
     ledger::Ledger,
     local::{
         change_log::{ChangeLog, Changes},
         locks::RecentLock,
     },
     replicated::ResolvedTransfer,
-    rules::{ApplyDecision, LockState},
+    rules::ApplyDecision,
     snapshot::{AccountRow, Header, SnapshotItem, read_base_rows},
     table::PREFETCH_GROUP_LENGTH,
 };
 
-/// Lock entries that a replay postpones, because nearly all are released soon: 200 ms of the peak.
-const MAX_POSTPONED_LOCK_ENTRIES: usize = 256;
+/// The bytes of lock entries that a replay postpones, because nearly all are released soon: 200 ms of the peak.
+const MAX_POSTPONED_BYTES: usize = 4 << 20;
+/// Each record searches the postponed entries, so each entry counts as at least this much. The 2,048 that
+/// fit are 200 ms of 5,000 equivocations per second.
+const MIN_POSTPONED_ENTRY_BYTES: usize = 2 << 10;
 /// At 200,000 per second, a counter takes a million years to reach this, and as long to overflow.
 const MAX_COUNTER: u64 = 1 << 63;
+
+/// A conflict depends on the locks before it, so both wait in one queue.
+enum PostponedEntry {
+    Locks(LoggedLocks),
+    Conflict(Vec<SignedTransfer>, ConflictKind),
+}
+
+impl PostponedEntry {
+    fn count_bytes(&self) -> usize {
+        MIN_POSTPONED_ENTRY_BYTES.max(match self {
+            Self::Locks(locks) => locks.transfers.len() + size_of_val(&locks.signatures[..]),
+            Self::Conflict(transfers, _) => get_encoded_length(transfers),
+        })
+    }
+}
 
 /// A ledger that is being loaded. It lacks some locks until [`Self::finish_replay`], so it cannot vote.
 pub struct LedgerLoader {
     ledger: Ledger,
-    postponed_locks: VecDeque<LoggedLocks>,
+    postponed_entries: VecDeque<PostponedEntry>,
+    postponed_bytes: usize,
     /// Those of the snapshot, until its addresses are loaded.
     deferred_records: Vec<Record>,
 }
@@ -41,7 +60,12 @@ pub struct LedgerLoader {
 impl LedgerLoader {
     /// `genesis` is the result of [`Ledger::from_genesis`].
     pub fn new(genesis: Ledger) -> Self {
-        Self { ledger: genesis, postponed_locks: VecDeque::new(), deferred_records: Vec::new() }
+        Self {
+            ledger: genesis,
+            postponed_entries: VecDeque::new(),
+            postponed_bytes: 0,
+            deferred_records: Vec::new(),
+        }
     }
 
     pub fn get_log(&self) -> &ChangeLog {
@@ -80,8 +104,14 @@ impl LedgerLoader {
                 SnapshotItem::Address(account, address) => {
                     accounts.load_address(check_index(account)?, address)?;
                 }
+                SnapshotItem::Format1Slot(account, slot) => {
+                    let slot = slot.to_packed(&local.locks.fingerprint_key);
+                    let slot = slot.ok_or(Inconsistency::InvalidArchivedSlot(account))?;
+                    local.locks.set_archived_slot(accounts, check_index(account)?, slot);
+                }
+                SnapshotItem::FingerprintKey(key) => local.locks.fingerprint_key = key,
                 SnapshotItem::ArchivedSlot(account, slot) => {
-                    local.locks.set_archived_slot(accounts, check_index(account)?, *slot);
+                    local.locks.set_archived_slot(accounts, check_index(account)?, slot);
                 }
                 SnapshotItem::EndOfAccounts => accounts.index_loaded_accounts()?,
                 SnapshotItem::BaseRows(first) => {
@@ -130,7 +160,7 @@ impl LedgerLoader {
     }
 
     pub fn finish_replay(mut self) -> Result<Ledger, LoadError> {
-        self.restore_postponed_locks(0)?;
+        self.restore_postponed_entries(0)?;
         Ok(self.ledger)
     }
 
@@ -164,18 +194,13 @@ impl LedgerLoader {
     fn replay_entry(&mut self, entry: LogEntry) -> Result<(), LoadError> {
         self.ledger.local.log.advance_position(&entry);
         match entry {
-            LogEntry::Lock(locks) => {
-                self.postponed_locks.push_back(locks);
-                self.restore_postponed_locks(MAX_POSTPONED_LOCK_ENTRIES)?;
-            }
+            LogEntry::Lock(locks) => self.postpone_entry(PostponedEntry::Locks(locks))?,
             LogEntry::Apply { batch_id, record } => {
                 self.replay_record(&batch_id, record.into_owned())?
             }
             LogEntry::Defer(record) => self.restore_deferred_record(record)?,
             LogEntry::Conflict { transfers, kind } => {
-                self.restore_postponed_locks(0)?;
-                let Ledger { accounts, local, .. } = &mut self.ledger;
-                local.locks.store_conflict(accounts, &mut local.log, transfers, kind);
+                self.postpone_entry(PostponedEntry::Conflict(transfers, kind))?
             }
             LogEntry::Announcement(announcement) => self.ledger.record_announcement(announcement),
             LogEntry::Recovering(is_recovering) => self.ledger.set_recovering(is_recovering),
@@ -194,7 +219,10 @@ impl LedgerLoader {
     fn replay_record(&mut self, batch_id: &BatchId, payload: Vec<u8>) -> Result<(), LoadError> {
         let (header, compact_transfers) = split_record_entry(&payload)?;
         // The usual lock entry is released as a whole, and then need not even be decoded.
-        self.postponed_locks.retain(|locks| locks.transfers != compact_transfers);
+        let released = self.postponed_entries.iter().rposition(|entry| matches!(entry, PostponedEntry::Locks(locks) if locks.transfers == compact_transfers));
+        if let Some(entry) = released.and_then(|offset| self.postponed_entries.remove(offset)) {
+            self.postponed_bytes -= entry.count_bytes();
+        }
         let ledger = &mut self.ledger;
         let (transfers, resolved_accounts) = expand_transfers(&ledger.accounts, compact_transfers)?;
         for group in resolved_accounts.attach_transfers(&transfers).chunks(PREFETCH_GROUP_LENGTH) {
@@ -214,27 +242,44 @@ impl LedgerLoader {
         Ok(())
     }
 
-    /// Restores all but the last `remaining_count` postponed entries, except for applied slots.
-    fn restore_postponed_locks(&mut self, remaining_count: usize) -> Result<(), LoadError> {
-        while self.postponed_locks.len() > remaining_count
-            && let Some(logged) = self.postponed_locks.pop_front()
+    fn postpone_entry(&mut self, entry: PostponedEntry) -> Result<(), LoadError> {
+        self.postponed_bytes += entry.count_bytes();
+        self.postponed_entries.push_back(entry);
+        self.restore_postponed_entries(MAX_POSTPONED_BYTES)
+    }
+
+    fn restore_postponed_entries(&mut self, remaining_bytes: usize) -> Result<(), LoadError> {
+        while self.postponed_bytes > remaining_bytes
+            && let Some(entry) = self.postponed_entries.pop_front()
         {
-            let accounts = &self.ledger.accounts;
-            let (transfers, resolved_accounts) = expand_transfers(accounts, &logged.transfers)?;
-            let transfers = resolved_accounts.attach_transfers(&transfers);
-            let (mut locked_transfers, mut senders) = (Vec::new(), Vec::new());
-            for (resolved, signature) in transfers.iter().zip(logged.signatures) {
-                let (sender, state) = resolved.read_sender(accounts.get_table());
-                let slot = resolved.transfer.get_slot();
-                if slot.sequence >= state.next_sequence {
-                    senders.push(sender.ok_or(Inconsistency::UnknownLockSender(*slot))?);
-                    let transfer = resolved.transfer.clone();
-                    locked_transfers.push(SignedTransfer { transfer, signature });
+            self.postponed_bytes -= entry.count_bytes();
+            let Ledger { accounts, local, .. } = &mut self.ledger;
+            match entry {
+                PostponedEntry::Locks(logged) => self.restore_logged_locks(logged)?,
+                PostponedEntry::Conflict(transfers, kind) => {
+                    local.locks.restore_conflict(accounts, &mut local.log, &transfers, kind);
                 }
             }
-            self.restore_locks(locked_transfers, &senders)?;
         }
         Ok(())
+    }
+
+    /// Skips the slots that are applied by now.
+    fn restore_logged_locks(&mut self, logged: LoggedLocks) -> Result<(), LoadError> {
+        let accounts = &self.ledger.accounts;
+        let (transfers, resolved_accounts) = expand_transfers(accounts, &logged.transfers)?;
+        let transfers = resolved_accounts.attach_transfers(&transfers);
+        let (mut locked_transfers, mut senders) = (Vec::new(), Vec::new());
+        for (resolved, signature) in transfers.iter().zip(logged.signatures) {
+            let (sender, state) = resolved.read_sender(accounts.get_table());
+            let slot = resolved.transfer.get_slot();
+            if slot.sequence >= state.next_sequence {
+                senders.push(sender.ok_or(Inconsistency::UnknownLockSender(*slot))?);
+                let transfer = resolved.transfer.clone();
+                locked_transfers.push(SignedTransfer { transfer, signature });
+            }
+        }
+        self.restore_locks(locked_transfers, &senders)
     }
 
     /// Locks the next slot of each of `senders` on the corresponding one of `transfers`.
@@ -257,7 +302,7 @@ impl LedgerLoader {
                 locked_at: Duration::ZERO,
                 log_position: LogPosition::ZERO,
             };
-            if local.locks.get_state(accounts, account) != LockState::Unlocked {
+            if local.locks.is_locked(accounts, account) {
                 let slot = *lock.get_transfer().transfer.get_slot();
                 return Err(Inconsistency::RepeatedLock(slot).into());
             }

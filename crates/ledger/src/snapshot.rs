@@ -21,7 +21,7 @@ use crate::{
         change_log::EndPositions,
         checkpoints::CheckpointTable,
         incarnations::IncarnationTable,
-        locks::{ArchivedSlot, LockTable, RecentLock},
+        locks::{FingerprintKey, Format1Slot, LockTable, PackedSlot, RecentLock},
     },
     replicated::{AccountStore, ROWS_PER_STEP, ScanProgress},
     table::{AccountTable, Flag},
@@ -43,10 +43,13 @@ pub enum SnapshotItem {
     Deferred(Box<Record>),
     /// Format 1 only: the address of an account that the genesis lacks.
     Address(AccountIndex, Address),
-    ArchivedSlot(AccountIndex, Box<ArchivedSlot>),
+    Format1Slot(AccountIndex, Box<Format1Slot>),
     /// The rest of the chunk is rows of the base, from this account.
     BaseRows(AccountIndex),
     Checkpoints(Box<CheckpointTable>),
+    /// It precedes the archived slots.
+    FingerprintKey(FingerprintKey),
+    ArchivedSlot(AccountIndex, PackedSlot),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -132,6 +135,7 @@ impl SnapshotWriter {
         let mut chunk = vec![FORMAT_VERSION];
         if let Some(header) = self.header.take() {
             codec::encode_into(&SnapshotItem::Header(header), &mut chunk);
+            codec::encode_into(&SnapshotItem::FingerprintKey(locks.fingerprint_key), &mut chunk);
             codec::encode_into(&SnapshotItem::Checkpoints(self.checkpoints.into()), &mut chunk);
         }
         if write_accounts(accounts, locks, inherited_end, &mut chunk) != ScanProgress::Complete {
@@ -188,9 +192,11 @@ fn write_accounts(
             let row = AccountRow { index_delta, state, last_record: account.get_last_record().0 };
             codec::encode_into(&SnapshotItem::Account(row), chunk);
         }
-        if account.annotations.has_flag(Flag::HasArchivedSlot) {
-            let slot = locks.get_snapshot_slot(index);
-            codec::encode_into(&SnapshotItem::ArchivedSlot(index, slot.into()), chunk);
+        if account.annotations.has_flag(Flag::HasArchivedSlot)
+            && let Some(key) = account.annotations.get_lock_key()
+        {
+            let slot = locks.get_snapshot_slot(index, key);
+            codec::encode_into(&SnapshotItem::ArchivedSlot(index, slot), chunk);
         }
     });
     if progress != ScanProgress::CopiesRemain {

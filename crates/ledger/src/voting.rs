@@ -18,7 +18,7 @@ use crate::{
     },
     replicated::{AccountStore, ResolvedAccounts, ResolvedTransfer},
     rules::{LockState, VoteDecision, decide_vote, precheck_vote},
-    table::PREFETCH_GROUP_LENGTH,
+    table::{Flag, PREFETCH_GROUP_LENGTH},
 };
 
 /// The result of the first pass over a batch.
@@ -62,8 +62,9 @@ fn precheck_resolved(
     let table = accounts.get_table();
     let precheck_transfer = |resolved: &ResolvedTransfer| {
         let (sender, state) = resolved.read_sender(table);
-        let lock_key = sender.and_then(|sender| table[sender].annotations.get_recent_lock_key());
-        precheck_vote(resolved.transfer, &state, lock_key.is_some())
+        let has_recent_lock =
+            sender.is_some_and(|sender| table[sender].annotations.has_flag(Flag::HasRecentLock));
+        precheck_vote(resolved.transfer, &state, has_recent_lock)
     };
     let transfers = batch.transfers.iter().map(|signed| &signed.transfer);
     let mut refusals = Vec::with_capacity(batch.transfers.len());
@@ -96,8 +97,10 @@ pub fn lock_batch(
             accounts.get_table().prefetch(group.filter_map(|resolved| resolved.sender));
         }
         let (sender, state) = resolved.read_sender(accounts.get_table());
-        let lock = sender.map_or(LockState::Unlocked, |sender| locks.get_state(accounts, sender));
-        let decision = decide_vote(resolved.transfer, &hashed.ids[index], &state, &lock);
+        let lock = sender.map_or(LockState::Unlocked, |sender| {
+            locks.get_state(accounts, sender, &hashed.ids[index])
+        });
+        let decision = decide_vote(resolved.transfer, &state, &lock);
         match (precheck.refusals[index], decision) {
             (None, VoteDecision::LockAndAccept) => {
                 let refusal = if precheck.endorsed_indexes.contains(index) {
@@ -159,11 +162,10 @@ pub fn select_new_locks(
     let resolved = resolved_accounts.attach_transfers(reported.iter_transfers());
     let is_new = |index: &usize| match (refusals[*index], resolved[*index].sender) {
         (Some(RefusalReason::Applied | RefusalReason::AppliedEarlier), _) => false,
-        (None, Some(sender)) => match locks.get_state(accounts, sender) {
-            LockState::Unlocked => true,
-            LockState::Locked(id) => id != reported.ids[*index],
-            LockState::Abstaining => false,
-        },
+        (None, Some(sender)) => matches!(
+            locks.get_state(accounts, sender, &reported.ids[*index]),
+            LockState::Unlocked | LockState::LockedOnOther
+        ),
         _ => true,
     };
     let (transfers, ids) = ((0..refusals.len()).filter(is_new))

@@ -1,5 +1,5 @@
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Memo, Output, Sequence, Slot, Transfer, TransferId,
+    AccountState, Address, Amount, Memo, Output, Sequence, Slot, Transfer,
     message::RefusalReason::*,
 };
 
@@ -22,28 +22,27 @@ fn create_transfer(sequence: u64, amounts: &[u64]) -> Transfer {
 
 #[test]
 fn vote_rule_matches_its_decision_table() {
-    let (id, other_id) = (TransferId([1; 32]), TransferId([2; 32]));
     let cases: &[(AccountState, u64, &[u64], LockState, VoteDecision)] = &[
         (SENDER, 5, &[1], Unlocked, LockAndAccept),
         (SENDER, 5, &[60, 40], Unlocked, LockAndAccept),
-        (SENDER, 5, &[100], Locked(id), AcceptAgain),
-        (SENDER, 5, &[1], Locked(other_id), Refuse(Conflict)),
+        (SENDER, 5, &[100], LockedOnSame, AcceptAgain),
+        (SENDER, 5, &[1], LockedOnOther, Refuse(Conflict)),
         (SENDER, 5, &[1], Abstaining, Refuse(Conflict)),
         (SENDER, 5, &[60, 41], Unlocked, Refuse(InsufficientFunds)),
         // An unfunded transfer is no conflict, so it cannot cause an abstention in a recovery.
-        (SENDER, 5, &[101], Locked(other_id), Refuse(InsufficientFunds)),
+        (SENDER, 5, &[101], LockedOnOther, Refuse(InsufficientFunds)),
         (SENDER, 6, &[1], Unlocked, Refuse(SequenceGap)),
-        (SENDER, 6, &[101], Locked(other_id), Refuse(SequenceGap)),
+        (SENDER, 6, &[101], LockedOnOther, Refuse(SequenceGap)),
         (SENDER, u64::MAX, &[1], Unlocked, Refuse(SequenceGap)),
         (SENDER, 4, &[1], Unlocked, Refuse(Applied)),
-        (SENDER, 4, &[101], Locked(other_id), Refuse(Applied)),
+        (SENDER, 4, &[101], LockedOnOther, Refuse(Applied)),
         (SENDER, 3, &[1], Unlocked, Refuse(AppliedEarlier)),
         (NO_ACCOUNT, 0, &[1], Unlocked, Refuse(InsufficientFunds)),
         (NO_ACCOUNT, 1, &[1], Unlocked, Refuse(SequenceGap)),
     ];
     for case @ (sender, sequence, amounts, lock, expected) in cases {
         let transfer = create_transfer(*sequence, amounts);
-        assert_eq!(decide_vote(&transfer, &id, sender, lock), *expected, "{case:?}");
+        assert_eq!(decide_vote(&transfer, sender, lock), *expected, "{case:?}");
     }
 }
 

@@ -2,15 +2,14 @@
 //! the slot is unlocked or locked on the same id, and its signature is valid. Accepting locks the
 //! slot; refusing never does. A sender without an account has the default state.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_protocol::{AccountState, Transfer, TransferId, message::RefusalReason};
+use quorumpay_protocol::{AccountState, Transfer, message::RefusalReason};
 
-/// What a validator may accept for an account's next slot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The state of an account's next slot, relative to the offered transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LockState {
-    #[default]
     Unlocked,
-    Locked(TransferId),
+    LockedOnSame,
+    LockedOnOther,
     /// Recovery found conflicting locks, and this validator may have voted for either.
     Abstaining,
 }
@@ -25,19 +24,14 @@ pub enum VoteDecision {
 
 /// Decides on a `transfer` whose signature is valid. `lock` belongs to the sender's next slot.
 #[inline]
-pub fn decide_vote(
-    transfer: &Transfer,
-    id: &TransferId,
-    sender: &AccountState,
-    lock: &LockState,
-) -> VoteDecision {
+pub fn decide_vote(transfer: &Transfer, sender: &AccountState, lock: &LockState) -> VoteDecision {
     if let Some(reason) = find_account_refusal(transfer, sender) {
         return VoteDecision::Refuse(reason);
     }
     match lock {
         LockState::Unlocked => VoteDecision::LockAndAccept,
-        LockState::Locked(locked_id) if locked_id == id => VoteDecision::AcceptAgain,
-        LockState::Locked(_) | LockState::Abstaining => {
+        LockState::LockedOnSame => VoteDecision::AcceptAgain,
+        LockState::LockedOnOther | LockState::Abstaining => {
             VoteDecision::Refuse(RefusalReason::Conflict)
         }
     }

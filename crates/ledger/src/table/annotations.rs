@@ -15,6 +15,8 @@ pub enum Flag {
     HasProof = 8,
     /// `DeferredSet`: a sender without this flag has no deferred transfer.
     MayHaveDeferred = 16,
+    /// `LockTable`: the next slot has a recent lock.
+    HasRecentLock = 32,
 }
 
 /// Local state that shares the account's cache line, so that reading it costs no second cache miss.
@@ -23,17 +25,17 @@ pub enum Flag {
 #[repr(C)]
 pub struct Annotations {
     flags: u8,
-    /// The key of the account's recent lock plus one, or zero.
-    recent_lock: [u8; 4],
+    /// Zero, or one more than a key: of the archived slot if there is one, and otherwise of the recent lock.
+    lock_key: [u8; 4],
 }
 
 impl Annotations {
-    pub fn get_recent_lock_key(&self) -> Option<usize> {
-        (u32::from_ne_bytes(self.recent_lock) as usize).checked_sub(1)
+    pub fn get_lock_key(&self) -> Option<usize> {
+        (u32::from_ne_bytes(self.lock_key) as usize).checked_sub(1)
     }
 
-    pub fn set_recent_lock_key(&mut self, key: Option<usize>) {
-        self.recent_lock = key.map_or(0, |key| key as u32 + 1).to_ne_bytes();
+    pub fn set_lock_key(&mut self, key: Option<usize>) {
+        self.lock_key = key.map_or(0, |key| key as u32 + 1).to_ne_bytes();
     }
 
     pub fn has_flag(&self, flag: Flag) -> bool {

@@ -5,7 +5,7 @@ use quorumpay_ledger::{
 };
 use quorumpay_protocol::{
     Address, Amount, Network, NetworkFile, SignedTransfer, genesis::write_genesis,
-    testing::TestNetwork,
+    message::RefusalReason, testing::TestNetwork,
 };
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -127,6 +127,46 @@ fn deferred_transfers_are_released_after_restarts_from_snapshots_and_logs() {
         assert_eq!(read_states(&ledger, ACCOUNT_COUNT), model.states, "seed {seed}");
         assert_eq!(ledger.get_counts().deferred_transfers, 0, "seed {seed}");
     }
+}
+
+#[test]
+fn archived_lock_accepts_only_its_transfer_after_restarts_whenever_its_proof_came() {
+    let network = TestNetwork::new(4, &[100; 3]);
+    let [locked, others] = [1, 2]
+        .map(|amount| [0, 1, 2].map(|sender| network.sign_transfer(sender, 0, &[(0, amount)])));
+    let mut ledger = create_ledger(&network);
+    ledger.store_proof(vec![others[0].clone(), locked[0].clone()]);
+    vote_on(&mut ledger, &locked);
+    ledger.store_proof(vec![others[1].clone()]);
+    for _ in 0..3 {
+        ledger.take_changes();
+        ledger = rebuild_ledger(&network, &take_snapshot(&mut ledger, 0), &[]);
+        assert_eq!(vote_on(&mut ledger, &others), [Some(RefusalReason::Conflict); 3]);
+        assert_eq!(vote_on(&mut ledger, &locked), [None; 3]);
+        ledger.archive_old_locks(Duration::MAX);
+        assert_eq!((ledger.get_counts().locks, ledger.get_counts().proofs), (3, 3));
+    }
+    apply_batch(&network, &mut ledger, &others);
+    assert_eq!((ledger.get_counts().locks, ledger.get_counts().proofs), (0, 0));
+}
+
+#[test]
+fn locked_slot_of_a_format_1_snapshot_keeps_its_lock_and_proof() {
+    let network = TestNetwork::new(4, &[100]);
+    let transfers = [1, 2].map(|amount| network.sign_transfer(0, 0, &[(0, amount)]));
+    let mut chunks = take_snapshot(&mut create_ledger(&network), 0);
+    let (tag, account, locked_id) =
+        (6u8, 0u8, Some(transfers[0].transfer.compute_id(network.network.get_id())));
+    chunks[0]
+        .extend(borsh::to_vec(&(tag, account, locked_id, Some(4u64), Some([4u64, 9]))).unwrap());
+
+    let mut ledger = rebuild_ledger(&network, &chunks, &[]);
+    assert_eq!(vote_on(&mut ledger, &transfers), [None, Some(RefusalReason::Conflict)]);
+    let locations = ledger.get_locks().locate_slots(&[*transfers[0].transfer.get_slot()]);
+    assert_eq!(
+        format!("{locations:?}"),
+        "[Open { lock: Some(Archive(4)), proof: Some([Archive(4), Archive(9)]) }]"
+    );
 }
 
 #[test]

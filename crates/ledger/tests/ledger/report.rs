@@ -77,9 +77,11 @@ fn long_run_of_later_locks_does_not_hide_the_locks_behind_it() {
     Vec::from_iter(0..LATER_COUNT).chunks(2000).for_each(|batch| lock_accounts(&mut ledger, batch));
     while ledger.archive_old_locks(Duration::MAX) {}
 
-    let (locks, next) = ledger.get_locks().list_locks(AccountIndex(0), 10, cutoff);
+    let (mut locks, mut next) = ledger.get_locks().list_locks(AccountIndex(0), 10, cutoff);
     assert!(locks.is_empty());
-    let (locks, next) = ledger.get_locks().list_locks(next.unwrap(), 10, cutoff);
+    while locks.is_empty() {
+        (locks, next) = ledger.get_locks().list_locks(next.unwrap(), 10, cutoff);
+    }
     let listed = Vec::from_iter(locks.iter().map(|(account, _)| account.0 as usize));
     assert_eq!((listed, next), (vec![LATER_COUNT, LATER_COUNT + 1], None));
 }

@@ -3,16 +3,19 @@
 //!
 //! Nearly every lock ends within milliseconds, so a **recent** lock only points into its batch. One
 //! that gets old, or meets a conflict, is **archived**: its transfer moves to the lock archive on
-//! disk, and memory keeps the transfer id and the archive position.
+//! disk, and memory keeps 32 bytes: a fingerprint of the transfer id, and the archive positions.
 
+mod archived;
+mod packed;
 mod reader;
 mod recent;
 mod slot;
 mod table;
 
 pub use self::{
+    packed::{Format1Slot, PackedSlot},
     reader::{LockReader, SlotLocation},
     recent::MAX_RECENT_LOCK_AGE,
-    slot::{ArchivedSlot, RecentLock, TransferLocation},
+    slot::{FingerprintKey, LockedId, RecentLock, TransferLocation},
     table::LockTable,
 };

@@ -4,14 +4,17 @@ use std::cmp::Ordering;
 
 use quorumpay_protocol::{
     AccountState, Address, EquivocationProof, LockPosition, LogPosition, Sequence, Slot,
-    TransferId, compact::AccountIndex,
+    compact::AccountIndex,
 };
 
-use super::{slot::TransferLocation, table::LockTable};
-use crate::{replicated::AccountStore, rules::LockState, table::Flag};
+use super::{
+    slot::{LockedId, TransferLocation},
+    table::LockTable,
+};
+use crate::{replicated::AccountStore, table::Flag};
 
-/// Archived slots that one page of locks scans: about 0.3 ms of work.
-const MAX_SCANNED_SLOTS: usize = 1 << 16;
+/// Archived slots that one page of locks scans: about 1 ms of work, at two cache misses each.
+const MAX_SCANNED_SLOTS: usize = 1 << 13;
 
 /// One slot, with the location of each signed transfer that the validator holds for it.
 #[derive(Clone, Debug)]
@@ -68,22 +71,18 @@ impl LockReader<'_> {
         pending.collect()
     }
 
-    /// Returns the `proofs` whose slot is next and has no proof yet, each with the id that the slot
-    /// is locked on.
+    /// Returns the `proofs` whose slot is next and has no proof yet, each with its slot's lock.
     pub fn select_new_proofs(
         &self,
         proofs: Vec<EquivocationProof>,
-    ) -> Vec<(EquivocationProof, Option<TransferId>)> {
+    ) -> Vec<(EquivocationProof, Option<LockedId>)> {
         let senders = self.find_senders(proofs.iter().map(EquivocationProof::get_slot));
         let select_proof = |(proof, sender): (EquivocationProof, Option<AccountIndex>)| {
             let sender = sender.filter(|sender| !self.has_proof(*sender))?;
             if self.accounts.get_table()[sender].get_next_sequence() != proof.get_slot().sequence {
                 return None;
             }
-            match self.locks.get_state(self.accounts, sender) {
-                LockState::Locked(id) => Some((proof, Some(id))),
-                LockState::Unlocked | LockState::Abstaining => Some((proof, None)),
-            }
+            Some((proof, self.locks.get_locked_id(self.accounts, sender)))
         };
         proofs.into_iter().zip(senders).filter_map(select_proof).collect()
     }
@@ -97,18 +96,19 @@ impl LockReader<'_> {
         limit: usize,
         cutoff: LogPosition,
     ) -> (Vec<(AccountIndex, Vec<TransferLocation>)>, Option<AccountIndex>) {
-        let mut archived = self.locks.iter_archived_slots(start);
+        let mut archived = self.locks.iter_archived_accounts(start);
         let mut locks: Vec<_> = (archived.by_ref().take(MAX_SCANNED_SLOTS))
-            .filter(|(_, slot)| slot.state != LockState::Unlocked && slot.log_position <= cutoff)
-            .map(|(account, slot)| match slot.state {
-                LockState::Abstaining => {
-                    (*account, slot.locate_proof().into_iter().flatten().collect())
-                }
-                _ => (*account, slot.locate_lock().into_iter().collect()),
+            .filter_map(|account| {
+                Some((account, self.locks.get_archived_slot(self.accounts, account)?))
+            })
+            .filter(|(_, slot)| slot.is_locked() && slot.log_position <= cutoff)
+            .map(|(account, slot)| match slot.is_abstaining {
+                true => (account, slot.locate_proof().into_iter().flatten().collect()),
+                false => (account, slot.locate_lock().into_iter().collect()),
             })
             .take(limit)
             .collect();
-        let end = archived.next().map(|(account, _)| *account);
+        let end = archived.next();
         let recent = self.locks.iter_recent_locks().filter(|lock| {
             lock.log_position <= cutoff
                 && lock.account >= start

@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     LockPosition, LogPosition, SignedTransfer, TransferId, compact::AccountIndex,
 };
 
-use crate::{batch::HashedBatch, rules::LockState};
+use crate::batch::HashedBatch;
 
 /// A lock that points into its batch.
 #[derive(Clone, Copy, Debug)]
@@ -41,11 +41,47 @@ impl<B: Borrow<Arc<HashedBatch>>> RecentLock<B> {
     }
 }
 
+/// A keyed hash of a transfer id. A sender cannot search for two transfers with one fingerprint, because
+/// the key is secret. With the key, that search takes 2^64 hashes, and deceives only this validator.
+pub type Fingerprint = [u8; 16];
+
+/// Random for each ledger, and stored in its snapshots. No result depends on its value.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct FingerprintKey([u8; 16]);
+
+impl FingerprintKey {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn compute_fingerprint(&self, id: &TransferId) -> Fingerprint {
+        *quorumpay_crypto::sha256(&[&self.0, &id.0]).first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+/// Recognizes the transfer that a slot is locked on, on any thread.
+#[derive(Clone, Copy)]
+pub enum LockedId {
+    Recent(TransferId),
+    Archived(FingerprintKey, Fingerprint),
+}
+
+impl LockedId {
+    #[inline]
+    pub fn matches(&self, id: &TransferId) -> bool {
+        match self {
+            Self::Recent(locked_id) => locked_id == id,
+            Self::Archived(key, fingerprint) => key.compute_fingerprint(id) == *fingerprint,
+        }
+    }
+}
+
 /// The entries of the lock archive that belong to an account's next slot.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ArchivedSlot {
-    /// A recent lock takes precedence over `Unlocked`.
-    pub state: LockState,
+    pub is_abstaining: bool,
+    /// That of the transfer at `entry`.
+    pub fingerprint: Fingerprint,
     /// The archive position of the transfer that was locked.
     pub entry: Option<LockPosition>,
     /// The archive positions of two conflicting transfers. A slot with an abstention always has
@@ -53,13 +89,17 @@ pub struct ArchivedSlot {
     pub proof: Option<[LockPosition; 2]>,
     /// The [`RecentLock::log_position`] before archiving, or 0. It only shortens reports, so it is
     /// not stored.
-    #[borsh(skip)]
     pub log_position: LogPosition,
 }
 
 impl ArchivedSlot {
+    /// Returns false if the slot has only a proof. It may then have a recent lock.
+    pub fn is_locked(&self) -> bool {
+        self.is_abstaining || self.entry.is_some()
+    }
+
     pub fn locate_lock(&self) -> Option<TransferLocation> {
-        self.entry.filter(|_| self.state != LockState::Abstaining).map(TransferLocation::Archive)
+        self.entry.filter(|_| !self.is_abstaining).map(TransferLocation::Archive)
     }
 
     pub fn locate_proof(&self) -> Option<[TransferLocation; 2]> {

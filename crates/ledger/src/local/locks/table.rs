@@ -2,18 +2,22 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumpay_protocol::{NetworkId, SignedTransfer, compact::AccountIndex, compute_transfer_ids};
+use quorumpay_protocol::{
+    LogPosition, NetworkId, SignedTransfer, TransferId, compact::AccountIndex, compute_transfer_ids,
+};
 
 use super::{
+    archived::{AccountSet, ArchivedSlots},
+    packed::PackedSlot,
     recent::RecentLocks,
-    slot::{ArchivedSlot, BorrowedLock},
+    slot::{ArchivedSlot, BorrowedLock, FingerprintKey, LockedId},
 };
 use crate::{
     format::{ConflictKind, LogEntry},
     local::change_log::ChangeLog,
     replicated::AccountStore,
     rules::LockState,
-    table::{Annotations, Flag},
+    table::Flag,
 };
 
 /// The outputs of the locks that one call archives: about a quarter of a millisecond of work.
@@ -23,9 +27,14 @@ const MAX_ARCHIVED_OUTPUTS: usize = 512;
 pub struct LockTable {
     network_id: NetworkId,
     pub(super) recent: RecentLocks,
-    archived: BTreeMap<AccountIndex, ArchivedSlot>,
+    pub fingerprint_key: FingerprintKey,
+    archived: ArchivedSlots,
+    /// The accounts with an archived slot, so that listing them scans no rows.
+    archived_accounts: AccountSet,
+    /// The keys of the recent locks that were taken after their slot's proof, whose key the row holds.
+    displaced_keys: BTreeMap<AccountIndex, usize>,
     /// For a snapshot in progress: the earlier value of each archived slot that has changed.
-    snapshot_copies: BTreeMap<AccountIndex, ArchivedSlot>,
+    snapshot_copies: BTreeMap<AccountIndex, PackedSlot>,
     /// The number of archived slots that are not unlocked.
     archived_lock_count: u64,
     proof_count: u64,
@@ -36,7 +45,10 @@ impl LockTable {
         Self {
             network_id,
             recent: RecentLocks::default(),
-            archived: BTreeMap::new(),
+            fingerprint_key: FingerprintKey::generate(),
+            archived: ArchivedSlots::default(),
+            archived_accounts: AccountSet::default(),
+            displaced_keys: BTreeMap::new(),
             snapshot_copies: BTreeMap::new(),
             archived_lock_count: 0,
             proof_count: 0,
@@ -55,12 +67,12 @@ impl LockTable {
         self.recent.iter()
     }
 
-    /// Iterates over the archived slots in account order, from `start`.
-    pub fn iter_archived_slots(
+    /// Iterates over the accounts with an archived slot in order, from `start`.
+    pub fn iter_archived_accounts(
         &self,
         start: AccountIndex,
-    ) -> impl Iterator<Item = (&AccountIndex, &ArchivedSlot)> {
-        self.archived.range(start..)
+    ) -> impl Iterator<Item = AccountIndex> {
+        self.archived_accounts.iter_from(start)
     }
 
     #[inline]
@@ -69,7 +81,14 @@ impl LockTable {
         accounts: &AccountStore,
         account: AccountIndex,
     ) -> Option<BorrowedLock<'_>> {
-        accounts.get_annotations(account).get_recent_lock_key().map(|key| self.recent.get_lock(key))
+        let annotations = accounts.get_annotations(account);
+        if !annotations.has_flag(Flag::HasRecentLock) {
+            return None;
+        }
+        Some(self.recent.get_lock(match annotations.has_flag(Flag::HasArchivedSlot) {
+            true => self.displaced_keys[&account],
+            false => annotations.get_lock_key()?,
+        }))
     }
 
     #[inline]
@@ -77,17 +96,44 @@ impl LockTable {
         &self,
         accounts: &AccountStore,
         account: AccountIndex,
-    ) -> Option<&ArchivedSlot> {
-        let is_archived = accounts.get_annotations(account).has_flag(Flag::HasArchivedSlot);
-        is_archived.then(|| &self.archived[&account])
+    ) -> Option<ArchivedSlot> {
+        Some(self.archived.get_slot(get_archived_key(accounts, account)?).unpack())
     }
 
     #[inline]
-    pub fn get_state(&self, accounts: &AccountStore, account: AccountIndex) -> LockState {
-        if let Some(lock) = self.get_recent_lock(accounts, account) {
-            return LockState::Locked(lock.get_id());
+    pub fn is_locked(&self, accounts: &AccountStore, account: AccountIndex) -> bool {
+        accounts.get_annotations(account).has_flag(Flag::HasRecentLock)
+            || self.get_archived_slot(accounts, account).is_some_and(|slot| slot.is_locked())
+    }
+
+    /// Returns the state of the next slot of `account`, for a vote on the transfer `id`.
+    #[inline]
+    pub fn get_state(
+        &self,
+        accounts: &AccountStore,
+        account: AccountIndex,
+        id: &TransferId,
+    ) -> LockState {
+        if !self.is_locked(accounts, account) {
+            return LockState::Unlocked;
         }
-        self.get_archived_slot(accounts, account).map_or(LockState::Unlocked, |slot| slot.state)
+        match self.get_locked_id(accounts, account) {
+            Some(locked_id) if locked_id.matches(id) => LockState::LockedOnSame,
+            Some(_) => LockState::LockedOnOther,
+            None => LockState::Abstaining,
+        }
+    }
+
+    pub fn get_locked_id(
+        &self,
+        accounts: &AccountStore,
+        account: AccountIndex,
+    ) -> Option<LockedId> {
+        if let Some(lock) = self.get_recent_lock(accounts, account) {
+            return Some(LockedId::Recent(lock.get_id()));
+        }
+        let slot = self.get_archived_slot(accounts, account)?;
+        slot.locate_lock().map(|_| LockedId::Archived(self.fingerprint_key, slot.fingerprint))
     }
 
     /// Locks the next slot of `lock.account`. The caller logs the lock.
@@ -98,19 +144,23 @@ impl LockTable {
     pub fn insert_lock(&mut self, accounts: &mut AccountStore, lock: BorrowedLock) {
         let account = lock.account;
         assert!(
-            matches!(self.get_state(accounts, account), LockState::Unlocked),
+            !self.is_locked(accounts, account),
             "the next slot of {account:?} is already locked"
         );
-        accounts
-            .get_annotations_mut(account)
-            .set_recent_lock_key(Some(self.recent.insert_lock(lock)));
+        let (annotations, key) =
+            (accounts.get_annotations_mut(account), self.recent.insert_lock(lock));
+        annotations.set_flag(Flag::HasRecentLock);
+        match annotations.has_flag(Flag::HasArchivedSlot) {
+            true => _ = self.displaced_keys.insert(account, key),
+            false => annotations.set_lock_key(Some(key)),
+        }
     }
 
     /// Removes the lock, proof and abstention of the slot of `account` that is being applied.
     #[inline]
     pub fn clear_slot(&mut self, accounts: &mut AccountStore, account: AccountIndex) {
+        self.remove_recent_lock(accounts, account);
         let annotations = accounts.get_annotations_mut(account);
-        self.remove_recent_lock(annotations);
         annotations.clear_flag(Flag::MayBeStale);
         if annotations.has_flag(Flag::HasArchivedSlot) {
             self.remove_archived_slot(accounts, account);
@@ -119,10 +169,12 @@ impl LockTable {
 
     /// Flags each account that is locked now and has no proof as [`Flag::MayBeStale`].
     pub fn withhold_locked_accounts(&self, accounts: &mut AccountStore) {
-        let archived = self.archived.iter().filter(|(_, slot)| slot.proof.is_none());
         let recent = self.iter_recent_locks().map(|lock| lock.account);
-        for account in archived.map(|(account, _)| *account).chain(recent) {
-            accounts.get_annotations_mut(account).set_flag(Flag::MayBeStale);
+        for account in self.iter_archived_accounts(AccountIndex(0)).chain(recent) {
+            let annotations = accounts.get_annotations_mut(account);
+            if !annotations.has_flag(Flag::HasProof) {
+                annotations.set_flag(Flag::MayBeStale);
+            }
         }
     }
 
@@ -156,58 +208,82 @@ impl LockTable {
         transfers: Vec<SignedTransfer>,
         kind: ConflictKind,
     ) {
-        let Some(slot) = transfers.first().map(|signed| signed.transfer.get_slot()) else { return };
-        let Some(account) = accounts.get_table().find(&slot.sender) else { return };
+        if self.restore_conflict(accounts, log, &transfers, kind) {
+            log.append_entry(&LogEntry::Conflict { transfers, kind });
+        }
+    }
+
+    /// [`Self::store_conflict`] without its log entry. Returns whether it has changed the slot.
+    pub fn restore_conflict(
+        &mut self,
+        accounts: &mut AccountStore,
+        log: &mut ChangeLog,
+        transfers: &[SignedTransfer],
+        kind: ConflictKind,
+    ) -> bool {
+        let Some(slot) = transfers.first().map(|signed| signed.transfer.get_slot()) else {
+            return false;
+        };
+        let Some(account) = accounts.get_table().find(&slot.sender) else { return false };
         // A report holds the proof of an abstention instead of the lock, and its receiver ignores
         // unfunded transfers. So an abstention replaces an earlier proof, which anyone can submit.
-        let is_known = |archived: &ArchivedSlot| match kind {
-            ConflictKind::Abstention => archived.state == LockState::Abstaining,
+        let is_known = |archived: ArchivedSlot| match kind {
+            ConflictKind::Abstention => archived.is_abstaining,
             ConflictKind::Proof => archived.proof.is_some(),
         };
         if accounts.get_table()[account].get_next_sequence() != slot.sequence
             || self.get_archived_slot(accounts, account).is_some_and(is_known)
         {
-            return;
+            return false;
         }
         self.archive_recent_lock(accounts, log, account);
-        let mut archived = self.get_archived_slot(accounts, account).copied().unwrap_or_default();
+        let mut archived = self.get_archived_slot(accounts, account).unwrap_or_default();
         let ids =
             compute_transfer_ids(&self.network_id, transfers.iter().map(|signed| &signed.transfer));
         let mut entries = Vec::from_iter(archived.entry);
-        for (id, transfer) in ids.into_iter().zip(&transfers) {
-            if entries.len() < 2 && archived.state != LockState::Locked(id) {
+        for (id, transfer) in ids.into_iter().zip(transfers) {
+            if entries.len() < 2
+                && self.get_state(accounts, account, &id) != LockState::LockedOnSame
+            {
                 entries.push(log.archive_transfer(id, transfer));
             }
         }
         archived.proof = entries.try_into().ok();
-        if kind == ConflictKind::Abstention {
-            archived.state = LockState::Abstaining;
-        }
-        self.set_archived_slot(accounts, account, archived);
-        log.append_entry(&LogEntry::Conflict { transfers, kind });
+        archived.is_abstaining |= kind == ConflictKind::Abstention;
+        self.set_archived_slot(accounts, account, pack_slot(&archived));
+        true
     }
 
     pub fn set_archived_slot(
         &mut self,
         accounts: &mut AccountStore,
         account: AccountIndex,
-        slot: ArchivedSlot,
+        packed: PackedSlot,
     ) {
         self.remove_archived_slot(accounts, account);
-        let annotations = accounts.get_annotations_mut(account);
+        self.archived_accounts.insert(account);
+        let (annotations, slot) = (accounts.get_annotations_mut(account), packed.unpack());
+        if let Some(recent_key) = annotations.get_lock_key() {
+            self.displaced_keys.insert(account, recent_key);
+        }
+        annotations.set_lock_key(Some(self.archived.insert_slot(packed)));
         annotations.set_flag(Flag::HasArchivedSlot);
         if slot.proof.is_some() {
             annotations.set_flag(Flag::HasProof);
             self.proof_count += 1;
         }
-        self.archived_lock_count += u64::from(slot.state != LockState::Unlocked);
-        self.archived.insert(account, slot);
+        self.archived_lock_count += u64::from(slot.is_locked());
     }
 
     /// Returns the archived slot that `account` had at the start of the snapshot in progress. The
-    /// scan is visiting its row, and that row has [`Flag::HasArchivedSlot`].
-    pub fn get_snapshot_slot(&self, account: AccountIndex) -> ArchivedSlot {
-        *self.snapshot_copies.get(&account).unwrap_or_else(|| &self.archived[&account])
+    /// scan is visiting its row, and that row has [`Flag::HasArchivedSlot`] and `key`.
+    pub fn get_snapshot_slot(&self, account: AccountIndex, key: usize) -> PackedSlot {
+        let packed = self
+            .snapshot_copies
+            .get(&account)
+            .copied()
+            .unwrap_or_else(|| self.archived.get_slot(key));
+        pack_slot(&ArchivedSlot { log_position: LogPosition::ZERO, ..packed.unpack() })
     }
 
     /// Frees the copies, once the scan has visited every row that has changed.
@@ -218,23 +294,34 @@ impl LockTable {
     /// Every change to an archived slot starts here. A snapshot stores the slot beside its account,
     /// so a snapshot in progress gets a copy of both.
     fn remove_archived_slot(&mut self, accounts: &mut AccountStore, account: AccountIndex) {
+        let key = get_archived_key(accounts, account);
         let annotations = &mut accounts.get_account_mut(account).annotations;
+        let Some(key) = key else { return };
+        annotations.set_lock_key(None);
         annotations.clear_flag(Flag::HasArchivedSlot);
         annotations.clear_flag(Flag::HasProof);
-        let Some(slot) = self.archived.remove(&account) else { return };
-        self.archived_lock_count -= u64::from(slot.state != LockState::Unlocked);
-        self.proof_count -= u64::from(slot.proof.is_some());
+        self.archived_accounts.remove(account);
+        let packed = self.archived.remove_slot(key);
+        self.archived_lock_count -= u64::from(packed.unpack().is_locked());
+        self.proof_count -= u64::from(packed.unpack().proof.is_some());
         if accounts.is_scanning() {
-            self.snapshot_copies.entry(account).or_insert(slot);
+            self.snapshot_copies.entry(account).or_insert(packed);
         }
     }
 
     #[inline]
-    fn remove_recent_lock(&mut self, annotations: &mut Annotations) {
-        if let Some(key) = annotations.get_recent_lock_key() {
-            annotations.set_recent_lock_key(None);
-            self.recent.remove_lock(key);
+    fn remove_recent_lock(&mut self, accounts: &mut AccountStore, account: AccountIndex) {
+        let annotations = accounts.get_annotations_mut(account);
+        if !annotations.has_flag(Flag::HasRecentLock) {
+            return;
         }
+        annotations.clear_flag(Flag::HasRecentLock);
+        let mut key = annotations.get_lock_key();
+        match annotations.has_flag(Flag::HasArchivedSlot) {
+            true => key = self.displaced_keys.remove(&account),
+            false => annotations.set_lock_key(None),
+        }
+        self.recent.remove_lock(key.expect("a recent lock has a key"));
     }
 
     fn archive_recent_lock(
@@ -247,13 +334,25 @@ impl LockTable {
             return;
         };
         let slot = ArchivedSlot {
-            state: LockState::Locked(lock.get_id()),
+            is_abstaining: false,
+            fingerprint: self.fingerprint_key.compute_fingerprint(&lock.get_id()),
             entry: Some(log.archive_transfer(lock.get_id(), lock.get_transfer())),
             // A slot that was archived while unlocked holds a proof, which stays as it is.
             proof: self.get_archived_slot(accounts, account).and_then(|slot| slot.proof),
             log_position: lock.log_position,
         };
-        self.remove_recent_lock(accounts.get_annotations_mut(account));
-        self.set_archived_slot(accounts, account, slot);
+        self.remove_recent_lock(accounts, account);
+        self.set_archived_slot(accounts, account, pack_slot(&slot));
     }
+}
+
+#[inline]
+fn get_archived_key(accounts: &AccountStore, account: AccountIndex) -> Option<usize> {
+    let annotations = accounts.get_annotations(account);
+    annotations.get_lock_key().filter(|_| annotations.has_flag(Flag::HasArchivedSlot))
+}
+
+fn pack_slot(slot: &ArchivedSlot) -> PackedSlot {
+    PackedSlot::new(slot)
+        .expect("the table archives a proof after the lock, or as consecutive entries")
 }
