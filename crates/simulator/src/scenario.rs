@@ -92,8 +92,10 @@ impl Scenario {
         // The transfers of a directed attack pay no fee, and must be locked where its script puts them.
         let opening_fee = Amount(if is_directed { 0 } else { random.draw_item(&[0, 10]) });
         let fee_account = random.draw_item(&[WALLET_ACCOUNTS.start, ACCOUNT_COUNT - 1]);
-        let TestNetwork { network, validator_keys, genesis } =
-            test.with_opening_fee(opening_fee, fee_account);
+        let TestNetwork { network, validator_keys, genesis } = test.with_opening_fee(
+            opening_fee,
+            fee_account + if fee_account < GENESIS_ACCOUNT_COUNT { 0 } else { dormant_count },
+        );
         let mut compromised =
             random.draw_items(&Vec::from_iter(0..validator_count), validator_count);
         let uncompromised = compromised.split_off(max_faulty);
