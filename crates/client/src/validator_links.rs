@@ -12,7 +12,7 @@ use quorumpay_transport::{
 
 use crate::{
     VALIDATOR_OPTIONS,
-    driver::{Driver, RequestFrame},
+    driver::{Driver, FrameKind, RequestFrame},
 };
 
 /// Events handled between two polls, so that a flood cannot delay the timers.
@@ -76,8 +76,11 @@ impl ValidatorLinks {
 
     pub fn send_frames(&self, frames: impl IntoIterator<Item = RequestFrame>) {
         for frame in frames {
-            let try_send =
-                if frame.is_urgent { FrameSender::try_send_urgent } else { FrameSender::try_send };
+            let try_send = if frame.kind == FrameKind::Status {
+                FrameSender::try_send_urgent
+            } else {
+                FrameSender::try_send
+            };
             // A closed connection is reported by its event.
             for sender in
                 frame.validators.iter().filter_map(|index| self.links.get_sender(index.into()))

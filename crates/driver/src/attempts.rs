@@ -3,16 +3,19 @@
 
 use std::{collections::hash_map::Entry, time::Duration};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use quorumpay_protocol::TransferId;
 use smallvec::SmallVec;
 
 use crate::{
     CertifiedTransfer, Outcome, PendingReason, Reply, candidate::Candidate, context::Context,
+    peers::REQUEST_LIFETIME,
 };
 
 /// The shortest time between two scans for expired submitters: 1% of a gateway's timeout.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(20);
+/// Eight times the largest default window, in 16 MB.
+const MAX_OVERDUE_TRANSFERS: usize = 1 << 19;
 
 /// One submission of a transfer.
 pub struct Submitter<T> {
@@ -56,11 +59,24 @@ pub struct Attempts<T> {
     attempts: HashMap<TransferId, Attempt<T>>,
     /// No deadline is more than [`MIN_SCAN_INTERVAL`] earlier.
     scan_time: Option<Duration>,
+    /// The transfers whose submitter was told to resend them while their votes were still being collected.
+    overdue: HashSet<TransferId>,
+    overdue_expiry_time: Duration,
 }
 
 impl<T: Clone> Attempts<T> {
     pub fn new() -> Self {
-        Self { attempts: HashMap::default(), scan_time: None }
+        Self {
+            attempts: HashMap::default(),
+            scan_time: None,
+            overdue: HashSet::default(),
+            overdue_expiry_time: Duration::ZERO,
+        }
+    }
+
+    /// Returns true once for each time that the transfer was overdue.
+    pub fn take_overdue(&mut self, compute_id: impl FnOnce() -> TransferId) -> bool {
+        !self.overdue.is_empty() && self.overdue.remove(&compute_id())
     }
 
     /// Returns whether that has started an attempt, instead of joining one.
@@ -119,6 +135,7 @@ impl<T: Clone> Attempts<T> {
         id: &TransferId,
         outcome: Outcome<CertifiedTransfer>,
     ) {
+        self.overdue.remove(id);
         for submitter in self.take_submitters(id) {
             context.send_reply(submitter.tag, Reply::Outcome(outcome.clone()));
         }
@@ -126,6 +143,9 @@ impl<T: Clone> Attempts<T> {
 
     /// Answers the submitters whose deadline has passed, and returns the attempts that end with that.
     pub fn poll_deadlines(&mut self, context: &mut Context<T>) -> Vec<TransferId> {
+        if self.overdue.capacity() > 0 && context.get_time() >= self.overdue_expiry_time {
+            self.overdue = HashSet::default();
+        }
         self.scan_time.take_if(|_| self.attempts.is_empty());
         if !self.scan_time.is_some_and(|time| context.timer.poll_deadline(time)) {
             return Vec::new();
@@ -133,6 +153,10 @@ impl<T: Clone> Attempts<T> {
         let (now, mut expired, mut ended) = (context.get_time(), Vec::new(), Vec::new());
         self.attempts.retain(|id, attempt| {
             let count = attempt.submitters.partition_point(|submitter| submitter.deadline <= now);
+            if count > 0 && !attempt.is_refused && self.overdue.len() < MAX_OVERDUE_TRANSFERS {
+                self.overdue.insert(*id);
+                self.overdue_expiry_time = now + REQUEST_LIFETIME;
+            }
             let submitters = attempt.submitters.drain(..count);
             expired.extend(submitters.map(|submitter| (*id, submitter, attempt.pending_reason)));
             let has_ended =

@@ -18,8 +18,8 @@ pub struct DriverConfig {
     /// transfer, which save each voter a third of its signature check. Turn it on where bytes
     /// cost less than CPU time (journal/signature-verification.md).
     pub coordinate_hints: bool,
-    /// Whether vote requests truncate the addresses of existing accounts, which saves a quarter of their
-    /// bytes. Gateways turn it on; a wallet has no use for its cache of 8 MB (journal/address-prefixes.md).
+    /// Whether vote requests truncate the addresses of existing accounts, which saves a third of their
+    /// bytes. Gateways turn it on; a wallet would only risk a round trip (journal/address-prefixes.md).
     pub truncates_addresses: bool,
     /// Whether the driver requests each validator's status periodically, for
     /// [`Driver::get_active_validators`](crate::Driver::get_active_validators) and the base latency.

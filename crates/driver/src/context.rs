@@ -53,7 +53,7 @@ impl<T> Context<T> {
     /// Sends `request`, and charges it to the window of each of `validators`.
     pub fn send_request(&mut self, validators: ValidatorSet, request: &EncodedRequest) {
         self.peers.record_request(self.timer.now, validators, request);
-        self.push_frame(validators, request, false);
+        self.push_frame(validators, request);
     }
 
     /// Sends a status request to each validator for which one is due. These bypass the windows.
@@ -61,7 +61,7 @@ impl<T> Context<T> {
         let validators = self.peers.poll_statuses(&mut self.timer);
         if !validators.is_empty() {
             let request = self.encode_request(Component::Status, Request::GetStatus);
-            self.push_frame(validators, &request, true);
+            self.push_frame(validators, &request);
         }
     }
 
@@ -74,10 +74,10 @@ impl<T> Context<T> {
         self.output.completions.push(Completion { tag, reply });
     }
 
-    fn push_frame(&mut self, validators: ValidatorSet, request: &EncodedRequest, is_urgent: bool) {
+    fn push_frame(&mut self, validators: ValidatorSet, request: &EncodedRequest) {
         if !validators.is_empty() {
             let bytes = request.bytes.clone();
-            self.output.frames.push(RequestFrame { validators, bytes, is_urgent });
+            self.output.frames.push(RequestFrame { validators, bytes, kind: request.kind });
         }
     }
 }

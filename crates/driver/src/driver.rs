@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Network, ValidatorIndex, codec,
+    Network, Transfer, ValidatorIndex, codec,
     message::{Envelope, Request, Response},
 };
 use quorumpay_sansio::Timer;
@@ -49,7 +49,7 @@ impl<T: Clone> Driver<T> {
             context: Context::new(
                 network,
                 peers,
-                config.truncates_addresses.then(|| PrefixPolicy::new(seed)),
+                config.truncates_addresses.then(PrefixPolicy::default),
             ),
         }
     }
@@ -173,6 +173,12 @@ impl<T: Clone> Driver<T> {
     /// for them. It excludes those that more than f validators have refused.
     pub fn get_open_bytes(&self, class: TransferClass) -> usize {
         self.transfers.voting.get_open_bytes(class)
+    }
+
+    /// Returns true once after `transfer` was answered with `pending` only because its votes were late.
+    /// Submitting it again then joins its attempt or finds its certificate, and is no new work.
+    pub fn take_overdue(&mut self, transfer: &Transfer) -> bool {
+        self.transfers.attempts.take_overdue(|| transfer.compute_id(self.context.network.get_id()))
     }
 
     /// Returns the time from which a poll sends the submitted transfers.

@@ -47,7 +47,7 @@ pub use driver::Driver;
 pub use operation::{
     Operation, VerifiedOperation, build_read_request, check_address_count, verify_operations,
 };
-pub use output::{BatchStatistics, DriverOutput, RecordStatistics, RequestFrame};
+pub use output::{BatchStatistics, DriverOutput, FrameKind, RecordStatistics, RequestFrame};
 pub use rate_window::RateWindow;
 pub use reads::compute_medians;
 pub use reply::{

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumpay_protocol::ValidatorIndex;
+use quorumpay_protocol::{ValidatorIndex, message::Request};
 
 use crate::{Completion, ValidatorSet};
 
@@ -13,9 +13,31 @@ use crate::{Completion, ValidatorSet};
 pub struct RequestFrame {
     pub validators: ValidatorSet,
     pub bytes: Bytes,
-    /// Whether the frame may overtake earlier ones. Otherwise a status request would report the
-    /// queue of a saturated link as a long route, and the windows would grow with that queue.
-    pub is_urgent: bool,
+    pub kind: FrameKind,
+}
+
+/// What the sender of a frame may do about its order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameKind {
+    /// It overtakes earlier frames. Otherwise it would report the queue of a saturated link as a long
+    /// route, and the windows would grow with that queue.
+    Status,
+    /// The votes on a batch that its recipients have. It may wait for the next [`Self::Batch`].
+    Certificate,
+    /// Transfers, which may depend on any earlier certificate.
+    Batch,
+    Other,
+}
+
+impl FrameKind {
+    pub(crate) fn classify_request(request: &Request) -> Self {
+        match request {
+            Request::GetStatus => Self::Status,
+            Request::Certify(_) => Self::Certificate,
+            _ if request.get_batch().is_some() => Self::Batch,
+            _ => Self::Other,
+        }
+    }
 }
 
 /// One batch whose voting has ended.

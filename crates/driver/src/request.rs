@@ -7,6 +7,8 @@ use quorumpay_protocol::{
     message::{Envelope, Request},
 };
 
+use crate::FrameKind;
+
 /// The sender of a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Component {
@@ -45,6 +47,7 @@ impl Component {
 pub struct EncodedRequest {
     pub id: u64,
     pub class: RequestClass,
+    pub kind: FrameKind,
     /// Its share of a validator's window.
     pub cost: usize,
     pub bytes: Bytes,
@@ -55,6 +58,7 @@ impl EncodedRequest {
         let envelope = Envelope { id, body };
         let bytes = Bytes::from(codec::encode(&envelope));
         let cost = compute_request_cost(&envelope.body, bytes.len());
-        Self { id, class: envelope.body.get_class(), cost, bytes }
+        let kind = FrameKind::classify_request(&envelope.body);
+        Self { id, class: envelope.body.get_class(), kind, cost, bytes }
     }
 }

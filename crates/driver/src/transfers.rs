@@ -30,7 +30,7 @@ const MAX_SHED_LOOKUPS: NonZeroUsize = NonZeroUsize::new(1 << 15).unwrap();
 const RETRY_BUDGET: Budget = Budget::new(1000, 1000);
 
 pub struct Transfers<T> {
-    attempts: Attempts<T>,
+    pub attempts: Attempts<T>,
     cache: FinalCache,
     /// Transfers whose slot is applied and whose lookup was shed, each with the validators left to ask.
     /// A resubmission skips the vote, so shedding it again costs no validator anything.
@@ -137,9 +137,6 @@ impl<T: Clone> Transfers<T> {
         holders: ValidatorSet,
     ) {
         self.cache.insert_record(&record);
-        if let Some(policy) = &mut context.prefix_policy {
-            policy.record_certified(context.timer.now, &record.record.transfers);
-        }
         self.retry_budget.deposit_cost(record.ids.len() / WORK_PER_RETRY);
         context.output.completions.reserve(record.ids.len());
         let mut spendable = Vec::new();

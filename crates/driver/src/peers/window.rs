@@ -14,8 +14,8 @@ use quorumpay_sansio::Backoff;
 
 use crate::rate_window::{QUEUEING_ALLOWANCE, RateWindow};
 
-/// For a validator that has not been asked recently: one batch at the peak, or 15 of the smallest.
-const MIN_BATCH_WINDOW: usize = 32 << 10;
+/// For a validator that has not been asked recently: one batch at the peak, or 8 of the smallest.
+const MIN_BATCH_WINDOW: usize = 16 << 10;
 /// Lookups come in bursts, such as 120 from one batch after a gateway has failed.
 const MIN_QUERY_WINDOW: usize = 256 << 10;
 /// The pause after a rejection: from one batching delay, to the rate of probes.
@@ -28,6 +28,10 @@ pub const CERTIFICATE_BACKOFF: Backoff =
 pub const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 /// So does one that a request sent this much later has overtaken.
 const MAX_REORDERING: Duration = Duration::from_secs(4);
+/// A validator has a backlog if its latency exceeds its round trip by this much, the longest usual pause.
+const BACKLOG_DELAY: Duration = Duration::from_millis(100);
+/// Two queueing allowances, so that the next obsolete vote of a full queue comes in time to renew it.
+const BYPASS_DURATION: Duration = QUEUEING_ALLOWANCE.saturating_mul(2);
 /// A validator that is left out gets one request in this interval: a tenth of the batches at most.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Assumed until the first response: a round trip and a sync within one region.
@@ -79,9 +83,10 @@ pub struct Window {
     /// a time.
     failure_count: u32,
     resume_time: Duration,
-    /// Set by a response that had waited in a queue, and was no longer needed. Until this time the window is
-    /// two requests, so that the validator has no backlog when it is needed again.
+    /// Set by a response that had waited in a queue, and was no longer needed. Until this time, a validator
+    /// with a backlog gets one request at a time, so that it has none when it is needed again.
     bypassed_until: Duration,
+    backlog_latency: Duration,
 }
 
 impl Window {
@@ -96,6 +101,7 @@ impl Window {
             failure_count: 0,
             resume_time: Duration::ZERO,
             bypassed_until: Duration::ZERO,
+            backlog_latency: BACKLOG_DELAY,
         }
     }
 
@@ -113,7 +119,9 @@ impl Window {
 
     pub fn is_available(&self, now: Duration) -> bool {
         let may_follow = !self.is_failing() || self.requests.is_empty() || self.is_probe_due(now);
-        let has_backlog = now < self.bypassed_until && self.requests.len() >= 2;
+        let has_backlog = now < self.bypassed_until
+            && !self.requests.is_empty()
+            && self.estimate_latency(now) > self.backlog_latency;
         now >= self.resume_time && may_follow && !has_backlog && !self.is_full(now)
     }
 
@@ -171,8 +179,9 @@ impl Window {
         if matches!(kind, ResponseKind::Useful | ResponseKind::Obsolete) {
             let latency = now.saturating_sub(request.send_time);
             let round_trip = round_trip.unwrap_or(latency);
-            if kind == ResponseKind::Obsolete && latency > round_trip + QUEUEING_ALLOWANCE / 2 {
-                self.bypassed_until = now + QUEUEING_ALLOWANCE;
+            self.backlog_latency = round_trip + BACKLOG_DELAY;
+            if kind == ResponseKind::Obsolete && latency > self.backlog_latency {
+                self.bypassed_until = now + BYPASS_DURATION;
             }
             self.earned_window.record_completion(now, request.cost, round_trip);
             self.failure_count = 0;

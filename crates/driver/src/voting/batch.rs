@@ -25,6 +25,7 @@ use crate::{
     candidate::{Candidate, OpenBytes},
     context::Context,
     peers::{REQUEST_COST_IN_TRANSFERS, REQUEST_LIFETIME},
+    prefixes::Form,
     request::EncodedRequest,
     round::{RETRY_BACKOFF, RetryTimer, Round},
 };
@@ -139,7 +140,11 @@ impl OpenBatch {
 
     /// Handles an unresolved prefix. Returns whether the request stays open, and is resent in full.
     pub fn handle_miss<T>(&mut self, context: &mut Context<T>, validator: ValidatorIndex) -> bool {
-        if self.partial_requests.contains_key(&validator) || !self.request.record_miss(validator) {
+        let form = self.request.record_miss(validator);
+        if let Some(policy) = &mut context.prefix_policy {
+            policy.record_miss(context.timer.now, validator, form);
+        }
+        if self.partial_requests.contains_key(&validator) || form == Form::Full {
             context.peers.record_forgery(validator);
             return false;
         }

@@ -111,14 +111,11 @@ impl Voting {
         request_id: u64,
         response: Response,
     ) {
-        if matches!(response, Response::Rejected(Rejection::UnresolvedPrefix)) {
-            if let Some(policy) = &mut context.prefix_policy {
-                policy.record_miss(context.timer.now, validator);
-            }
-            let batch = self.batches.get_mut(&request_id);
-            if batch.is_some_and(|batch| batch.handle_miss(context, validator)) {
-                return;
-            }
+        if matches!(response, Response::Rejected(Rejection::UnresolvedPrefix))
+            && let Some(batch) = self.batches.get_mut(&request_id)
+            && batch.handle_miss(context, validator)
+        {
+            return;
         }
         let reply = if let Response::Vote(reply) = response { Some(reply) } else { None };
         if let Some(settled) = self.settled.get_mut(&request_id)

@@ -1,9 +1,9 @@
-//! The request for a vote on a whole batch, in its prefixed and its full form. Both have the same id.
+//! The request for a vote on a whole batch, in each [`Form`]. All have the same id.
 
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    Batch, CoordinateHint, HintedBatch, MISSING_HINT, PrefixedBatch, ValidatorIndex,
+    Batch, BatchId, CoordinateHint, HintedBatch, MISSING_HINT, PrefixedBatch, ValidatorIndex,
     message::Request,
 };
 
@@ -12,19 +12,21 @@ use crate::{
     ValidatorSet,
     candidate::Candidate,
     context::Context,
+    prefixes::Form,
     request::{Component, EncodedRequest},
 };
 
 pub struct WholeRequest {
     pub id: u64,
+    batch_id: BatchId,
     batch: Arc<Batch>,
     /// Empty, or one per transfer.
     hints: Vec<CoordinateHint>,
-    prefixed: Option<EncodedRequest>,
-    /// Encoded at its first use.
-    full: Option<EncodedRequest>,
-    /// The validators that have been sent the full form or have reported a miss. They get no prefixes.
-    full_form_validators: ValidatorSet,
+    /// For each address, the shortest form that has it in full.
+    address_forms: Vec<Form>,
+    /// By form: the request, encoded at its first use, and the validators that have been sent it.
+    requests: [Option<EncodedRequest>; Form::ALL.len()],
+    recipients: [ValidatorSet; Form::ALL.len()],
 }
 
 impl WholeRequest {
@@ -34,49 +36,63 @@ impl WholeRequest {
         candidates: Vec<Candidate>,
         sends_coordinate_hints: bool,
     ) -> (Self, Leaves) {
-        let (id, now) = (context.allocate_id(Component::Voting), context.get_time());
         let hints = candidates.iter().map(|candidate| candidate.coordinate_hint);
         let has_hints = sends_coordinate_hints && hints.clone().any(|hint| hint != MISSING_HINT);
         let hints = if has_hints { hints.collect() } else { Vec::new() };
-        let is_truncated =
-            context.prefix_policy.as_ref().map(|policy| policy.select_truncated(now, &candidates));
+        let address_forms =
+            Form::classify_addresses(&candidates, context.network.get_opening_fee());
         let leaves = Leaves::new(candidates);
-        let (batch_id, batch) = (leaves.tree.get_batch_id(), leaves.get_batch().clone());
-        let prefixed = is_truncated.map(|is_truncated| {
-            let (batch, hints) = (batch.clone(), hints.clone());
-            let prefixed = PrefixedBatch { batch_id, batch, is_truncated, hints };
-            EncodedRequest::new(id, Request::PrefixedVote(prefixed))
-        });
-        let full_form_validators = ValidatorSet::default();
-        (Self { id, batch, hints, prefixed, full: None, full_form_validators }, leaves)
+        let request = Self {
+            id: context.allocate_id(Component::Voting),
+            batch_id: leaves.tree.get_batch_id(),
+            batch: leaves.get_batch().clone(),
+            hints,
+            address_forms,
+            requests: Default::default(),
+            recipients: Default::default(),
+        };
+        (request, leaves)
     }
 
-    /// Returns false if `validator` cannot have had a prefix to resolve.
-    pub fn record_miss(&mut self, validator: ValidatorIndex) -> bool {
-        let is_possible = !self.full_form_validators.contains(validator);
-        self.full_form_validators.insert(validator);
-        is_possible
+    /// Makes `validator` get the full form from now on, and returns the longest form that it had.
+    pub fn record_miss(&mut self, validator: ValidatorIndex) -> Form {
+        let was_sent = |form: &Form| self.recipients[*form as usize].contains(validator);
+        let form = Form::ALL.into_iter().rfind(was_sent).unwrap_or(Form::Full);
+        self.recipients[Form::Full as usize].insert(validator);
+        form
     }
 
-    pub fn send_request<T>(&mut self, context: &mut Context<T>, mut validators: ValidatorSet) {
-        if let (Some(policy), Some(prefixed)) = (&context.prefix_policy, &self.prefixed) {
-            let selected = policy
-                .select_validators(context.get_time(), validators - self.full_form_validators);
-            context.send_request(selected, prefixed);
-            validators = validators - selected;
-        }
-        if validators.is_empty() {
-            return;
-        }
-        self.full_form_validators = self.full_form_validators | validators;
-        let full = self.full.get_or_insert_with(|| {
-            let (batch, hints) = (self.batch.clone(), std::mem::take(&mut self.hints));
-            let request = match hints.is_empty() {
-                true => Request::Vote(batch),
-                false => Request::HintedVote(HintedBatch { batch, hints }),
+    pub fn send_request<T>(&mut self, context: &mut Context<T>, validators: ValidatorSet) {
+        let mut selections = [ValidatorSet::default(); Form::ALL.len()];
+        for validator in validators.iter() {
+            let form = match &context.prefix_policy {
+                Some(policy) if !self.recipients[Form::Full as usize].contains(validator) => {
+                    policy.select_form(context.get_time(), validator)
+                }
+                _ => Form::Full,
             };
-            EncodedRequest::new(self.id, request)
-        });
-        context.send_request(validators, full);
+            selections[form as usize].insert(validator);
+        }
+        for (form, selected) in Form::ALL.into_iter().zip(selections) {
+            if !selected.is_empty() {
+                let request = self.requests[form as usize].take();
+                let request = request.unwrap_or_else(|| self.encode_request(form));
+                context.send_request(selected, self.requests[form as usize].insert(request));
+                self.recipients[form as usize] = self.recipients[form as usize] | selected;
+            }
+        }
+    }
+
+    fn encode_request(&self, form: Form) -> EncodedRequest {
+        let (batch_id, batch, hints) = (self.batch_id, self.batch.clone(), self.hints.clone());
+        let request = match form {
+            Form::Full if hints.is_empty() => Request::Vote(batch),
+            Form::Full => Request::HintedVote(HintedBatch { batch, hints }),
+            Form::SendersAndRecipients | Form::Senders => {
+                let is_truncated = self.address_forms.iter().map(|each| form < *each).collect();
+                Request::PrefixedVote(PrefixedBatch { batch_id, batch, is_truncated, hints })
+            }
+        };
+        EncodedRequest::new(self.id, request)
     }
 }

@@ -2,9 +2,11 @@
 
 use quorumpay_driver::{DriverConfig, Outcome, Refusal, Reply, TransferClass};
 use quorumpay_protocol::{
-    ValidatorIndex,
+    Amount, ValidatorIndex,
     message::{Rejection, Request},
+    testing::TestNetwork,
 };
+use quorumpay_testkit::Cluster;
 
 use crate::{
     behavior::Behavior,
@@ -14,23 +16,28 @@ use crate::{
 /// The accounts from this number on are not in the genesis.
 const NEW_ACCOUNT: usize = 10_000;
 
+fn build_config() -> DriverConfig {
+    DriverConfig { truncates_addresses: true, ..DriverConfig::default() }
+}
+
 fn start_simulation() -> Simulation {
-    Simulation::with_config(
-        4,
-        DriverConfig { truncates_addresses: true, ..DriverConfig::default() },
-    )
+    Simulation::with_config(4, build_config())
 }
 
 fn count_full_requests(simulation: &Simulation) -> usize {
     simulation.count_requests(|request| matches!(request, Request::Vote(_)))
 }
 
-/// Settles the first payment of `sender`, and returns which of its addresses were truncated.
-fn settle_payment(simulation: &mut Simulation, sender: usize, recipient: usize) -> Vec<bool> {
+/// Settles the first transfer of `sender`, and returns which of its addresses were truncated.
+fn settle_transfer(
+    simulation: &mut Simulation,
+    sender: usize,
+    outputs: &[(usize, u64)],
+) -> Vec<bool> {
     let request_index = simulation.requests.len();
-    let tag = simulation.submit_transfer(&simulation.sign_transfer(sender, 0, &[(recipient, 1)]));
+    let tag = simulation.submit_transfer(&simulation.sign_transfer(sender, 0, outputs));
     simulation.run_for(100);
-    assert_eq!(simulation.get_final_latencies(tag..tag + 1), [to_duration(2)]);
+    simulation.get_certificate(tag);
     match &simulation.requests[request_index].1 {
         Request::PrefixedVote(prefixed) => prefixed.is_truncated.clone(),
         request => panic!("expected a prefixed vote request, got {request:?}"),
@@ -38,17 +45,30 @@ fn settle_payment(simulation: &mut Simulation, sender: usize, recipient: usize) 
 }
 
 #[test]
-fn new_accounts_and_restricted_senders_are_sent_in_full() {
-    let mut simulation = start_simulation();
-    assert_eq!(settle_payment(&mut simulation, 0, NEW_ACCOUNT), [true, false]);
-    assert_eq!(settle_payment(&mut simulation, 1, NEW_ACCOUNT), [true, false]);
-    assert_eq!(settle_payment(&mut simulation, NEW_ACCOUNT, 9), [false, false]);
-    simulation.run_for(1000);
-    assert_eq!(settle_payment(&mut simulation, 9, NEW_ACCOUNT), [true, true]);
+fn paid_openings_and_restricted_transfers_are_sent_in_full() {
+    const FEE_ACCOUNT: usize = 7;
+    let test = TestNetwork::new(4, &[100; 10]).with_opening_fee(Amount(10), FEE_ACCOUNT);
+    let mut simulation = Simulation::from_cluster(Cluster::start(test), build_config());
+    assert_eq!(
+        settle_transfer(&mut simulation, 0, &[(NEW_ACCOUNT, 1), (FEE_ACCOUNT, 10)]),
+        [false; 3]
+    );
+    assert_eq!(settle_transfer(&mut simulation, FEE_ACCOUNT, &[(NEW_ACCOUNT + 1, 1)]), [false; 2]);
+    assert_eq!(settle_transfer(&mut simulation, NEW_ACCOUNT, &[(NEW_ACCOUNT + 1, 1)]), [true; 2]);
     simulation.class = TransferClass::Restricted;
-    assert_eq!(settle_payment(&mut simulation, 3, NEW_ACCOUNT), [false, true]);
+    assert_eq!(settle_transfer(&mut simulation, 3, &[(1, 1)]), [false; 2]);
     assert_eq!(count_full_requests(&simulation), 0);
-    assert_eq!(simulation.get_applied_counts(), [5; 4]);
+    assert_eq!(simulation.get_applied_counts(), [4; 4]);
+}
+
+#[test]
+fn unpaid_openings_leave_senders_truncated() {
+    let mut simulation = start_simulation();
+    for sender in 0..10 {
+        let is_truncated = settle_transfer(&mut simulation, sender, &[(NEW_ACCOUNT + sender, 1)]);
+        assert_eq!(is_truncated, [true, sender < 2]);
+    }
+    assert_eq!(count_full_requests(&simulation), 2 * 4);
 }
 
 #[test]

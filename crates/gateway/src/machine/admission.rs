@@ -3,7 +3,8 @@
 //! Payments have a [`RateWindow`] that only *certified* transfers enlarge. No reply count or latency rank
 //! enters it, since liars control f of each.
 //!
-//! Every other class has a budget per second, so no class can displace another.
+//! Resubmissions are as many as the admitted payments. Every other class has a budget per second, so no
+//! class can displace another.
 
 use std::time::Duration;
 
@@ -39,6 +40,8 @@ const BURSTS_PER_S: usize = 10;
 pub enum Class {
     /// Handed over by a client.
     Certificate,
+    /// A payment that was admitted earlier, and whose client was told to resend it.
+    Resubmission,
     Payment,
     Read,
     /// A signed read or a slot query, which goes to every validator alone.
@@ -48,8 +51,14 @@ pub enum Class {
 }
 
 impl Class {
-    pub const ALL: [Self; 5] =
-        [Self::Certificate, Self::Payment, Self::Read, Self::Query, Self::Restricted];
+    pub const ALL: [Self; 6] = [
+        Self::Certificate,
+        Self::Resubmission,
+        Self::Payment,
+        Self::Read,
+        Self::Query,
+        Self::Restricted,
+    ];
 
     /// Returns the class and the cost of `operation`.
     pub fn classify_operation(operation: &Operation, is_restricted: bool) -> (Self, usize) {
@@ -77,7 +86,7 @@ impl Class {
 
     fn create_budget(self) -> Option<Budget> {
         let bytes_per_s = match self {
-            Self::Payment => return None,
+            Self::Payment | Self::Resubmission => return None,
             Self::Certificate => CERTIFICATE_BYTES_PER_S,
             Self::Read => READ_BYTES_PER_S,
             Self::Query => QUERY_BYTES_PER_S,
@@ -128,7 +137,7 @@ impl Admission {
         let batch_limit = self.get_window(now).div_ceil(MIN_BATCHES_PER_WINDOW);
         let window_room =
             self.get_window_room(now, class, driver).map(|room| room.min(batch_limit));
-        balance.into_iter().chain(window_room).min().unwrap_or(0)
+        balance.into_iter().chain(window_room).min().unwrap_or(usize::MAX)
     }
 
     pub fn withdraw_cost(&mut self, now: Duration, class: Class, cost: usize) {
@@ -161,7 +170,7 @@ impl Admission {
         let window = match class {
             Class::Payment => self.get_window(now),
             Class::Restricted => self.get_window(now).div_ceil(CERTIFIED_PER_RESTRICTED),
-            Class::Certificate | Class::Read | Class::Query => return None,
+            Class::Certificate | Class::Resubmission | Class::Read | Class::Query => return None,
         };
         let room = window.saturating_sub(driver.get_open_bytes(class.get_transfer_class()));
         // A batch for the last of the window would cost as much as a full one.

@@ -23,7 +23,7 @@ use clients::Clients;
 use fair_queue::FairQueue;
 use quorumpay_client::{
     Completion, Failure, Operation, Outcome, Refusal, Reply,
-    driver::{Driver, DriverConfig, DriverOutput},
+    driver::{Driver, DriverConfig, DriverOutput, FrameKind, RequestFrame},
 };
 use quorumpay_protocol::{Network, codec::get_encoded_length};
 use quorumpay_sansio::Timer;
@@ -62,6 +62,8 @@ pub struct GatewayMachine<T> {
     verifier_threads: Option<ThreadPool>,
     /// Replies that did not come from the driver.
     completions: Vec<Completion<OpenOperation<T>>>,
+    /// Certificates that wait for the next batch.
+    held_frames: Vec<RequestFrame>,
     /// How long the oldest of the last admitted payments had waited.
     admission_delay: Option<Duration>,
     open_count: usize,
@@ -89,6 +91,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
             clients: Clients::default(),
             verifier_threads,
             completions: Vec::new(),
+            held_frames: Vec::new(),
             admission_delay: None,
             open_count: 0,
             is_draining: false,
@@ -106,7 +109,12 @@ impl<T: Clone + Send> GatewayMachine<T> {
     ) {
         let is_restricted = self.clients.is_restricted(now, client);
         for (tag, operation) in operations {
-            let (class, cost) = Class::classify_operation(&operation, is_restricted);
+            let (mut class, cost) = Class::classify_operation(&operation, is_restricted);
+            if let Operation::Submit { transfer: signed, .. } = &operation
+                && self.driver.take_overdue(&signed.transfer)
+            {
+                class = Class::Resubmission;
+            }
             let notify_spendable = operation.is_spendable_requested();
             let open = OpenOperation {
                 tag,
@@ -132,6 +140,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
         let mut output = self.driver.poll(now);
         output.completions.append(&mut self.completions);
         self.account_for_output(now, &output);
+        self.hold_certificates(&mut output.frames);
         let admission_times = Class::ALL.map(|class| self.get_admission_time(class));
         let times = admission_times.into_iter().chain([self.driver.get_next_timeout()]).flatten();
         times.for_each(|time| self.timer.arm_timeout(time));
@@ -184,6 +193,18 @@ impl<T: Clone + Send> GatewayMachine<T> {
         let has_operations = !self.queues[class as usize].is_empty();
         has_operations
             .then(|| self.admission.get_admission_time(self.timer.now, class, &self.driver))?
+    }
+
+    /// While the next batch is scheduled, certificates wait to precede it in the same packets. That halves
+    /// the packets, and the wake-ups at both ends.
+    fn hold_certificates(&mut self, frames: &mut Vec<RequestFrame>) {
+        let has_batch = frames.iter().any(|frame| frame.kind == FrameKind::Batch);
+        if has_batch || self.get_admission_time(Class::Payment).is_none() {
+            frames.splice(..0, self.held_frames.drain(..));
+        } else {
+            let is_certificate = |frame: &mut RequestFrame| frame.kind == FrameKind::Certificate;
+            self.held_frames.extend(frames.extract_if(.., is_certificate));
+        }
     }
 
     fn admit_operations(&mut self, now: Duration, class: Class) {
@@ -254,7 +275,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
 
     fn account_for_output(&mut self, now: Duration, output: &DriverOutput<OpenOperation<T>>) {
         output.records.iter().for_each(|record| self.admission.record_certified(now, record));
-        for open in &output.unproductive {
+        for open in output.unproductive.iter().filter(|open| open.class != Class::Resubmission) {
             self.charge_unproductive(now, open, open.cost as usize);
         }
         for Completion { tag: open, reply } in &output.completions {

@@ -90,3 +90,32 @@ fn lookups_and_certificates_of_replays_do_not_grow_with_delay() {
         "{delayed_bytes} bytes, against {prompt_bytes}"
     );
 }
+
+#[test]
+fn resubmission_after_pending_bypasses_a_full_window() {
+    let mut simulation = Simulation::new();
+    simulation.queueing_delays_ms = [2800; 4];
+    let operation = build_submission(simulation.cluster.test.sign_transfer(0, 0, &[(1, 1)]));
+    let first_tag = simulation.submit_operation(HONEST_CLIENT, operation.clone());
+    simulation.run_load(2100, |_, _| {});
+    assert!(matches!(simulation.replies[&first_tag].1, Reply::Outcome(Outcome::Pending(_))));
+    let [resubmission_tag, replay_tag] =
+        [(); 2].map(|()| simulation.submit_operation(HONEST_CLIENT, operation.clone()));
+    simulation.run_until_idle();
+    assert!(simulation.get_max_final_latency(&[resubmission_tag]).as_millis() < 750);
+    assert_eq!(simulation.replies[&replay_tag].1, Reply::Outcome(Outcome::Overloaded));
+}
+
+#[test]
+fn certificates_leave_with_the_next_batch_or_at_once() {
+    let mut simulation = Simulation::new();
+    simulation.run_load(100, |simulation, _| {
+        assert!(!matches!(simulation.requests[0].last(), Some((Request::Certify(_), _))));
+    });
+    simulation.run_for(3);
+    let counts = [
+        simulation.sum_requests(0, |request| request.get_batch().is_some().into()),
+        simulation.sum_requests(0, |request| matches!(request, Request::Certify(_)).into()),
+    ];
+    assert_eq!(counts, [21; 2]);
+}
