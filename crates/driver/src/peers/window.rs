@@ -14,8 +14,8 @@ use quorumpay_sansio::Backoff;
 
 use crate::rate_window::{QUEUEING_ALLOWANCE, RateWindow};
 
-/// For a validator that has not been asked recently: one batch at the peak, or 8 of the smallest.
-const MIN_BATCH_WINDOW: usize = 16 << 10;
+/// For a validator that has not been asked recently: one batch at the peak, or 15 of the smallest.
+const MIN_BATCH_WINDOW: usize = 32 << 10;
 /// Lookups come in bursts, such as 120 from one batch after a gateway has failed.
 const MIN_QUERY_WINDOW: usize = 256 << 10;
 /// The pause after a rejection: from one batching delay, to the rate of probes.

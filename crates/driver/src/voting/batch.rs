@@ -434,7 +434,13 @@ impl OpenBatch {
         }
         self.request_count += 1;
         let leaf_count = self.leaves.get_count();
-        if leaf_count - self.leaves.get_open_count() <= leaf_count / LEAVES_PER_REMAINDER {
+        let closed_count = leaf_count - self.leaves.get_open_count();
+        // A validator that gets only a part needs its transfers again, in their record. For one that has
+        // waited for its window, that would cost more than a minority of refused transfers does.
+        let is_first_request = (validators & self.holders).is_empty()
+            && closed_count < leaf_count / 2
+            && self.leaves.get_certified().is_empty();
+        if is_first_request || closed_count <= leaf_count / LEAVES_PER_REMAINDER {
             self.holders = self.holders | validators;
             return self.request.send_request(context, validators);
         }

@@ -2,7 +2,7 @@
 
 use quorumpay_driver::{Operation, Outcome, PendingReason, Reply};
 use quorumpay_protocol::{
-    Sequence, codec,
+    Sequence, ValidatorIndex, codec,
     message::{RefusalReason, Request},
     testing::TestNetwork,
 };
@@ -143,4 +143,24 @@ fn validator_that_accepts_one_more_transfer_in_each_vote_causes_few_records() {
         simulation.records.len()
     });
     assert_eq!(record_counts, [1, 5]);
+}
+
+#[test]
+fn validator_that_waits_for_its_window_receives_no_transfer_twice() {
+    let mut simulation = create_starved_quorum(Behavior::Silent, 300);
+    let replays = (3000..3200).map(|sender| simulation.sign_transfer(sender, 0, &[(1, 1)]));
+    let replays = Vec::from_iter(replays);
+    simulation.apply_batch(0..4, &replays);
+    for replay in &replays {
+        simulation.submit_transfer(replay);
+        simulation.submit_payment();
+        simulation.submit_payment();
+        simulation.run_load(1);
+    }
+    simulation.run_until_idle();
+    assert_eq!(simulation.get_applied_counts()[3], 800);
+    let records = simulation.requests.iter().filter(|(validators, request)| {
+        validators.contains(ValidatorIndex(3)) && matches!(request, Request::Apply(_))
+    });
+    assert_eq!(records.count(), 0);
 }
