@@ -103,9 +103,9 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: quorumpay_validator_archive_read_errors_total{instance="bad"}
+      - series: quorumpay_validator_repairs_total{instance="bad"}
         values: 0x4 1x20
-      - series: quorumpay_validator_archive_read_errors_total{instance="good"}
+      - series: quorumpay_validator_damaged_items{instance="good"}
         values: 0x25
     alert_rule_test:
       - {alertname: QuorumPayArchiveUnreadable, eval_time: 4m}
@@ -114,7 +114,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations:
-              summary: An archive entry is corrupt or unreadable.
+              summary: The disk has damaged stored data.
 
   - interval: 1m
     input_series:

@@ -61,10 +61,10 @@ groups:
           summary: The p99 of a commit, with its two fdatasync calls, is above 10 ms.
 
       - alert: QuorumPayArchiveUnreadable
-        expr: increase(quorumpay_validator_archive_read_errors_total[1h]) > 0
+        expr: quorumpay_validator_damaged_items > 0 or increase(quorumpay_validator_repairs_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: An archive entry is corrupt or unreadable.
+          summary: The disk has damaged stored data.
 
       - alert: QuorumPayValidatorShedsLoad
         expr: rate(quorumpay_validator_rejected_requests_total{reason="overloaded"}[5m]) > 1

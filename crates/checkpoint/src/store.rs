@@ -10,10 +10,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quorumpay_protocol::{Committee, StateRoot, checkpoint::CheckpointCertificate};
-use quorumpay_storage::{Disk, remove_if_present};
+use quorumpay_protocol::{
+    Committee, StateRoot,
+    checkpoint::{CheckpointCertificate, Chunk},
+};
+use quorumpay_storage::{Disk, OpenMode, remove_if_present};
 
-use crate::{CheckpointFile, CheckpointWriter, Result, UncertifiedFile};
+use crate::{CheckpointError, CheckpointFile, CheckpointWriter, Result, UncertifiedFile};
 
 const NAME_PREFIX: &str = "checkpoint.";
 const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -63,6 +66,19 @@ impl CheckpointStore {
 
     pub fn get_free_bytes(&self) -> io::Result<u64> {
         self.disk.get_free_bytes()
+    }
+
+    /// Verifies `chunk`, and durably overwrites the stored one. Returns false if no file has `root`.
+    pub fn replace_chunk(&self, root: &StateRoot, chunk: &Chunk) -> Result<bool> {
+        // An insertion could give the name to a file with other offsets.
+        let _insertion = self.insertion.lock();
+        let (Some(stored), index) = (self.find_file(root), chunk.index) else { return Ok(false) };
+        let verified = chunk.verify(stored.get_checkpoint());
+        verified.map_err(|error| CheckpointError::InvalidChunk { index, error })?;
+        let file = self.disk.open_file(&stored.name, OpenMode::Write)?;
+        file.write_all_at(&chunk.rows.0, stored.footer.chunks[index as usize].offset)?;
+        file.sync()?;
+        Ok(true)
     }
 
     pub fn create_writer(&self) -> Result<CheckpointWriter> {

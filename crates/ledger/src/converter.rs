@@ -2,14 +2,16 @@
 
 use quorumpay_protocol::{
     Record, Transfer,
-    compact::{AccountIndex, AccountIndexes, CompactRecord, read_transfer},
+    compact::{
+        AccountIndex, AccountIndexes, CompactRecord, RecordHeader, push_transfer, read_transfer,
+    },
 };
 
 use crate::{
     error::LoadError,
-    format::strip_version,
+    format::{encode_record_entry, split_record_entry, strip_version},
     replicated::{AccountStore, ResolvedAccounts},
-    table::{AddressReader, PREFETCH_GROUP_LENGTH, prefetch},
+    table::{AccountFinder, AddressReader, PREFETCH_GROUP_LENGTH, prefetch},
 };
 
 /// A little below the size of a payment between two accounts of a large table.
@@ -31,6 +33,15 @@ impl RecordConverter {
         Ok(self.decode_record(payload)?.0)
     }
 
+    /// Returns the length of the entry of the record archive with which `bytes` start.
+    pub fn measure_record(&self, bytes: &[u8]) -> Result<usize, LoadError> {
+        let (header, mut rest) = split_record_entry(bytes)?;
+        for _ in 0..header.indexes.len() {
+            read_transfer(&mut rest, self.addresses.len(), &mut Vec::new())?;
+        }
+        Ok(bytes.len() - rest.len())
+    }
+
     /// Converts an entry of the record archive for a [`crate::RecordImporter`]. It truncates the address of
     /// each account that predates the record and has a unique prefix.
     pub fn export_record(&self, payload: &[u8]) -> Result<CompactRecord, LoadError> {
@@ -47,6 +58,16 @@ impl RecordConverter {
         restore_addresses(&self.addresses, &mut record.transfers, &accounts);
         Ok((record, accounts))
     }
+}
+
+/// Encodes an applied `record` as the payload of an entry of the record archive.
+pub fn encode_archived_record(finder: &AccountFinder, record: Record) -> Vec<u8> {
+    let addresses = record.transfers.iter().flat_map(Transfer::iter_addresses);
+    let accounts = finder.get_view().find_many(addresses.map(|address| (address, false)));
+    let Record { leaf_count, indexes, cover, votes, transfers } = record;
+    let (mut accounts, mut bytes) = (accounts.into_iter(), Vec::new());
+    transfers.iter().for_each(|transfer| push_transfer(transfer, &mut accounts, &mut bytes));
+    encode_record_entry(&RecordHeader { leaf_count, indexes, cover, votes }, &bytes)
 }
 
 /// Decodes transfers up to the end of `bytes`, and restores their addresses.

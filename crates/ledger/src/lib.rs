@@ -40,7 +40,7 @@ pub use quorumpay_protocol::compact::AccountIndex;
 pub use crate::{
     applying::RecordSource,
     batch::HashedBatch,
-    converter::RecordConverter,
+    converter::{RecordConverter, encode_archived_record},
     cut::{CutError, CutState, RowSorter},
     error::{Inconsistency, LoadError},
     format::decode_lock_entry,

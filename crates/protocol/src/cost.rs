@@ -69,6 +69,7 @@ impl Request {
             | Self::Sync(_)
             | Self::FetchChunk { .. }
             | Self::AcknowledgeRecords(_)
+            | Self::Repair(_)
             | Self::DoubleSigning(_) => RequestClass::Query,
         }
     }
@@ -124,6 +125,7 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::GetCheckpointProgress
         | Request::AdvanceCheckpoint(_)
         | Request::Sync(_)
+        | Request::Repair(_)
         | Request::DoubleSigning(_) => 0,
     }
 }

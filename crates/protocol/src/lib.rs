@@ -30,6 +30,7 @@ mod position;
 mod prefixed_batch;
 mod record;
 pub mod recovery;
+pub mod repair;
 mod slot_evidence;
 mod statement;
 #[cfg(feature = "testing")]

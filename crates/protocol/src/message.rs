@@ -24,6 +24,7 @@ use crate::{
     recovery::{
         ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
     },
+    repair::{Damage, Replacement},
 };
 
 /// The protocol name and version that the TLS handshake negotiates.
@@ -132,6 +133,8 @@ pub enum Request {
     AdvanceCheckpoint(CheckpointInput),
     /// Accepted from the validator's own relay only. Answered by [`Response::Sync`].
     Sync(SyncInput),
+    /// Accepted from the validator's own relay only. Answered by [`Response::Damage`].
+    Repair(Option<Replacement>),
 }
 
 impl Request {
@@ -200,6 +203,12 @@ pub enum Response {
     CheckpointProgress(Box<CheckpointProgress>),
     CheckpointTask(Box<CheckpointTask>),
     Sync(SyncStatus),
+    /// What the validator cannot repair without another's copy.
+    Damage {
+        #[borsh(deserialize_with = "read_list")]
+        items: Vec<Damage>,
+        archive_end: ArchivePosition,
+    },
 }
 
 impl CutQuery {

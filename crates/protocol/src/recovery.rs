@@ -125,6 +125,8 @@ pub enum RecoveryTask {
     },
     /// The validator is in [`Phase::Duplicate`], which no input ends.
     Halted,
+    /// The validator is active, and `Request::Repair` lists damaged data.
+    Repair,
 }
 
 /// What one incomplete report needs next.

@@ -6,6 +6,7 @@
 //! | `catch_up` | hands it the records of other validators' archives that it lacks |
 //! | `checkpoints` | carries cuts to it, and collects the signatures of checkpoints |
 //! | `abandoned` | completes its old locks, or proves that their sender equivocated |
+//! | `repair` | hands it copies of the records and checkpoint chunks that its disk has damaged |
 //!
 //! [`Relay`] is the deterministic state machine, and [`run`] the process around it. No safety
 //! property depends on a relay: the validator verifies everything that it is handed.
@@ -20,6 +21,7 @@ mod delegation;
 mod double_signing;
 mod recovery;
 mod relay;
+mod repair;
 mod server;
 mod state_sync;
 mod statistics;

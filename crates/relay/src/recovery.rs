@@ -83,7 +83,11 @@ impl RecoveryClient {
     }
 
     pub(crate) fn is_validator_active(&self) -> bool {
-        self.task == Some(RecoveryTask::Idle)
+        matches!(self.task, Some(RecoveryTask::Idle | RecoveryTask::Repair))
+    }
+
+    pub(crate) fn has_damage(&self) -> bool {
+        self.task == Some(RecoveryTask::Repair)
     }
 
     /// Returns whether a report names a checkpoint that the recovering validator lacks.
@@ -137,7 +141,7 @@ impl RecoveryClient {
 
     fn find_step(&self, peer: ValidatorIndex) -> Option<Step> {
         match self.task.as_ref()? {
-            RecoveryTask::Idle | RecoveryTask::Halted => None,
+            RecoveryTask::Idle | RecoveryTask::Halted | RecoveryTask::Repair => None,
             RecoveryTask::Attest { missing, .. } => {
                 missing.contains(&peer).then_some(Step::Attestation)
             }

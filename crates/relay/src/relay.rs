@@ -16,6 +16,7 @@ use crate::{
     context::{Context, FIRST_REQUEST_ID, Options, OutgoingFrame, RequestResult},
     double_signing::{self, DoubleSigningMonitor},
     recovery::{self, RecoveryClient},
+    repair::{self, RepairClient},
     state_sync::{self, Backlog, StateSync},
 };
 
@@ -27,6 +28,7 @@ enum RequestKind {
     DoubleSigning(double_signing::RequestKind),
     Checkpoint(checkpoints::RequestKind),
     StateSync(state_sync::RequestKind),
+    Repair(repair::RequestKind),
 }
 
 /// One validator's relay, without I/O.
@@ -41,6 +43,7 @@ pub struct Relay {
     double_signing: DoubleSigningMonitor,
     checkpoints: CheckpointCollector,
     state_sync: StateSync,
+    repair: RepairClient,
 }
 
 impl Relay {
@@ -53,6 +56,7 @@ impl Relay {
             double_signing: DoubleSigningMonitor::default(),
             checkpoints: CheckpointCollector::default(),
             state_sync: StateSync::new(&context),
+            repair: RepairClient::default(),
             resolver: StaleLockResolver::new(&mut context),
             context,
         }
@@ -125,6 +129,9 @@ impl Relay {
                 self.resolver.poll_locks(context);
                 self.checkpoints.poll(context);
             }
+            if self.recovery.has_damage() {
+                self.repair.poll(context);
+            }
         }
         self.resolver.poll_driver(context);
         mem::take(&mut context.frames)
@@ -174,6 +181,7 @@ impl Relay {
         self.double_signing = DoubleSigningMonitor::default();
         self.checkpoints = CheckpointCollector::default();
         self.state_sync = StateSync::new(&self.context);
+        self.repair = RepairClient::default();
         self.resolver.restart(&self.context);
     }
 
@@ -199,6 +207,7 @@ impl Relay {
                     self.restart(&CatchUpCursors::default());
                 }
             }
+            RequestKind::Repair(kind) => self.repair.handle_reply(context, kind, reply),
             RequestKind::Abandoned(kind) => self.resolver.handle_reply(context, kind, reply),
             RequestKind::CatchUp(kind) => {
                 if self.catch_up.handle_reply(context, kind, reply).is_err() {
@@ -243,5 +252,11 @@ impl From<checkpoints::RequestKind> for RequestKind {
 impl From<state_sync::RequestKind> for RequestKind {
     fn from(kind: state_sync::RequestKind) -> Self {
         Self::StateSync(kind)
+    }
+}
+
+impl From<repair::RequestKind> for RequestKind {
+    fn from(kind: repair::RequestKind) -> Self {
+        Self::Repair(kind)
     }
 }

@@ -68,10 +68,14 @@ impl Manifest {
 /// Copies the log and the snapshot in `data`, and each archive in `archives` (its disk and its
 /// name), into the empty directory `destination`. The image contains every commit that was
 /// complete when the call began. The owner of the files may be running.
+///
+/// `verify_archives` checks the copies before the backup counts as complete. Only the caller can read the
+/// snapshot's entry counts.
 pub fn create_backup(
     data: &Arc<dyn Disk>,
     archives: &[(&dyn Disk, &str)],
     destination: &dyn Disk,
+    verify_archives: impl FnOnce() -> Result<()>,
 ) -> Result<BackupSummary> {
     if let Some(name) = destination.list_files()?.pop() {
         return Err(StorageError::AlreadyExists(name));
@@ -91,6 +95,7 @@ pub fn create_backup(
         copy_file(&*open_required(disk, &head, OpenMode::Read)?, destination, &head)?;
     }
     destination.sync_directory()?;
+    verify_archives()?;
     let names = destination.list_files()?;
     let files =
         names.iter().map(|name| compute_digest(destination, name)).collect::<Result<_>>()?;

@@ -51,7 +51,7 @@ fn write_files(disks: &LogDisks, backup: &dyn Disk) -> Result<()> {
         archive.append([0; 32], [0; 32], payload)?;
     }
     archive.flush()?;
-    create_backup(&disks.data, &[(&*disks.data, ARCHIVE_NAME)], backup).map(drop)
+    create_backup(&disks.data, &[(&*disks.data, ARCHIVE_NAME)], backup, || Ok(())).map(drop)
 }
 
 fn mutate_files(disks: [&MemoryDisk; 2], input: &[u8]) {

@@ -41,7 +41,7 @@ mod parity;
 mod retained;
 mod snapshot;
 
-pub use archive::{Archive, ArchiveEntry, ArchiveReader, ArchiveStart, Segment};
+pub use archive::{Archive, ArchiveEntry, ArchiveReader, ArchiveStart, EntryState, Segment};
 pub use backup::{BackupSummary, create_backup, restore_backup};
 pub use disk::{
     BLOCK_SIZE, Disk, File, FileLock, OpenMode, OsDisk, read_file, remove_if_present, replace_file,

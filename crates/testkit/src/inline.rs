@@ -10,7 +10,7 @@ pub fn run_until_idle(
     components: &mut ValidatorComponents,
     now: Duration,
 ) -> Result<Vec<RoutedResponse>, StorageError> {
-    let ValidatorComponents { validator, store, maintenance } = components;
+    let ValidatorComponents { validator, store, maintenance, .. } = components;
     let mut replies = Vec::new();
     validator.handle_event(now, Event::DiskFull(maintenance.is_disk_full()?));
     loop {

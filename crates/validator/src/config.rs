@@ -75,6 +75,8 @@ pub struct Config {
     /// Records that checkpoints cover are deleted while the archives are larger than this. The default
     /// is half of the space on their volume that no other file uses.
     pub archive_limit_bytes: Option<NonZero<u64>>,
+    /// The pause between two passes of the scrub. The default is an hour.
+    pub scrub_interval_s: Option<NonZero<u64>>,
     #[serde(default)]
     pub log: LogConfig,
     #[serde(default)]
@@ -140,6 +142,9 @@ impl Config {
         settings.min_free_bytes = self.min_free_bytes.unwrap_or(settings.min_free_bytes);
         if let Some(seconds) = self.checkpoint_interval_s {
             settings.checkpoint_interval = Duration::from_secs(seconds.get());
+        }
+        if let Some(seconds) = self.scrub_interval_s {
+            settings.scrub_interval = Duration::from_secs(seconds.get());
         }
         settings.archive_limit_bytes = self.archive_limit_bytes.map(NonZero::get);
         // The records after the last snapshot are never pruned, and the log holds each of them.

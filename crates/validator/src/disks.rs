@@ -3,9 +3,10 @@
 use std::{io, sync::Arc};
 
 use quorumpay_ledger::{ChangeLog, LedgerLoader, LoadError};
+use quorumpay_protocol::ChainHash;
 use quorumpay_storage::{
-    Archive, BackupSummary, CommitPosition, Disk, Inspection, Integrity, Log, LogDisks,
-    RetainedFiles, StorageError, repair_snapshot,
+    Archive, BackupSummary, CommitPosition, Disk, EntryState, Inspection, Integrity, Log, LogDisks,
+    RetainedFiles, SnapshotReader, StorageError, repair_snapshot,
 };
 
 pub(crate) const RECORD_ARCHIVE: &str = "records";
@@ -41,17 +42,19 @@ impl Disks {
         &self,
         destination: Arc<dyn Disk>,
     ) -> anyhow::Result<BackupSummary> {
-        let summary =
-            quorumpay_storage::create_backup(&self.data, &self.get_archives(), &*destination)?;
         let [data, archive, watermark] = [(); 3].map(|()| destination.clone());
         let copy = Self { data, archive, watermark };
-        if let Err(error) =
+        let verify_copy = || {
+            copy.scrub_archives(u64::MAX)?;
             copy.check_snapshot_archives(Log::inspect(&copy.get_log_disks())?.first_chunk)
-        {
+        };
+        quorumpay_storage::create_backup(&self.data, &self.get_archives(), &*destination, || {
+            let Err(error) = verify_copy() else { return Ok(()) };
             destination.list_files()?.iter().try_for_each(|name| destination.remove_file(name))?;
-            anyhow::bail!("{error}; repeat the backup if the validator has pruned meanwhile");
-        }
-        Ok(summary)
+            let advice = "repeat the backup once the validator has repaired or pruned that";
+            Err(io::Error::other(format!("{error}; {advice}")).into())
+        })
+        .map_err(Into::into)
     }
 
     /// Succeeds if the directories hold the watermark's log and its archives, and returns those
@@ -84,11 +87,36 @@ impl Disks {
     pub(crate) fn repair_files(&self, error: OpenError) -> Result<Vec<Directory>, OpenError> {
         let OpenError::Incomplete { reason, .. } = &error else { return Err(error) };
         // After a failed repair, as in an absent directory, `error` describes the cause.
-        if !repair_snapshot(&*self.data).unwrap_or(false) {
+        let is_snapshot_repaired = repair_snapshot(&*self.data).unwrap_or(false);
+        // A start verifies only the last entry of each archive.
+        if !(self.scrub_archives(1).unwrap_or(false) || is_snapshot_repaired) {
             return Err(error);
         }
         tracing::warn!(reason, "repaired a damaged file; check the disk");
         self.find_intact_files()
+    }
+
+    /// Verifies the last `entry_count` entries that the snapshot counts in each archive, and returns
+    /// whether it has corrected a bit. Other damage is an error.
+    fn scrub_archives(&self, entry_count: u64) -> Result<bool, StorageError> {
+        let Some(mut snapshot) = SnapshotReader::open_newest(&self.data)? else { return Ok(false) };
+        let log = LedgerLoader::read_snapshot_log(snapshot.read_chunk()?.unwrap_or_default());
+        let mut is_corrected = false;
+        for (name, end, _) in list_archive_ends(&log.map_err(io::Error::other)?) {
+            if end == 0 {
+                continue;
+            }
+            let archive = Archive::open_unverified(self.archive.clone(), name, end)?;
+            for number in archive.get_start().number.max(end.saturating_sub(entry_count))..end {
+                match archive.scrub_entry(number)? {
+                    EntryState::Intact { .. } => {}
+                    EntryState::Corrected => is_corrected = true,
+                    // This error names the file.
+                    EntryState::Damaged => drop(archive.read_entry(number)?),
+                }
+            }
+        }
+        Ok(is_corrected)
     }
 
     /// Replaces the files in `directories`, a result of [`Self::find_intact_files`], by the retained ones.
@@ -185,12 +213,7 @@ impl Disks {
         &self,
         snapshot_log: &ChangeLog,
     ) -> Result<[(&'static str, u64); 2], OpenError> {
-        let records = snapshot_log.get_archive_cursor();
-        let locks = snapshot_log.get_lock_archive_cursor();
-        let ends = [
-            (RECORD_ARCHIVE, records.position.0, records.chain),
-            (LOCK_ARCHIVE, locks.position.0, locks.chain),
-        ];
+        let ends = list_archive_ends(snapshot_log);
         for (name, length, expected) in ends.into_iter().filter(|(_, length, _)| *length > 0) {
             if self.read_archive_chain(name, length)? != Some(expected.0) {
                 let reason = format!("archive {name} does not belong to the snapshot");
@@ -204,6 +227,15 @@ impl Disks {
         Archive::check_files(self.archive.clone(), name, length)
             .map_err(|error| OpenError::from_storage(Directory::Archive, error))
     }
+}
+
+/// Returns the name, the length and the chain hash of each archive.
+fn list_archive_ends(log: &ChangeLog) -> [(&'static str, u64, ChainHash); 2] {
+    let (records, locks) = (log.get_archive_cursor(), log.get_lock_archive_cursor());
+    [
+        (RECORD_ARCHIVE, records.position.0, records.chain),
+        (LOCK_ARCHIVE, locks.position.0, locks.chain),
+    ]
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -7,7 +7,10 @@ use quorumpay_storage::{
     ArchiveReader, CommitPosition, Disk, SegmentAllocator, SnapshotWriter, StorageError,
 };
 
-use crate::{Event, Retention, Settings, machine::Archives};
+use crate::{
+    Event, Retention, Settings,
+    machine::{Archives, DamageSet},
+};
 
 /// The ledger has started a snapshot of the state with this log position and these archive lengths.
 pub struct SnapshotRequest {
@@ -22,6 +25,7 @@ pub struct Maintenance {
     archives: [ArchiveReader; 2],
     archive_disk: Arc<dyn Disk>,
     retention: Arc<Retention>,
+    damage: Arc<DamageSet>,
     min_free_bytes: u64,
     snapshot: Option<(SnapshotWriter, SnapshotRequest)>,
     is_installing: bool,
@@ -40,6 +44,7 @@ impl Maintenance {
             archives: [archives.records.clone(), archives.locks.clone()],
             archive_disk,
             retention,
+            damage: archives.damage.clone(),
             min_free_bytes: settings.min_free_bytes,
             snapshot: None,
             is_installing: false,
@@ -89,6 +94,11 @@ impl Maintenance {
         let writer = ignore_full_disk(SnapshotWriter::create(&self.allocator, request.position))?;
         self.is_installing = request.is_installation;
         self.snapshot = writer.map(|writer| (writer, request));
+        if let Some((writer, _)) = &mut self.snapshot
+            && self.damage.set_snapshot_damaged(false)
+        {
+            writer.discard_base();
+        }
         Ok(())
     }
 

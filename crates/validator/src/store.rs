@@ -10,7 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
-    Action, Commit, Disks, Maintenance, OpenError, Retention, Settings, SnapshotRequest, Validator,
+    Action, Commit, Disks, Maintenance, OpenError, Retention, Scrubber, Settings, SnapshotRequest,
+    Validator,
     disks::{LOCK_ARCHIVE, RECORD_ARCHIVE},
     machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents, WatermarkUpdate},
 };
@@ -29,6 +30,7 @@ pub struct ValidatorComponents {
     pub validator: Validator,
     pub store: LedgerStore,
     pub maintenance: Maintenance,
+    pub scrubber: Scrubber,
 }
 
 /// The writer of the log and the archives.
@@ -115,7 +117,9 @@ impl LedgerStore {
             locks: store.locks.get_reader(),
             checkpoints: CheckpointStore::open(disks.archive.clone(), network.get_committee())?
                 .into(),
+            damage: Arc::default(),
         };
+        let scrubber = Scrubber::new(disks.data.clone(), archives.clone());
         let maintenance = Maintenance::new(
             store.log.get_allocator(),
             &archives,
@@ -137,7 +141,7 @@ impl LedgerStore {
                 .map(Incarnation),
         };
         let validator = Validator::new(ledger, index, settings, stored, rng);
-        Ok(ValidatorComponents { validator, store, maintenance })
+        Ok(ValidatorComponents { validator, store, maintenance, scrubber })
     }
 
     fn load(

@@ -107,6 +107,7 @@ impl Generator<'_> {
             | Request::Sync(_)
             | Request::FetchChunk { .. }
             | Request::AcknowledgeRecords(_)
+            | Request::Repair(_)
             | Request::Authorize(_)
             | Request::GetDelegation { .. } => self.generate_rejection(),
         }

@@ -7,6 +7,7 @@
 mod index;
 mod layout;
 mod reader;
+mod repair;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use layout::Layout;
 pub use layout::{ArchiveStart, Segment};
 pub use reader::{ArchiveEntry, ArchiveReader};
 use reader::{ArchiveState, SegmentFiles};
+pub use repair::EntryState;
 
 use crate::disk::{copy_prefix, discard_files, open_required, visit_contents};
 use crate::format::{check_payload_size, compute_checksum, encode_envelope};
@@ -94,23 +96,16 @@ impl Archive {
         }
     }
 
-    /// Makes the file contents that a killed writer has left durable. The last segment is rewritten,
-    /// because a sync alone skips the pages of a failed `fdatasync`.
+    /// Makes the file contents that a killed writer has left durable. Every file is rewritten, because a
+    /// sync alone skips the pages of a failed `fdatasync`, which may have covered several segments.
     pub fn sync_files(disk: &dyn Disk, name: &str) -> Result<()> {
-        let names = ArchiveNames::new(name);
-        let file_names = disk.list_files()?;
-        for prefix in [&names.data_prefix, &names.head] {
-            let matching = (file_names.iter())
-                .filter(|name| name.starts_with(prefix) && !name.ends_with(".tmp"));
-            for (age, name) in matching.rev().enumerate() {
-                let file = disk.open_file(name, OpenMode::Write)?;
-                if age == 0 {
-                    visit_contents(&*file, file.get_length()?, |bytes, offset| {
-                        file.write_all_at(bytes, offset)
-                    })?;
-                }
-                file.sync()?;
-            }
+        let prefix = ArchiveNames::new(name).prefix;
+        for name in disk.list_files()?.iter().filter(|name| name.starts_with(&prefix)) {
+            let file = disk.open_file(name, OpenMode::Write)?;
+            visit_contents(&*file, file.get_length()?, |bytes, offset| {
+                file.write_all_at(bytes, offset)
+            })?;
+            file.sync()?;
         }
         Ok(())
     }
@@ -234,8 +229,7 @@ fn open_verified(
     name: &str,
     entry_count: u64,
 ) -> Result<(ArchiveReader, IndexRecord)> {
-    let layout = Layout::find_indexes(&*disk, name, entry_count)?;
-    let reader = ArchiveReader::new(disk, ArchiveNames::new(name), layout, entry_count);
+    let reader = Archive::open_unverified(disk, name, entry_count)?;
     let last = reader.read_records(entry_count - 1, 1)?.remove(0);
     reader.read_payload(&last)?;
     let ArchiveState { disk, names, layout, .. } = &*reader.0;

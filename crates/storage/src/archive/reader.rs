@@ -76,6 +76,8 @@ pub(super) struct ArchiveState {
     /// error only on descriptors that were open when it occurred.
     pub(super) written_files: Mutex<Vec<Arc<SegmentFiles>>>,
     pub(super) unsynced_bytes: AtomicU64,
+    /// The first entry of the last read that has failed.
+    pub(super) failed_read: Mutex<Option<u64>>,
     index_cache: FileCache,
     data_cache: FileCache,
     /// The number of data files whose names are durable, or `None` after a failed sync.
@@ -120,6 +122,7 @@ impl ArchiveReader {
             length: length.into(),
             written_files: Mutex::default(),
             unsynced_bytes: 0.into(),
+            failed_read: Mutex::default(),
             index_cache: FileCache::default(),
             data_cache: FileCache::default(),
             synced_file_count: Mutex::new(Some(0)),
@@ -197,7 +200,7 @@ impl ArchiveReader {
     pub fn read_entry(&self, number: u64) -> Result<Option<ArchiveEntry>> {
         let Some(record) = self.read_records(number, 1)?.pop() else { return Ok(None) };
         let payload =
-            self.read_payload(&record).map_err(|error| self.detect_pruning(number, error))?;
+            self.read_payload(&record).map_err(|error| self.handle_read_error(number, error))?;
         Ok(Some(ArchiveEntry { id: record.id, chain: record.chain, payload }))
     }
 
@@ -228,7 +231,7 @@ impl ArchiveReader {
         for records in records.chunk_by(is_adjacent) {
             let bytes = self
                 .read_adjacent_payloads(records)
-                .map_err(|error| self.detect_pruning(start, error))?;
+                .map_err(|error| self.handle_read_error(start, error))?;
             split_payloads(records, &bytes).try_for_each(|(_, payload)| visit(payload))?;
         }
         Ok(())
@@ -270,7 +273,7 @@ impl ArchiveReader {
             && number < end
         {
             self.read_segment_records(number, end, &mut records)
-                .map_err(|error| self.detect_pruning(number, error))?;
+                .map_err(|error| self.handle_read_error(number, error))?;
         }
         Ok(records)
     }
@@ -300,9 +303,14 @@ impl ArchiveReader {
         Ok(())
     }
 
-    /// Replaces the `error` of a read of entry `number` if the entry has been pruned meanwhile.
-    fn detect_pruning(&self, number: u64, error: StorageError) -> StorageError {
-        if number < self.get_start().number { StorageError::Pruned { number } } else { error }
+    /// Replaces the `error` of a read of entry `number` if the entry has been pruned meanwhile, and
+    /// otherwise records the failure.
+    fn handle_read_error(&self, number: u64, error: StorageError) -> StorageError {
+        if number < self.get_start().number {
+            return StorageError::Pruned { number };
+        }
+        *self.0.failed_read.lock() = Some(number);
+        error
     }
 
     pub(super) fn read_payload(&self, record: &IndexRecord) -> Result<Vec<u8>> {

@@ -114,7 +114,7 @@ fn backup_is_complete_when_a_snapshot_finishes_at_any_step() {
             }
         }));
         let backup = source.machine.create_disk();
-        let summary = create_backup(&data, &[(&*data, "a")], &backup).unwrap();
+        let summary = create_backup(&data, &[(&*data, "a")], &backup, || Ok(())).unwrap();
         source.machine.power_cycle();
         assert!(summary.commit_count >= 26);
         check_restore(&backup, summary.commit_count);
@@ -136,7 +136,9 @@ fn backup_of_a_running_writer_on_real_files_is_restorable() {
             for index in 0.. {
                 let is_last = is_finished.load(SeqCst);
                 let backup = open_disk(&format!("backup-{index}"));
-                let summary = create_backup(&disks.data, &[(&*disks.data, "a")], &*backup).unwrap();
+                let summary =
+                    create_backup(&disks.data, &[(&*disks.data, "a")], &*backup, || Ok(()))
+                        .unwrap();
                 check_restore(&*backup, summary.commit_count);
                 if is_last {
                     return assert_eq!(summary.commit_count, 120);
@@ -153,10 +155,13 @@ fn backup_of_a_running_writer_on_real_files_is_restorable() {
 #[test]
 fn backup_refuses_a_used_destination_and_a_corrupt_snapshot() {
     let (source, _) = create_source();
-    let error = expect_error(create_backup(&source.disks.data, &[], &source.key));
+    let error = expect_error(create_backup(&source.disks.data, &[], &source.key, || Ok(())));
     assert!(matches!(error, StorageError::AlreadyExists(_)));
     source.data.corrupt_byte("snapshot.000000000006", 500);
-    let error = expect_error(create_backup(&source.disks.data, &[], &source.machine.create_disk()));
+    let error =
+        expect_error(create_backup(&source.disks.data, &[], &source.machine.create_disk(), || {
+            Ok(())
+        }));
     assert!(error.is_data_loss());
 }
 
@@ -164,7 +169,7 @@ fn backup_refuses_a_used_destination_and_a_corrupt_snapshot() {
 fn restore_of_a_damaged_backup_changes_nothing() {
     let (source, _) = create_source();
     let (backup, archives) = (source.machine.create_disk(), [(&*source.disks.data, "a")]);
-    create_backup(&source.disks.data, &archives, &backup).unwrap();
+    create_backup(&source.disks.data, &archives, &backup, || Ok(())).unwrap();
     let (image, expected) =
         (backup.save_image(), (source.data.save_image(), source.key.save_image()));
     assert!(!image.contains_key("watermark"));
@@ -183,7 +188,7 @@ fn interrupted_restore_is_never_intact_with_old_contents() {
     for operation_count in 0.. {
         let (source, mut writer) = create_source();
         let backup = source.machine.create_disk();
-        create_backup(&source.disks.data, &[], &backup).unwrap();
+        create_backup(&source.disks.data, &[], &backup, || Ok(())).unwrap();
         writer.commit_payloads(1);
         source.machine.lose_power_after(operation_count);
         let result = restore_backup(&backup, &source.disks, &[]);

@@ -37,3 +37,61 @@ fn one_zeroed_snapshot_block_is_repaired_and_two_are_left_unchanged() {
         assert!(fixture.data.save_image() == expected);
     }
 }
+
+/// Returns an archive of two segments with two entries each.
+fn create_archive(fixture: &Fixture) -> (Archive, Payloads) {
+    let mut archive = Archive::open(fixture.disks.data.clone(), "a", 0).unwrap();
+    archive.set_data_file_size(40);
+    let payloads = Vec::from_iter((1..=4).map(|value| vec![value; 20]));
+    append_payloads(&mut archive, &payloads).unwrap();
+    (archive, payloads)
+}
+
+#[test]
+fn any_flipped_bit_of_an_archive_entry_is_corrected_durably() {
+    for (name, offsets) in
+        [("archive.a.data.000000000001", 20..40), ("archive.a.index.000000000002", 192..288)]
+    {
+        let fixture = Fixture::new(0);
+        create_archive(&fixture).0.get_reader().sync().unwrap();
+        let intact = fixture.data.save_image();
+        for bit in 8 * offsets.start..8 * offsets.end {
+            let mut image = intact.clone();
+            image.get_mut(name).unwrap()[bit / 8] ^= 1 << (bit % 8);
+            fixture.data.load_image(&image);
+            let reader = Archive::open_unverified(fixture.disks.data.clone(), "a", 4).unwrap();
+            assert_eq!(reader.scrub_entry(2).unwrap(), EntryState::Intact { byte_count: 116 });
+            assert_eq!(reader.scrub_entry(3).unwrap(), EntryState::Corrected, "{name}: {bit}");
+            fixture.machine.power_cycle();
+            assert!(fixture.data.save_image() == intact);
+        }
+    }
+}
+
+#[test]
+fn damaged_payload_is_replaced_by_one_that_fits() {
+    let fixture = Fixture::new(0);
+    let (archive, mut payloads) = create_archive(&fixture);
+    let reader = archive.get_reader();
+    fixture.data.corrupt_byte("archive.a.data.000000000000", 3);
+    assert!(expect_error(reader.read_entry(0)).is_data_loss());
+    assert_eq!([reader.take_failed_read(), reader.take_failed_read()], [Some(0), None]);
+    assert_eq!(reader.scrub_entry(0).unwrap(), EntryState::Damaged);
+    assert!(!reader.replace_payload(0, &[1; 21]).unwrap());
+    payloads[0].pop();
+    assert!(reader.replace_payload(0, &payloads[0]).unwrap());
+    assert_eq!(read_archive(&reader).unwrap(), payloads);
+}
+
+#[test]
+fn sync_of_all_files_restores_an_earlier_segment_whose_sync_has_failed() {
+    let fixture = Fixture::new(0);
+    let (archive, payloads) = create_archive(&fixture);
+    fixture.data.fail_next_sync();
+    expect_error(archive.get_reader().sync());
+    Archive::sync_files(&fixture.data, "a").unwrap();
+    fixture.data.sync_directory().unwrap();
+    fixture.machine.power_cycle_deterministically();
+    let reopened = Archive::open(fixture.disks.data.clone(), "a", 4).unwrap();
+    assert_eq!(read_archive(&reopened.get_reader()).unwrap(), payloads);
+}

@@ -25,6 +25,8 @@ pub enum Event {
     Installed,
     /// Whether a disk has too little free space.
     DiskFull(bool),
+    /// A restart would fail, so a new snapshot is due.
+    SnapshotDamaged,
 }
 
 pub enum Effect {

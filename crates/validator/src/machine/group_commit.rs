@@ -68,6 +68,11 @@ impl GroupCommit {
         self.first_vote_time.get_or_insert(now);
     }
 
+    /// Makes the next commit with a log entry start a snapshot.
+    pub fn expedite_snapshot(&mut self) {
+        self.log_bytes = u64::MAX;
+    }
+
     /// Returns the barrier after which the present state of `ledger` is durable.
     pub fn create_barrier(&self, ledger: &Ledger) -> CommitBarrier {
         self.commits.create_barrier(!ledger.get_log().get_changes().is_empty())
@@ -124,7 +129,7 @@ impl GroupCommit {
         let needs_sync = !changes.log.is_empty();
         if needs_sync {
             self.last_sync_time = Some(now);
-            self.log_bytes += changes.log.len() as u64;
+            self.log_bytes = self.log_bytes.saturating_add(changes.log.len() as u64);
         }
         let interval_bytes = self.snapshot_interval.get_bytes(ledger.get_counts().accounts);
         self.is_installing = installation.is_some();

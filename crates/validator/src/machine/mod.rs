@@ -55,5 +55,5 @@ pub(crate) use self::{
     signer::Signer,
     stage_times::Stage,
     validator::StoredComponents,
-    work::archives::Archives,
+    work::{archives::Archives, damage::DamageSet},
 };

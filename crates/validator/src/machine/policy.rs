@@ -88,7 +88,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::AcknowledgeRecords(_)
         | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),
         Request::GetCheckpointProgress => (Delegates, Query, Active, Reads),
-        Request::GetDelegation { .. } | Request::AdvanceCheckpoint(_) => {
+        Request::GetDelegation { .. } | Request::AdvanceCheckpoint(_) | Request::Repair(_) => {
             (OwnRelay, Query, AnyPhase, Reads)
         }
         Request::Recover(input) => match input {

@@ -18,6 +18,8 @@ const DEFAULT_MIN_FREE_BYTES: u64 = 256 << 20;
 /// A validator with an empty disk replays up to this much history, which at 200,000 transfers per second
 /// takes about a minute. Checkpoints of 40 million accounts then write 3 MB/s on average.
 const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(600);
+/// A small state is then read once an hour, and a large one continuously.
+const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_hours(1);
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -36,6 +38,7 @@ pub struct Settings {
     pub opening_allowance: OpeningAllowance,
     /// The most accounts in one page of a recovery report: 1 to [`MAX_LIST_LENGTH`].
     pub report_page_length: usize,
+    pub scrub_interval: Duration,
     pub log: LogConfig,
 }
 
@@ -54,6 +57,7 @@ impl Settings {
             archive_limit_bytes: None,
             opening_allowance: OpeningAllowance::default(),
             report_page_length: MAX_LIST_LENGTH,
+            scrub_interval: DEFAULT_SCRUB_INTERVAL,
             log: LogConfig::default(),
         }
     }

@@ -26,6 +26,7 @@ use super::{
         payment_certificates::apply_payment,
         record_queries::{RecordFormat, fetch_records, find_certificate, list_records},
         recovery::Recovery,
+        repairs::repair_damage,
         report_server::{ReportServer, record_request_view},
         vote_pipeline::{VotePipeline, release_votes},
     },
@@ -95,12 +96,7 @@ impl Validator {
         let mut context =
             Context { now: Duration::ZERO, unix_time: None, ledger, signer, rng, outbox };
         Self {
-            recovery: Recovery::start(
-                &mut context,
-                archives.records.clone(),
-                recorded_incarnation,
-                marker,
-            ),
+            recovery: Recovery::start(&mut context, archives.clone(), recorded_incarnation, marker),
             account_finder: SharedAccountFinder::new(context.ledger.get_accounts()),
             context,
             scheduler: Scheduler::default(),
@@ -130,6 +126,10 @@ impl Validator {
                 self.archive_server.release_committed_queries(group_commit);
             }
             Event::Installed => self.context.outbox.group_commit.is_installing = false,
+            Event::SnapshotDamaged => {
+                self.context.outbox.group_commit.expedite_snapshot();
+                self.context.ledger.record_network_id();
+            }
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
         }
     }
@@ -466,6 +466,7 @@ impl Validator {
                 let task = self.checkpoints.handle_input(context, input).into();
                 context.outbox.queue_reply_after_commit(permit, Response::CheckpointTask(task));
             }
+            Request::Repair(replacement) => repair_damage(context, server, permit, replacement),
             Request::GetStatus => {
                 let status = self.get_status();
                 self.context.outbox.queue_reply_after_commit(permit, Response::Status(status));

@@ -25,8 +25,8 @@ use super::{
     session::Session,
 };
 use crate::{
-    ClientId, Config, Event, IncomingRequest, PublicKey, RequestSource, Role, RoutedResponse,
-    SharedAccountFinder,
+    ClientId, Config, ConsumerPosition, Event, IncomingRequest, PublicKey, RequestSource, Role,
+    RoutedResponse, SharedAccountFinder,
 };
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
@@ -36,6 +36,8 @@ pub struct Connections {
     network: Arc<Network>,
     /// A standby has none.
     account_finder: Option<SharedAccountFinder>,
+    /// The position of each of `history_keys`. A standby has none.
+    pub consumers: Vec<(PublicKey, ConsumerPosition)>,
     senders: Senders,
     coalescer: Arc<WakeUpCoalescer>,
 }
@@ -46,7 +48,13 @@ impl Connections {
         coalescer: Arc<WakeUpCoalescer>,
         account_finder: Option<SharedAccountFinder>,
     ) -> Self {
-        Self { network, account_finder, senders: Senders::default(), coalescer }
+        Self {
+            network,
+            account_finder,
+            consumers: Vec::new(),
+            senders: Senders::default(),
+            coalescer,
+        }
     }
 
     /// Accepts connections until it is dropped. It returns only if the address cannot be bound.
@@ -102,7 +110,9 @@ impl Connections {
                 };
             let client = RequestSource { connection, role, client };
             self.senders.insert_sender(client, sender);
-            let session = Session::new(client, peer_key, pools.clone());
+            let mut session = Session::new(client, peer_key, pools.clone());
+            let consumers = self.consumers.iter().filter(|(listed, _)| Some(*listed) == key);
+            session.positions = consumers.map(|(_, position)| position.clone()).collect();
             let thread = if let ClientId::Gateway(index) = client.client {
                 find_thread(index)
             } else {

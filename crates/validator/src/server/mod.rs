@@ -17,6 +17,7 @@ mod gateway_thread;
 mod input;
 mod monitoring;
 mod router;
+mod scrubbing;
 mod senders;
 mod session;
 mod shared_machine;
@@ -85,8 +86,15 @@ pub fn run(config: &Config) -> Result<()> {
     };
 
     let account_finder = components.validator.get_account_finder().clone();
-    let connections =
-        Arc::new(Connections::new(start_up.network.clone(), coalescer, Some(account_finder)));
+    let mut connections =
+        Connections::new(start_up.network.clone(), coalescer, Some(account_finder));
+    for &key in &config.history_keys {
+        let name = format!("{} in `history_keys`", hex::encode(key.0));
+        connections
+            .consumers
+            .push((key, components.maintenance.get_retention().add_consumer(name)));
+    }
+    let connections = Arc::new(connections);
     let (threads, state) = Threads::start(components, &settings, connections.clone(), readiness)?;
     let start_thread =
         |_| GatewayThread::start(start_up.network.clone(), Arc::downgrade(&state.machine));

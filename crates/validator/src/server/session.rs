@@ -9,7 +9,7 @@ use quorumpay_protocol::{
 };
 
 use super::delegate_pools::DelegatePools;
-use crate::{ClientId, RequestSource, Role};
+use crate::{ClientId, ConsumerPosition, RequestSource, Role};
 
 /// A delegation is verified before admission, so each connection has its own limit. This is half of a
 /// relay's renewal interval. At 40 µs each, the 32,768 connections of a full pool take a quarter of a core.
@@ -25,6 +25,8 @@ pub struct Session {
     delegation: Option<Delegation>,
     /// When the whole burst of verifications is available again.
     refill_time: Duration,
+    /// What the peer's acknowledgments move: one position for each time that `history_keys` lists it.
+    pub positions: Vec<ConsumerPosition>,
 }
 
 impl Session {
@@ -33,7 +35,14 @@ impl Session {
         peer_key: Option<[u8; 32]>,
         pools: Arc<DelegatePools>,
     ) -> Self {
-        Self { source, peer_key, pools, delegation: None, refill_time: Duration::ZERO }
+        Self {
+            source,
+            peer_key,
+            pools,
+            delegation: None,
+            refill_time: Duration::ZERO,
+            positions: Vec::new(),
+        }
     }
 
     /// Returns the source without any delegation.
@@ -49,6 +58,9 @@ impl Session {
         now: Duration,
         request: &Request,
     ) -> Result<RequestSource, Rejection> {
+        if let Request::AcknowledgeRecords(end) = request {
+            self.positions.iter().for_each(|position| position.set(*end));
+        }
         if let Request::Authorize(delegation) = request
             && self.delegation.as_ref() != Some(delegation)
         {

@@ -1,6 +1,7 @@
 //! The threads that carry out the state machine's effects.
 
 use std::{
+    convert::Infallible,
     sync::{Arc, Weak},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -15,11 +16,12 @@ use super::{
     connections::Connections,
     input::{Inbox, Inboxes, Input, create_queues},
     router::Router,
+    scrubbing::run_scrub,
     shared_machine::{MachineState, SharedMachine},
     state::StateTask,
 };
 use crate::{
-    Commit, Event, Job, LedgerStore, Maintenance, Settings, SnapshotRequest, TrafficClass,
+    Commit, Event, Job, LedgerStore, Maintenance, Settings, SnapshotRequest, Stopped, TrafficClass,
     ValidatorComponents,
 };
 
@@ -45,18 +47,25 @@ const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_millis(12);
 pub struct Threads {
     inboxes: Inboxes,
     handles: Vec<JoinHandle<()>>,
+    /// Dropping it stops the scrub.
+    running: Sender<Infallible>,
 }
 
 impl Threads {
     /// Starts every thread but the state machine's, and returns its task. The threads end with it.
     pub fn start(
-        ValidatorComponents { validator, store, maintenance }: ValidatorComponents,
+        ValidatorComponents { validator, store, maintenance, scrubber }: ValidatorComponents,
         settings: &Settings,
         connections: Arc<Connections>,
         readiness: Readiness,
     ) -> Result<(Self, StateTask)> {
         let (inboxes, inputs) = create_queues();
-        let mut threads = Self { inboxes, handles: Vec::new() };
+        let ((running, running_receiver), scrub_interval) = (bounded(0), settings.scrub_interval);
+        let mut threads = Self { inboxes, handles: Vec::new(), running };
+        threads.spawn("scrub", move |inbox| {
+            let Err(Stopped) = run_scrub(scrubber, scrub_interval, &running_receiver, inbox);
+            Ok(())
+        })?;
         let (pools, job_queues): (_, Vec<_>) =
             TrafficClass::ALL.iter().map(|_| unbounded()).unzip();
         let router = Router { connections, pools };
@@ -107,6 +116,7 @@ impl Threads {
 
     /// Waits for every thread to end, once the state machine's task has.
     pub fn join(self) {
+        drop(self.running);
         self.handles.into_iter().for_each(|handle| drop(handle.join()));
     }
 }

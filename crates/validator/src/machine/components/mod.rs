@@ -14,6 +14,7 @@ pub(super) mod payment_certificates;
 mod query_queue;
 pub(super) mod record_queries;
 pub(super) mod recovery;
+pub(super) mod repairs;
 mod report;
 pub(super) mod report_server;
 mod sync_state;

@@ -23,7 +23,6 @@ use quorumpay_protocol::{
     message::{Rejection, Response},
     recovery::{Attestation, Challenge, Phase, RecoveryInput, RecoveryTask},
 };
-use quorumpay_storage::ArchiveReader;
 use rand::Rng;
 
 use super::{
@@ -31,6 +30,7 @@ use super::{
     incarnation_range::IncarnationRange, report::Report,
 };
 use crate::machine::{
+    Archives,
     admission::AdmissionPermit,
     client::TrafficClass,
     context::Context,
@@ -72,14 +72,14 @@ pub(crate) struct Recovery {
     /// Exists only during a recovery.
     applied: Option<AppliedRecordIds>,
     announcement_times: BTreeMap<ValidatorIndex, Duration>,
-    record_archive: ArchiveReader,
+    archives: Archives,
 }
 
 impl Recovery {
     /// Starts the start-up check, or continues the recovery that the ledger has recorded.
     pub fn start(
         context: &mut Context,
-        record_archive: ArchiveReader,
+        archives: Archives,
         recorded_incarnation: Option<Incarnation>,
         duplicate_marker: Arc<DuplicateMarker>,
     ) -> Self {
@@ -90,7 +90,7 @@ impl Recovery {
             duplicate_marker,
             applied: None,
             announcement_times: BTreeMap::new(),
-            record_archive,
+            archives,
         };
         recovery.start_attempt(context);
         recovery
@@ -251,7 +251,7 @@ impl Recovery {
         self.stage = Stage::Attesting(round);
         if context.ledger.get_incarnations().is_recovering() && self.applied.is_none() {
             self.applied = Some(AppliedRecordIds::default());
-            let archive = self.record_archive.clone();
+            let archive = self.archives.records.clone();
             let covered_end = context.ledger.get_checkpoints().get_oldest_prefix().end;
             context.outbox.queue_job_after_commit(Job::new(TrafficClass::Relay, move || {
                 // Without these ids, the relay has to submit the same records again.
@@ -390,6 +390,7 @@ impl Recovery {
         let is_loaded = self.applied.as_ref().is_some_and(|applied| applied.is_loaded);
         let task = match &self.stage {
             _ if self.duplicate_marker.is_set() => RecoveryTask::Halted,
+            Stage::Active if !self.archives.damage.is_empty() => RecoveryTask::Repair,
             Stage::Active => RecoveryTask::Idle,
             Stage::Attesting(round) => round.build_task(context.signer.network.get_committee()),
             Stage::Reporting { challenge, reports } => RecoveryTask::Report {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumpay_ledger::AccountIndex;
+use quorumpay_ledger::{AccountIndex, CoveredPrefix};
 use quorumpay_protocol::{
     Announcement, CheckpointRank, Incarnation, LogPosition,
     codec::get_encoded_length,
@@ -86,6 +86,12 @@ impl ReportServer {
         let (archive, checkpoints) =
             (ledger.get_log().get_archive_cursor(), *ledger.get_checkpoints());
         let prefix = checkpoints.find_prefix(checkpoint).unwrap_or(checkpoints.get_oldest_prefix());
+        // The subject could not fetch a damaged record that no other validator has.
+        let damage_end = server.get_archives().find_damage_end();
+        let newest = checkpoints.find_prefix(checkpoints.get_newest());
+        let skips_damage =
+            |newest: &CoveredPrefix| prefix.end < damage_end && damage_end <= newest.end;
+        let prefix = newest.filter(skips_damage).unwrap_or(prefix);
         let signer = context.signer.clone();
         server.queue_query_after_commit(context, permit, move |archives| {
             let (suffix_start, checkpoint) = archives.read_suffix_start(prefix)?;

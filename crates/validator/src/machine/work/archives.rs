@@ -17,6 +17,8 @@ use quorumpay_protocol::{
 };
 use quorumpay_storage::{ArchiveReader, StorageError};
 
+use super::damage::DamageSet;
+
 /// Entries of the lock archive that one `ListLocks` reads: a few milliseconds of a worker.
 const MAX_LISTED_ENTRIES: usize = 2048;
 
@@ -26,6 +28,7 @@ pub(crate) struct Archives {
     pub records: ArchiveReader,
     pub locks: ArchiveReader,
     pub checkpoints: Arc<CheckpointStore>,
+    pub damage: Arc<DamageSet>,
 }
 
 impl Archives {

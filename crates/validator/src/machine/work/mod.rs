@@ -5,6 +5,7 @@ pub(super) mod batches;
 pub(super) mod certificates;
 pub(super) mod checkpoint_builder;
 mod cut_reader;
+pub(super) mod damage;
 pub(super) mod download;
 pub(super) mod pages;
 pub(super) mod proofs;

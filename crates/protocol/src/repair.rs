@@ -1,0 +1,26 @@
+//! The messages with which a relay replaces data that its validator has found damaged.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{ArchivePosition, EncodedRecord, RecordId, StateRoot, checkpoint::Chunk};
+
+/// Damaged data of which other validators may have a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Damage {
+    /// The id is unknown if the damage is in the index.
+    Record {
+        position: ArchivePosition,
+        id: Option<RecordId>,
+    },
+    Chunk {
+        root: StateRoot,
+        index: u32,
+    },
+}
+
+/// Another validator's copy. The validator verifies it, and ignores it unless that data is damaged.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Replacement {
+    Record(ArchivePosition, EncodedRecord),
+    Chunk(StateRoot, Chunk),
+}

@@ -1,0 +1,159 @@
+//! Fetches other validators' copies of the records and checkpoint chunks that the own one has found
+//! damaged. Each attempt takes a random item to a random peer, so neither can block the others.
+
+use std::time::Duration;
+
+use quorumpay_follower::PAGE_LENGTH;
+use quorumpay_protocol::{
+    ArchivePosition, CheckpointRank, RecordId, StateRoot, ValidatorIndex,
+    message::{RecordIds, Request, Response},
+    repair::{Damage, Replacement},
+};
+use quorumpay_sansio::Backoff;
+use rand::seq::IndexedRandom;
+
+use crate::context::{Context, RequestResult};
+
+/// The pause while no peer can help with any of the damage.
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// Limits the search for a record that no peer has to 100 KB/s.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(5));
+/// Archives have nearly the same order, so a record is about as far from the end in each. A search
+/// covers half a million records on either side of that position.
+const MAX_SEARCHED_PAGES: u64 = 256;
+
+pub(crate) enum RequestKind {
+    /// With the damage that the request's replacement is for.
+    Repair(Option<Damage>),
+    Search(RecordSearch),
+    FetchRecord(RecordSearch),
+    FetchChunk(StateRoot, u32),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RecordSearch {
+    position: ArchivePosition,
+    id: RecordId,
+    /// The number of records from `position` to the end of the own archive.
+    distance: u64,
+    /// The number of the first page, once the end of the peer's archive is known.
+    first_page: Option<u64>,
+    page_count: u64,
+}
+
+impl RecordSearch {
+    /// Returns the request that follows `list`. Pages alternate between both sides of the first.
+    fn handle_list(mut self, list: &RecordIds) -> Option<(Request, RequestKind)> {
+        if let Some(offset) = list.ids.iter().position(|id| *id == self.id) {
+            let request = Request::FetchRecords(vec![list.start.position + offset as u64]);
+            return Some((request, RequestKind::FetchRecord(self)));
+        }
+        let (end, length) = (list.archive_end.0, PAGE_LENGTH as u64);
+        let first_page = *self.first_page.get_or_insert(end.saturating_sub(self.distance) / length);
+        while self.page_count < MAX_SEARCHED_PAGES {
+            self.page_count += 1;
+            let page = match self.page_count % 2 {
+                0 => first_page.checked_sub(self.page_count / 2),
+                _ => Some(first_page + self.page_count / 2),
+            };
+            if let Some(start) = page.map(|page| page * length).filter(|start| *start < end) {
+                return Some((build_list_request(start, PAGE_LENGTH), RequestKind::Search(self)));
+            }
+        }
+        None
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RepairClient {
+    poll_time: Duration,
+    is_attempt_running: bool,
+    failure_count: u32,
+}
+
+impl RepairClient {
+    pub(crate) fn poll(&mut self, context: &mut Context<impl From<RequestKind>>) {
+        if !self.is_attempt_running && context.timer.poll_deadline(self.poll_time) {
+            self.is_attempt_running = true;
+            context.send_own_request(&Request::Repair(None), RequestKind::Repair(None));
+        }
+    }
+
+    pub(crate) fn handle_reply(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        kind: RequestKind,
+        RequestResult { validator, response, .. }: RequestResult,
+    ) {
+        let own_validator = context.own_validator;
+        let submit_copy = |damage, replacement| {
+            Some((
+                own_validator,
+                (Request::Repair(Some(replacement)), RequestKind::Repair(Some(damage))),
+            ))
+        };
+        let next = match (kind, response) {
+            (RequestKind::Repair(Some(damage)), Some(Response::Damage { items, .. }))
+                if !items.contains(&damage) =>
+            {
+                self.failure_count = 0;
+                Some((own_validator, (Request::Repair(None), RequestKind::Repair(None))))
+            }
+            (RequestKind::Repair(None), response) => {
+                let Some(first) = response.and_then(|response| start_attempt(context, response))
+                else {
+                    *self =
+                        Self { poll_time: context.timer.now + POLL_INTERVAL, ..Self::default() };
+                    return;
+                };
+                Some(first)
+            }
+            (RequestKind::Search(search), Some(Response::RecordIds(list))) => {
+                search.handle_list(&list).map(|request| (validator, request))
+            }
+            (RequestKind::FetchRecord(search), Some(Response::Records(mut records))) => {
+                let damage = Damage::Record { position: search.position, id: Some(search.id) };
+                records.pop().and_then(|record| {
+                    submit_copy(damage, Replacement::Record(search.position, record))
+                })
+            }
+            (RequestKind::FetchChunk(root, index), Some(Response::Chunk(Some(chunk)))) => {
+                submit_copy(Damage::Chunk { root, index }, Replacement::Chunk(root, chunk))
+            }
+            _ => None,
+        };
+        if let Some((validator, (request, kind))) = next {
+            return context.send_request(validator, &request, kind);
+        }
+        self.is_attempt_running = false;
+        self.poll_time = context.timer.now + RETRY_BACKOFF.get_delay(self.failure_count);
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
+}
+
+/// Returns the first request for one item of the own validator's `response`, if it has any.
+fn start_attempt<K>(
+    context: &mut Context<K>,
+    response: Response,
+) -> Option<(ValidatorIndex, (Request, RequestKind))> {
+    let Response::Damage { mut items, archive_end } = response else { return None };
+    items.retain(|damage| !matches!(damage, Damage::Record { id: None, .. }));
+    let request = match *items.choose(&mut context.random)? {
+        Damage::Record { position, id } => {
+            let distance = position.count_records_until(archive_end);
+            let search =
+                RecordSearch { position, id: id?, distance, first_page: None, page_count: 0 };
+            (build_list_request(0, 0), RequestKind::Search(search))
+        }
+        Damage::Chunk { root, index } => {
+            (Request::FetchChunk { root, index }, RequestKind::FetchChunk(root, index))
+        }
+    };
+    let peers = Vec::from_iter(context.iter_peers().filter(|peer| context.is_connected(*peer)));
+    Some((*peers.choose(&mut context.random)?, request))
+}
+
+fn build_list_request(start: u64, limit: usize) -> Request {
+    let (start, limit) = (ArchivePosition(start), limit as u16);
+    Request::ListRecords { start, limit, checkpoint: CheckpointRank::ZERO }
+}

@@ -1,0 +1,173 @@
+//! Reads all stored data in the background, so that damage is found before the data is needed.
+//!
+//! | data | local repair | otherwise |
+//! | --- | --- | --- |
+//! | snapshot | one block of each file | a new snapshot |
+//! | record | one bit | another validator's copy |
+//! | archived lock | one bit | none |
+//! | checkpoint chunk | none | another validator's copy |
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use metrics::{counter, gauge};
+use quorumpay_protocol::{ArchivePosition, RecordId, limits::MAX_LIST_LENGTH, repair::Damage};
+use quorumpay_storage::{
+    ArchiveReader, Disk, EntryState, SnapshotReader, StorageError, repair_snapshot,
+};
+
+use crate::machine::Archives;
+
+/// The validator is stopping.
+pub struct Stopped;
+
+/// The thread that runs a [`Scrubber`].
+pub trait ScrubHost {
+    /// Waits as long as the rate limit requires after a read of `byte_count` bytes.
+    fn pace_read(&mut self, byte_count: usize) -> Result<(), Stopped>;
+    /// Delivers [`crate::Event::SnapshotDamaged`].
+    fn request_snapshot(&mut self);
+}
+
+#[derive(Clone, Copy, Debug)]
+enum ArchiveKind {
+    Locks,
+    Records,
+}
+
+pub struct Scrubber {
+    data: Arc<dyn Disk>,
+    archives: Archives,
+    damaged_locks: BTreeSet<u64>,
+}
+
+impl Scrubber {
+    pub(crate) fn new(data: Arc<dyn Disk>, archives: Archives) -> Self {
+        Self { data, archives, damaged_locks: BTreeSet::new() }
+    }
+
+    /// Verifies everything once: first what a restart needs, then the history from new to old.
+    pub fn run_pass(&mut self, host: &mut impl ScrubHost) -> Result<(), Stopped> {
+        self.scrub_snapshot(host)?;
+        self.scrub_archive(ArchiveKind::Locks, host)?;
+        self.scrub_checkpoints(host)?;
+        self.scrub_archive(ArchiveKind::Records, host)
+    }
+
+    /// Finds the damage that a query has met, ahead of the pass.
+    pub fn follow_failed_reads(&mut self, host: &mut impl ScrubHost) -> Result<(), Stopped> {
+        for kind in [ArchiveKind::Locks, ArchiveKind::Records] {
+            let archive = self.get_archive(kind);
+            let Some(start) = archive.take_failed_read() else { continue };
+            for number in (start..archive.get_length()).take(MAX_LIST_LENGTH) {
+                let Some(byte_count) = self.scrub_entry(kind, number) else { break };
+                host.pace_read(byte_count)?;
+            }
+        }
+        let count = self.archives.list_damage().len() + self.damaged_locks.len();
+        gauge!("quorumpay_validator_damaged_items").set(count as f64);
+        Ok(())
+    }
+
+    fn scrub_snapshot(&self, host: &mut impl ScrubHost) -> Result<(), Stopped> {
+        let open_newest = || SnapshotReader::open_newest(&self.data);
+        let error = match open_newest() {
+            Ok(None) => return Ok(()),
+            Err(error) => error,
+            Ok(Some(mut snapshot)) => loop {
+                match snapshot.read_chunk() {
+                    Ok(None) => return Ok(()),
+                    Ok(Some(chunk)) => host.pace_read(chunk.len())?,
+                    Err(error) => match open_newest() {
+                        Ok(Some(newer)) if newer.get_position() != snapshot.get_position() => {
+                            snapshot = newer
+                        }
+                        _ => break error,
+                    },
+                }
+            },
+        };
+        tracing::error!(%error, "the snapshot is damaged, and is being repaired; check the disk");
+        counter!("quorumpay_validator_repairs_total").increment(1);
+        if repair_snapshot(&*self.data).unwrap_or(false) {
+            return self.scrub_snapshot(host);
+        }
+        self.archives.damage.set_snapshot_damaged(true);
+        host.request_snapshot();
+        Ok(())
+    }
+
+    fn scrub_checkpoints(&self, host: &mut impl ScrubHost) -> Result<(), Stopped> {
+        for file in self.archives.checkpoints.list_files() {
+            for index in 0..file.get_checkpoint().get_chunk_count() {
+                match file.read_rows(index) {
+                    Ok(rows) => host.pace_read(size_of_val(&rows[..]))?,
+                    Err(error) => {
+                        tracing::error!(name = file.get_name(), %error, "a checkpoint is damaged; check the disk");
+                        let root = file.get_checkpoint().root;
+                        self.archives.damage.insert_damage(Damage::Chunk { root, index });
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn scrub_archive(
+        &mut self,
+        kind: ArchiveKind,
+        host: &mut impl ScrubHost,
+    ) -> Result<(), Stopped> {
+        let segments = self.get_archive(kind).list_segments();
+        for number in segments.into_iter().rev().flat_map(|segment| segment.entries) {
+            host.pace_read(self.scrub_entry(kind, number).unwrap_or(0))?;
+            self.follow_failed_reads(host)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the size of the entry if it was intact.
+    fn scrub_entry(&mut self, kind: ArchiveKind, number: u64) -> Option<usize> {
+        let (archive, position) = (self.get_archive(kind), ArchivePosition(number));
+        // The search for a flipped bit is too slow to repeat.
+        let is_known = match kind {
+            ArchiveKind::Locks => self.damaged_locks.contains(&number),
+            ArchiveKind::Records => self.archives.damage.contains_record(position),
+        };
+        match (!is_known).then(|| archive.scrub_entry(number))? {
+            Ok(EntryState::Intact { byte_count }) => return Some(byte_count),
+            Err(StorageError::Pruned { .. }) => {}
+            Ok(EntryState::Corrected) => {
+                tracing::warn!(
+                    ?kind,
+                    number,
+                    "corrected a flipped bit in an archive; check the disk"
+                );
+                counter!("quorumpay_validator_repairs_total").increment(1);
+            }
+            // An unreadable sector gives an I/O error.
+            result @ (Ok(EntryState::Damaged) | Err(_)) => {
+                tracing::error!(
+                    ?kind,
+                    number,
+                    ?result,
+                    "an archive entry is damaged; check the disk"
+                );
+                match kind {
+                    ArchiveKind::Locks => self.damaged_locks.extend([number]),
+                    ArchiveKind::Records => {
+                        let id = archive.read_index(number, 1).ok().map(|ids| RecordId(ids[0].0));
+                        self.archives.damage.insert_damage(Damage::Record { position, id });
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    fn get_archive(&self, kind: ArchiveKind) -> ArchiveReader {
+        match kind {
+            ArchiveKind::Locks => self.archives.locks.clone(),
+            ArchiveKind::Records => self.archives.records.clone(),
+        }
+    }
+}
