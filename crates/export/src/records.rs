@@ -94,6 +94,7 @@ async fn collect_segments(
             (fetched_ids, ids) = ids.split_at(records.len());
             fetched_ids.iter().for_each(|id| cursor.advance(id));
             segment.header.ids.extend(fetched_ids);
+            segment.header.omitted = segment.header.omitted.max(list.checkpoint);
             segment.records.extend(records);
         }
         if list.ids.is_empty() || cursor.position >= list.archive_end {

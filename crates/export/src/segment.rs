@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
-    EncodedRecord, HashedRecord, Network, NetworkId, Record, RecordId, codec,
+    CheckpointRank, EncodedRecord, HashedRecord, Network, NetworkId, Record, RecordId, codec,
     limits::MAX_LIST_LENGTH, recovery::ArchiveCursor,
 };
 use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
@@ -37,6 +37,8 @@ pub struct SegmentHeader {
     /// Differs from the end of the previous segment if the validator had pruned or rebuilt its archive.
     pub start: ArchiveCursor,
     pub ids: Vec<RecordId>,
+    /// Covers the transfers that the archive omitted before or after these records, or is 0.
+    pub omitted: CheckpointRank,
 }
 
 impl SegmentHeader {
@@ -54,7 +56,15 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub fn new(network_id: NetworkId, start: ArchiveCursor) -> Self {
-        Self { header: SegmentHeader { network_id, start, ids: Vec::new() }, records: Vec::new() }
+        Self {
+            header: SegmentHeader {
+                network_id,
+                start,
+                ids: Vec::new(),
+                omitted: CheckpointRank::ZERO,
+            },
+            records: Vec::new(),
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -84,7 +94,7 @@ impl SegmentStore {
         Ok(Vec::new())
     }
 
-    pub(crate) async fn find_last_segment(&self) -> Result<Option<u64>> {
+    pub async fn find_last_segment(&self) -> Result<Option<u64>> {
         for group in self.objects.list_numbers(DIRECTORY).await?.into_iter().rev() {
             if let Some(number) = self.objects.list_numbers(&get_group_name(group)).await?.pop() {
                 return Ok(Some(number));

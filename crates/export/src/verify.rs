@@ -1,7 +1,7 @@
 //! Verifies a whole export without any validator.
 
 use anyhow::{Context, Result};
-use quorumpay_protocol::recovery::ArchiveCursor;
+use quorumpay_protocol::{CheckpointRank, recovery::ArchiveCursor};
 use serde::Serialize;
 
 use crate::{Config, ObjectStore, SegmentStore, checkpoints::verify_checkpoints};
@@ -16,7 +16,8 @@ pub struct ExportSummary {
     pub discontinuities: Vec<Discontinuity>,
 }
 
-/// A segment that does not continue the archive of the previous one. Records may be missing there.
+/// A segment that does not continue the archive of the previous one, or the first after its validator
+/// has installed a checkpoint. Records may be missing there.
 #[derive(Debug, Serialize)]
 pub struct Discontinuity {
     pub segment_number: u64,
@@ -31,11 +32,13 @@ pub fn verify_export(config: &Config) -> Result<ExportSummary> {
     let store = SegmentStore { objects, network: config.load_network()?.into() };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (mut summary, mut end) = (ExportSummary::default(), ArchiveCursor::default());
-        let mut next_number = 0;
+        let (mut next_number, mut omitted) = (0, CheckpointRank::ZERO);
         while let numbers @ [.., last] = &store.list_segments(next_number).await?[..] {
             for &segment_number in numbers {
                 let (header, records) = store.read_segment(segment_number).await?;
-                summary.discontinuities.extend((header.start != end).then_some(Discontinuity {
+                let is_discontinuous = header.start != end || header.omitted > omitted;
+                omitted = omitted.max(header.omitted);
+                summary.discontinuities.extend(is_discontinuous.then_some(Discontinuity {
                     segment_number,
                     previous_end: end.position.0,
                     start: header.start.position.0,

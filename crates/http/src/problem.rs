@@ -49,6 +49,7 @@ pub enum ProblemCode {
     SequenceGap,
     OutcomeUnknown,
     UnknownCursor,
+    NotRetained,
     StorageFailure,
     UnsupportedVersion,
 }
@@ -75,6 +76,7 @@ impl ProblemCode {
             | Self::SequenceGap
             | Self::OutcomeUnknown
             | Self::UnknownCursor => StatusCode::CONFLICT,
+            Self::NotRetained => StatusCode::GONE,
             Self::StorageFailure => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }

@@ -2,20 +2,26 @@
 
 use std::{
     collections::BTreeSet,
-    num::NonZeroUsize,
+    num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use quorumpay_export::StoreConfig;
 use quorumpay_http::HttpConfig;
-use quorumpay_protocol::{Committee, ValidatorIndex};
+use quorumpay_protocol::{Committee, Network, ValidatorIndex};
 use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
 use serde::{Deserialize, Serialize};
 
+use crate::store::AccountFilter;
+
 /// Five seconds of the peak rate. The buffer and its flushing predecessor take about 300 MB.
 const DEFAULT_BUFFERED_PAYMENTS: usize = 1 << 20;
-/// Holds the Bloom filters of 800 million slots.
+/// Holds the Bloom filters of 600 million slots.
 const DEFAULT_CACHE_MIB: u32 = 1024;
+/// A quiet network then writes at most 144 files a day.
+const DEFAULT_PARQUET_INTERVAL_S: u32 = 600;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,8 +41,19 @@ pub struct Config {
     pub sources: Option<BTreeSet<ValidatorIndex>>,
     /// The payments whose index entries are buffered in memory and rebuilt by a restart: 1,048,576.
     pub buffered_payments: Option<NonZeroUsize>,
-    /// The limit of the block cache of the indexes: 1,024.
+    /// The limit of the block caches: 1,024.
     pub cache_mib: Option<u32>,
+    /// The addresses whose transfers are kept: all.
+    pub accounts: Option<Vec<String>>,
+    /// How long a payment is kept after it was indexed: for ever.
+    pub retention_s: Option<NonZeroU32>,
+    /// The exports that supply what the validators have pruned: none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exports: Vec<StoreConfig>,
+    /// Receives every indexed payment as Parquet files: none.
+    pub parquet: Option<StoreConfig>,
+    /// The time between two writes to `parquet`: 600.
+    pub parquet_interval_s: Option<NonZeroU32>,
     pub http: HttpConfig,
     #[serde(default)]
     pub log: LogConfig,
@@ -56,6 +73,11 @@ impl Config {
             sources: None,
             buffered_payments: None,
             cache_mib: None,
+            accounts: None,
+            retention_s: None,
+            exports: Vec::new(),
+            parquet: None,
+            parquet_interval_s: None,
             http,
             log: LogConfig::default(),
             admin: AdminConfig::default(),
@@ -70,6 +92,8 @@ impl Config {
             key: resolve_path(path, &config.key),
             data_directory: resolve_path(path, &config.data_directory),
             token_file: config.token_file.map(|file| resolve_path(path, &file)),
+            exports: config.exports.into_iter().map(|store| store.resolve_paths(path)).collect(),
+            parquet: config.parquet.map(|store| store.resolve_paths(path)),
             http: config.http.resolve_paths(path),
             ..config
         })
@@ -86,6 +110,24 @@ impl Config {
             ensure!(committee.contains(*source), "`sources` has {source}, expected below {size}");
         }
         Ok(sources.iter().copied().collect())
+    }
+
+    pub(crate) fn parse_filter(&self, network: &Network) -> anyhow::Result<AccountFilter> {
+        let Some(accounts) = &self.accounts else { return Ok(AccountFilter(None)) };
+        ensure!(!accounts.is_empty(), "`accounts` is empty; omit it to index every account");
+        let parse_address = |text: &String| {
+            network.parse_address(text).with_context(|| format!("`accounts` has {text:?}"))
+        };
+        Ok(AccountFilter(Some(accounts.iter().map(parse_address).collect::<Result<_, _>>()?)))
+    }
+
+    pub(crate) fn get_retention(&self) -> Option<Duration> {
+        self.retention_s.map(|seconds| Duration::from_secs(seconds.get().into()))
+    }
+
+    pub(crate) fn get_parquet_interval(&self) -> Duration {
+        let seconds = self.parquet_interval_s.map_or(DEFAULT_PARQUET_INTERVAL_S, NonZeroU32::get);
+        Duration::from_secs(seconds.into())
     }
 
     pub(crate) fn get_buffered_payments(&self) -> usize {

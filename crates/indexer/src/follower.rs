@@ -9,10 +9,11 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use metrics::{Counter, Gauge, counter, gauge};
 use quorumpay_client::{ConnectionError, ValidatorConnection};
 use quorumpay_follower::{
-    ArchiveFollower, Chunk, Effect, FollowerConfig, MAX_RESPONSE_DURATION, RecordForm, SourceFault,
+    ArchiveFollower, Chunk, Effect, FollowerConfig, ListOutcome, MAX_RESPONSE_DURATION, RecordForm,
+    SourceFault,
 };
 use quorumpay_protocol::{
-    ValidatorIndex,
+    CheckpointRank, ValidatorIndex,
     message::{Rejection, Request, Response},
     recovery::ArchiveCursor,
 };
@@ -45,6 +46,8 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const CONCURRENT_FETCHES: usize = 16;
 /// After a restart, this much of each archive is listed again.
 const CURSOR_SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// Delays a source's pruning by far less than a checkpoint interval.
+const ACKNOWLEDGMENT_INTERVAL: Duration = Duration::from_secs(2);
 const FAULT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(30));
 
 #[derive(Debug, thiserror::Error)]
@@ -64,6 +67,7 @@ enum Event {
     Connected(ValidatorIndex, Option<ValidatorConnection>),
     /// The response to a fetch of the chunk, or to a list request if there is no chunk.
     Response(ValidatorIndex, Option<Chunk>, Box<Result<Response, SourceError>>),
+    Acknowledged,
     Ingested(Result<IngestResult, StoreError>),
 }
 
@@ -82,6 +86,7 @@ struct Link {
     backoff: BackoffTimer,
     attempt: Attempt,
     saved_cursor: ArchiveCursor,
+    acknowledgment_time: Duration,
     lag_gauge: Gauge,
     error_counter: Counter,
 }
@@ -113,6 +118,7 @@ impl Follower {
                 backoff: BackoffTimer::new(FAULT_BACKOFF),
                 attempt: Attempt::Ended,
                 saved_cursor: sources.store.get_log().load_source_cursor(source)?,
+                acknowledgment_time: Duration::ZERO,
                 lag_gauge: gauge!("quorumpay_indexer_lag_records", &labels),
                 error_counter: counter!("quorumpay_indexer_source_errors_total", &labels),
             };
@@ -242,15 +248,56 @@ impl Follower {
                 match (chunk, result.map_err(|error| self.handle_error(source, error)).ok()) {
                     (Some(chunk), response) => self.archives.handle_records(now, chunk, response),
                     (None, Some(Response::RecordIds(list))) => {
+                        self.record_omission(source, list.checkpoint)?;
+                        self.acknowledge_records(now, source, list.start);
                         self.next_job.lists.push((source, list))
                     }
                     (None, _) => self.archives.handle_list_failure(source),
                 }
             }
+            Event::Acknowledged => {}
             Event::Ingested(result) => self.finish_job(now, result?),
         }
         self.execute_effects();
         Ok(())
+    }
+
+    /// Saves that `source` omits records which `checkpoint` covers, before its cursor can pass them.
+    fn record_omission(
+        &self,
+        source: ValidatorIndex,
+        checkpoint: CheckpointRank,
+    ) -> Result<(), StoreError> {
+        if checkpoint == CheckpointRank::ZERO {
+            return Ok(());
+        }
+        self.sources.update_omissions(|omissions| {
+            let rank = omissions.ranks.entry(source).or_default();
+            *rank = checkpoint.max(*rank);
+        })
+    }
+
+    /// Lets a source with this indexer in its `history_keys` prune up to `list_start`, if the store has
+    /// all of that. The source has just sent the cursor, so it is not one of an earlier archive.
+    fn acknowledge_records(
+        &mut self,
+        now: Duration,
+        source: ValidatorIndex,
+        list_start: ArchiveCursor,
+    ) {
+        let is_covered = list_start == self.archives.get_listing(source).get_covered_cursor();
+        let link = self.get_link(source);
+        if is_covered
+            && now >= link.acknowledgment_time
+            && let Some(connection) = link.connection.clone()
+        {
+            link.acknowledgment_time = now + ACKNOWLEDGMENT_INTERVAL;
+            self.tasks.push(Box::pin(async move {
+                let request = Request::AcknowledgeRecords(list_start.position);
+                timeout(REQUEST_TIMEOUT, connection.send_request(request)).await.ok();
+                Event::Acknowledged
+            }));
+        }
     }
 
     fn finish_job(
@@ -265,7 +312,11 @@ impl Follower {
             }
         }
         for (source, list) in lists {
-            self.archives.handle_list(now, source, &list, |id| !missing_ids.contains(id));
+            let outcome =
+                self.archives.handle_list(now, source, &list, |id| !missing_ids.contains(id));
+            if let ListOutcome::NeedsCheckpoint(_) = outcome {
+                self.archives.reset_cursor(source, list.start);
+            }
             let link = self.get_link(source);
             if link.attempt == Attempt::Listing {
                 link.attempt = Attempt::Fetching;
@@ -296,15 +347,7 @@ impl Follower {
         let (sources, time) = (self.sources.clone(), self.clock.to_instant(time));
         self.tasks.push(Box::pin(async move {
             sleep_until(time).await;
-            let connect = ValidatorConnection::connect_as_delegate(
-                &sources.network,
-                source,
-                &sources.credential,
-            );
-            Event::Connected(
-                source,
-                timeout(REQUEST_TIMEOUT, connect).await.ok().and_then(Result::ok),
-            )
+            Event::Connected(source, sources.connect_source(source).await)
         }));
     }
 

@@ -54,13 +54,8 @@ impl IngestJob {
         for (source, cursor) in self.cursors {
             store.get_log().save_source_cursor(source, cursor)?;
         }
-        let find_missing = |(_, list): &(_, RecordIds)| {
-            let mut missing = Vec::new();
-            for id in &list.ids {
-                missing.extend((!store.get_log().contains_record(id)?).then_some(*id));
-            }
-            Ok(missing)
-        };
+        let find_missing =
+            |(_, list): &(_, RecordIds)| store.get_log().find_missing_records(&list.ids);
         let missing: Vec<_> =
             self.lists.par_iter().map(find_missing).collect::<Result<_, StoreError>>()?;
         let missing_ids = missing.into_iter().flatten().collect();

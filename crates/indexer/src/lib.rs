@@ -3,16 +3,22 @@
 //!
 //! ```text
 //! validators --> one follower each --> store --> HTTP API --> IndexerClient
+//! exports ------> backfill ------------^   `--> Parquet files
 //! ```
 //!
 //! Archives order and group the same transfers differently. The store gives each slot one position,
 //! in the order of arrival, and shows it only once it is durable. A cursor is such a position.
 
+mod backfill;
 mod client;
 mod config;
 mod follower;
+mod gaps;
 pub mod http;
 mod ingest;
+mod omissions;
+mod parquet;
+mod retention;
 mod server;
 mod sources;
 mod store;

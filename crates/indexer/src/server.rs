@@ -4,18 +4,22 @@ use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use quorumpay_client::DelegateCredential;
+use quorumpay_export::{ObjectStore, SegmentStore};
 use quorumpay_http::HttpListener;
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::{
     AdminServer, Readiness, abort_on_panic, init_logging, raise_open_file_limit, wait_for_shutdown,
 };
-use tokio::{task::JoinSet, time::timeout};
+use tokio::{sync::watch, task::JoinSet, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Config,
     follower::Follower,
+    gaps::GapTracker,
     http::{Api, access::AccessPolicy, build_router},
+    parquet::ParquetWriter,
+    retention::Retention,
     sources::Sources,
     store::{HistoryStore, StoreError},
 };
@@ -71,7 +75,8 @@ impl Indexer {
             .set(credential.delegation.body.expires_at as f64);
         let validators = config.list_sources(network.get_committee())?;
         let access = AccessPolicy::load(config, *network.get_id())?;
-        let store = HistoryStore::open(config, *network.get_id()).with_context(|| {
+        let filter = config.parse_filter(&network)?;
+        let store = HistoryStore::open(config, *network.get_id(), filter).with_context(|| {
             format!("cannot open {} (`data_directory`)", config.data_directory.display())
         })?;
         let (store, draining) = (Arc::new(store), CancellationToken::new());
@@ -81,13 +86,12 @@ impl Indexer {
             credential,
             validators.len(),
             readiness,
-        ));
+        )?);
         let api =
             Api { network, store, sources: sources.clone(), access, draining: draining.clone() };
         let (router, api) = (build_router(), Arc::new(api));
         let listener = HttpListener::bind(&config.http, router, move || api.clone())?;
-        let mut tasks = JoinSet::new();
-        tasks.spawn(Follower::new(sources, validators)?.run());
+        let tasks = start_tasks(config, sources, validators)?;
         let address = listener.get_address();
         let http_task = AbortOnDropHandle::new(tokio::spawn(listener.run(draining.clone())));
         Ok(Self { address, draining, tasks, http_task })
@@ -110,4 +114,40 @@ impl Indexer {
         timeout(DRAIN_TIMEOUT, self.http_task).await.ok();
         Ok(())
     }
+}
+
+/// Starts the tasks that write to the store or read its log.
+fn start_tasks(
+    config: &Config,
+    sources: Arc<Sources>,
+    validators: Vec<ValidatorIndex>,
+) -> anyhow::Result<JoinSet<StoreError>> {
+    let mut tasks = JoinSet::new();
+    let (written_count, released_count) =
+        watch::channel(if config.parquet.is_some() { 0 } else { u64::MAX });
+    metrics::counter!("quorumpay_indexer_parquet_errors_total").increment(0);
+    if let Some(parquet) = &config.parquet {
+        let objects =
+            ObjectStore::open_or_create(parquet).context("configuration table `parquet`")?;
+        let (network, store) = (sources.network.clone(), sources.store.clone());
+        let interval = config.get_parquet_interval();
+        tasks.spawn(ParquetWriter { network, store, objects, interval, written_count }.run());
+    }
+    let open_export = |export| {
+        let objects = ObjectStore::open(export).context("configuration table `exports`")?;
+        anyhow::Ok(SegmentStore { objects, network: sources.network.clone() })
+    };
+    let exports = config.exports.iter().map(open_export).collect::<Result<_, _>>()?;
+    let retention = config.get_retention().map(|duration| Retention::new(duration, released_count));
+    let follower = Follower::new(sources.clone(), validators.clone())?;
+    let tracker = GapTracker { sources, validators, exports, retention };
+    tasks.spawn(async move {
+        match tracker.fill_new_store().await {
+            Ok(()) => {
+                tokio::select! { error = follower.run() => error, error = tracker.run() => error }
+            }
+            Err(error) => error,
+        }
+    });
+    Ok(tasks)
 }

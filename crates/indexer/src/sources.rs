@@ -5,15 +5,20 @@ use std::{sync::Arc, time::Duration};
 use foldhash::HashMap;
 use metrics::gauge;
 use parking_lot::Mutex;
-use quorumpay_client::DelegateCredential;
-use quorumpay_protocol::{Network, ValidatorIndex};
+use quorumpay_client::{DelegateCredential, ValidatorConnection};
+use quorumpay_protocol::{CheckpointRank, Network, ValidatorIndex};
 use quorumpay_service::Readiness;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use crate::store::HistoryStore;
+use crate::{
+    omissions::Omissions,
+    store::{HistoryStore, StoreError},
+};
 
 /// A source is current for this long after it listed only records that the store now holds.
 const CURRENT_DURATION: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const OMISSIONS_KEY: &str = "omissions";
 
 pub struct Sources {
     pub network: Arc<Network>,
@@ -24,6 +29,7 @@ pub struct Sources {
     /// A quorum of sources includes an honest member of every other quorum.
     complete_count: usize,
     list_times: Mutex<ListTimes>,
+    omissions: Mutex<Omissions>,
     readiness: Readiness,
 }
 
@@ -34,8 +40,9 @@ impl Sources {
         credential: DelegateCredential,
         source_count: usize,
         readiness: Readiness,
-    ) -> Self {
-        Self {
+    ) -> Result<Self, StoreError> {
+        Ok(Self {
+            omissions: Mutex::new(store.get_log().load_metadata(OMISSIONS_KEY)?),
             required_count: source_count.min(network.get_committee().get_max_faulty() + 1),
             complete_count: source_count.min(network.get_committee().get_quorum()),
             network,
@@ -43,13 +50,51 @@ impl Sources {
             credential,
             list_times: ListTimes::new(Instant::now()).into(),
             readiness,
+        })
+    }
+
+    pub async fn connect_source(&self, source: ValidatorIndex) -> Option<ValidatorConnection> {
+        let connect =
+            ValidatorConnection::connect_as_delegate(&self.network, source, &self.credential);
+        timeout(CONNECT_TIMEOUT, connect).await.ok()?.ok()
+    }
+
+    pub fn get_omissions(&self) -> Omissions {
+        self.omissions.lock().clone()
+    }
+
+    pub fn update_omissions(&self, update: impl FnOnce(&mut Omissions)) -> Result<(), StoreError> {
+        let mut omissions = self.omissions.lock();
+        let old = omissions.clone();
+        update(&mut omissions);
+        match *omissions == old {
+            true => Ok(()),
+            false => self.store.get_log().save_metadata(OMISSIONS_KEY, &*omissions),
         }
     }
 
-    /// Returns whether the store has every transfer that a quorum had applied [`CURRENT_DURATION`]
-    /// ago. With fewer sources than a quorum, it returns whether the store has all of theirs.
+    /// Returns a checkpoint of which the store may lack transfers that no gap states.
+    pub fn find_uncompared_rank(&self) -> Option<CheckpointRank> {
+        self.omissions.lock().find_uncompared_rank(self.required_count)
+    }
+
+    /// Returns whether the store has what a quorum of the selected sources, or all, listed at `time`.
+    pub fn has_followed_past(
+        &self,
+        time: Instant,
+        is_selected: impl Fn(ValidatorIndex) -> bool,
+    ) -> bool {
+        let times = self.list_times.lock().complete_list_times.clone();
+        let followed =
+            times.into_iter().filter(|(source, listed)| *listed >= time && is_selected(*source));
+        followed.count() >= self.complete_count
+    }
+
+    /// Returns whether the store or its gaps have every transfer that a quorum had applied
+    /// [`CURRENT_DURATION`] ago. With fewer sources than a quorum, it refers to all of theirs.
     pub fn is_current(&self) -> bool {
         self.list_times.lock().count_current(Instant::now()) >= self.complete_count
+            && self.find_uncompared_rank().is_none()
     }
 
     /// Records the result of one attempt to reach the end of the archive of `source`.
@@ -58,7 +103,11 @@ impl Sources {
         times.record_attempt(now, source, is_current);
         let (count, required_count) = (times.count_current(now), self.required_count);
         gauge!("quorumpay_indexer_current_sources").set(count as f64);
-        if count >= required_count {
+        let incomplete_count = self.omissions.lock().incomplete_account_count;
+        gauge!("quorumpay_indexer_incomplete_accounts").set(incomplete_count as f64);
+        if self.find_uncompared_rank().is_some() {
+            self.readiness.set_not_ready("recovering history that the validators have pruned");
+        } else if count >= required_count {
             self.readiness.set_ready();
         } else {
             let reason = format!("current with {count} sources, expected {required_count}");

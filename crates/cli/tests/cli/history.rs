@@ -26,8 +26,13 @@ const PASSPHRASE: &str = "correct horse";
 /// Starts two indexers, and a shell with the wallets `payer` and `payee` of accounts 0 and 1.
 async fn start_cluster(passphrase: Option<&str>) -> (TestCluster, Shell) {
     let add_indexers = |options| ClusterOptions { indexer_count: 2, ..options };
-    let (test, shell) =
-        (TestCluster::start_with_options(4, &[9999], add_indexers).await, Shell::new());
+    let test = TestCluster::start_with_options(4, &[9999], add_indexers).await;
+    let shell = create_wallets(&test, passphrase);
+    (test, shell)
+}
+
+pub fn create_wallets(test: &TestCluster, passphrase: Option<&str>) -> Shell {
+    let shell = Shell::new();
     std::fs::create_dir(shell.get_path("devnet")).unwrap();
     shell.write_file("devnet/network.toml", test.get_network().get_file().to_toml());
     for (account, name) in ["payer", "payee"].into_iter().enumerate() {
@@ -35,7 +40,7 @@ async fn start_cluster(passphrase: Option<&str>) -> (TestCluster, Shell) {
         WalletDirectory::create(shell.get_path(name), &key, KeyOrigin::Imported, passphrase)
             .unwrap();
     }
-    (test, shell)
+    shell
 }
 
 #[tokio::test(flavor = "multi_thread")]

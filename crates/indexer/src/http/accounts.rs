@@ -23,7 +23,8 @@ use super::{
     access::Resource,
     api::{IndexerContext, OPERATIONS_PER_LOOKUP, OUTPUTS_PER_OPERATION},
     schema::{
-        AccountCounts, Direction, FeedPage, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH, Payment,
+        AccountCounts, Direction, FeedPage, Gap, HistoryEntry, HistoryPage, MAX_PAGE_LENGTH,
+        Payment,
     },
 };
 
@@ -97,6 +98,7 @@ pub async fn read_feed(
                 credit_count,
                 cursor,
                 is_current,
+                gap: Gap::new(feed.gap),
             })
         })
     };
@@ -163,6 +165,7 @@ pub async fn read_history(
             entries: entries.collect(),
             cursor: history.cursor,
             is_current,
+            gap: Gap::new(history.gap),
         })
     });
     Ok(Json(page.await?))
@@ -192,8 +195,9 @@ pub async fn read_counts(
             None => client.charge_operations(OPERATIONS_PER_LOOKUP)?,
         }
     };
-    let sequence = api.store.run_blocking(move |store| store.find_next_sequence(&account)).await?;
-    Ok(Json(AccountCounts { next_sequence: sequence.into(), credit_count }))
+    let (sequence, gap) =
+        api.store.run_blocking(move |store| store.find_next_sequence(&account)).await?;
+    Ok(Json(AccountCounts { next_sequence: sequence.into(), credit_count, gap: Gap::new(gap) }))
 }
 
 /// Counts a page against the client's rate, and returns its length.

@@ -68,6 +68,9 @@ impl From<QueryError> for Problem {
             QueryError::Cursor(CursorError::Unknown) => {
                 Self::new(ProblemCode::UnknownCursor, error)
             }
+            QueryError::Cursor(CursorError::Expired)
+            | QueryError::FilteredAccount
+            | QueryError::SlotInGap => Self::new(ProblemCode::NotRetained, error),
             QueryError::Store(error) => error.into(),
         }
     }

@@ -54,11 +54,14 @@ pub struct FeedPage {
     /// The number of payments in the feed up to `cursor`. It equals the account's `credit_count`
     /// at the validators when the feed has delivered every payment.
     pub credit_count: Integer,
-    /// The cursor of the next request. It does not expire.
+    /// The cursor of the next request. It expires only if a payment after it does.
     pub cursor: String,
     /// Whether the indexer has reached the end of a quorum of archives, or of all that it follows,
     /// within the last 10 s. If not, older payments may be missing too.
     pub is_current: bool,
+    /// What this indexer lacks of the account's history, if anything.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gap: Option<Gap>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -98,14 +101,43 @@ pub struct HistoryPage {
     /// Whether the indexer has reached the end of a quorum of archives, or of all that it follows,
     /// within the last 10 s. If not, older payments may be missing too.
     pub is_current: bool,
+    /// What this indexer lacks of the account's history, if anything.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gap: Option<Gap>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AccountCounts {
-    /// The sequence after the account's last indexed transfer.
+    /// The sequence after the account's last transfer that is indexed or in `gap`.
     pub next_sequence: Integer,
     /// The number of indexed outputs that pay the account.
     pub credit_count: Integer,
+    /// What this indexer lacks of the account's history, if anything.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gap: Option<Gap>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Gap {
+    /// The account's first transfers, which have passed the indexer's retention.
+    pub expired_transfer_count: Integer,
+    /// Its first credits, which have passed the retention. `credit_count` includes them.
+    pub expired_credit_count: Integer,
+    /// Its transfers that the validators had pruned before the indexer read them.
+    pub missing_transfer_count: Integer,
+    /// The same for its credits. `credit_count` stays below the validators' by this number.
+    pub missing_credit_count: Integer,
+}
+
+impl Gap {
+    pub(crate) fn new(gap: store::AccountGap) -> Option<Self> {
+        (gap != store::AccountGap::default()).then_some(Self {
+            expired_transfer_count: gap.expired_end.into(),
+            expired_credit_count: Integer(gap.expired_credit_count),
+            missing_transfer_count: Integer(gap.missing_transfer_count),
+            missing_credit_count: Integer(gap.missing_credit_count),
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

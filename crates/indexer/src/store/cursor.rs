@@ -7,51 +7,60 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::sha256;
-use quorumpay_protocol::{Address, codec};
+use quorumpay_protocol::{Address, ChainHash, codec};
 
-use super::{CursorError, QueryError, Result, log::RecordLog};
+use super::CursorError;
 
 const CURSOR_VERSION: u8 = 1;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Cursor<T> {
+pub struct Cursor<T> {
     version: u8,
     /// The length of the part of the log on which `state` depends.
-    record_count: u64,
-    state: T,
+    pub record_count: u64,
+    pub state: T,
 }
 
-impl<T: BorshSerialize> Cursor<T> {
-    /// Returns `None` if the log is shorter than `record_count`.
-    fn compute_checksum(&self, log: &RecordLog, account: &Address) -> Result<Option<[u8; 8]>> {
-        let Some(chain) = log.read_chain(self.record_count)? else { return Ok(None) };
-        Ok(sha256(&[&chain.0, &account.0, &codec::encode(self)]).first_chunk().copied())
+impl<T: BorshSerialize + BorshDeserialize> Cursor<T> {
+    pub fn new(record_count: u64, state: T) -> Self {
+        Self { version: CURSOR_VERSION, record_count, state }
     }
-}
 
-/// Returns the text form of `state`, which depends on the first `record_count` records of `log`.
-pub fn encode_cursor(
-    log: &RecordLog,
-    account: &Address,
-    record_count: u64,
-    state: impl BorshSerialize,
-) -> Result<String, QueryError> {
-    let cursor = Cursor { version: CURSOR_VERSION, record_count, state };
-    let checksum = cursor.compute_checksum(log, account)?.ok_or(CursorError::Unknown)?;
-    Ok(hex::encode(codec::encode(&(cursor, checksum))))
-}
+    /// Returns the text form. `chain` is the chain hash of the first `record_count` records.
+    pub fn encode(
+        &self,
+        account: &Address,
+        chain: Option<ChainHash>,
+    ) -> Result<String, CursorError> {
+        let checksum = self.compute_checksum(account, chain)?;
+        Ok(hex::encode(codec::encode(&(self, checksum))))
+    }
 
-pub fn decode_cursor<T: BorshSerialize + BorshDeserialize>(
-    log: &RecordLog,
-    account: &Address,
-    text: &str,
-) -> Result<T, QueryError> {
-    let decoded = hex::decode(text).ok().and_then(|bytes| codec::decode(&bytes).ok());
-    let Some((cursor @ Cursor { version: CURSOR_VERSION, .. }, checksum)) = decoded else {
-        return Err(CursorError::Malformed.into());
-    };
-    match cursor.compute_checksum(log, account)? == Some(checksum) {
-        true => Ok(cursor.state),
-        false => Err(CursorError::Unknown.into()),
+    /// Decodes `text`, and checks it against the chain hash that `read_chain` returns.
+    pub fn decode<E: From<CursorError>>(
+        account: &Address,
+        text: &str,
+        read_chain: impl FnOnce(&Self) -> Result<Option<ChainHash>, E>,
+    ) -> Result<Self, E> {
+        let decoded = hex::decode(text).ok().and_then(|bytes| codec::decode(&bytes).ok());
+        let Some::<(_, [u8; 8])>((cursor @ Self { version: CURSOR_VERSION, .. }, checksum)) =
+            decoded
+        else {
+            return Err(CursorError::Malformed.into());
+        };
+        match cursor.compute_checksum(account, read_chain(&cursor)?)? == checksum {
+            true => Ok(cursor),
+            false => Err(CursorError::Unknown.into()),
+        }
+    }
+
+    fn compute_checksum(
+        &self,
+        account: &Address,
+        chain: Option<ChainHash>,
+    ) -> Result<[u8; 8], CursorError> {
+        let hash =
+            sha256(&[&chain.ok_or(CursorError::Unknown)?.0, &account.0, &codec::encode(self)]);
+        Ok(*hash.first_chunk().expect("a hash has 32 bytes"))
     }
 }

@@ -27,6 +27,11 @@ pub enum StoreError {
     MissingPayment(Position),
     #[error("the store is corrupt: {0}")]
     Corrupt(String),
+    #[error(
+        "the store has skipped the transfers of an account that `accounts` now includes; start with an \
+         empty `data_directory`"
+    )]
+    WiderFilter,
     #[error("an earlier commit failed")]
     Poisoned,
 }
@@ -52,12 +57,20 @@ pub enum CursorError {
          rebuilt; start without a cursor, and skip the payments that you have"
     )]
     Unknown,
+    #[error(
+        "payments after the cursor have passed the indexer's retention; start without a cursor"
+    )]
+    Expired,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum QueryError {
     #[error(transparent)]
     Cursor(#[from] CursorError),
+    #[error("the account is not among the `accounts` of this indexer")]
+    FilteredAccount,
+    #[error("the slot is final, and this indexer's history lacks its transfer")]
+    SlotInGap,
     #[error(transparent)]
     Store(#[from] StoreError),
 }

@@ -12,6 +12,7 @@ use quorumpay_protocol::{Address, Slot, codec, recovery::ArchiveCursor};
 use super::{
     Position, Result,
     log::LogEntry,
+    options::ExpiryFilter,
     read_value,
     table::{Key, Table},
 };
@@ -45,9 +46,9 @@ pub struct Indexes {
 }
 
 impl Indexes {
-    pub fn open(directory: &Path, cache_bytes: u64) -> Result<Self> {
-        let builder = Database::builder(directory).cache_size(cache_bytes);
-        let database = builder.worker_threads(COMPACTION_THREADS).open()?;
+    pub fn open(directory: &Path, cache_bytes: u64, expiry_filter: &ExpiryFilter) -> Result<Self> {
+        let builder = expiry_filter.configure_database(directory, &["ids", "debits", "credits"]);
+        let database = builder.cache_size(cache_bytes).worker_threads(COMPACTION_THREADS).open()?;
         let metadata = database.keyspace("metadata", KeyspaceCreateOptions::default)?;
         let salt = read_value(&metadata, SALT_KEY)?.unwrap_or_else(rand::random::<[u8; 16]>);
         metadata.insert(SALT_KEY, salt)?;

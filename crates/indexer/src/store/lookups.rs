@@ -4,7 +4,7 @@ use itertools::Itertools;
 use quorumpay_protocol::{Address, Certificate, Slot, TransferId};
 
 use super::{
-    HistoryStore, Payment, Position, Result,
+    HistoryStore, Payment, Position, QueryError, Result,
     table::{Key, Order, Table},
 };
 
@@ -52,9 +52,14 @@ impl HistoryStore {
         }
     }
 
-    pub fn find_transfer_by_slot(&self, slot: &Slot) -> Result<Option<TransferView>> {
+    pub fn find_transfer_by_slot(&self, slot: &Slot) -> Result<Option<TransferView>, QueryError> {
         let key = Key { hash: self.indexes.hash_account(&slot.sender), number: slot.sequence.0 };
-        self.find_transfer(&self.indexes.debits, key)
+        match self.find_transfer(&self.indexes.debits, key)? {
+            None if slot.sequence < self.read_gap(&slot.sender)?.get_end() => {
+                Err(QueryError::SlotInGap)
+            }
+            view => Ok(view),
+        }
     }
 
     /// Returns the certificate of the whole transfer, with the outputs that `view` hides.
@@ -69,7 +74,11 @@ impl HistoryStore {
 
     fn find_transfer(&self, table: &Table, key: Key) -> Result<Option<TransferView>> {
         drop(self.publication_lock.read());
-        let Some(last_output) = table.find_position(key)? else { return Ok(None) };
+        let start = self.log.lock_start();
+        let is_retained = |at: &Position| at.get_record_number() >= start.get_record_count();
+        let Some(last_output) = table.find_position(key)?.filter(is_retained) else {
+            return Ok(None);
+        };
         let first = self.log.read_payments(&[last_output.with_output(0)])?.pop();
         Ok(first.map(|Payment { transfer_id: id, slot, .. }| TransferView {
             id,

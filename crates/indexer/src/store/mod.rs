@@ -10,13 +10,16 @@
 //! | after that, or during a flush | the replay from the checkpoint rebuilds the same entries |
 
 mod certificates;
+mod comparison;
 mod count_cache;
 mod counts;
 mod cursor;
 mod error;
+mod filter;
 mod indexes;
 mod log;
 mod lookups;
+mod options;
 mod position;
 mod queries;
 mod table;
@@ -24,7 +27,9 @@ mod values;
 mod waiters;
 
 use std::{
+    cmp::max_by_key,
     fs,
+    ops::Range,
     panic::resume_unwind,
     path::Path,
     sync::Arc,
@@ -45,6 +50,7 @@ use self::{
     error::Result,
     indexes::Indexes,
     log::{LogEntry, RecordLog},
+    options::ExpiryFilter,
     position::Position,
     table::Key,
     values::{read_required, read_value},
@@ -52,15 +58,19 @@ use self::{
 };
 pub use self::{
     error::{CursorError, QueryError, StoreError},
-    log::Payment,
+    filter::AccountFilter,
+    log::{AccountGap, Payment},
     lookups::TransferView,
 };
 use crate::Config;
 
 /// Slots that one task looks up: enough to outweigh the cost of handing it to another thread.
 const MIN_LOOKUPS_PER_TASK: usize = 128;
+const FILTER_KEY: &str = "accounts";
 
 pub struct HistoryStore {
+    network_id: NetworkId,
+    filter: AccountFilter,
     log: RecordLog,
     indexes: Arc<Indexes>,
     waiters: Waiters,
@@ -96,12 +106,16 @@ impl Drop for Writer {
 
 impl HistoryStore {
     /// Opens or creates the store, and indexes the part of the log after the last checkpoint.
-    pub fn open(config: &Config, network_id: NetworkId) -> Result<Self> {
+    pub fn open(config: &Config, network_id: NetworkId, filter: AccountFilter) -> Result<Self> {
         let directory = &config.data_directory;
         let (disk, lock) = (OsDisk::open(directory)?, FileLock::acquire(directory)?);
-        let open_log = |path: &Path| RecordLog::open(path, network_id);
-        let open_indexes = |path: &Path| Indexes::open(path, config.get_cache_bytes());
+        // The indexes have three entries for each transfer, and the log one for each account.
+        let (cache_bytes, expiry) = (config.get_cache_bytes() / 4, ExpiryFilter::default());
+        let open_log = |path: &Path| RecordLog::open(path, network_id, cache_bytes, expiry.clone());
+        let open_indexes = |path: &Path| Indexes::open(path, 3 * cache_bytes, &expiry);
         let store = Self {
+            network_id,
+            filter,
             log: open_database(&disk, directory, "log", open_log)?,
             indexes: open_database(&disk, directory, "indexes", open_indexes)?.into(),
             waiters: Waiters::default(),
@@ -111,7 +125,12 @@ impl HistoryStore {
             writer: Mutex::default(),
             _lock: lock,
         };
-        let end = store.indexes.load_checkpoint()?;
+        if !store.filter.is_subset(&store.log.load_metadata(FILTER_KEY)?) {
+            return Err(StoreError::WiderFilter);
+        }
+        store.log.save_metadata(FILTER_KEY, &store.filter)?;
+        let start = *store.log.lock_start();
+        let end = max_by_key(start, store.indexes.load_checkpoint()?, |cursor| cursor.position);
         if store.log.read_chain(end.get_record_count())? != Some(end.chain) {
             return Err(StoreError::ForeignIndexes(end.get_record_count()));
         }
@@ -127,6 +146,20 @@ impl HistoryStore {
 
     pub fn get_log(&self) -> &RecordLog {
         &self.log
+    }
+
+    /// Returns the numbers of the records that are durable and have not expired.
+    pub fn get_record_numbers(&self) -> Result<Range<u64>> {
+        let end = self.writer.lock().as_ref().ok_or(StoreError::Poisoned)?.end;
+        Ok(self.log.lock_start().get_record_count()..end.get_record_count())
+    }
+
+    /// Returns what the history of `account` lacks. It fails if the filter excludes the account.
+    fn read_gap(&self, account: &Address) -> Result<AccountGap, QueryError> {
+        match self.filter.contains_account(account) {
+            true => Ok(self.log.read_gap(account)?),
+            false => Err(QueryError::FilteredAccount),
+        }
     }
 
     /// Runs `operation` on a thread that may block. Dropping the future cancels an operation that has
@@ -153,9 +186,12 @@ impl HistoryStore {
     pub fn commit_records(&self, records: Vec<HashedRecord>) -> Result<()> {
         let (start_time, mut guard) = (Instant::now(), self.writer.lock());
         let mut writer = guard.take().ok_or(StoreError::Poisoned)?;
-        let mut entries = self.mark_new_transfers(records)?;
-        let end = self.log.append_entries(writer.end, &entries)?;
+        let ids = Vec::from_iter(records.iter().map(HashedRecord::compute_id));
+        let select = |record| self.filter.select_transfers(&self.network_id, record);
+        let mut entries =
+            self.mark_new_transfers(records.into_par_iter().filter_map(select).collect())?;
         entries.retain(|entry| !entry.new_transfers.is_empty());
+        let end = self.log.append_entries(writer.end, &ids, &entries)?;
         self.index_entries(&mut writer, &entries, end)?;
         *guard = Some(writer);
         let transfer_count: usize = entries.iter().map(|entry| entry.new_transfers.len()).sum();
@@ -164,13 +200,20 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Marks the first occurrence in `records` of each slot that is not indexed.
+    /// Marks the first occurrence in `records` of each slot that is neither indexed nor expired.
     fn mark_new_transfers(&self, records: Vec<HashedRecord>) -> Result<Vec<LogEntry>> {
+        // An expired slot enters its sender's gap before it leaves the index.
+        let is_new = |key, transfer: &Transfer| -> Result<bool> {
+            let slot = transfer.get_slot();
+            Ok(self.indexes.debits.find_position(key)?.is_none()
+                && slot.sequence >= self.log.read_gap(&slot.sender)?.expired_end)
+        };
         let find_new_keys = |hashed: &HashedRecord| -> Result<Vec<Option<Key>>> {
             let slots = hashed.record.transfers.iter().map(Transfer::get_slot);
             let keys = self.indexes.build_slot_keys(slots).into_par_iter();
-            keys.with_min_len(MIN_LOOKUPS_PER_TASK)
-                .map(|key| Ok(self.indexes.debits.find_position(key)?.is_none().then_some(key)))
+            keys.zip(&hashed.record.transfers)
+                .with_min_len(MIN_LOOKUPS_PER_TASK)
+                .map(|(key, transfer)| Ok(is_new(key, transfer)?.then_some(key)))
                 .collect()
         };
         let new_keys: Vec<_> = records.par_iter().map(find_new_keys).collect::<Result<_>>()?;
@@ -252,7 +295,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
         let config = Config::new("".into(), "".into(), directory.path().into(), http);
-        let store = Arc::new(HistoryStore::open(&config, NetworkId([0; 32])).unwrap());
+        let store =
+            Arc::new(HistoryStore::open(&config, NetworkId([0; 32]), AccountFilter(None)).unwrap());
         let runtime = Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
         let ((unblock, blocked), (run_sender, runs)) = (mpsc::channel::<()>(), mpsc::channel());
         runtime.spawn_blocking(move || blocked.recv());

@@ -5,8 +5,7 @@ use itertools::Itertools;
 use quorumpay_protocol::Address;
 
 use super::{
-    HistoryStore, Payment, Position, QueryError, Result,
-    cursor::{decode_cursor, encode_cursor},
+    AccountGap, CursorError, HistoryStore, Payment, Position, QueryError, Result, cursor::Cursor,
     table::Order,
 };
 
@@ -15,6 +14,7 @@ pub struct Feed {
     /// The number of the account's credits up to `cursor`.
     pub credit_count: u64,
     pub cursor: String,
+    pub gap: AccountGap,
 }
 
 pub struct History {
@@ -23,10 +23,11 @@ pub struct History {
     /// Empty, or an item of [`HistoryStore::encode_certificates`] for each entry.
     pub certificate_files: Vec<Option<Vec<u8>>>,
     pub cursor: Option<String>,
+    pub gap: AccountGap,
 }
 
 /// The cursor counts the credits that it has passed, so the store needs no counter per account.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 struct FeedState {
     next: Position,
     credit_count: u64,
@@ -52,22 +53,34 @@ impl HistoryStore {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<Feed, QueryError> {
-        let state = cursor.map(|text| decode_cursor(&self.log, account, text)).transpose()?;
-        let FeedState { next, credit_count } = state.unwrap_or_default();
+        let (start, gap) = (self.log.lock_start(), self.read_gap(account)?);
+        let read_chain = |cursor: &Cursor<FeedState>| -> Result<_, QueryError> {
+            match cursor.state.credit_count.checked_sub(gap.expired_credit_count) {
+                None => Err(CursorError::Expired.into()),
+                Some(0) => Ok(Some(gap.expired_chain)),
+                Some(_) => Ok(self.log.read_chain(cursor.record_count)?),
+            }
+        };
+        let FeedState { next, credit_count } = match cursor {
+            Some(text) => Cursor::decode(account, text, read_chain)?.state,
+            None => FeedState { next: Position::default(), credit_count: gap.expired_credit_count },
+        };
         let hash = self.indexes.hash_account(account);
+        let first = next.max(Position::new(start.get_record_count(), 0, 0));
         let credits =
-            self.indexes.credits.list_entries(hash, next.0..=u64::MAX, Order::Ascending, limit)?;
+            self.indexes.credits.list_entries(hash, first.0..=u64::MAX, Order::Ascending, limit)?;
         let credit_count = credit_count.saturating_add(credits.len() as u64);
         let next = credits.last().map_or(next, |(_, last)| Position(last.0 + 1));
         let record_count =
             next.0.checked_sub(1).map_or(0, |last| Position(last).get_record_number() + 1);
-        let state = FeedState { next, credit_count };
+        let cursor = Cursor::new(record_count, FeedState { next, credit_count });
         Ok(Feed {
             payments: self
                 .log
                 .read_payments(&credits.into_iter().map(|(_, position)| position).collect_vec())?,
             credit_count,
-            cursor: encode_cursor(&self.log, account, record_count, state)?,
+            cursor: cursor.encode(account, read_chain(&cursor)?)?,
+            gap,
         })
     }
 
@@ -80,13 +93,24 @@ impl HistoryStore {
         limit: usize,
         admit_transfer: Option<impl FnMut(usize) -> bool>,
     ) -> Result<History, QueryError> {
+        let (start, gap) = (self.log.lock_start(), self.read_gap(account)?);
+        let read_chain = |cursor: &Cursor<HistoryState>| -> Result<_, QueryError> {
+            match cursor.record_count > start.get_record_count() {
+                true => Ok(self.log.read_chain(cursor.record_count)?),
+                false => Err(CursorError::Expired.into()),
+            }
+        };
         let state = match cursor {
-            Some(text) => decode_cursor(&self.log, account, text)?,
+            Some(text) => Cursor::decode(account, text, read_chain)?.state,
             None => {
                 HistoryState { debit: Some((u64::MAX, u16::MAX)), credit: Some(Position(u64::MAX)) }
             }
         };
         let mut entries = self.list_history_entries(account, state, limit + 1)?;
+        // Expired entries stay in the indexes until a compaction.
+        let is_retained =
+            |(at, _): &&HistoryEntry| at.get_record_number() >= start.get_record_count();
+        entries.truncate(entries.iter().take_while(is_retained).count());
         let record_count = entries.iter().map(|entry| entry.0.get_record_number() + 1).max();
         let page = &entries[..limit.min(entries.len())];
         let files =
@@ -99,7 +123,8 @@ impl HistoryStore {
             credit: rest.iter().find(|(_, sequence)| sequence.is_none()).map(|(at, _)| *at),
         };
         let cursor = (record_count.filter(|_| !rest.is_empty()))
-            .map(|record_count| encode_cursor(&self.log, account, record_count, state));
+            .map(|record_count| Cursor::new(record_count, state))
+            .map(|cursor| Ok::<_, QueryError>(cursor.encode(account, read_chain(&cursor)?)?));
         let payments =
             self.log.read_payments(&entries.iter().map(|(position, _)| *position).collect_vec())?;
         let debit_flags = entries.iter().map(|(_, sequence)| sequence.is_some());
@@ -107,6 +132,7 @@ impl HistoryStore {
             entries: payments.into_iter().zip(debit_flags).collect(),
             certificate_files: files.unwrap_or_default(),
             cursor: cursor.transpose()?,
+            gap,
         })
     }
 

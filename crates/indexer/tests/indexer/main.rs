@@ -3,6 +3,7 @@
 mod access;
 mod api;
 mod restart;
+mod retention;
 mod sources;
 mod support;
 mod upgrade;

@@ -41,7 +41,7 @@ impl Archive {
         match request {
             Request::ListRecords { start, .. } => self.list_start = start.0,
             Request::FetchRecords(positions) => self.fetched_count += positions.len(),
-            Request::Authorize(_) => {}
+            Request::Authorize(_) | Request::AcknowledgeRecords(_) => {}
             request => panic!("an indexer does not send {request:?}"),
         }
         let entries =

@@ -1,6 +1,8 @@
 //! `quorumpay exporter`.
 
 mod exporter;
+mod parquet;
+mod pruning;
 mod s3_server;
 
 use std::{fs, ops::Range};

@@ -3,31 +3,68 @@
 //! It is the only part of the store that a commit syncs.
 
 mod chunk;
+mod expiry;
+mod gaps;
 mod migration;
 mod reads;
 
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
+use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode};
+use itertools::izip;
 use jiff::Timestamp;
+use parking_lot::{RwLock, RwLockReadGuard};
 use quorumpay_protocol::{
     ChainHash, HashedRecord, IndexSet, NetworkId, Output, Record, RecordId, Slot, Transfer,
     TransferId, ValidatorIndex, VoteList, codec, recovery::ArchiveCursor,
 };
 
 use self::chunk::{CHUNK_LENGTH, build_chunks, iter_segments};
-use super::{Position, Result, StoreError, read_required, read_value};
+pub use self::gaps::AccountGap;
+use super::{
+    Position, Result, StoreError,
+    options::{ExpiryFilter, get_paged_options},
+    read_required, read_value,
+};
+use crate::vote_time::{SortedVotes, to_timestamp};
 
-/// Covers the keys and values of the log and of the indexes. Version 3 adds transfers of kind 1 and
-/// shared refused sets, and its decoders read the values of version 2.
+/// Covers the keys and values of the log and of the indexes. Version 3 adds transfers of kind 1,
+/// shared refused sets and expiry, and its decoders read the values of version 2.
 const FORMAT_VERSION: u8 = 3;
 const IDENTITY_KEY: &str = "identity";
+const START_KEY: &str = "start";
 
 /// A verified record, and the positions in `record.transfers` whose slots it was first to bring.
 pub struct LogEntry {
     pub record: HashedRecord,
     pub new_transfers: IndexSet,
+}
+
+impl LogEntry {
+    /// Iterates over the leaf index, the id and the contents of each new transfer.
+    pub fn iter_new_transfers(&self) -> impl Iterator<Item = (usize, &TransferId, &Transfer)> {
+        let HashedRecord { record, ids, .. } = &self.record;
+        let transfers = izip!(record.indexes.iter(), ids, &record.transfers).enumerate();
+        transfers.filter_map(|(index, item)| self.new_transfers.contains(index).then_some(item))
+    }
+
+    /// Iterates over the outputs of the new transfers.
+    pub fn iter_payments(&self) -> impl Iterator<Item = Payment> {
+        let votes = SortedVotes::new(&self.record.record.votes);
+        self.iter_new_transfers().flat_map(move |(leaf_index, &transfer_id, transfer)| {
+            let (slot, vote_time) =
+                (*transfer.get_slot(), to_timestamp(votes.find_median_time_ms(leaf_index)));
+            let outputs = (0..).zip(transfer.get_outputs().iter().cloned());
+            outputs.map(move |(output_index, output)| Payment {
+                transfer_id,
+                slot,
+                output_index,
+                output,
+                vote_time,
+            })
+        })
+    }
 }
 
 /// One output of a final transfer.
@@ -70,16 +107,28 @@ pub struct RecordLog {
     chunks: Keyspace,
     /// The position of a segment's first output to its outputs.
     segments: Keyspace,
-    /// The id of every record whose transfers are all in the log, stored or redundant.
+    /// The id of every record whose transfers are all in the log, stored or redundant, to the end of
+    /// the log at its arrival.
     record_ids: Keyspace,
-    /// The identity, and the cursor of each source.
+    /// Address to [`AccountGap`].
+    gaps: Keyspace,
+    /// The identity, the start, the arrival marks, and the state of the indexer's tasks.
     metadata: Keyspace,
+    /// The first record that has not expired.
+    start: RwLock<ArchiveCursor>,
+    expiry_filter: ExpiryFilter,
 }
 
 impl RecordLog {
-    pub fn open(directory: &Path, network_id: NetworkId) -> Result<Self> {
-        let database = Database::builder(directory).open()?;
-        let open_keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
+    pub fn open(
+        directory: &Path,
+        network_id: NetworkId,
+        cache_bytes: u64,
+        expiry_filter: ExpiryFilter,
+    ) -> Result<Self> {
+        let builder = expiry_filter.configure_database(directory, &["record_ids"]);
+        let database = builder.cache_size(cache_bytes).open()?;
+        let open_keyspace = |name| database.keyspace(name, get_paged_options);
         let metadata = open_keyspace("metadata")?;
         let identity = (FORMAT_VERSION, network_id);
         let version = match read_value(&metadata, IDENTITY_KEY)?.unwrap_or(identity) {
@@ -93,32 +142,50 @@ impl RecordLog {
         };
         let (headers, record_ids) = (open_keyspace("headers")?, open_keyspace("record_ids")?);
         let (chunks, segments) = (open_keyspace("transfers")?, open_keyspace("outputs")?);
-        let log = Self { network_id, database, headers, chunks, segments, record_ids, metadata };
+        let gaps = open_keyspace("gaps")?;
+        let start = RwLock::new(read_value(&metadata, START_KEY)?.unwrap_or_default());
+        let log = Self {
+            network_id,
+            database,
+            headers,
+            chunks,
+            segments,
+            record_ids,
+            gaps,
+            metadata,
+            start,
+            expiry_filter,
+        };
         if version == 1 {
             log.convert_old_chunks()?;
         }
         log.metadata.insert(IDENTITY_KEY, codec::encode(&identity))?;
         // A commit that a kill interrupted before its sync is about to become visible.
         log.database.persist(PersistMode::SyncAll)?;
+        log.expiry_filter.set_deleted_count(log.start.read().get_record_count());
         log.delete_old_chunks()?;
         Ok(log)
     }
 
-    /// Durably and atomically appends those `entries` that have a new transfer after `end`, and
-    /// returns the new end.
+    /// Returns the first record that has not expired. None expires while the result lives.
+    pub fn lock_start(&self) -> RwLockReadGuard<'_, ArchiveCursor> {
+        self.start.read()
+    }
+
+    /// Durably and atomically appends `entries` after `end`, and returns the new end. `ids` are those of
+    /// the records from which the entries were selected.
     pub fn append_entries(
         &self,
         mut end: ArchiveCursor,
+        ids: &[RecordId],
         entries: &[LogEntry],
     ) -> Result<ArchiveCursor> {
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        let arrival = codec::encode(&Position::new(end.get_record_count(), 0, 0));
+        ids.iter().for_each(|id| batch.insert(&self.record_ids, id.0, &arrival[..]));
         for LogEntry { record: hashed, new_transfers } in entries {
             let (id, number, record) =
                 (hashed.compute_id(), end.get_record_count(), &hashed.record);
-            batch.insert(&self.record_ids, id.0, []);
-            if new_transfers.is_empty() {
-                continue;
-            }
             end.advance(&id);
             let header = Header {
                 chain: end.chain,
@@ -148,14 +215,23 @@ impl RecordLog {
         }
     }
 
-    pub fn contains_record(&self, id: &RecordId) -> Result<bool> {
-        Ok(self.record_ids.contains_key(id.0)?)
+    pub fn find_missing_records(&self, ids: &[RecordId]) -> Result<Vec<RecordId>> {
+        let mut missing = Vec::new();
+        for id in ids {
+            missing.extend((!self.record_ids.contains_key(id.0)?).then_some(*id));
+        }
+        Ok(missing)
     }
 
-    /// Returns the chain hash of the first `record_count` records, if the log has that many.
+    /// Returns the chain hash of the first `record_count` records, unless that is outside the log.
     pub fn read_chain(&self, record_count: u64) -> Result<Option<ChainHash>> {
         let Some(number) = record_count.checked_sub(1) else { return Ok(Some(Default::default())) };
-        Ok(self.read_header(number)?.map(|header| header.chain))
+        if let Some(header) = self.read_header(number)? {
+            return Ok(Some(header.chain));
+        }
+        // The caller may hold the lock on `self.start`.
+        let start: ArchiveCursor = self.load_metadata(START_KEY)?;
+        Ok((start.get_record_count() == record_count).then_some(start.chain))
     }
 
     fn read_header(&self, number: u64) -> Result<Option<Header>> {
@@ -163,12 +239,21 @@ impl RecordLog {
     }
 
     pub fn load_source_cursor(&self, source: ValidatorIndex) -> Result<ArchiveCursor> {
-        Ok(read_value(&self.metadata, build_source_key(source))?.unwrap_or_default())
+        self.load_metadata(&build_source_key(source))
     }
 
     /// Needs no sync: an old cursor only repeats some lists.
     pub fn save_source_cursor(&self, source: ValidatorIndex, cursor: ArchiveCursor) -> Result<()> {
-        Ok(self.metadata.insert(build_source_key(source), codec::encode(&cursor))?)
+        self.save_metadata(&build_source_key(source), &cursor)
+    }
+
+    pub fn load_metadata<T: BorshDeserialize + Default>(&self, key: &str) -> Result<T> {
+        Ok(read_value(&self.metadata, key)?.unwrap_or_default())
+    }
+
+    /// It does not sync. A power loss drops the value only together with all later writes to the log.
+    pub fn save_metadata(&self, key: &str, value: &impl BorshSerialize) -> Result<()> {
+        Ok(self.metadata.insert(key, codec::encode(value))?)
     }
 }
 

@@ -39,6 +39,10 @@ impl RecordLog {
         header.build_entry(&self.network_id, transfers).map(Some)
     }
 
+    pub fn read_required_entry(&self, number: u64) -> Result<LogEntry> {
+        self.read_entry(number)?.ok_or(StoreError::MissingPayment(Position::new(number, 0, 0)))
+    }
+
     /// Returns the certificate of the transfer at `position`. It reads no other transfer's segments.
     pub fn read_certificate(&self, position: Position) -> Result<Certificate> {
         self.build_certificate(position, &self.read_chunk_proof(position, None)?)

@@ -10,7 +10,8 @@ use std::{
 };
 
 use anyhow::Context;
-use serde_json::json;
+use quorumpay_indexer::http::schema::Gap;
+use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use self::{reader::HistoryReader, row::Row};
@@ -40,6 +41,9 @@ pub struct Arguments {
     /// Write the entries to this file, and print only their number.
     #[arg(long, value_name = "OUT")]
     csv: Option<PathBuf>,
+    /// List what an indexer has, although it states that payments have expired or are missing.
+    #[arg(long)]
+    accept_missing_history: bool,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -55,24 +59,40 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     }
     let default_limit = if arguments.csv.is_some() { usize::MAX } else { DEFAULT_LIMIT };
     let limit = arguments.limit.map_or(default_limit, NonZeroUsize::get);
-    let reader = HistoryReader::new(&session, limit)?;
+    let mut reader = HistoryReader::new(&session, limit)?;
+    reader.accepts_gap = arguments.accept_missing_history;
+    let print_result = |mut document: Value, text: String, gap: Option<Gap>| {
+        if let Some(gap) = gap {
+            console.print_notice(format_args!(
+                "the indexer states that it lacks {} transfers and {} credits of the account",
+                gap.expired_transfer_count.0.saturating_add(gap.missing_transfer_count.0),
+                gap.expired_credit_count.0.saturating_add(gap.missing_credit_count.0)
+            ));
+            document["gap"] = json!(gap);
+        }
+        Ok(console.print_result(&document, text)?)
+    };
     if let Some(path) = &arguments.csv {
-        let row_count = write_csv(path, reader, &urls)?;
+        let (row_count, gap) = write_csv(path, reader, &urls)?;
         let text = format!("wrote {row_count} entries to {}", path.display());
-        return Ok(console.print_result(&json!({ "entry_count": row_count, "csv": path }), text)?);
+        return print_result(json!({ "entry_count": row_count, "csv": path }), text, gap);
     }
     let push_row = |rows: &mut Vec<Row>, row| {
         rows.push(row);
         Ok(())
     };
-    let rows = reader.collect_rows(&urls, || Ok(Vec::new()), push_row)?;
+    let (rows, gap) = reader.collect_rows(&urls, || Ok(Vec::new()), push_row)?;
     let lines: Vec<_> = rows.iter().map(Row::to_string).collect();
     let text = if rows.is_empty() { "no payments".into() } else { lines.join("\n") };
-    Ok(console.print_result(&json!({ "entries": rows }), text)?)
+    print_result(json!({ "entries": rows }), text, gap)
 }
 
 /// Writes the history, and returns its number of rows. The file appears only when it is complete.
-fn write_csv(path: &Path, reader: HistoryReader, urls: &[String]) -> CommandResult<usize> {
+fn write_csv(
+    path: &Path,
+    reader: HistoryReader,
+    urls: &[String],
+) -> CommandResult<(usize, Option<Gap>)> {
     let describe_failure = || format!("cannot write {}", path.display());
     let create_writer = || {
         let directory = path.parent().unwrap_or(Path::new(""));
@@ -81,7 +101,7 @@ fn write_csv(path: &Path, reader: HistoryReader, urls: &[String]) -> CommandResu
         writer.write_record(CSV_HEADER.split(',')).with_context(describe_failure)?;
         Ok((writer, 0))
     };
-    let (writer, row_count) =
+    let ((writer, row_count), gap) =
         reader.collect_rows(urls, create_writer, |(writer, row_count), row| {
             *row_count += 1;
             let row = Row { memo: escape_memo_cell(&row.memo_bytes), ..row };
@@ -89,5 +109,5 @@ fn write_csv(path: &Path, reader: HistoryReader, urls: &[String]) -> CommandResu
         })?;
     let file = writer.into_inner().with_context(describe_failure)?;
     file.persist(path).with_context(describe_failure)?;
-    Ok(row_count)
+    Ok((row_count, gap))
 }

@@ -6,7 +6,10 @@ use std::{
 };
 
 use anyhow::anyhow;
-use quorumpay_indexer::{ClientError, Credential, IndexerClient, http::schema::MAX_PAGE_LENGTH};
+use quorumpay_indexer::{
+    ClientError, Credential, IndexerClient,
+    http::schema::{Gap, MAX_PAGE_LENGTH},
+};
 use quorumpay_protocol::{AccountState, SigningKey};
 use tokio::runtime::Runtime;
 
@@ -49,6 +52,10 @@ pub struct HistoryReader<'a> {
     /// What the validators reported before any indexer was asked.
     expected: AccountState,
     limit: usize,
+    /// Whether a gap that an indexer states is accepted. Nothing proves it.
+    pub accepts_gap: bool,
+    /// What the current indexer states.
+    gap: Option<Gap>,
     /// Read when an indexer first demands a signed query, so a public one needs no passphrase.
     key: Option<SigningKey>,
     runtime: Runtime,
@@ -62,6 +69,8 @@ impl<'a> HistoryReader<'a> {
             address: session.network.format_address(&session.directory.get_address()),
             expected: session.read_account()?,
             limit,
+            accepts_gap: false,
+            gap: None,
             key: None,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
         })
@@ -74,14 +83,21 @@ impl<'a> HistoryReader<'a> {
         urls: &[String],
         create_sink: impl Fn() -> CommandResult<S>,
         add_row: impl Fn(&mut S, Row) -> CommandResult,
-    ) -> CommandResult<S> {
+    ) -> CommandResult<(S, Option<Gap>)> {
         let mut failures = Vec::new();
         for url in urls {
             let mut sink = create_sink()?;
             match self.read_rows(url, |row| add_row(&mut sink, row)) {
-                Ok(()) => return Ok(sink),
+                Ok(()) => return Ok((sink, self.gap)),
                 Err(ReadError::Indexer(error)) => {
-                    failures.push(format!("indexer {url} failed: {error:#}"))
+                    let advice = self
+                        .gap
+                        .take()
+                        .map(|_| "; --accept-missing-history accepts the gap that it states");
+                    failures.push(format!(
+                        "indexer {url} failed: {error:#}{}",
+                        advice.unwrap_or_default()
+                    ))
                 }
                 Err(ReadError::Local(error)) => return Err(error),
             }
@@ -98,6 +114,7 @@ impl<'a> HistoryReader<'a> {
         self.wait_for_counts(&mut client)?;
         let (mut cursor, mut remaining_count) = (None::<String>, self.limit);
         let mut verifier = HistoryVerifier::default();
+        verifier.allows_gaps = self.accepts_gap && self.gap.is_some();
         while remaining_count > 0 {
             let limit = remaining_count.min(MAX_PAGE_LENGTH);
             let page = self.send_request(&mut client, async |client, address| {
@@ -116,7 +133,9 @@ impl<'a> HistoryReader<'a> {
                 add_row(row.map_err(ReadError::Indexer)?)?;
             }
             cursor = page.cursor;
-            if cursor.is_none() {
+            if cursor.is_none() && verifier.allows_gaps {
+                break;
+            } else if cursor.is_none() {
                 return self.check_counts(verifier.count_transfers(), verifier.count_credits());
             }
         }
@@ -131,7 +150,13 @@ impl<'a> HistoryReader<'a> {
                 .send_request(client, async |client, address| client.read_counts(address).await)?;
             // The first request may have waited for a passphrase.
             let deadline = *deadline.get_or_insert(Instant::now() + CATCH_UP_TIMEOUT);
-            match self.check_counts(counts.next_sequence.0, counts.credit_count.0) {
+            self.gap = counts.gap;
+            let accepted_gap = counts.gap.filter(|_| self.accepts_gap);
+            let missing_count = accepted_gap.map_or(0, |gap| gap.missing_credit_count.0);
+            match self.check_counts(
+                counts.next_sequence.0,
+                counts.credit_count.0.saturating_add(missing_count),
+            ) {
                 Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL),
                 result => return result,
             }

@@ -35,6 +35,8 @@ struct VerifiedBatch {
 /// The state of one listing, whose entries arrive newest first.
 #[derive(Default)]
 pub(super) struct HistoryVerifier {
+    /// Whether the listing may skip whole transfers.
+    pub allows_gaps: bool,
     /// The last one in the listing.
     certificate: Option<VerifiedCertificate>,
     /// The sequence and the output index of the previous debit.
@@ -113,6 +115,7 @@ impl HistoryVerifier {
         let is_last_output = index + 1 == usize::from(header.output_count);
         let is_consecutive = match self.previous_debit.replace((sequence, index)) {
             None => is_last_output,
+            Some((previous, 0)) if is_last_output && self.allows_gaps => previous > sequence,
             Some(previous) if is_last_output => previous == (sequence + 1, 0),
             Some(previous) => previous == (sequence, index + 1),
         };

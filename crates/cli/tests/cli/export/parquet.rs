@@ -1,0 +1,110 @@
+//! The indexer's Parquet files, read by DuckDB with the query of docs/history.md.
+
+use std::{fs, process::Command};
+
+use quorumpay_harness::{cluster::ClusterOptions, process_id::ProcessId};
+use quorumpay_indexer::IndexerClient;
+use quorumpay_protocol::{VoteBody, message::Request, testing::TestNetwork};
+
+use super::MERCHANT;
+use crate::{
+    indexer::restart_indexer,
+    network::{TIMEOUT, TestCluster, wait_until},
+    shell::Shell,
+};
+
+/// 2027-01-01 at 23:59:59.999.
+const LAST_MS_OF_DAY: u64 = 1_798_847_999_999;
+const PRINT_ROWS: &str = "import duckdb, sys
+connection = duckdb.connect(config={'autoinstall_known_extensions': False})
+for row in connection.execute(sys.argv[1], {'account': sys.argv[2]}).fetchall(): print(*row)";
+
+/// Gives two validators a transfer whose votes have `timestamp_ms`.
+async fn apply_transfer(
+    test: &TestCluster,
+    (sender, sequence): (usize, u64),
+    outputs: &[(usize, u64)],
+    timestamp_ms: u64,
+) {
+    let mut record = test.keys.certify_batch(&[test.keys.sign_transfer(sender, sequence, outputs)]);
+    let batch_id = record.clone().verify(test.get_network()).unwrap().tree.get_batch_id();
+    let body = VoteBody { timestamp_ms, ..VoteBody::default() };
+    record.votes =
+        (0..3).map(|index| test.keys.sign_vote(index, &batch_id, body.clone())).collect();
+    for validator in 0..2 {
+        test.send_request(validator, Request::Apply(vec![record.encode()])).await;
+    }
+}
+
+fn query_statement(shell: &Shell, address: &str) -> String {
+    let page = include_str!("../../../../../docs/history.md");
+    let query = page.split("```sql").nth(1).unwrap().split("```").next().unwrap();
+    let mut command = Command::new("python3");
+    command
+        .args(["-c", PRINT_ROWS, query, address])
+        .current_dir(shell.get_path(""))
+        .env("TZ", "UTC");
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs DuckDB, which scripts/test installs"]
+async fn duckdb_statement_has_each_payment_once_after_a_failed_write_and_expiry() {
+    let add_indexer = |options| ClusterOptions { indexer_count: 1, ..options };
+    let (test, shell) =
+        (TestCluster::start_with_options(4, &[u64::MAX], add_indexer).await, Shell::new());
+    let (indexer, network) = (test.cluster.get_process(ProcessId::indexer(0)), test.get_network());
+    let client = IndexerClient::new(&network.get_file().indexers[0], TIMEOUT).unwrap();
+    let address = network.format_address(&TestNetwork::derive_address(MERCHANT));
+    let wait_for_credits = async |expected: (u64, u64)| {
+        wait_until(async || {
+            let counts = client.read_counts(&address).await.ok()?;
+            let expired_count = counts.gap.map_or(0, |gap| gap.expired_credit_count.0);
+            ((counts.credit_count.0, expired_count) == expected).then_some(())
+        })
+        .await
+    };
+    apply_transfer(&test, (0, 0), &[(MERCHANT, u64::MAX - 10)], LAST_MS_OF_DAY).await;
+    apply_transfer(&test, (0, 1), &[(2, 1), (MERCHANT, 2)], LAST_MS_OF_DAY + 1).await;
+    wait_for_credits((2, 0)).await;
+
+    // The file of the first date is written, and that of the second fails.
+    fs::create_dir(shell.get_path("payments")).unwrap();
+    shell.write_file("payments/date=2027-01-02", []);
+    let store = toml::toml! { location = (shell.get_path("payments").display().to_string()) };
+    restart_indexer(indexer, |config| {
+        config.parquet = Some(store.try_into().unwrap());
+        [config.parquet_interval_s, config.retention_s] = [1.try_into().ok(); 2];
+    })
+    .await;
+    let wait_for_errors = async |count| {
+        let name = "quorumpay_indexer_parquet_errors_total";
+        wait_until(async || (indexer.fetch_metric(name).await.ok()? >= count).then_some(())).await
+    };
+    wait_for_errors(2.0).await;
+    wait_for_credits((2, 0)).await;
+    assert_eq!(query_statement(&shell, &address).lines().count(), 1);
+
+    apply_transfer(&test, (MERCHANT, 0), &[(2, 1_500_000)], LAST_MS_OF_DAY + 2).await;
+    apply_transfer(&test, (2, 0), &[(MERCHANT, 7)], LAST_MS_OF_DAY + 3).await;
+    wait_for_credits((3, 0)).await;
+    fs::remove_file(shell.get_path("payments/date=2027-01-02")).unwrap();
+    restart_indexer(indexer, |_| {}).await;
+    wait_for_credits((3, 3)).await;
+
+    // An indexer that starts again would repeat the rows.
+    restart_indexer(indexer, |config| fs::remove_dir_all(&config.data_directory).unwrap()).await;
+    wait_for_errors(1.0).await;
+    let [payer, other] =
+        [0, 2].map(|account| network.format_address(&TestNetwork::derive_address(account)));
+    let expected = format!(
+        "2027-01-01 {payer} 18446744073709.551605 18446744073709.551605\n\
+         2027-01-02 {payer} 0.000002 18446744073709.551607\n\
+         2027-01-02 {other} -1.500000 18446744073708.051607\n\
+         2027-01-02 {other} 0.000007 18446744073708.051614\n"
+    );
+    assert_eq!(query_statement(&shell, &address), expected);
+    test.cluster.stop().await.unwrap();
+}

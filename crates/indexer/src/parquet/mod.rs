@@ -1,0 +1,130 @@
+//! Writes each indexed payment once, to Parquet files that are partitioned by date.
+//!
+//! A file's name and contents depend only on a range of the log. The range is stored before its files,
+//! so after a crash the same files are written again.
+
+mod file;
+
+use std::{collections::BTreeMap, convert::Infallible, ops::Range, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use jiff::tz::Offset;
+use quorumpay_export::ObjectStore;
+use quorumpay_protocol::{ArchivePosition, Network, recovery::ArchiveCursor};
+use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
+use tokio::{sync::watch, time::sleep};
+
+use self::file::ParquetFile;
+use crate::store::{HistoryStore, StoreError};
+
+/// Query engines ignore a name that starts with an underscore.
+const PROGRESS_NAME: &str = "_progress";
+const PROGRESS_MAGIC: Magic = *b"QPPQ";
+/// The files of one range take about 60 MB.
+const TARGET_PAYMENT_COUNT: usize = 1 << 19;
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// The number of records whose files are complete, and the end of the range that is being written.
+type Progress = (u64, ArchiveCursor);
+/// The name and the contents of each file of one range.
+type EncodedFiles = Vec<(String, Vec<u8>)>;
+
+pub struct ParquetWriter {
+    pub network: Arc<Network>,
+    pub store: Arc<HistoryStore>,
+    pub objects: ObjectStore,
+    /// The pause after the end of the log was reached.
+    pub interval: Duration,
+    pub written_count: watch::Sender<u64>,
+}
+
+impl ParquetWriter {
+    /// Returns only when the indexer's own store fails.
+    pub async fn run(self) -> StoreError {
+        loop {
+            let Err(error) = self.write_ranges().await;
+            match error.downcast() {
+                Ok(error) => return error,
+                Err(error) => tracing::error!("cannot write Parquet files: {error:#}"),
+            }
+            metrics::counter!("quorumpay_indexer_parquet_errors_total").increment(1);
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn write_ranges(&self) -> Result<Infallible> {
+        let (mut start, mut end) = self.load_progress().await?;
+        loop {
+            self.written_count.send_replace(start);
+            let log_end = self.store.run_blocking(HistoryStore::get_record_numbers).await?.end;
+            let (range_end, payment_limit) = match end.get_record_count() {
+                interrupted_end if interrupted_end > start => (interrupted_end, usize::MAX),
+                _ => (log_end, TARGET_PAYMENT_COUNT),
+            };
+            if start < range_end {
+                let network = self.network.clone();
+                let encode = move |store: &HistoryStore| {
+                    encode_range(&network, store, start..range_end, payment_limit)
+                };
+                let files;
+                (end, files) = self.store.run_blocking(encode).await?;
+                self.save_progress((start, end)).await?;
+                for (name, bytes) in files {
+                    self.objects.write_object(&name, bytes).await?;
+                }
+                start = end.get_record_count();
+                self.save_progress((start, end)).await?;
+            }
+            if start == log_end {
+                sleep(self.interval).await;
+            }
+        }
+    }
+
+    async fn load_progress(&self) -> Result<Progress> {
+        let bytes = self.objects.read_object(PROGRESS_NAME).await?;
+        let (log, location) = (self.store.get_log(), self.objects.get_location());
+        let log_start = *log.lock_start();
+        let Some(bytes) = bytes else { return Ok((log_start.get_record_count(), log_start)) };
+        let (start, end): Progress = decode_envelope(PROGRESS_MAGIC, PROGRESS_NAME, &bytes)?;
+        ensure!(
+            start >= log_start.get_record_count()
+                && log.read_chain(end.get_record_count())? == Some(end.chain),
+            "{location} continues a history that `data_directory` does not have; choose an empty `location`"
+        );
+        Ok((start, end))
+    }
+
+    async fn save_progress(&self, progress: Progress) -> Result<()> {
+        self.objects.write_object(PROGRESS_NAME, encode_envelope(PROGRESS_MAGIC, &progress)).await
+    }
+}
+
+/// Encodes the records `numbers`, up to the one that reaches `payment_limit`, and returns their end.
+fn encode_range(
+    network: &Network,
+    store: &HistoryStore,
+    numbers: Range<u64>,
+    payment_limit: usize,
+) -> Result<(ArchiveCursor, EncodedFiles)> {
+    let (log, start) = (store.get_log(), numbers.start);
+    let chain = log.read_chain(start)?.expect("no unwritten record expires");
+    let mut end = ArchiveCursor { position: ArchivePosition(start), chain };
+    let (mut files, mut payment_count) = (BTreeMap::new(), 0);
+    for number in numbers {
+        let entry = log.read_required_entry(number)?;
+        end.advance(&entry.record.compute_id());
+        for payment in entry.iter_payments() {
+            let date = Offset::UTC.to_datetime(payment.vote_time).date();
+            files.entry(date).or_insert_with(|| ParquetFile::new(network)).add_payment(payment)?;
+            payment_count += 1;
+        }
+        if payment_count >= payment_limit {
+            break;
+        }
+    }
+    let finish_file = |(date, file): (_, ParquetFile)| {
+        Ok((format!("date={date}/{start:020}.parquet"), file.finish()?))
+    };
+    Ok((end, files.into_iter().map(finish_file).collect::<Result<_>>()?))
+}

@@ -1,0 +1,71 @@
+//! The options of both databases: bounded memory, and compactions that drop expired entries.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use fjall::{
+    Database, DatabaseBuilder, KeyspaceCreateOptions,
+    compaction::filter::{
+        CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
+    },
+    config::{PartitioningPolicy, PinningPolicy},
+};
+use quorumpay_protocol::codec;
+
+use super::Position;
+
+/// Pages every filter and block index through the cache. A table that is pinned at its creation stays
+/// pinned when a compaction moves it down unchanged, as happens to every table with ascending keys.
+pub fn get_paged_options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+        .filter_block_pinning_policy(PinningPolicy::all(false))
+        .index_block_partitioning_policy(PartitioningPolicy::all(true))
+        .index_block_pinning_policy(PinningPolicy::all(false))
+}
+
+/// Drops each entry whose value is a [`Position`] in a record that is durably deleted.
+#[derive(Clone, Default)]
+pub struct ExpiryFilter(Arc<AtomicU64>);
+
+impl ExpiryFilter {
+    pub fn set_deleted_count(&self, record_count: u64) {
+        self.0.store(record_count, Relaxed);
+    }
+
+    /// Returns the builder of a database that applies the filter to `keyspaces`.
+    pub fn configure_database(
+        &self,
+        directory: &Path,
+        keyspaces: &'static [&str],
+    ) -> DatabaseBuilder<Database> {
+        let factory: Arc<dyn Factory> = Arc::new(self.clone());
+        let assign = move |name: &str| keyspaces.contains(&name).then(|| factory.clone());
+        Database::builder(directory).with_compaction_filter_factories(Arc::new(assign))
+    }
+}
+
+impl Factory for ExpiryFilter {
+    fn name(&self) -> &str {
+        "expiry"
+    }
+
+    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+        Box::new(self.clone())
+    }
+}
+
+impl CompactionFilter for ExpiryFilter {
+    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
+        // A record id of an earlier release has an empty value.
+        let position = codec::decode::<Position>(&item.value()?).unwrap_or_default();
+        let is_expired = position.get_record_number() < self.0.load(Relaxed);
+        // An older value of the key is expired too, so no tombstone is needed.
+        Ok(if is_expired { Verdict::Destroy } else { Verdict::Keep })
+    }
+}

@@ -1,0 +1,122 @@
+//! The retention and the account filter.
+
+use std::{fs, time::Duration};
+
+use quorumpay_indexer::ClientError;
+use quorumpay_protocol::CertificateFile;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use crate::support::{Fixture, MERCHANT, TIMEOUT};
+
+async fn get_route(fixture: &Fixture, account: usize, route: &str) -> (u16, Value) {
+    let url = fixture.get_url(&format!("/v1/accounts/{}/{route}", fixture.format_address(account)));
+    let response = reqwest::get(url).await.unwrap();
+    (response.status().as_u16(), response.json().await.unwrap())
+}
+
+/// Lets every payment expire, and then restarts the indexer without a retention.
+async fn expire_payments(fixture: &mut Fixture) {
+    fixture.stop_indexer().await;
+    fixture.config.retention_s = 1.try_into().ok();
+    fixture.restart_indexer();
+    let expiry = async {
+        while get_route(fixture, MERCHANT, "history").await.1["entries"] != json!([]) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIMEOUT, expiry).await.unwrap();
+    fixture.stop_indexer().await;
+    fixture.config.retention_s = None;
+    fixture.restart_indexer();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cursor_expires_only_if_it_would_skip_a_payment() {
+    let mut fixture = Fixture::start();
+    let mut cursors = vec![fixture.read_feed(None).await.1.cursor];
+    for senders in [1..=20, 21..=70] {
+        fixture.publish_entries(0, [fixture.certify_payments(senders)]).await;
+        cursors.push(fixture.read_feed(None).await.1.cursor);
+    }
+    let unrelated = fixture.keys.sign_transfer(1, 1, &[(2, 1); 100]);
+    fixture.publish_entries(0, [fixture.certify_batch(&[unrelated])]).await;
+    expire_payments(&mut fixture).await;
+    cursors.push(fixture.read_feed(None).await.1.cursor);
+    fixture.publish_entries(0, [fixture.certify_payments(71..=80)]).await;
+
+    let (client, address) = (fixture.create_client(), fixture.format_address(MERCHANT));
+    for cursor in &cursors[..2] {
+        let error = client.read_feed(&address, Some(cursor), 1, Duration::ZERO).await.unwrap_err();
+        assert!(matches!(error, ClientError::Problem { status: 410, .. }), "{error}");
+    }
+    for cursor in [Some(&*cursors[2]), Some(&*cursors[3]), None] {
+        let (amounts, page) = fixture.read_feed(cursor).await;
+        assert_eq!((amounts, page.credit_count.0), ((71..=80).collect(), 80));
+        assert_eq!(page.gap.unwrap().expired_credit_count.0, 70);
+    }
+    assert_eq!(get_route(&fixture, MERCHANT, "counts").await.1["credit_count"], "80");
+    let history = get_route(&fixture, MERCHANT, "history").await.1;
+    assert_eq!(
+        (history["entries"].as_array().unwrap().len(), &history["cursor"]),
+        (10, &json!(null))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expired_transfer_is_gone_and_is_never_indexed_again() {
+    let mut fixture = Fixture::start();
+    fixture.publish_entries(0, [fixture.certify_payments(1..=20)]).await;
+    expire_payments(&mut fixture).await;
+    assert_eq!(get_route(&fixture, 1, "transfers/0").await.0, 410);
+
+    // The new indexes lack the expired slots, as the old ones do after a compaction.
+    fixture.stop_indexer().await;
+    fs::remove_dir_all(fixture.config.data_directory.join("indexes")).unwrap();
+    fixture.restart_indexer();
+    fixture.publish_entries(1, [fixture.certify_payments(10..=22)]).await;
+    let (amounts, page) = fixture.read_feed(None).await;
+    assert_eq!((amounts, page.credit_count.0), (vec![21, 22], 22));
+    let counts = get_route(&fixture, 10, "counts").await.1;
+    assert_eq!([&counts["next_sequence"], &counts["gap"]["expired_transfer_count"]], ["1", "1"]);
+    assert_eq!(get_route(&fixture, 10, "transfers/0").await.1["code"], "not_retained");
+    assert_eq!(get_route(&fixture, 10, "transfers/1").await.0, 404);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn filter_keeps_the_certificates_of_its_accounts_and_cannot_be_widened() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.config.accounts =
+        Some([7, MERCHANT].map(|account| fixture.format_address(account)).into());
+    fixture.restart_indexer();
+    let sign = |sender| {
+        let recipient = if sender % 30 == 0 { MERCHANT } else { 500 };
+        fixture.keys.sign_transfer(sender, 0, &[(501, 1), (recipient, sender as u64)])
+    };
+    let batches = [1..=100, 101..=110].map(|senders| Vec::from_iter(senders.map(sign)));
+    fixture.publish_entries(0, batches.iter().map(|batch| fixture.certify_batch(batch))).await;
+
+    assert_eq!(fixture.read_feed(None).await.0, [30, 60, 90]);
+    let network = fixture.keys.network.clone();
+    for sender in [7, 8, 90] {
+        let id = batches[0][sender - 1].transfer.compute_id(network.get_id());
+        let response =
+            reqwest::get(fixture.get_url(&format!("/v1/transfers/{id}/certificate"))).await;
+        let file = CertificateFile::decode(&response.unwrap().bytes().await.unwrap());
+        assert_eq!(
+            file.ok().map(|file| file.verify(&network).unwrap()),
+            (sender != 8).then_some(id)
+        );
+    }
+    for route in ["feed", "history", "counts", "transfers/0"] {
+        assert_eq!(get_route(&fixture, 8, route).await.0, 410, "{route}");
+    }
+
+    fixture.stop_indexer().await;
+    for accounts in [Some(vec![fixture.format_address(8)]), None] {
+        fixture.config.accounts = accounts;
+        let message = format!("{:#}", fixture.open_indexer().err().unwrap());
+        assert!(message.contains("empty `data_directory`"), "{message}");
+    }
+}
