@@ -8,7 +8,7 @@
 use std::io;
 use std::sync::Arc;
 
-use crate::disk::{discard_files, read_file, replace_file};
+use crate::disk::{discard_files, read_file, refuse_write, replace_file};
 use crate::format::{Magic, encode_envelope};
 use crate::log::FILE_PREFIXES;
 use crate::{CommitPosition, Disk, File, OpenMode};
@@ -120,8 +120,4 @@ impl Disk for RetainedView {
     fn get_free_bytes(&self) -> io::Result<u64> {
         Ok(0)
     }
-}
-
-fn refuse_write<T>() -> io::Result<T> {
-    Err(io::ErrorKind::ReadOnlyFilesystem.into())
 }

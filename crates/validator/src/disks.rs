@@ -6,7 +6,7 @@ use quorumpay_ledger::{ChangeLog, LedgerLoader, LoadError};
 use quorumpay_protocol::ChainHash;
 use quorumpay_storage::{
     Archive, BackupSummary, CommitPosition, Disk, EntryState, Inspection, Integrity, Log, LogDisks,
-    RetainedFiles, SnapshotReader, StorageError, repair_snapshot,
+    OverlayDisk, RetainedFiles, SnapshotReader, StorageError, repair_snapshot,
 };
 
 pub(crate) const RECORD_ARCHIVE: &str = "records";
@@ -83,13 +83,20 @@ impl Disks {
         self.check_files().map(|()| Vec::new())
     }
 
-    /// Repeats [`Self::find_intact_files`], which has failed with `error`, if a file could be repaired.
+    /// Repeats [`Self::find_intact_files`], which has failed with `error`, after a repair. It
+    /// modifies nothing unless that makes the files intact.
     pub(crate) fn repair_files(&self, error: OpenError) -> Result<Vec<Directory>, OpenError> {
         let OpenError::Incomplete { reason, .. } = &error else { return Err(error) };
         // After a failed repair, as in an absent directory, `error` describes the cause.
-        let is_snapshot_repaired = repair_snapshot(&*self.data).unwrap_or(false);
-        // A start verifies only the last entry of each archive.
-        if !(self.scrub_archives(1).unwrap_or(false) || is_snapshot_repaired) {
+        let try_repair = |disks: &Self| {
+            let is_snapshot_repaired = repair_snapshot(&*disks.data).unwrap_or(false);
+            // A start verifies only the last entry of each archive.
+            disks.scrub_archives(1).unwrap_or(false) || is_snapshot_repaired
+        };
+        let create_overlay = |disk: &Arc<dyn Disk>| Arc::new(OverlayDisk::new(disk.clone()));
+        let (data, archive) = (create_overlay(&self.data), create_overlay(&self.archive));
+        let trial = Self { data, archive, ..self.clone() };
+        if !(try_repair(&trial) && trial.find_intact_files().is_ok() && try_repair(self)) {
             return Err(error);
         }
         tracing::warn!(reason, "repaired a damaged file; check the disk");

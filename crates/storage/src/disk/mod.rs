@@ -9,6 +9,7 @@ mod inode;
 #[cfg(feature = "testing")]
 mod memory;
 mod os;
+mod overlay;
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
@@ -17,6 +18,7 @@ use std::io;
 #[cfg(feature = "testing")]
 pub use memory::{DiskImage, MemoryDisk, MemoryMachine};
 pub use os::{FileLock, OsDisk};
+pub use overlay::OverlayDisk;
 
 use crate::format::parse_numbered_name;
 use crate::{Result, StorageError};
@@ -195,4 +197,8 @@ impl AlignedBuffer {
         let start = self.0.as_ptr().addr().wrapping_neg() % BLOCK_SIZE;
         &mut self.0[start..start + length]
     }
+}
+
+pub(crate) fn refuse_write<T>() -> io::Result<T> {
+    Err(io::ErrorKind::ReadOnlyFilesystem.into())
 }
