@@ -29,7 +29,7 @@ python3 -m venv .venv
 .venv/bin/ruff format --check
 .venv/bin/mypy
 .venv/bin/pytest --quiet
-.venv/bin/python -m build --outdir "$work_directory" --quiet
+.venv/bin/python -m build --wheel --outdir "$work_directory" --quiet
 
 echo "== TypeScript"
 cd "$sdk_directory/typescript"
@@ -62,7 +62,7 @@ check_example() {
     mkdir -m 755 "$directory"
     address=$("${command[@]}")
     [[ -n $(find "$directory/seed" -perm 600) ]]
-    "$QUORUMPAY_BINARY" wallet pay --wallet devnet/wallets/treasury --to "$address" --amount 25
+    "$QUORUMPAY_BINARY" wallet pay --wallet devnet/wallets/treasury --to "$address" --amount 26
     first=$("${command[@]}" order-1047 "$shop" 12.50)
     second=$("${command[@]}" order-1047 "$shop" 12.50)
     echo "$first"

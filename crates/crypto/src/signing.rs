@@ -1,8 +1,12 @@
-//! Key derivation and signing, by AWS-LC. No other module handles secret keys.
+//! Key derivation and signing, by AWS-LC, or in WebAssembly by `ed25519-zebra`. No other module
+//! handles secret keys.
 
 use std::{fmt, sync::Arc};
 
+#[cfg(not(target_family = "wasm"))]
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+#[cfg(target_family = "wasm")]
+use ed25519_zebra::SigningKey as Ed25519KeyPair;
 use zeroize::Zeroizing;
 
 /// An Ed25519 secret key, zeroized on drop.
@@ -17,8 +21,7 @@ pub struct SigningKey {
 impl SigningKey {
     /// Derives the key pair of an RFC 8032 `seed`.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let key_pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
-        let public_key = key_pair.public_key().as_ref().try_into().expect("a key has 32 bytes");
+        let (key_pair, public_key) = derive_key_pair(seed);
         Self { seed: Zeroizing::new(*seed), public_key, key_pair: Arc::new(key_pair) }
     }
 
@@ -41,8 +44,25 @@ impl SigningKey {
 
     /// Signs `digest` as a plain RFC 8032 message. The signature is deterministic.
     pub fn sign(&self, digest: &[u8; 32]) -> [u8; 64] {
-        self.key_pair.sign(digest).as_ref().try_into().expect("a signature has 64 bytes")
+        let signature = self.key_pair.sign(digest);
+        #[cfg(target_family = "wasm")]
+        let signature = signature.to_bytes();
+        signature.as_ref().try_into().expect("a signature has 64 bytes")
     }
+}
+
+#[cfg(not(target_family = "wasm"))]
+fn derive_key_pair(seed: &[u8; 32]) -> (Ed25519KeyPair, [u8; 32]) {
+    let key_pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
+    let public_key = key_pair.public_key().as_ref().try_into().expect("a key has 32 bytes");
+    (key_pair, public_key)
+}
+
+#[cfg(target_family = "wasm")]
+fn derive_key_pair(seed: &[u8; 32]) -> (Ed25519KeyPair, [u8; 32]) {
+    let key_pair = Ed25519KeyPair::from(*seed);
+    let public_key = key_pair.verification_key().into();
+    (key_pair, public_key)
 }
 
 impl fmt::Debug for SigningKey {

@@ -1,21 +1,39 @@
 //! What the HTTP APIs of gateways and indexers share: the listener and its limits, problem documents,
 //! and the JSON form of the protocol's types.
 
+#[cfg(feature = "server")]
 mod body;
+#[cfg(feature = "server")]
 mod clients;
+#[cfg(feature = "server")]
 mod config;
+#[cfg(feature = "server")]
 mod escape;
+#[cfg(feature = "server")]
 mod listener;
+#[cfg(feature = "server")]
 mod metering;
+#[cfg(feature = "server")]
 mod problem;
+#[cfg(feature = "server")]
 mod router;
 pub mod schema;
+#[cfg(feature = "server")]
 mod version;
 
+#[cfg(feature = "server")]
 pub use body::BodyReader;
+#[cfg(feature = "server")]
 pub use clients::ClientContext;
+#[cfg(feature = "server")]
 pub use config::{HttpConfig, TlsConfig};
+#[cfg(feature = "server")]
 pub use listener::HttpListener;
+#[cfg(feature = "server")]
 pub use problem::{Problem, ProblemCode};
+#[cfg(feature = "server")]
 pub use router::{complete_router, render_openapi_document};
-pub use version::{PROTOCOL_HEADER, PROTOCOL_VERSION};
+#[cfg(feature = "server")]
+pub use version::PROTOCOL_HEADER;
+
+pub const PROTOCOL_VERSION: &str = "3";

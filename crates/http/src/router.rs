@@ -20,10 +20,10 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::{
-    HttpConfig,
+    HttpConfig, PROTOCOL_VERSION,
     escape::escape_json_body,
     problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode},
-    version::{PROTOCOL_HEADER, PROTOCOL_VERSION, negotiate_version},
+    version::{PROTOCOL_HEADER, negotiate_version},
 };
 
 /// The longest time for which Chromium caches a preflight response.

@@ -36,7 +36,8 @@ pub trait Store: Send + 'static {
         self.commit_batch(batch).map(|()| true)
     }
 
-    /// Announces a read of `key`, to a store that fetches its values in batches.
+    /// Announces a read of `key`, to a store that fetches its values in batches. Until it has one,
+    /// reading it fails with [`io::ErrorKind::WouldBlock`].
     fn prefetch_value(&self, _key: &[u8]) {}
 }
 

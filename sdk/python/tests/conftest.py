@@ -117,6 +117,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
 def devnet(tmp_path_factory):
     binary = os.environ["QUORUMPAY_BINARY"]
     command = [binary, "devnet", "--json", "--directory", tmp_path_factory.mktemp("devnet")]
+    command += ["--opening-fee", "0"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             yield Devnet(binary, json.loads(process.stdout.readline()))
@@ -163,10 +164,12 @@ def payment(devnet):
 @pytest.fixture
 def open_wallet(devnet, key, tmp_path):
     def open_store(
-        name="wallet", urls=None, origin="generated", store_class=qp.SqliteStore, client=None
+        name="wallet", urls=None, store_class=qp.SqliteStore, client=None, signer=key, **options
     ):
         client = client or qp.Client(devnet.network, urls)
-        return qp.Wallet(client, key, store_class(tmp_path / name), origin=origin)
+        return qp.Wallet(
+            client, signer, store_class(tmp_path / name), **{"origin": "generated"} | options
+        )
 
     return open_store
 

@@ -7,7 +7,7 @@ import pytest
 import quorumpay as qp
 
 
-@pytest.mark.parametrize(("length", "expected"), [(10**6, "malformed"), (10**7, "the limit")])
+@pytest.mark.parametrize(("length", "expected"), [(10**6, "invalid UTF-8"), (10**7, "the limit")])
 def test_long_network_file_gets_a_short_error(tmp_path: Path, length: int, expected: str) -> None:
     path = tmp_path / "network.toml"
     path.write_bytes(b"\xff" * length)

@@ -2,8 +2,11 @@
 
 import base64
 import signal
+import socket
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 from hashlib import sha256
 from pathlib import Path
@@ -50,7 +53,7 @@ def build_certificate(devnet, transfer):
         vote = bytes([index, 0, 0, 0, 0])
         digest = sha256(b"\x08" + network.committee_id + batch_id + vote).digest()
         votes += vote + key.sign_digest(digest)
-    proof = {"leaf_count": 1, "index": 0, "path": [], "votes": base64.b64encode(votes)}
+    proof = {"leaf_count": 1, "index": 0, "path": [], "votes": base64.b64encode(votes).decode()}
     return qp.Certificate.from_json(network, proof | {"transfer": transfer.to_json(network)})
 
 
@@ -156,6 +159,23 @@ def test_endless_reply_causes_a_failover(
         assert wallet.pay(payment, TIMEOUT_S).output_index == 0
 
 
+def test_endless_headers_end_at_the_timeout(devnet, payment):
+    def send_headers(server):
+        with server.accept()[0] as connection, suppress(OSError):
+            connection.sendall(b"HTTP/1.1 200 OK\r\npadding: ")
+            while connection.send(b"x"):
+                time.sleep(0.05)
+
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
+        client = qp.Client(
+            devnet.network, [f"http://127.0.0.1:{server.getsockname()[1]}"], timeout_s=1
+        )
+        serving = pool.submit(send_headers, server)
+        with pytest.raises(qp.GatewayError, match="0 bytes arrived"):
+            client.read_account(payment.recipient)
+        serving.result(TIMEOUT_S)
+
+
 def test_large_reply_is_read_if_no_gateway_has_a_smaller_one(devnet, payment, proxy):
     proxy.change_replies("/signed", lambda body: body | {"padding": " " * 200_000})
     assert qp.Client(devnet.network, [proxy.url]).read_account(payment.recipient).balance == 0
@@ -175,3 +195,26 @@ def test_error_names_the_status_or_the_version(devnet, payment, proxy):
     proxy.status, proxy.intercept = 502, lambda *_: b"<html>Bad Gateway</html>"
     with pytest.raises(qp.GatewayError, match="HTTP status 502"):
         client.read_account(payment.recipient)
+
+
+@pytest.mark.parametrize("has_indexer", [True, False])
+def test_payment_with_a_pruned_certificate_is_not_repeated(
+    devnet, open_wallet, payment, proxy, has_indexer
+):
+    def prune_certificate(path, forward):
+        body, is_submission = forward(), path == "/v1/transfers"
+        proxy.status = 409 if is_submission else None
+        return {"code": "outcome_unknown", "detail": ""} if is_submission else body
+
+    proxy.intercept = prune_certificate
+    if not has_indexer:
+        with open_wallet(
+            client=qp.Client(devnet.build_network(indexers=[]), [proxy.url])
+        ) as wallet:
+            for _ in range(2):
+                with expect_error("indeterminate"):
+                    wallet.pay(payment, TIMEOUT_S)
+    with open_wallet(urls=[proxy.url]) as wallet:
+        wait_until(lambda: wallet.restore(timeout_s=TIMEOUT_S).missing_transfer_count == 0)
+        assert wallet.pay(payment, TIMEOUT_S).certificate.transfer.sequence == 0
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 100

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 from dataclasses import replace
+from hashlib import sha256
 from pathlib import Path
 
 import pytest
@@ -24,6 +25,20 @@ class MemoryStore(dict):
 
     def close(self):
         pass
+
+
+class FencedStore(MemoryStore):
+    """A store whose lease has expired, and which serves reads from an outdated cache."""
+
+    def __init__(self, shared):
+        super().__init__(shared)
+        self.shared = shared
+
+    def commit_fenced_batch(self, batch, key, token):
+        if is_current := self.shared.get(key) == token:
+            self.shared.update(batch)
+            self.update(batch)
+        return is_current
 
 
 @pytest.fixture
@@ -81,8 +96,7 @@ def test_each_lost_or_changed_entry_is_an_error(fill_store):
         for value in (None, store[name] + " "):
             copy = MemoryStore(store | {name: value})
             code = get_error_code(lambda copy=copy: copy)
-            # Nothing reads a node whose entries were all removed.
-            assert code == "corrupt_store" or (code, store[name]) == (None, "{}"), name
+            assert code == "corrupt_store", name
 
 
 def test_copying_an_open_store_keeps_its_lock(open_wallet, payment, tmp_path):
@@ -97,6 +111,18 @@ def test_copying_an_open_store_keeps_its_lock(open_wallet, payment, tmp_path):
         assert "in_use" in subprocess.run(command, capture_output=True, text=True).stderr
     with open_wallet("backup/wallet") as backup:
         assert backup.pay(payment, TIMEOUT_S) == receipt
+
+
+@pytest.mark.parametrize("wrap_store", [lambda store: store, FencedStore])
+def test_second_writer_sends_no_transfer(devnet, key, payment, proxy, wrap_store):
+    store, client = MemoryStore(), qp.Client(devnet.network, [proxy.url])
+    with qp.Wallet(client, key, wrap_store(store), origin="generated") as stale:
+        stale.synchronize(TIMEOUT_S)
+        with qp.Wallet(devnet.client, key, wrap_store(store)) as current:
+            current.pay(payment, TIMEOUT_S)
+        with expect_error("in_use"):
+            stale.pay(replace(payment, key="other"), TIMEOUT_S)
+    assert proxy.submissions == []
 
 
 def test_format_1_is_migrated(proxy, tmp_path):
@@ -124,6 +150,8 @@ def test_format_1_is_migrated(proxy, tmp_path):
             wait_until(lambda: proxy.submissions)
         assert json.loads(proxy.submissions[0])["signature"] in entries["pending"]
     store = qp.SqliteStore(path)
-    store.commit_batch({"payment/final": None})
+    assert not set(entries) & set(store.list_keys()) - {"header"}
+    # The entry that maps the idempotency key to its payment.
+    store.commit_batch({"value/" + sha256(b"\4\5\0\0\0final").hexdigest()[:32]: None})
     with qp.Wallet(client, key, store) as wallet, expect_error("corrupt_store"):
         wallet.enqueue(payments)

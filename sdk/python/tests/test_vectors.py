@@ -2,14 +2,13 @@
 
 import json
 import tomllib
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
 
 import quorumpay as qp
-from quorumpay.codec import decode
-from quorumpay.gateway import verify_signed_accounts, verify_slot_states
-from quorumpay.zip215 import is_valid_public_key, verify_signature
+from quorumpay._core import evaluate_function
 
 
 def load_vectors(name):
@@ -23,8 +22,7 @@ def parametrize_cases(cases):
 NETWORK = qp.Network(load_vectors("network")["description"])
 TRANSFERS, CERTIFICATES = load_vectors("transfers"), load_vectors("certificates")
 VERSION_1 = load_vectors("certificates-v1")
-SLOTS = load_vectors("slots")
-READS, AUTHORIZATION = load_vectors("reads"), load_vectors("authorization")
+AUTHORIZATION = load_vectors("authorization")
 
 
 def test_network_file_and_description_give_the_same_ids():
@@ -67,9 +65,12 @@ def test_addresses():
 
 @parametrize_cases(load_vectors("signatures"))
 def test_signature_validity_follows_zip215(case):
-    values = [bytes.fromhex(case[name]) for name in ("public_key", "digest", "signature")]
-    assert verify_signature(*values) == case["is_valid"]
-    assert is_valid_public_key(values[0]) == case["is_valid_validator_key"]
+    values = {name: bytes.fromhex(case[name]) for name in ("public_key", "digest", "signature")}
+    assert evaluate_function("verify_signature", **values) == case["is_valid"]
+    description = load_vectors("network")["description"]
+    description["validators"][0]["public_key"] = case["public_key"]
+    with nullcontext() if case["is_valid_validator_key"] else pytest.raises(qp.FormatError):
+        qp.Network(description)
 
 
 @parametrize_cases(TRANSFERS["valid"])
@@ -78,13 +79,13 @@ def test_valid_transfer(case):
     signed = transfer.sign(NETWORK, qp.SigningKey(bytes.fromhex(TRANSFERS["sender_seed"])))
     assert transfer.compute_id(NETWORK).hex() == case["transfer_id"]
     assert (signed.encode().hex(), signed.to_json(NETWORK)) == (case["encoding"], case["json"])
-    assert decode(signed.encode(), qp.SignedTransfer.read) == signed
+    assert qp.SignedTransfer.decode(signed.encode()) == signed
 
 
 @parametrize_cases(TRANSFERS["malformed"])
 def test_malformed_transfer(case):
     with pytest.raises(qp.FormatError):
-        decode(bytes.fromhex(case["encoding"]), qp.SignedTransfer.read)
+        qp.SignedTransfer.decode(bytes.fromhex(case["encoding"]))
 
 
 @parametrize_cases(CERTIFICATES["valid"])
@@ -141,20 +142,6 @@ def test_payment_verifies_only_with_its_recipient_amount_and_memo():
         qp.verify_payment(NETWORK, unproven, **expected)
 
 
-@parametrize_cases(READS["replies"])
-def test_signed_read_counts_once_and_only_if_valid(case):
-    nonce, replies = bytes.fromhex(READS["nonce"]), [case["json"]] * 2
-    accounts = verify_signed_accounts(NETWORK, READS["address"], nonce, replies)
-    assert accounts == ([qp.Account(12_500_000, 300, 2)] if case["is_valid"] else [])
-
-
-@parametrize_cases(SLOTS["states"])
-def test_slot_state_counts_once_and_only_if_valid(case):
-    slot = NETWORK.parse_address(SLOTS["address"]), int(SLOTS["sequence"])
-    states = verify_slot_states(NETWORK, slot, bytes.fromhex(SLOTS["nonce"]), [case["json"]] * 2)
-    assert states == ([case["json"]["state"]] if case["is_valid"] else [])
-
-
 @parametrize_cases(AUTHORIZATION["queries"])
 def test_account_query(case):
     key = qp.SigningKey(bytes.fromhex(case["seed"]))
@@ -165,7 +152,7 @@ def test_account_query(case):
 
 @parametrize_cases(AUTHORIZATION["transfers"])
 def test_transfer_proof(case):
-    signed = decode(bytes.fromhex(case["encoding"]), qp.SignedTransfer.read)
+    signed = qp.SignedTransfer.decode(bytes.fromhex(case["encoding"]))
     assert qp.build_transfer_proof(signed) == case["authorization"]
 
 

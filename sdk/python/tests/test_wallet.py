@@ -1,12 +1,18 @@
 """The wallet against a real devnet."""
 
+import asyncio
 import shutil
 import subprocess
 import sys
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
+from types import SimpleNamespace
 
+import httpx
 import pytest
 from conftest import BALANCE, TIMEOUT_S, expect_error, sign_payment, wait_until
 
@@ -83,13 +89,21 @@ def test_payment_survives_a_kill(devnet, key, open_wallet, payment, proxy, tmp_p
 
 def test_transfer_is_not_sent_unless_it_is_durable(open_wallet, payment, proxy):
     class FailingStore(qp.SqliteStore):
+        is_full = False
+
         def commit_batch(self, batch):
-            if batch.get("pending"):
+            if self.is_full:
+                # A transfer that did not wait for the commit would arrive meanwhile.
+                time.sleep(0.2)
                 raise OSError("no space left on device")
             super().commit_batch(batch)
 
-    with open_wallet(urls=[proxy.url], store_class=FailingStore) as wallet, expect_error("stopped"):
-        wallet.pay(payment, TIMEOUT_S)
+    with open_wallet(urls=[proxy.url], store_class=FailingStore) as wallet:
+        wallet.synchronize(TIMEOUT_S)
+        # A payment with a timeout is first stored with its transfer.
+        FailingStore.is_full = True
+        with pytest.raises(qp.WalletError, match=r"^stopped: .*no space left"):
+            wallet.pay(payment, TIMEOUT_S)
     assert proxy.submissions == []
 
 
@@ -306,3 +320,129 @@ def test_restored_backup_repeats_nothing_unconfirmed(
             wallet.accept_missing_history()
         wallet.pay(payment, TIMEOUT_S)
         assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 107
+
+
+def test_only_unsigned_payment_is_cancelled(open_wallet, payment, proxy):
+    unsigned = replace(payment, key="unsigned", amount=500)
+    proxy.drop_submissions(is_forwarded=False)
+    with open_wallet(urls=[proxy.url]) as wallet:
+        wallet.enqueue([payment])
+        wait_until(lambda: proxy.submissions)
+        [future] = wallet.enqueue([unsigned])
+        with expect_error("already_signed"):
+            wallet.cancel_payments([unsigned.key, payment.key])
+        assert wallet.list_unfinished() == [
+            qp.UnfinishedPayment(**vars(each), is_signed=each is payment)
+            for each in (payment, unsigned)
+        ]
+        wallet.cancel_payments([unsigned.key])
+        with expect_error("cancelled"):
+            future.result(TIMEOUT_S)
+    with open_wallet() as wallet:
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 100
+
+
+def test_devices_follow_each_other_but_a_backup_stops(devnet, open_wallet, payment):
+    with open_wallet("backup", device=0) as backup:
+        backup.synchronize(TIMEOUT_S)
+    with open_wallet("phone", device=0) as phone, open_wallet("laptop", device=1) as laptop:
+        laptop.synchronize(TIMEOUT_S)
+        for wallet, name in [(phone, "a"), (phone, "b"), (laptop, "a"), (phone, "c")]:
+            wallet.pay(replace(payment, key=name), TIMEOUT_S)
+    with (
+        open_wallet("backup", device=0) as backup,
+        pytest.raises(qp.WalletError, match=r"^(indeterminate|needs_restore):"),
+    ):
+        backup.pay(replace(payment, key="a"), TIMEOUT_S)
+    devnet.wait_for_account(payment.recipient, qp.Account(400, 0, 4))
+
+
+def test_signer_error_fails_that_payment_alone(key, open_wallet, payment):
+    def fail_signing(_):
+        raise OSError("the HSM is down")
+
+    signer = SimpleNamespace(public_key=key.public_key, sign_digest=key.sign_digest)
+    with open_wallet(signer=signer) as wallet:
+        wallet.synchronize(TIMEOUT_S)
+        for sign_digest in (fail_signing, lambda _: bytes(64), lambda _: b"", lambda _: None):
+            signer.sign_digest = sign_digest
+            with expect_error("signer_failed"):
+                wallet.pay(payment, TIMEOUT_S)
+        signer.sign_digest = key.sign_digest
+        assert wallet.pay(payment, TIMEOUT_S).certificate.transfer.sequence == 0
+
+
+def test_async_wallet_survives_a_signer_timeout(devnet, key, payment, tmp_path):
+    async def run_wallet():
+        is_available = asyncio.Event()
+
+        async def sign_digest(digest):
+            await is_available.wait()
+            return key.sign_digest(digest)
+
+        signer = SimpleNamespace(public_key=key.public_key, sign_digest=sign_digest)
+        async with (
+            qp.Client(devnet.network) as client,
+            await qp.AsyncWallet.open(
+                client, signer, qp.SqliteStore(tmp_path / "wallet")
+            ) as wallet,
+        ):
+            is_available.set()
+            await wallet.restore(timeout_s=TIMEOUT_S)
+            is_available.clear()
+            with pytest.raises(qp.WalletError, match=r"^signer_failed: .*no signature after"):
+                await wallet.pay(payment, TIMEOUT_S)
+            is_available.set()
+            receipts = await asyncio.gather(
+                *await wallet.enqueue([payment, replace(payment, key="b")])
+            )
+            assert await wallet.pay(payment) == receipts[0]
+            assert (await wallet.synchronize(TIMEOUT_S)).proven_balance == BALANCE - 200
+
+    asyncio.run(run_wallet())
+
+
+def test_open_wallets_share_their_threads(devnet, open_wallet):
+    thread_count = threading.active_count()
+    with ExitStack() as wallets:
+        for index in range(100):
+            signer = qp.SigningKey.generate()
+            wallets.enter_context(open_wallet(str(index), client=devnet.client, signer=signer))
+        # A pool has at most 32 threads.
+        assert threading.active_count() <= thread_count + 32
+
+
+def test_callback_of_a_receipt_can_call_the_wallet(open_wallet, payment):
+    results = []
+    with open_wallet() as wallet:
+        wallet.enqueue([payment])[0].add_done_callback(
+            lambda _: results.append(wallet.get_progress())
+        )
+        wait_until(lambda: results)
+    assert results[0].next_sequence == 1
+
+
+def test_only_the_first_payment_to_an_address_has_a_fee(devnet, open_wallet, payment):
+    client = qp.Client(devnet.build_network(opening_fee="0.000007"))
+    for name, expected_fee in (("first", 7), ("second", 0)):
+        with open_wallet(client=client) as wallet:
+            assert wallet.pay(replace(payment, key=name), TIMEOUT_S).opening_fee == expected_fee
+
+
+def test_recipient_behind_a_full_transfer_is_read_from_the_store(devnet, open_wallet, payment):
+    client = qp.Client(devnet.build_network(opening_fee="0.000007"))
+    other = replace(payment, recipient=devnet.create_address(), amount=1)
+    payments = [replace(other, key=str(index)) for index in range(4096)]
+    with open_wallet(client=client, signer=devnet.create_funded_key(5000)) as wallet:
+        wallet.pay(payment, TIMEOUT_S)
+        wallet.enqueue([*payments, replace(payment, key="last")])
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == 5000 - 4096 - 2 * 107
+
+
+def test_fee_in_a_gateway_description_is_not_paid(devnet, open_wallet, payment):
+    description = httpx.get(f"{devnet.network.gateway_urls[0]}/v1/network").json()
+    assert description["fee_account"]
+    with open_wallet(
+        client=qp.Client(qp.Network(description | {"opening_fee": "0.0009"}))
+    ) as wallet:
+        assert wallet.pay(payment, TIMEOUT_S).opening_fee == 0

@@ -15,7 +15,6 @@ mod connection;
 mod flow;
 mod gateway_set;
 mod operation;
-mod ranking;
 mod replies;
 mod timers;
 
@@ -28,7 +27,6 @@ use quorumpay_sansio::Timer;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-pub use self::ranking::GatewayRanking;
 use self::{
     connection::Connection,
     flow::CLASS_COUNT,
@@ -37,6 +35,7 @@ use self::{
     timers::TimerQueue,
 };
 use crate::{ClientConfig, Completion, Reply, Verifier, stream::TaggedOperation};
+pub use quorumpay_protocol::GatewayRanking;
 
 /// An input from the gateway at an index of the network file.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -21,7 +21,7 @@ mod state;
 mod state_query;
 mod used_slots;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
 
 pub use interface::{
     Action, ActionResult, Effects, Obstacle, Progress, RestorePolicy, RestoreState,
@@ -253,7 +253,11 @@ impl<S: Store> WalletMachine<S> {
             self.results.push((payment.key, Err(WalletError::NotSent(self.obstacle.clone()))));
         }
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
-        let action = is_due.then(|| self.start_action(now)).transpose()?;
+        let action = match is_due.then(|| self.start_action(now)).transpose() {
+            // The action stays due, and the caller polls again when its store has the entry.
+            Err(WalletError::Io(error)) if error.kind() == ErrorKind::WouldBlock => None,
+            action => action?,
+        };
         // An absent recipient may have an account by the time of the next transfer.
         if self.state.get_pending().is_some() || self.get_unfinished_count() == 0 {
             self.recipient_reads = RecipientReads::default();

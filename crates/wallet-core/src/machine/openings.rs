@@ -118,6 +118,13 @@ impl<S: Store> WalletMachine<S> {
         Ok((outputs, fee))
     }
 
+    /// Announces the reads for the next transfer, if the next poll can start an action.
+    pub(crate) fn prefetch_recipients(&self, has_result: bool) {
+        if has_result || self.in_flight.is_none() {
+            self.iter_next_outputs().for_each(|each| self.state.prefetch_account(&each.recipient));
+        }
+    }
+
     fn iter_next_outputs(&self) -> impl Iterator<Item = &Output> {
         let payments = self.iter_unfinished().chain(self.provisional.iter_payments());
         payments.take(MAX_OUTPUTS).map(|payment| &payment.output)

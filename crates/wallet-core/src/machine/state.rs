@@ -337,11 +337,16 @@ impl<S: Store> State<S> {
     /// Reads or announces the entries that admitting `payment` needs, as far as the store has them.
     pub fn prefetch_payment(&self, payment: &Payment) {
         self.prefetch_value(StoreKey::ForeignOutput(&payment.output));
+        self.prefetch_account(&payment.output.recipient);
         if let Ok(Some(number)) = self.read_number(&payment.key)
             && let Ok((_, StoredStatus::Final { sequence, .. })) = self.read_payment(number)
         {
             self.prefetch_value(StoreKey::Certificate(sequence.0.to_be_bytes()));
         }
+    }
+
+    pub fn prefetch_account(&self, address: &Address) {
+        self.prefetch_value(StoreKey::ExistingAccount(address));
     }
 
     pub fn prefetch_number(&self, key: &IdempotencyKey) {

@@ -1,26 +1,29 @@
 """A QuorumPay wallet that pays exactly once, and offline verification of payments."""
 
+from ._session import Payment, Progress, UnfinishedPayment
 from .access import build_transfer_proof, sign_query
 from .amount import format_amount, parse_amount
+from .async_wallet import AsyncWallet
 from .certificate import (
     Certificate,
     PaymentCertificate,
+    Receipt,
     VerifiedPayment,
     decode_certificate_file,
     verify_payment,
 )
-from .client import Client, SupersededError
-from .crypto import SigningKey
+from .client import Account, Client, SlotReport, SupersededError
+from .crypto import AsyncSigner, Signer, SigningKey
 from .errors import FormatError, GatewayError, QuorumPayError, VerificationError, WalletError
-from .gateway import Account, SlotReport
 from .network import Network
-from .state import Payment, Receipt
 from .store import SqliteStore, Store
 from .transfer import Output, SignedTransfer, Transfer
-from .wallet import Progress, Wallet
+from .wallet import Wallet
 
 __all__ = [
     "Account",
+    "AsyncSigner",
+    "AsyncWallet",
     "Certificate",
     "Client",
     "FormatError",
@@ -33,12 +36,14 @@ __all__ = [
     "QuorumPayError",
     "Receipt",
     "SignedTransfer",
+    "Signer",
     "SigningKey",
     "SlotReport",
     "SqliteStore",
     "Store",
     "SupersededError",
     "Transfer",
+    "UnfinishedPayment",
     "VerificationError",
     "VerifiedPayment",
     "Wallet",

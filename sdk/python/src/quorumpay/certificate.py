@@ -1,58 +1,67 @@
 """Certificates of one transfer or one payment, which verify offline."""
 
-import base64
+import json
 from dataclasses import dataclass
 from typing import Any, Self
 
-from .amount import format_amount
-from .codec import Reader, check_bytes, check_integer, decode, encode_integer, encode_list
-from .crypto import Domain, compute_hash, compute_root, get_path
-from .errors import FormatError, VerificationError, report_malformed
+from ._core import check_amount, evaluate_function
 from .network import Network
-from .transfer import Output, Transfer, TransferHeader
-from .vote import Vote, encode_votes, read_votes, verify_votes
-
-# The magic bytes and the format version. Every file of version 1 also decodes as version 2.
-_FILE_HEADER, _VERSION_1_FILE_HEADER = b"QPCF\x02", b"QPCF\x01"
-_TRANSFER_VARIANT, _PAYMENT_VARIANT = b"\0", b"\1"
+from .transfer import Output, Transfer
 
 
 @dataclass(frozen=True)
 class FinalityProof:
-    """A transfer id's Merkle path in a batch, and that batch's votes."""
+    """A transfer id's Merkle path in a batch, and the encoding of that batch's votes."""
 
     leaf_count: int
     index: int
     path: tuple[bytes, ...]
-    votes: tuple[Vote, ...]
+    votes: bytes
 
     @classmethod
-    def read(cls, reader: Reader) -> Self:
-        leaf_count, index = reader.read_integer(2), reader.read_integer(2)
-        return cls(leaf_count, index, reader.read_list(Reader.read_hash), read_votes(reader))
-
-    def encode(self) -> bytes:
-        numbers = encode_integer(self.leaf_count, 2) + encode_integer(self.index, 2)
-        return numbers + encode_list(self.path) + encode_votes(self.votes)
-
-    def verify(self, network: Network, transfer_id: bytes) -> bytes:
-        root = compute_root(Domain.BATCH_NODE, transfer_id, self.index, self.leaf_count, self.path)
-        batch_id = compute_hash(Domain.BATCH, encode_integer(self.leaf_count, 2), root)
-        verify_votes(network, self.votes, batch_id, self.leaf_count, self.index)
-        return transfer_id
+    def _from_value(cls, value: Any) -> Self:
+        return cls(**value | {"path": tuple(value["path"])})
 
 
 @dataclass(frozen=True)
-class PaymentCertificate:
+class TransferHeader:
+    """A transfer without its outputs and its seed."""
+
+    sender: bytes
+    sequence: int
+    output_count: int
+    kind: int
+    nonce: bytes | None
+
+
+class _CertificateFile:
+    def encode_file(self) -> bytes:
+        """Returns the bytes that `quorumpay certificate verify` reads."""
+        return evaluate_function("encode_certificate_file", certificate=tag_certificate(self))
+
+    def verify(self, network: Network) -> bytes:
+        """Returns the transfer id, or raises `VerificationError`."""
+        tagged = tag_certificate(self)
+        return bytes.fromhex(network._evaluate_function("verify_certificate", certificate=tagged))
+
+
+@dataclass(frozen=True)
+class PaymentCertificate(_CertificateFile):
     """One output of a final transfer, without the other outputs."""
 
     header: TransferHeader
     output_index: int
-    # Empty if the transfer has no seed.
-    salt: bytes
+    # Present if the transfer has a seed.
+    salt: bytes | None
     output: Output
     output_path: tuple[bytes, ...]
     proof: FinalityProof
+
+    @classmethod
+    def _from_value(cls, value: Any, proof: FinalityProof) -> Self:
+        header, output = TransferHeader(**value["header"]), Output(**value["output"])
+        path = tuple(value["output_path"])
+        return cls(header, value["output_index"], value["salt"], output, path, proof)
 
     def get_slot(self) -> tuple[bytes, int]:
         return self.header.sender, self.header.sequence
@@ -60,28 +69,9 @@ class PaymentCertificate:
     def get_outputs(self) -> dict[int, Output]:
         return {self.output_index: self.output}
 
-    def encode_file(self) -> bytes:
-        return (
-            _FILE_HEADER
-            + _PAYMENT_VARIANT
-            + self.header.encode()
-            + encode_integer(self.output_index, 2)
-            + self.salt
-            + self.output.encode()
-            + encode_list(self.output_path)
-            + self.proof.encode()
-        )
-
-    def verify(self, network: Network) -> bytes:
-        """Returns the transfer id, or raises `VerificationError`."""
-        salt = check_bytes("salt", self.salt, self.header.get_seed_length())
-        leaf, count = self.output.compute_leaf(salt), self.header.output_count
-        root = compute_root(Domain.OUTPUT_NODE, leaf, self.output_index, count, self.output_path)
-        return self.proof.verify(network, self.header.compute_id(network, root))
-
 
 @dataclass(frozen=True)
-class Certificate:
+class Certificate(_CertificateFile):
     """One final transfer. Any validator applies it."""
 
     transfer: Transfer
@@ -90,23 +80,16 @@ class Certificate:
     @classmethod
     def from_json(cls, network: Network, value: Any) -> Self:
         """Converts the JSON form of the HTTP API, without verifying it."""
-        with report_malformed("certificate"):
-            proof = FinalityProof(
-                check_integer("leaf_count", value["leaf_count"], 0, 0xFFFF),
-                check_integer("index", value["index"], 0, 0xFFFF),
-                tuple(check_bytes("path hash", bytes.fromhex(text), 32) for text in value["path"]),
-                decode(base64.b64decode(value["votes"], validate=True), read_votes),
-            )
-            return cls(Transfer.from_json(network, value["transfer"]), proof)
+        text = json.dumps(value)
+        return cls._from_value(network._evaluate_function("parse_certificate_json", json=text))
+
+    @classmethod
+    def _from_value(cls, value: Any) -> Self:
+        transfer = Transfer._from_value(value["transfer"])
+        return cls(transfer, FinalityProof._from_value(value["proof"]))
 
     def to_json(self, network: Network) -> dict[str, Any]:
-        return {
-            "transfer": self.transfer.to_json(network),
-            "leaf_count": self.proof.leaf_count,
-            "index": self.proof.index,
-            "path": [node.hex() for node in self.proof.path],
-            "votes": base64.b64encode(encode_votes(self.proof.votes)).decode(),
-        }
+        return json.loads(network._evaluate_function("format_certificate_json", certificate=self))
 
     def get_slot(self) -> tuple[bytes, int]:
         return self.transfer.get_slot()
@@ -114,30 +97,24 @@ class Certificate:
     def get_outputs(self) -> dict[int, Output]:
         return dict(enumerate(self.transfer.outputs))
 
-    def encode_file(self) -> bytes:
-        return _FILE_HEADER + _TRANSFER_VARIANT + self.transfer.encode() + self.proof.encode()
-
-    def verify(self, network: Network) -> bytes:
-        """Returns the transfer id, or raises `VerificationError`."""
-        return self.proof.verify(network, self.transfer.compute_id(network))
-
     def extract_payments(self) -> list[PaymentCertificate]:
         """Returns a certificate for each output that discloses that output alone."""
-        header, levels = self.transfer.get_header(), self.transfer.build_output_tree()
-        return [
-            PaymentCertificate(
-                header,
-                index,
-                self.transfer.compute_salt(index),
-                output,
-                get_path(levels, index),
-                self.proof,
-            )
-            for index, output in enumerate(self.transfer.outputs)
-        ]
+        values = evaluate_function("extract_payments", certificate=self)
+        return [PaymentCertificate._from_value(value, self.proof) for value in values]
 
 
 AnyCertificate = Certificate | PaymentCertificate
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The proof that a payment is final. The certificate discloses all outputs of its transfer."""
+
+    transfer_id: bytes
+    output_index: int
+    certificate: Certificate
+    # In base units, for all accounts that the transfer opened.
+    opening_fee: int = 0
 
 
 @dataclass(frozen=True)
@@ -149,9 +126,20 @@ class VerifiedPayment:
     sender: str
 
 
+def tag_certificate(certificate: _CertificateFile) -> object:
+    """Returns the core's form of either kind of certificate."""
+    if isinstance(certificate, PaymentCertificate):
+        return {"payment": (certificate, certificate.proof)}
+    return {"transfer": certificate}
+
+
 def decode_certificate_file(contents: bytes) -> AnyCertificate:
     """Decodes a certificate file, without verifying it."""
-    return decode(contents, _read_file)
+    value = evaluate_function("decode_certificate_file", contents=contents)
+    if "transfer" in value:
+        return Certificate._from_value(value["transfer"])
+    payment, proof = value["payment"]
+    return PaymentCertificate._from_value(payment, FinalityProof._from_value(proof))
 
 
 def verify_payment(
@@ -168,36 +156,10 @@ def verify_payment(
     Raises `VerificationError` otherwise, or if several outputs match and `output_index` does not
     select one. It needs no connection.
     """
-    expected = Output(network.parse_address(recipient), amount, memo)
-    (sender, _), outputs = certificate.get_slot(), certificate.get_outputs()
-    indexes = [
-        index
-        for index, output in outputs.items()
-        if output == expected and output_index in (None, index)
-    ]
-    payment = f"{format_amount(amount)} to {recipient}, memo {memo!r}"
-    if not indexes:
-        subject = "output" if output_index is None else f"output at index {output_index!r}"
-        raise VerificationError(f"no {subject} pays {payment}")
-    if len(indexes) > 1:
-        raise VerificationError(f"outputs {indexes} each pay {payment}: pass `output_index`")
-    return VerifiedPayment(certificate.verify(network), indexes[0], network.format_address(sender))
-
-
-def _read_file(reader: Reader) -> AnyCertificate:
-    file_header, variant = reader.read_bytes(len(_FILE_HEADER)), reader.read_bytes(1)
-    if file_header not in (_FILE_HEADER, _VERSION_1_FILE_HEADER):
-        raise FormatError(f"{file_header!r} does not start a certificate file of version 1 or 2")
-    if variant == _TRANSFER_VARIANT:
-        return Certificate(Transfer.read(reader), FinalityProof.read(reader))
-    if variant != _PAYMENT_VARIANT:
-        raise FormatError(f"certificate file variant {variant[0]} is unknown")
-    header = TransferHeader.read(reader)
-    return PaymentCertificate(
-        header,
-        reader.read_integer(2),
-        reader.read_bytes(header.get_seed_length()),
-        Output.read(reader),
-        reader.read_list(Reader.read_hash),
-        FinalityProof.read(reader),
+    value = network._evaluate_function(
+        "verify_payment",
+        certificate=tag_certificate(certificate),
+        expected={"recipient": recipient, "amount": check_amount(amount), "memo": memo},
+        output_index=output_index,
     )
+    return VerifiedPayment(**value | {"transfer_id": bytes.fromhex(value["transfer_id"])})

@@ -1,34 +1,42 @@
 """Requests to gateways and indexers, with failover. No result rests on a server's word."""
 
-import time
-from collections import deque
-from collections.abc import Callable, Sequence
-from typing import Self, TypeVar
+import asyncio
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, Self
 
-import httpx
-
-from .access import compute_expiry, sign_query
-from .certificate import AnyCertificate, Certificate
+from ._core import call_native
+from ._engine import Engine
+from ._runtime import start_coroutine
+from .certificate import AnyCertificate, Certificate, tag_certificate
 from .crypto import SigningKey
-from .errors import FormatError, GatewayError, QuorumPayError
-from .gateway import Account, Gateway, SlotReport, verify_slot_certificate
+from .errors import QuorumPayError
 from .network import Network
-from .ranking import compute_gateway_score
 from .transfer import SignedTransfer
-from .transport import Transport
 
-_PROTOCOL_VERSION = "3"
 # A gateway answers within 2 s.
 _DEFAULT_TIMEOUT_S = 5.0
-# A slot report with two of the largest transfers takes 2.3 MB.
-_MAX_RESPONSE_BYTES = 4 << 20
-# The statements of 256 validators take 80 KB. A longer response earns a longer timeout, so a
-# gateway may exceed its request by more only after the others have failed.
-_USUAL_RESPONSE_BYTES = 96 << 10
-# A gateway that has failed goes last for this time, so that few calls wait for its timeout.
-_DEMOTION_S = 6 * _DEFAULT_TIMEOUT_S
 
-T = TypeVar("T")
+
+@dataclass(frozen=True)
+class Account:
+    """An account's balance in base units, its next sequence, and its number of credits."""
+
+    balance: int
+    next_sequence: int
+    credit_count: int
+
+
+@dataclass(frozen=True)
+class SlotReport:
+    """One sequence of an account, as counts of the validators' fresh, verified statements."""
+
+    reply_count: int
+    applied_count: int
+    gap_count: int
+    unlocked_count: int
+    # The locked transfers, whose signatures are verified.
+    transfers: tuple[SignedTransfer, ...]
 
 
 class SupersededError(QuorumPayError):
@@ -54,16 +62,8 @@ class Client:
         `timeout_s` is for one request, and grows by the time that its bytes take at 64 kbit/s.
         """
         self.network = network
-        urls = network.gateway_urls if gateway_urls is None else gateway_urls
-        if not urls:
-            raise FormatError("no gateway: pass `gateway_urls`, or add `http_url` to the network")
-        self._identities = {
-            url.rstrip("/"): network.gateway_identities.get(url, url.encode()) for url in urls
-        }
-        self.gateway_urls = list(self._identities)
-        self._demotion_end_times: dict[str, float] = {}
-        self._timeout_s = timeout_s
-        self._http = httpx.Client(headers={"accept-encoding": "identity"})
+        self.gateway_urls = list(network.gateway_urls if gateway_urls is None else gateway_urls)
+        self._engine = Engine(network, self.gateway_urls, timeout_s)
 
     def __enter__(self) -> Self:
         return self
@@ -71,78 +71,53 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await asyncio.wrap_future(start_coroutine(self._engine.http.aclose()))
+
     def close(self) -> None:
-        self._http.close()
+        start_coroutine(self._engine.http.aclose()).result()
 
     def rank_gateways(self, public_key: bytes) -> list[str]:
         """Returns the URLs in the order that the account of `public_key` prefers."""
-        return sorted(
-            self.gateway_urls,
-            key=lambda url: -compute_gateway_score(self._identities[url], public_key),
-        )
+        return call_native(self._engine.native.rank_gateways, public_key)
 
     def submit_transfer(self, signed: SignedTransfer) -> Certificate:
         """Returns the transfer's verified certificate. Submitting it again is always safe."""
-        sender = signed.transfer.sender
-        certificate = self.try_gateways(sender, lambda gateway: gateway.submit_transfer(signed))
-        if certificate.transfer != signed.transfer:
+        certificate = Certificate._from_value(self._execute_call("submit_transfer", signed=signed))
+        expected_id = signed.transfer.compute_id(self.network)
+        if certificate.transfer.compute_id(self.network) != expected_id:
             raise SupersededError(certificate)
         return certificate
 
     def submit_certificate(self, certificate: AnyCertificate) -> None:
         """Returns when a quorum of validators has signed that the transfer is applied."""
-        certificate.verify(self.network)
-        sender, _ = certificate.get_slot()
-        self.try_gateways(sender, lambda gateway: gateway.deliver_certificate(certificate))
+        self._execute_call("submit_certificate", certificate=tag_certificate(certificate))
 
     def read_account(self, address: str, min_sequence: int = 0) -> Account:
         """Returns the medians of a quorum's fresh statements: for display, never for signing."""
         key = self.network.parse_address(address)
-        return self.try_gateways(key, lambda gateway: gateway.read_account(key, min_sequence))
+        return Account(**self._execute_call("read_account", address=key, sequence=min_sequence))
 
     def read_signed_accounts(self, address: str, sequence: int) -> list[Account]:
         """Returns the fresh, verified statements of at least a quorum of validators."""
         key = self.network.parse_address(address)
-        return self.try_gateways(key, lambda gateway: gateway.read_signed_accounts(key, sequence))
+        values = self._execute_call("read_signed_accounts", address=key, sequence=sequence)
+        return [Account(**value) for value in values]
 
     def query_slot(self, key: SigningKey, sequence: int) -> SlotReport:
         """Asks every validator about one sequence of the account of `key`."""
-        return self.try_gateways(key.public_key, lambda gateway: gateway.query_slot(key, sequence))
+        value = self._execute_call("query_slot", seed=key.seed, sequence=sequence)
+        transfers = tuple(map(SignedTransfer._from_value, value["transfers"]))
+        return SlotReport(**value | {"transfers": transfers})
 
     def fetch_certificate(self, key: SigningKey, sequence: int) -> Certificate:
         """Returns the verified certificate of one of the account's transfers, from an indexer."""
-        network, slot = self.network, (key.public_key, sequence)
-        last_error = GatewayError("unreachable", "the network file lists no indexer")
-        for url in network.indexer_urls:
-            transport = Transport(self._http, url.rstrip("/"), self._timeout_s, _MAX_RESPONSE_BYTES)
-            try:
-                return transport.send_request(
-                    f"accounts/{network.format_address(key.public_key)}/transfers/{sequence}",
-                    lambda body: verify_slot_certificate(network, slot, body),
-                    authorize=lambda now: sign_query(network, key, expires_at=compute_expiry(now)),
-                )
-            except GatewayError as error:
-                last_error = error
-        raise last_error
+        value = self._execute_call("fetch_certificate", seed=key.seed, sequence=sequence)
+        return Certificate._from_value(value)
 
-    def try_gateways(self, public_key: bytes, operation: Callable[[Gateway], T]) -> T:
-        """Runs an account's `operation` on one gateway at a time, until it has a result."""
-        now, errors, urls = time.monotonic(), [], self.rank_gateways(public_key)
-        urls.sort(key=lambda url: self._demotion_end_times.get(url, now) > now)
-        attempts = deque((url, _USUAL_RESPONSE_BYTES) for url in urls)
-        while attempts:
-            url, limit = attempts.popleft()
-            transport = Transport(self._http, url, self._timeout_s, limit, _PROTOCOL_VERSION)
-            try:
-                result = operation(Gateway(self.network, transport))
-            except GatewayError as error:
-                self._demotion_end_times[url] = time.monotonic() + _DEMOTION_S
-                if error.code == "reply_too_large" and limit < _MAX_RESPONSE_BYTES:
-                    attempts.append((url, _MAX_RESPONSE_BYTES))
-                else:
-                    errors.append(error)
-            else:
-                self._demotion_end_times.pop(url, None)
-                return result
-        # A gateway's own answer says more than a failed connection.
-        raise min(errors, key=lambda error: error.code == "unreachable")
+    def _execute_call(self, name: str, **arguments: object) -> Any:
+        call = self._engine.execute_call("call_client", call={name: arguments})
+        return start_coroutine(call).result()

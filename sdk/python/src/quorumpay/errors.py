@@ -1,10 +1,10 @@
 """The package's exceptions."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import Literal
 
 WalletErrorCode = Literal[
+    "already_signed",
+    "cancelled",
     "corrupt_store",
     "in_use",
     "indeterminate",
@@ -17,13 +17,12 @@ WalletErrorCode = Literal[
     "possible_repeat",
     "queue_full",
     "restore_unconfirmed",
+    "signer_failed",
     "stopped",
     "timeout",
     "wrong_store",
 ]
 
-
-_SHAPE_ERRORS = ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError
 # A message can quote a file or a server. Its own text fits in this length.
 _MAX_MESSAGE_LENGTH = 1024
 
@@ -53,10 +52,9 @@ class GatewayError(QuorumPayError):
     or `invalid_reply`.
     """
 
-    def __init__(self, code: str, detail: str, retry_after_s: float = 0) -> None:
+    def __init__(self, code: str, detail: str) -> None:
         super().__init__(f"{code}: {detail}")
         self.code = code
-        self.retry_after_s = retry_after_s
 
 
 class WalletError(QuorumPayError):
@@ -65,12 +63,3 @@ class WalletError(QuorumPayError):
     def __init__(self, code: WalletErrorCode, detail: str) -> None:
         super().__init__(f"{code}: {detail}")
         self.code = code
-
-
-@contextmanager
-def report_malformed(subject: str) -> Iterator[None]:
-    """Converts what reading a JSON or TOML value of the wrong shape raises into `FormatError`."""
-    try:
-        yield
-    except _SHAPE_ERRORS as error:
-        raise FormatError(f"malformed {subject}: {error!r}") from error

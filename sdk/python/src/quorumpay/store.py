@@ -19,8 +19,12 @@ _CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_ERROR, sqlite3.SQLITE
 class Store(Protocol):
     """A key-value store that only one wallet can have open at a time, across all processes.
 
-    The wallet calls it from several threads, but never concurrently. Migrating the entries of a
-    release before 0.3.0 also needs the method `list_keys()`, which returns every key.
+    The wallet calls it from several threads, but never concurrently. Two methods are optional:
+
+    - `list_keys()` returns every key. Migrating the entries of a release before 0.3.0 needs it.
+    - `commit_fenced_batch(batch, key, token)` replaces `commit_batch`. In one transaction, it
+      writes `batch` only if `key` has the value `token`, and returns whether it did. A store whose
+      lock can expire needs it.
     """
 
     def read_value(self, key: str) -> str | None:
@@ -73,12 +77,11 @@ class SqliteStore:
         return self._select_column("SELECT key FROM entries NOT INDEXED")
 
     def commit_batch(self, batch: Mapping[str, str | None]) -> None:
+        removed = [(key,) for key, value in batch.items() if value is None]
+        written = [(key, value) for key, value in batch.items() if value is not None]
         with self._translate_errors(), self._connection as transaction:
-            for key, value in batch.items():
-                if value is None:
-                    transaction.execute("DELETE FROM entries WHERE key = ?", [key])
-                else:
-                    transaction.execute("REPLACE INTO entries VALUES (?, ?)", [key, value])
+            transaction.executemany("DELETE FROM entries WHERE key = ?", removed)
+            transaction.executemany("REPLACE INTO entries VALUES (?, ?)", written)
 
     def close(self) -> None:
         self._resources.close()
@@ -97,9 +100,5 @@ class SqliteStore:
             if code == sqlite3.SQLITE_BUSY or isinstance(error, filelock.Timeout):
                 raise WalletError("in_use", f"another wallet has opened {self._path}") from error
             if code in _CORRUPTION_CODES or isinstance(error, UnicodeDecodeError):
-                raise build_corrupt_store(f"{self._path}: {error}") from error
+                raise WalletError("corrupt_store", f"{self._path}: {error}") from error
             raise
-
-
-def build_corrupt_store(cause: str) -> WalletError:
-    return WalletError("corrupt_store", f"{cause}; open a backup or an empty store, and restore it")

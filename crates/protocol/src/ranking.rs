@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 
 use quorumpay_crypto::sha256;
-use quorumpay_protocol::{Address, Network};
+
+use crate::{Address, GatewayEntry, Network};
 
 /// The order in which every client tries the gateways for an account.
 ///
@@ -17,9 +18,17 @@ pub struct GatewayRanking {
 
 impl GatewayRanking {
     pub fn new(network: &Network) -> Self {
-        let entries = network.get_file().gateways.iter();
-        let hashes = entries.map(|entry| sha256(&[&entry.public_key, entry.endpoint.as_bytes()]));
-        Self { seeds: hashes.map(|hash| read_prefix(&hash)).collect() }
+        Self { seeds: network.get_file().gateways.iter().map(compute_seed).collect() }
+    }
+
+    /// Ranks indexes into `urls`. A URL of the network file has the rank of its binary endpoint.
+    pub fn for_urls(network: &Network, urls: &[String]) -> Self {
+        let entries = network.get_file().gateways.iter().filter(|entry| !entry.endpoint.is_empty());
+        let seeds = urls.iter().map(|url| {
+            let entry = entries.clone().find(|entry| entry.http_url.as_ref() == Some(url));
+            entry.map_or_else(|| read_prefix(&sha256(&[url.as_bytes()])), compute_seed)
+        });
+        Self { seeds: seeds.collect() }
     }
 
     /// Returns the index of the gateway that serves `address` while it works.
@@ -35,12 +44,16 @@ impl GatewayRanking {
     }
 
     /// The score is SplitMix64's finalizer, and the highest comes first.
-    pub(super) fn compute_sort_key(&self, gateway: usize, address: &Address) -> Reverse<u64> {
+    pub fn compute_sort_key(&self, gateway: usize, address: &Address) -> Reverse<u64> {
         let mut score = self.seeds[gateway] ^ read_prefix(&address.0);
         score = (score ^ (score >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         score = (score ^ (score >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
         Reverse(score ^ (score >> 31))
     }
+}
+
+fn compute_seed(entry: &GatewayEntry) -> u64 {
+    read_prefix(&sha256(&[&entry.public_key, entry.endpoint.as_bytes()]))
 }
 
 fn read_prefix(bytes: &[u8; 32]) -> u64 {

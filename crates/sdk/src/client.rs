@@ -1,0 +1,225 @@
+//! Failover between gateways and between indexers.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use quorumpay_http::PROTOCOL_VERSION;
+use quorumpay_protocol::{Address, Certificate, GatewayRanking, Network, Sequence, SigningKey};
+use quorumpay_wallet_core::RequestError;
+use serde::Deserialize;
+
+use crate::{
+    SdkError,
+    host::{Host, convert_milliseconds},
+    server::Server,
+    transport::{Signer, Transport},
+    values::{AnyCertificate, Bytes32, SignedTransfer, Value},
+};
+
+/// A slot report with two of the largest transfers takes 2.3 MB.
+const MAX_RESPONSE_BYTES: usize = 4 << 20;
+/// The statements of 256 validators take 80 KB. A longer response earns a longer timeout, so a
+/// gateway may exceed its request by more only after the others have failed.
+const USUAL_RESPONSE_BYTES: usize = 96 << 10;
+/// A gateway that has failed goes last for six default timeouts, so that few calls wait for it.
+const DEMOTION_DURATION: Duration = Duration::from_secs(30);
+
+#[derive(Deserialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct ClientOptions {
+    gateway_urls: Vec<String>,
+    timeout_ms: f64,
+}
+
+/// A call of the host's `Client`.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientCall {
+    /// Returns the certificate of the slot, which may be another transfer's.
+    SubmitTransfer {
+        signed: SignedTransfer,
+    },
+    SubmitCertificate {
+        certificate: AnyCertificate,
+    },
+    ReadAccount {
+        address: Bytes32,
+        sequence: u64,
+    },
+    ReadSignedAccounts {
+        address: Bytes32,
+        sequence: u64,
+    },
+    QuerySlot {
+        seed: Bytes32,
+        sequence: u64,
+    },
+    FetchCertificate {
+        seed: Bytes32,
+        sequence: u64,
+    },
+}
+
+pub struct Client {
+    pub host: Host,
+    pub network: Arc<Network>,
+    urls: Vec<String>,
+    ranking: GatewayRanking,
+    timeout: Duration,
+    /// By the index in `urls`.
+    demotion_end_times: Mutex<Vec<Duration>>,
+}
+
+impl Client {
+    pub fn new(network: Arc<Network>, options: ClientOptions) -> Result<Self, SdkError> {
+        let ClientOptions { gateway_urls: urls, timeout_ms } = options;
+        if urls.is_empty() {
+            let cause = "no gateway: pass their URLs, or add `http_url` to the network file";
+            return Err(SdkError::report_malformed(cause));
+        }
+        let ranking = GatewayRanking::for_urls(&network, &urls);
+        let demotion_end_times = Mutex::new(vec![Duration::ZERO; urls.len()]);
+        let timeout = convert_milliseconds(timeout_ms);
+        Ok(Self { host: Host::default(), network, urls, ranking, timeout, demotion_end_times })
+    }
+
+    /// Returns the URLs in the order that `address` prefers.
+    pub fn rank_gateways(&self, address: Address) -> Vec<String> {
+        let indexes = self.ranking.list_gateways(&address).into_iter();
+        indexes.map(|index| self.urls[index].clone()).collect()
+    }
+
+    /// Makes the gateway that `address` uses now its last.
+    pub fn demote_current_gateway(&self, address: Address) {
+        self.demote_gateway(self.list_gateways(address)[0]);
+    }
+
+    /// Runs an account's `operation` on one gateway at a time, until it has a result.
+    pub async fn try_gateways<'a, T, F: Future<Output = Result<T, RequestError>>>(
+        &'a self,
+        address: Address,
+        operation: impl Fn(Server<'a>) -> F,
+    ) -> Result<T, RequestError> {
+        let indexes = self.list_gateways(address).into_iter();
+        let mut attempts: VecDeque<_> =
+            indexes.map(|index| (index, USUAL_RESPONSE_BYTES)).collect();
+        let mut errors = Vec::new();
+        while let Some((index, limit)) = attempts.pop_front() {
+            match operation(self.build_server(&self.urls[index], limit, Some(PROTOCOL_VERSION)))
+                .await
+            {
+                Ok(value) => {
+                    self.demotion_end_times.lock()[index] = Duration::ZERO;
+                    return Ok(value);
+                }
+                Err(error) if error.code == "reply_too_large" && limit < MAX_RESPONSE_BYTES => {
+                    attempts.push_back((index, MAX_RESPONSE_BYTES));
+                }
+                Err(error) => errors.push(error),
+            }
+            self.demote_gateway(index);
+        }
+        // A wallet must learn of `outcome_unknown`, and any answer says more than a failed connection.
+        let rank_error =
+            |error: &RequestError| (!error.is_outcome_unknown(), error.code == "unreachable");
+        Err(errors.into_iter().min_by_key(rank_error).expect("a client has a gateway"))
+    }
+
+    /// Returns the certificate of one of the account's transfers, from the first indexer that has it.
+    pub async fn fetch_certificate(
+        &self,
+        signer: &Signer,
+        sequence: Sequence,
+    ) -> Result<Certificate, RequestError> {
+        let mut last_error = RequestError::new("unreachable", "the network file lists no indexer");
+        for url in &self.network.get_file().indexers {
+            match self
+                .build_server(url, MAX_RESPONSE_BYTES, None)
+                .fetch_certificate(signer, sequence)
+                .await
+            {
+                Ok(certificate) => return Ok(certificate),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+
+    pub async fn execute_call(&self, call: ClientCall) -> Result<Value, SdkError> {
+        Ok(match call {
+            ClientCall::SubmitTransfer { signed } => {
+                let signed = signed.parse()?;
+                let sender = signed.transfer.get_slot().sender;
+                let certificate =
+                    self.try_gateways(sender, |gateway| gateway.submit_transfer(&signed));
+                Value::Certificate((&certificate.await?).into())
+            }
+            ClientCall::SubmitCertificate { certificate } => {
+                let file = certificate.parse()?;
+                file.verify(&self.network)?;
+                let (sender, nonce) = (file.get_slot().sender, rand::random());
+                self.try_gateways(sender, |gateway| gateway.deliver_certificate(&file, nonce))
+                    .await?;
+                Value::None
+            }
+            ClientCall::ReadAccount { address, sequence } => {
+                let (address, sequence) = (Address(*address), Sequence(sequence));
+                let state =
+                    self.try_gateways(address, |gateway| gateway.read_account(address, sequence));
+                Value::Account(state.await?.into())
+            }
+            ClientCall::ReadSignedAccounts { address, sequence } => {
+                let (address, sequence, nonce) =
+                    (Address(*address), Sequence(sequence), rand::random());
+                let replies = self.try_gateways(address, |gateway| {
+                    gateway.read_signed_accounts(address, sequence, nonce)
+                });
+                Value::Accounts(
+                    replies.await?.iter().map(|reply| reply.body.accounts[0].into()).collect(),
+                )
+            }
+            ClientCall::QuerySlot { seed, sequence } => {
+                let (signer, nonce) = (Signer::Key(SigningKey::from_seed(&seed)), rand::random());
+                let report = self.try_gateways(signer.get_address(), |gateway| {
+                    gateway.query_slot(&signer, Sequence(sequence), nonce)
+                });
+                Value::SlotReport(report.await?.into())
+            }
+            ClientCall::FetchCertificate { seed, sequence } => {
+                let signer = Signer::Key(SigningKey::from_seed(&seed));
+                Value::Certificate(
+                    (&self.fetch_certificate(&signer, Sequence(sequence)).await?).into(),
+                )
+            }
+        })
+    }
+
+    /// Demoted gateways come last, in the order of their failures.
+    fn list_gateways(&self, address: Address) -> Vec<usize> {
+        let (now, end_times) = (self.host.get_time(), self.demotion_end_times.lock());
+        let mut indexes = self.ranking.list_gateways(&address);
+        indexes.sort_by_key(|index| end_times[*index].max(now));
+        indexes
+    }
+
+    fn demote_gateway(&self, index: usize) {
+        self.demotion_end_times.lock()[index] = self.host.get_time() + DEMOTION_DURATION;
+    }
+
+    fn build_server<'a>(
+        &'a self,
+        url: &'a str,
+        max_extra_bytes: usize,
+        protocol_version: Option<&'static str>,
+    ) -> Server<'a> {
+        let (Self { host, network, timeout, .. }, url) = (self, url.trim_end_matches('/'));
+        Server(Transport {
+            host,
+            network,
+            url,
+            timeout: *timeout,
+            max_extra_bytes,
+            protocol_version,
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! Errors, by the class of the host's exception.
+
+use std::fmt::Display;
+
+use quorumpay_http::schema::FieldError;
+use quorumpay_protocol::{
+    AddressError, AmountError, CertificateError, NetworkError, TransferError, codec::DecodeError,
+};
+use quorumpay_wallet_core::{RequestError, WalletError};
+use serde::Serialize;
+
+#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum SdkError {
+    #[error("{detail}")]
+    Format { detail: String },
+    #[error("{detail}")]
+    Verification { detail: String },
+    #[error(transparent)]
+    Gateway(#[from] RequestError),
+    #[error("{code}: {detail}")]
+    Wallet { code: &'static str, detail: String },
+}
+
+impl SdkError {
+    pub fn report_malformed(cause: impl Display) -> Self {
+        Self::Format { detail: cause.to_string() }
+    }
+}
+
+macro_rules! convert_format_errors {
+    ($($error:ty),*) => {$(
+        impl From<$error> for SdkError {
+            fn from(error: $error) -> Self {
+                Self::report_malformed(error)
+            }
+        }
+    )*};
+}
+
+convert_format_errors!(
+    AddressError,
+    AmountError,
+    DecodeError,
+    FieldError,
+    NetworkError,
+    TransferError,
+    serde_json::Error
+);
+
+impl From<CertificateError> for SdkError {
+    fn from(error: CertificateError) -> Self {
+        Self::Verification { detail: error.to_string() }
+    }
+}
+
+impl From<WalletError> for SdkError {
+    fn from(error: WalletError) -> Self {
+        use WalletError::*;
+        let code = match error {
+            InvalidKeyLength(_) | ReservedMemo | ZeroAmount => {
+                return Self::report_malformed(error);
+            }
+            InvalidCertificate(error) => return error.into(),
+            AlreadySigned(_) => "already_signed",
+            Cancelled(_) => "cancelled",
+            Corrupt(_) => "corrupt_store",
+            Fenced | InUse(_) => "in_use",
+            Indeterminate(_) => "indeterminate",
+            InsufficientFunds { .. } => "insufficient_funds",
+            InvalidRecipient => "invalid_recipient",
+            KeyConflict(_) => "key_conflict",
+            NeedsRestore => "needs_restore",
+            NotRecipient => "not_recipient",
+            NotSent(_) => "not_sent",
+            PossibleRepeat { .. } => "possible_repeat",
+            QueueFull(_) | TooManyCertificates => "queue_full",
+            RestoreUnconfirmed { .. } => "restore_unconfirmed",
+            SignerFailed(_) => "signer_failed",
+            Timeout(_) => "timeout",
+            UnsupportedVersion { .. } | WrongDevice { .. } | WrongKey | WrongNetwork { .. } => {
+                "wrong_store"
+            }
+            Io(_) | Stopped => "stopped",
+            // Only the Rust wallet's files and indexer client cause these.
+            AlreadyExists(_)
+            | HistoryUnavailable(_)
+            | InsecureMode { .. }
+            | MalformedKey(_)
+            | NotFound(_)
+            | PassphraseRequired(_)
+            | WrongPassphrase(_) => "stopped",
+        };
+        Self::Wallet { code, detail: error.to_string() }
+    }
+}

@@ -1,0 +1,205 @@
+//! One JSON request to a gateway or an indexer, within bounds on time and size.
+
+use std::{
+    fmt::Display,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use quorumpay_protocol::{
+    Address, Hash, Network, Signature, SigningKey,
+    access::{AccountQuery, QueryScope},
+};
+use quorumpay_wallet_core::{RequestError, SIGNER_TIMEOUT, sign_account_query};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::host::{Host, Id, Request, Response};
+
+/// 64 kbit/s. Each byte in either direction extends the timeout by its duration at this rate. Socket
+/// buffers and proxies hide when a request has really left, so its size counts from the start.
+const MAX_BYTE_DURATION: Duration = Duration::from_micros(125);
+const VERSION_HEADER: &str = "quorumpay-protocol";
+const UNAUTHORIZED: u16 = 401;
+
+/// Signs for one account.
+pub enum Signer {
+    Key(SigningKey),
+    /// The application's own signer of `wallet`.
+    External {
+        host: Host,
+        wallet: Id,
+        address: Address,
+    },
+}
+
+impl Signer {
+    pub fn get_address(&self) -> Address {
+        match self {
+            Self::Key(key) => key.into(),
+            Self::External { address, .. } => *address,
+        }
+    }
+
+    pub async fn sign_digest(&self, digest: Hash) -> Result<Signature, String> {
+        let (host, wallet) = match self {
+            Self::Key(key) => return Ok(key.sign(&digest)),
+            Self::External { host, wallet, .. } => (host, *wallet),
+        };
+        let response = host.send_request(Request::Sign { wallet, digest: digest.into() });
+        match host.run_until(host.get_time() + SIGNER_TIMEOUT, response).await {
+            Some(Response::Signature(bytes)) => (bytes[..].try_into())
+                .map_err(|_| format!("the signature has {} bytes, expected 64", bytes.len())),
+            Some(response) => Err(response.describe_failure()),
+            None => Err(format!("no signature after {SIGNER_TIMEOUT:?}")),
+        }
+    }
+}
+
+pub fn format_authorization(query: AccountQuery) -> String {
+    format!("{} {query}", AccountQuery::SCHEME)
+}
+
+#[derive(Deserialize)]
+struct Problem {
+    code: String,
+    detail: String,
+}
+
+#[derive(Default)]
+struct HttpResponse {
+    status: u16,
+    headers: Vec<(String, String)>,
+    body: Vec<u8>,
+}
+
+impl HttpResponse {
+    fn get_header(&self, name: &str) -> Option<&str> {
+        self.headers.iter().find(|(other, _)| other == name).map(|(_, value)| value.as_str())
+    }
+
+    fn get_server_time(&self) -> Option<Duration> {
+        httpdate::parse_http_date(self.get_header("date")?).ok()?.duration_since(UNIX_EPOCH).ok()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Transport<'a> {
+    pub host: &'a Host,
+    pub network: &'a Network,
+    pub url: &'a str,
+    pub timeout: Duration,
+    /// The most by which a response may be longer than its request.
+    pub max_extra_bytes: usize,
+    /// Indexers have none.
+    pub protocol_version: Option<&'static str>,
+}
+
+impl Transport<'_> {
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, RequestError> {
+        self.parse_response(self.exchange_bytes(path, None, None).await?)
+    }
+
+    pub async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: impl Serialize,
+    ) -> Result<T, RequestError> {
+        let body = serde_json::to_string(&body).expect("every schema has a JSON form");
+        self.parse_response(self.exchange_bytes(path, Some(body), None).await?)
+    }
+
+    /// Sends the account's signed query for `scope`.
+    pub async fn get_private_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        signer: &Signer,
+        scope: QueryScope,
+    ) -> Result<T, RequestError> {
+        let send_at = |time| async move {
+            let (network_id, address) = (self.network.get_id(), signer.get_address());
+            let query = sign_account_query(network_id, address, scope, time, |digest| {
+                signer.sign_digest(digest)
+            });
+            self.exchange_bytes(path, None, Some(query.await?)).await
+        };
+        let mut response = send_at(self.host.get_unix_time()).await?;
+        // A device with a wrong clock must still pay.
+        if let Some(time) = response.get_server_time().filter(|_| response.status == UNAUTHORIZED) {
+            response = send_at(time).await?;
+        }
+        self.parse_response(response)
+    }
+
+    pub fn report_invalid(&self, cause: impl Display) -> RequestError {
+        self.report_error("invalid_reply", cause)
+    }
+
+    fn report_error(&self, code: &str, cause: impl Display) -> RequestError {
+        RequestError::new(code, format_args!("{}: {cause}", self.url))
+    }
+
+    fn parse_response<T: DeserializeOwned>(
+        &self,
+        response: HttpResponse,
+    ) -> Result<T, RequestError> {
+        let status = response.status;
+        let report_malformed = |error| {
+            self.report_invalid(format_args!(
+                "malformed response with HTTP status {status}: {error}"
+            ))
+        };
+        let body = if response.body.is_empty() { b"null" } else { &response.body[..] };
+        let problem = (!(200..300).contains(&status)).then(|| serde_json::from_slice(body));
+        let problem: Option<Problem> = problem.transpose().map_err(report_malformed)?;
+        let version = response.get_header(VERSION_HEADER).unwrap_or("2 or older");
+        if let Some(expected) = self.protocol_version.filter(|expected| *expected != version) {
+            let cause = format!("it has protocol version {version}, and this SDK needs {expected}");
+            return Err(self.report_error("unsupported_version", cause));
+        }
+        // The problem `superseded` has the certificate of the slot.
+        match problem.filter(|problem| problem.code != "superseded") {
+            Some(Problem { code, detail }) => {
+                Err(RequestError::new(&code, format_args!("{detail:?}")))
+            }
+            None => serde_json::from_slice(body).map_err(report_malformed),
+        }
+    }
+
+    async fn exchange_bytes(
+        &self,
+        path: &str,
+        body: Option<String>,
+        query: Option<AccountQuery>,
+    ) -> Result<HttpResponse, RequestError> {
+        let headers = [
+            query.map(|query| ("authorization", format_authorization(query))),
+            self.protocol_version.map(|version| (VERSION_HEADER, version.into())),
+            body.as_ref().map(|_| ("content-type", "application/json".into())),
+        ];
+        let (url, headers) =
+            (format!("{}/v1/{path}", self.url), headers.into_iter().flatten().collect());
+        let (sent_length, start_time) =
+            (body.as_ref().map_or(0, String::len), self.host.get_time());
+        let mut responses = self.host.start_request(Request::Http { url, headers, body });
+        let (mut response, max_length) =
+            (HttpResponse::default(), sent_length + self.max_extra_bytes);
+        while response.body.len() <= max_length {
+            let length = response.body.len();
+            let timeout = self.timeout + MAX_BYTE_DURATION * (sent_length + length) as u32;
+            match self.host.run_until(start_time + timeout, responses.receive_next()).await {
+                Some(Response::Head { status, headers }) => {
+                    (response.status, response.headers) = (status, headers)
+                }
+                Some(Response::Chunk(chunk)) => response.body.extend_from_slice(&chunk),
+                Some(Response::Done) => return Ok(response),
+                Some(other) => {
+                    return Err(self.report_error("unreachable", other.describe_failure()));
+                }
+                None => {
+                    let cause = format!("{length} bytes arrived in {timeout:.1?}");
+                    return Err(self.report_error("unreachable", cause));
+                }
+            }
+        }
+        Err(self.report_error("reply_too_large", format_args!("it sent over {max_length} bytes")))
+    }
+}

@@ -1,0 +1,113 @@
+//! Performs the actions of the wallet core over HTTP.
+
+use std::time::Duration;
+
+use futures::future::{join_all, try_join};
+use parking_lot::Mutex;
+use quorumpay_driver::{Failure, Outcome};
+use quorumpay_protocol::{Certificate, Sequence};
+use quorumpay_wallet_core::{Action, ActionResult, RequestError, StateQuery};
+
+use crate::{client::Client, transport::Signer};
+
+/// The pause after a gateway has asked for one. It is fixed, so that a gateway cannot stall the wallet.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
+/// Five times the target for an indexer's lag at the peak rate.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The interval at which an indexer polls its sources.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub async fn perform_action(client: &Client, signer: &Signer, action: Action) -> ActionResult {
+    let address = signer.get_address();
+    let result = match &action {
+        Action::Sign(id) => Ok(ActionResult::Sign(signer.sign_digest(id.0).await)),
+        Action::Submit(signed) => {
+            let certificate =
+                client.try_gateways(address, |gateway| gateway.submit_transfer(signed));
+            // The machine compares the certified transfer with its own.
+            certificate.await.map(|certificate| ActionResult::Submit(Outcome::Final(certificate)))
+        }
+        Action::QueryState(query) => query_state(client, signer, query).await,
+        Action::ReadRecipients(request) => {
+            let replies =
+                client.try_gateways(address, |gateway| gateway.read_signed_batch(request));
+            replies.await.map(|replies| ActionResult::ReadRecipients(Ok(replies)))
+        }
+        Action::FetchCertificates(sequences) => Ok(ActionResult::FetchCertificates(
+            fetch_certificates(client, signer, sequences.clone().collect()).await,
+        )),
+        Action::Deliver { certificates, nonce } => {
+            let mut deliveries = Vec::new();
+            for file in certificates {
+                deliveries
+                    .push(client.try_gateways(address, |gateway| {
+                        gateway.deliver_certificate(file, *nonce)
+                    }));
+            }
+            let results = join_all(deliveries).await;
+            match &results[..] {
+                [Err(error), others @ ..] if others.iter().all(Result::is_err) => {
+                    Err(error.clone())
+                }
+                _ => Ok(ActionResult::Deliver(
+                    results
+                        .into_iter()
+                        .map(|result| result.or(Err(Failure::SequenceNotReached)))
+                        .collect(),
+                )),
+            }
+        }
+    };
+    match result {
+        Ok(result) => result,
+        Err(error) => {
+            if ["overloaded", "rate_limited", "no_quorum"].contains(&&*error.code) {
+                client.host.sleep_until(client.host.get_time() + OVERLOAD_DELAY).await;
+            }
+            ActionResult::Failed(error)
+        }
+    }
+}
+
+/// A restore needs the state of every validator, so it takes fewer only if no gateway has them all.
+async fn query_state(
+    client: &Client,
+    signer: &Signer,
+    query: &StateQuery,
+) -> Result<ActionResult, RequestError> {
+    let (slot, nonce, partial) = (query.slot, query.read.nonce, &Mutex::new(None));
+    let result = client.try_gateways(slot.sender, |gateway| async move {
+        let reads = gateway.read_signed_accounts(slot.sender, slot.sequence, nonce);
+        let (reads, report) =
+            try_join(reads, gateway.query_slot(signer, slot.sequence, nonce)).await?;
+        let is_partial = report.states.len() < client.network.get_committee().get_size();
+        let result = ActionResult::QueryGateway { reads, report };
+        if is_partial && query.grace_period == Duration::MAX {
+            *partial.lock() = Some(result);
+            return Err(RequestError::new("incomplete", "a validator's state is missing"));
+        }
+        Ok(result)
+    });
+    result.await.or_else(|error| partial.lock().take().ok_or(error))
+}
+
+/// Returns the certificates that the indexers have, or store within [`CATCH_UP_TIMEOUT`].
+pub async fn fetch_certificates(
+    client: &Client,
+    signer: &Signer,
+    sequences: Vec<u64>,
+) -> Vec<Certificate> {
+    let (host, has_indexer) = (&client.host, !client.network.get_file().indexers.is_empty());
+    let deadline = host.get_time() + CATCH_UP_TIMEOUT;
+    let fetch_certificate = |sequence| async move {
+        loop {
+            match client.fetch_certificate(signer, Sequence(sequence)).await {
+                Err(_) if has_indexer && host.get_time() < deadline => {
+                    host.sleep_until(host.get_time() + POLL_INTERVAL).await;
+                }
+                result => return result.ok(),
+            }
+        }
+    };
+    join_all(sequences.into_iter().map(fetch_certificate)).await.into_iter().flatten().collect()
+}

@@ -1,0 +1,271 @@
+//! An open wallet: the core's dispatcher over the host's store, and its calls.
+
+mod actions;
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::Fuse};
+use quorumpay_protocol::{Address, SigningKey};
+use quorumpay_wallet_core::{
+    AccountKey, Dispatcher, IdempotencyKey, KeyOrigin, MAX_FETCHED_CERTIFICATES, Payment,
+    PendingPayment, Progress, Receipt, RestorePolicy, WalletError, WalletHandle, WalletMachine,
+    describe_delay, initialize_store,
+};
+use serde::Deserialize;
+use tokio::sync::Notify;
+
+use crate::{
+    SdkError,
+    client::Client,
+    host::{Event, Host, Id, convert_milliseconds},
+    store::HostStore,
+    transport::Signer,
+    values::{AnyCertificate, Bytes32, Credit, UnfinishedPayment, Value},
+};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum KeySource {
+    Seed(Bytes32),
+    /// The public key of the application's own signer.
+    Signer(Bytes32),
+}
+
+#[derive(Deserialize)]
+#[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
+pub struct WalletOptions {
+    key: KeySource,
+    is_generated: bool,
+    device: Option<u8>,
+    /// Whether the store checks a commit's fence itself.
+    has_fencing: bool,
+}
+
+/// A call of the host's `Wallet`. `Pay` and `Enqueue` also cause one event for each payment.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(target_family = "wasm", serde(rename_all_fields = "camelCase"))]
+pub enum WalletCall {
+    Pay { payment: (String, Credit), timeout_ms: Option<f64> },
+    Enqueue { payments: Vec<(String, Credit)> },
+    ListUnfinished {},
+    CancelPayments { keys: Vec<String> },
+    Synchronize { timeout_ms: Option<f64> },
+    Restore { accept_quorum: bool, timeout_ms: Option<f64> },
+    ConfirmRepeats { keys: Vec<String> },
+    AcceptMissingHistory {},
+    ReceiveCertificate { certificate: Box<AnyCertificate>, timeout_ms: Option<f64> },
+    DeliverCertificates { timeout_ms: Option<f64> },
+    GetProgress {},
+}
+
+pub struct Wallet {
+    client: Arc<Client>,
+    signer: Signer,
+    handle: WalletHandle,
+    stop_request: Notify,
+}
+
+impl Wallet {
+    pub async fn open(
+        client: Arc<Client>,
+        id: Id,
+        options: WalletOptions,
+    ) -> Result<Arc<Self>, SdkError> {
+        let (host, network) = (client.host.clone(), client.network.clone());
+        let (signer, key) = match options.key {
+            KeySource::Seed(seed) => {
+                let key = SigningKey::from_seed(&seed);
+                (Signer::Key(key.clone()), AccountKey::Local(key))
+            }
+            KeySource::Signer(public_key) => {
+                let address = Address(*public_key);
+                (
+                    Signer::External { host: host.clone(), wallet: id, address },
+                    AccountKey::External(address),
+                )
+            }
+        };
+        let mut store = HostStore::new(host.clone(), id, options.has_fencing);
+        if !store.load_contents(&network).await? {
+            let origin =
+                if options.is_generated { KeyOrigin::Generated } else { KeyOrigin::Imported };
+            initialize_store(&mut store, signer.get_address(), origin)?;
+        }
+        let open_machine =
+            || WalletMachine::open(network.clone(), key.clone(), store.clone(), rand::random());
+        let mut machine = store.repeat_until_cached(open_machine).await??;
+        options.device.map(|device| machine.set_device(device)).transpose()?;
+        machine.commit_changes()?;
+        store.flush_changes().await?;
+
+        let (dispatcher, handle) = Dispatcher::new(machine);
+        let wallet = Arc::new(Self { client, signer, handle, stop_request: Notify::new() });
+        host.spawn_task(wallet.clone().run_steps(dispatcher, store));
+        Ok(wallet)
+    }
+
+    /// Waits for the step in progress. Unfinished payments stay queued.
+    pub async fn close(&self) {
+        self.stop_request.notify_one();
+        self.handle.wait_until_stopped().await;
+    }
+
+    async fn run_steps(self: Arc<Self>, mut dispatcher: Dispatcher<HostStore>, store: HostStore) {
+        let host = &self.client.host;
+        let mut in_flight = pin!(Fuse::terminated());
+        loop {
+            let input = tokio::select! {
+                biased;
+                () = self.stop_request.notified() => return,
+                Some(input) = dispatcher.wait_for_input(&mut in_flight, |time| host.sleep_until(time)) => input,
+            };
+            let failure_count = dispatcher.get_machine().get_route_failure_count();
+            // The client has demoted every gateway whose request has failed.
+            let is_demoted = input.has_failed_action();
+            if let Err(error) =
+                store.repeat_until_cached(|| dispatcher.prefetch_input(&input)).await
+            {
+                return dispatcher.stop_with_error(error);
+            }
+            let step = dispatcher.execute_step(host.get_time(), input);
+            if let Err(error) = store.flush_changes().await {
+                return dispatcher.stop_with_error(error);
+            }
+            let Ok(action) = dispatcher.publish_step(step) else { return };
+            if dispatcher.get_machine().get_route_failure_count() > failure_count && !is_demoted {
+                self.client.demote_current_gateway(self.signer.get_address());
+            }
+            if let Some(action) = action {
+                in_flight.set(actions::perform_action(&self.client, &self.signer, action).fuse());
+            }
+        }
+    }
+
+    pub async fn execute_call(&self, id: Id, call: WalletCall) -> Result<Value, SdkError> {
+        let (handle, Client { host, network, .. }) = (&self.handle, &*self.client);
+        match call {
+            WalletCall::Pay { payment, timeout_ms } => {
+                let payment = self.parse_payment(&payment)?;
+                let receipt = match self.compute_deadline(timeout_ms) {
+                    Some(time) => {
+                        handle.pay_with_deadline(payment, time, host.sleep_until(time)).await?
+                    }
+                    None => handle.pay(payment).await?,
+                };
+                host.emit_receipt(id, 0, &receipt);
+            }
+            WalletCall::Enqueue { payments } => {
+                let payments: Result<_, _> =
+                    payments.iter().map(|payment| self.parse_payment(payment)).collect();
+                emit_results(host, id, handle.enqueue(payments?).await?);
+            }
+            WalletCall::ListUnfinished {} => {
+                let payments = handle.list_unfinished().await?;
+                let values =
+                    payments.iter().map(|payment| UnfinishedPayment::new(network, payment));
+                return Ok(Value::UnfinishedPayments(values.collect()));
+            }
+            WalletCall::CancelPayments { keys } => {
+                handle.cancel_payments(parse_keys(&keys)?).await?
+            }
+            WalletCall::Synchronize { timeout_ms } => {
+                return Ok(Value::Progress(
+                    self.limit_wait(timeout_ms, handle.synchronize()).await?.into(),
+                ));
+            }
+            WalletCall::Restore { accept_quorum, timeout_ms } => {
+                let policy = if accept_quorum {
+                    RestorePolicy::Quorum
+                } else {
+                    RestorePolicy::AllValidators
+                };
+                return Ok(Value::Progress(
+                    self.limit_wait(timeout_ms, self.restore(policy)).await?.into(),
+                ));
+            }
+            WalletCall::ConfirmRepeats { keys } => {
+                handle.confirm_repeats(parse_keys(&keys)?).await?
+            }
+            WalletCall::AcceptMissingHistory {} => handle.accept_missing_history().await?,
+            WalletCall::ReceiveCertificate { certificate, timeout_ms } => {
+                self.limit_wait(timeout_ms, handle.receive_certificate(certificate.parse()?))
+                    .await?;
+            }
+            WalletCall::DeliverCertificates { timeout_ms } => {
+                self.limit_wait(timeout_ms, handle.deliver_certificates()).await?;
+            }
+            WalletCall::GetProgress {} => {
+                return Ok(Value::Progress(self.read_progress().await?.into()));
+            }
+        }
+        Ok(Value::None)
+    }
+
+    /// Succeeds even if the indexers lack some of the other copies' transfers.
+    async fn restore(&self, policy: RestorePolicy) -> Result<Progress, WalletError> {
+        let mut progress = self.handle.restore_sequence(policy).await?;
+        loop {
+            let missing = progress.missing_sequences.iter().cloned().flatten();
+            let sequences = Vec::from_iter(missing.take(MAX_FETCHED_CERTIFICATES));
+            let certificates =
+                actions::fetch_certificates(&self.client, &self.signer, sequences).await;
+            if certificates.is_empty() {
+                return Ok(progress);
+            }
+            self.handle.import_certificates(certificates).await?;
+            progress = self.handle.get_progress()?;
+        }
+    }
+
+    /// Returns the progress after every earlier call has taken effect.
+    async fn read_progress(&self) -> Result<Progress, WalletError> {
+        self.handle.enqueue(Vec::new()).await?;
+        self.handle.get_progress()
+    }
+
+    async fn limit_wait<T>(
+        &self,
+        timeout_ms: Option<f64>,
+        operation: impl Future<Output = Result<T, WalletError>>,
+    ) -> Result<T, SdkError> {
+        let Some(deadline) = self.compute_deadline(timeout_ms) else { return Ok(operation.await?) };
+        if let Some(result) = self.client.host.run_until(deadline, operation).await {
+            return Ok(result?);
+        }
+        let cause = describe_delay(&self.read_progress().await?.obstacle);
+        Err(SdkError::Wallet {
+            code: "timeout",
+            detail: format!("not finished at its timeout: {cause}"),
+        })
+    }
+
+    fn compute_deadline(&self, timeout_ms: Option<f64>) -> Option<Duration> {
+        Some(self.client.host.get_time() + convert_milliseconds(timeout_ms?))
+    }
+
+    fn parse_payment(&self, (key, credit): &(String, Credit)) -> Result<Payment, SdkError> {
+        Ok(Payment { key: key.parse()?, output: credit.parse(&self.client.network)? })
+    }
+}
+
+fn parse_keys(keys: &[String]) -> Result<Vec<IdempotencyKey>, WalletError> {
+    keys.iter().map(|key| key.parse()).collect()
+}
+
+/// Emits the results that exist now, so that they precede the call's own, and each other when it exists.
+fn emit_results(host: &Host, id: Id, payments: Vec<PendingPayment>) {
+    for (index, payment) in (0..).zip(payments) {
+        let task_host = host.clone();
+        let emit_result = move |result: Result<Receipt, WalletError>| match result {
+            Ok(receipt) => task_host.emit_receipt(id, index, &receipt),
+            Err(error) => {
+                task_host.emit_event(Event::Error { id, index: Some(index), error: error.into() })
+            }
+        };
+        let mut task = payment.wait_for_receipt().map(emit_result).boxed();
+        if task.as_mut().now_or_never().is_none() {
+            host.spawn_task(task);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+"""One open wallet of the Rust core. Its coroutines run on the shared event loop."""
+
+import asyncio
+import inspect
+from collections.abc import Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import Any, Literal
+
+from ._core import check_amount
+from ._runtime import get_runtime
+from .certificate import Receipt
+from .client import Client
+from .crypto import AsyncSigner, Signer, SigningKey
+from .errors import FormatError, GatewayError
+from .store import Store
+
+KeyOrigin = Literal["generated", "imported"]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Payment:
+    """A request to pay `amount` base units to the address `recipient`.
+
+    `key` is the caller's name for it, such as an order number. A wallet pays each key at most once.
+    """
+
+    key: str
+    recipient: str
+    amount: int
+    memo: bytes = b""
+
+
+@dataclass(frozen=True, kw_only=True)
+class UnfinishedPayment(Payment):
+    """A payment that the wallet holds. It can be cancelled until it is signed."""
+
+    is_signed: bool
+
+
+@dataclass(frozen=True)
+class Progress:
+    """A summary of a wallet's state."""
+
+    next_sequence: int
+    # A lower bound of the balance, before the unfinished payments.
+    proven_balance: int
+    unfinished_count: int
+    # Certificates that a quorum has not applied yet.
+    undelivered_count: int
+    needs_restore: bool
+    # Why the last attempt achieved nothing. The wallet retries.
+    obstacle: GatewayError | None
+    # Transfers of another copy whose payments are unknown. `restore` fetches them from an indexer.
+    missing_transfer_count: int
+
+
+class Session:
+    def __init__(
+        self,
+        client: Client,
+        signer: Signer | AsyncSigner,
+        store: Store,
+        signer_loop: asyncio.AbstractEventLoop | None = None,
+    ) -> None:
+        self._engine, self._id = client._engine, client._engine.allocate_id()
+        self._signer, self._signer_loop = signer, signer_loop
+        self._store: Any = store
+        # Closing waits for opening, which uses the store.
+        self._lock = asyncio.Lock()
+
+    async def open(self, origin: KeyOrigin, device: int | None) -> None:
+        key = {"signer": self._signer.public_key}
+        if isinstance(self._signer, SigningKey):
+            key = {"seed": self._signer.seed}
+        options = {
+            "key": key,
+            "is_generated": origin == "generated",
+            "device": device,
+            "has_fencing": hasattr(self._store, "commit_fenced_batch"),
+        }
+        async with self._lock:
+            self._engine.wallets[self._id] = self._handle_request
+            await self._engine.execute_call("open_wallet", wallet=self._id, options=options)
+
+    async def close(self) -> None:
+        async with self._lock:
+            await self._engine.execute_call("close_wallet", wallet=self._id)
+            if self._engine.wallets.pop(self._id, None):
+                await asyncio.to_thread(self._store.close)
+
+    async def pay(self, payment: Payment, timeout_s: float | None) -> Receipt:
+        future: Future[Receipt] = Future()
+        await self.execute_call("pay", timeout_s, [future], payment=_convert_payment(payment))
+        return future.result()
+
+    async def enqueue(self, payments: Sequence[Payment]) -> list[Future[Receipt]]:
+        futures: list[Future[Receipt]] = [Future() for _ in payments]
+        for future in futures:
+            future.set_running_or_notify_cancel()
+        values = list(map(_convert_payment, payments))
+        await self.execute_call("enqueue", None, futures, payments=values)
+        return futures
+
+    async def list_unfinished(self) -> list[UnfinishedPayment]:
+        return [UnfinishedPayment(**value) for value in await self.execute_call("list_unfinished")]
+
+    async def send_keys(self, name: str, keys: Sequence[str]) -> None:
+        if isinstance(keys, str):
+            raise FormatError("keys is one str, expected a sequence of idempotency keys")
+        await self.execute_call(name, keys=list(keys))
+
+    async def read_progress(self, name: str, **arguments: Any) -> Progress:
+        value = await self.execute_call(name, **arguments)
+        obstacle = value["obstacle"] and GatewayError(**value["obstacle"])
+        return Progress(**value | {"obstacle": obstacle})
+
+    async def execute_call(
+        self,
+        name: str,
+        timeout_s: float | None = None,
+        receipts: Sequence[Future[Receipt]] = (),
+        **arguments: object,
+    ) -> Any:
+        arguments["timeout_ms"] = None if timeout_s is None else timeout_s * 1000
+        call = {name: arguments}
+        return await self._engine.execute_call("call_wallet", receipts, wallet=self._id, call=call)
+
+    async def _handle_request(self, request: Any) -> object:
+        if request["type"] != "sign":
+            return await asyncio.to_thread(self._access_store, request)
+        sign_digest, digest = self._signer.sign_digest, request["digest"]
+        if self._signer_loop and inspect.iscoroutinefunction(sign_digest):
+            future = asyncio.run_coroutine_threadsafe(sign_digest(digest), self._signer_loop)
+        else:
+            future = get_runtime().signer_pool.submit(sign_digest, digest)
+        return {"signature": await asyncio.wrap_future(future)}
+
+    def _access_store(self, request: Any) -> object:
+        store = self._store
+        if request["type"] == "read":
+            return {"values": list(map(store.read_value, request["keys"]))}
+        if request["type"] == "list_keys":
+            return {"keys": list(store.list_keys()) if hasattr(store, "list_keys") else None}
+        batch = dict(request["batch"])
+        if request["fence"]:
+            return {"committed": store.commit_fenced_batch(batch, *request["fence"])}
+        store.commit_batch(batch)
+        return {"committed": True}
+
+
+def _convert_payment(payment: Payment) -> object:
+    if not isinstance(payment, Payment):
+        raise FormatError(f"payment is of type {type(payment).__name__}, expected Payment")
+    check_amount(payment.amount)
+    return payment.key, vars(payment)
