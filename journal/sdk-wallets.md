@@ -1,5 +1,6 @@
 # Stores and slow links in the Python and TypeScript wallets
 
+These wallets have since been [replaced by the Rust core](wallet-core.md), which kept the trie and the timeouts.
 All figures are single runs on a busy 32-core machine, with a debug build of a devnet of 4 validators and 2 gateways.
 
 ## A corrupt store

@@ -3,7 +3,7 @@ import { defineConfig } from "eslint/config";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["build", "dist", "eslint.config.js"] },
+  { ignores: ["build", "dist", "generated", "eslint.config.js"] },
   eslint.configs.recommended,
   typescript.configs.strictTypeChecked,
   {

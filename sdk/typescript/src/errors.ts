@@ -35,19 +35,14 @@ export class GatewayError extends QuorumPayError {
   constructor(
     readonly code: string,
     detail: string,
-    readonly retryAfterMs = 0,
   ) {
     super(`${code}: ${detail}`);
   }
 }
 
-/** Rethrows any other error. */
-export function requireGatewayError(error: unknown): GatewayError {
-  if (error instanceof GatewayError) return error;
-  throw error;
-}
-
 export type WalletErrorCode =
+  | "already_signed"
+  | "cancelled"
   | "corrupt_store"
   | "in_use"
   | "indeterminate"
@@ -60,6 +55,7 @@ export type WalletErrorCode =
   | "possible_repeat"
   | "queue_full"
   | "restore_unconfirmed"
+  | "signer_failed"
   | "stopped"
   | "timeout"
   | "wrong_store";
@@ -73,15 +69,5 @@ export class WalletError extends QuorumPayError {
     detail: string,
   ) {
     super(`${code}: ${detail}`);
-  }
-}
-
-/** Runs a library's parser, and converts whatever it throws into a `FormatError`. */
-export function reportMalformed<T>(subject: string, parse: () => T): T {
-  try {
-    return parse();
-  } catch (cause) {
-    // Node.js prints a `cause`, and a parser's error can quote all of its input.
-    throw new FormatError(`malformed ${subject}: ${String(cause)}`);
   }
 }

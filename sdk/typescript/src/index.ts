@@ -16,10 +16,11 @@ export {
   verifyCertificate,
   verifyPayment,
 } from "./certificate.js";
-export type { Certificate, PaymentCertificate, VerifiedPayment } from "./certificate.js";
+export type { Certificate, PaymentCertificate, Receipt, VerifiedPayment } from "./certificate.js";
 export { Client, SupersededError } from "./client.js";
-export type { ClientOptions } from "./client.js";
+export type { Account, ClientOptions, SlotReport } from "./client.js";
 export { SigningKey } from "./crypto.js";
+export type { Signer } from "./crypto.js";
 export {
   FormatError,
   GatewayError,
@@ -28,11 +29,16 @@ export {
   WalletError,
 } from "./errors.js";
 export type { WalletErrorCode } from "./errors.js";
-export type { Account, SlotReport } from "./gateway.js";
 export { Network } from "./network.js";
-export type { KeyOrigin, Payment, Receipt } from "./state.js";
 export type { Store } from "./store.js";
 export { buildRandomizedTransfer, computeTransferId, signTransfer } from "./transfer.js";
 export type { Credit, Output, SignedTransfer, Transfer } from "./transfer.js";
 export { Wallet } from "./wallet.js";
-export type { Progress, WaitOptions } from "./wallet.js";
+export type {
+  KeyOrigin,
+  Payment,
+  Progress,
+  UnfinishedPayment,
+  WaitOptions,
+  WalletOptions,
+} from "./wallet.js";

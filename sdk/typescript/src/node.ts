@@ -1,6 +1,5 @@
 /** The wallet store for Node.js. */
 
-import { createHash } from "node:crypto";
 import { once } from "node:events";
 import {
   constants,
@@ -11,25 +10,20 @@ import {
   readFile,
   realpath,
   stat,
-  writeFile,
 } from "node:fs/promises";
 import { createServer, type Server } from "node:net";
 
 import { ClassicLevel } from "classic-level";
 
 import { WalletError } from "./errors.js";
-import { type Batch, buildCorruptStore, type Store } from "./store.js";
+import type { Batch, Store } from "./store.js";
+import { verifyTable } from "./tables.js";
 
 /**
  * LevelDB silently discards the commits after a corrupt record of its log. So their number is both
  * an entry and a file of this name. The file is written second and never synced: a lower bound.
  */
 const COMMIT_COUNT = "commit-count";
-/**
- * LevelDB reads its immutable table files without verifying them, and a corrupt one can abort the
- * process. This file has a line with the name and the hash of each table at the last `close`.
- */
-const TABLE_HASHES = "table-hashes";
 
 /**
  * The directories that this thread has open. LevelDB refuses a second opening within a process too,
@@ -95,7 +89,7 @@ export class FileStore implements Store {
 
   close(): Promise<void> {
     this.closing ??= Promise.all([this.database.close(), this.countFile.close()])
-      .then(() => writeTableHashes(this.database.location))
+      .then(() => undefined)
       .finally(() => {
         this.lock?.close();
         openDirectories.delete(this.database.location);
@@ -122,29 +116,22 @@ async function acquireLock(directory: string): Promise<Server | undefined> {
   return server;
 }
 
-async function writeTableHashes(directory: string): Promise<void> {
-  let text = "";
-  for (const name of await readdir(directory)) {
-    if (name.endsWith(".ldb")) text += `${name} ${await hashFile(`${directory}/${name}`)}\n`;
-  }
-  await writeFile(`${directory}/${TABLE_HASHES}`, text);
-}
-
 async function verifyTables(directory: string): Promise<void> {
-  const names = new Set(await readdir(directory));
-  if (!names.has(TABLE_HASHES)) return;
-  const text = await readFile(`${directory}/${TABLE_HASHES}`, "utf8");
-  // After a crash, the last line may be incomplete, and a compaction may have removed a table.
-  for (const [, name = "", expected] of text.matchAll(/(\S+) (\S+)\n/g)) {
-    if (names.has(name) && (await hashFile(`${directory}/${name}`)) !== expected) {
-      throw buildCorruptStore(`${directory}/${name} does not match its hash`);
+  for (const name of (await readdir(directory)).filter((each) => each.endsWith(".ldb"))) {
+    const table = await readFile(`${directory}/${name}`);
+    try {
+      verifyTable(table);
+    } catch (error) {
+      throw buildCorruptStore(`${directory}/${name}: ${String(error)}`);
     }
   }
 }
 
-async function hashFile(path: string): Promise<string> {
-  const contents = await readFile(path);
-  return createHash("sha256").update(contents).digest("hex");
+function buildCorruptStore(cause: string): WalletError {
+  return new WalletError(
+    "corrupt_store",
+    `${cause}; open a backup or an empty store, and restore it`,
+  );
 }
 
 function buildInUse(directory: string): WalletError {

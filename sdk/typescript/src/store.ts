@@ -1,7 +1,5 @@
 /** Durable storage for one wallet. */
 
-import { WalletError } from "./errors.js";
-
 export type Batch = ReadonlyMap<string, string | undefined>;
 
 /** A key-value store that only one wallet can have open at a time, across processes and tabs. */
@@ -13,13 +11,13 @@ export interface Store {
    * `undefined` removes its key.
    */
   commitBatch(batch: Batch): Promise<void>;
+  /**
+   * Replaces `commitBatch` in a store whose lock can expire. In one transaction, it writes `batch`
+   * only if `key` has the value `token`, and returns whether it did.
+   */
+  commitFencedBatch?(batch: Batch, key: string, token: string | undefined): Promise<boolean>;
   /** Returns every key. Only migrating the entries of a release before 0.3.0 needs it. */
   listKeys?(): Promise<string[]>;
   /** Releases the store, so that another wallet can open it. */
   close(): Promise<void>;
-}
-
-export function buildCorruptStore(cause: string): WalletError {
-  const detail = `${cause}; open a backup or an empty store, and restore it`;
-  return new WalletError("corrupt_store", detail);
 }

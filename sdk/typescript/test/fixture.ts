@@ -9,7 +9,6 @@ import { hex } from "@scure/base";
 
 import * as qp from "../src/index.js";
 import { FileStore } from "../src/node.js";
-import { buildOutput } from "../src/transfer.js";
 import { Proxy, startDevnet } from "./support.js";
 
 export const BALANCE = 1000n;
@@ -21,6 +20,8 @@ interface WalletOptions {
   name?: string;
   urls?: string[];
   isImported?: boolean;
+  signer?: qp.Signer;
+  device?: number;
   client?: qp.Client;
 }
 
@@ -42,10 +43,13 @@ export async function createFixture(context: TestContext) {
     name = "wallet",
     urls = rankedUrls.slice(0, 1),
     isImported = false,
+    signer = key,
+    device,
     client = createClient(urls),
   }: WalletOptions = {}) {
     const store = await FileStore.open(`${directory}/${name}`);
-    const wallet = await qp.Wallet.open(client, key, store, {
+    const wallet = await qp.Wallet.open(client, signer, store, {
+      device,
       origin: isImported ? "imported" : "generated",
     });
     context.after(() => wallet.close());
@@ -60,6 +64,11 @@ export async function createFixture(context: TestContext) {
 }
 
 export function signPayment(key: qp.SigningKey, credit: qp.Credit): qp.SignedTransfer {
-  const transfer = { sender: key.publicKey, sequence: 0n, outputs: [buildOutput(network, credit)] };
+  const output = {
+    recipient: network.parseAddress(credit.recipient),
+    amount: credit.amount,
+    memo: new Uint8Array(),
+  };
+  const transfer = { sender: key.publicKey, sequence: 0n, outputs: [output] };
   return qp.signTransfer(network, transfer, key);
 }

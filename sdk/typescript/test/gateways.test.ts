@@ -8,7 +8,6 @@ import { test, type TestContext } from "node:test";
 import { parse as parseToml } from "smol-toml";
 
 import * as qp from "../src/index.js";
-import { formatTransferJson } from "../src/transfer.js";
 import {
   BALANCE,
   createClient,
@@ -48,7 +47,9 @@ function buildCertificate(transfer: qp.Transfer): qp.Certificate {
     );
   }
   return qp.parseCertificateJson(network, {
-    transfer: formatTransferJson(network, transfer),
+    transfer: JSON.parse(
+      network.evaluateFunction("format_transfer_json", { transfer }) as string,
+    ) as unknown,
     leaf_count: 1,
     index: 0,
     path: [],
@@ -191,3 +192,25 @@ test("error names the status or the version", async (context) => {
     await assert.rejects(readAccount(), /HTTP status 502/);
   }
 });
+
+for (const hasIndexer of [true, false]) {
+  test(`payment with a pruned certificate is not repeated, ${hasIndexer ? "with" : "without"} an indexer`, async (context) => {
+    const { payment, proxy, openWallet } = await createFixture(context);
+    const body = JSON.stringify({ code: "outcome_unknown", detail: "" });
+    Object.assign(proxy, { droppedPath: "/transfers", isDroppedForwarded: true });
+    proxy.fixedReply = { path: "/transfers", status: 409, body };
+    if (!hasIndexer) {
+      const text = readFileSync(devnet.networkPath, "utf8").replace(/^indexers.*/m, "");
+      const first = await openWallet({
+        client: new qp.Client(qp.Network.parse(text), { gatewayUrls: [proxy.url] }),
+      });
+      await assert.rejects(first.pay(payment, WAIT), { code: "indeterminate" });
+      await assert.rejects(first.pay(payment, WAIT), { code: "indeterminate" });
+      await first.close();
+    }
+    const wallet = await openWallet();
+    await waitUntil(async () => (await wallet.restore(WAIT)).missingTransferCount === 0);
+    assert.equal((await wallet.pay(payment, WAIT)).certificate.transfer.sequence, 0n);
+    assert.equal((await wallet.synchronize(WAIT)).provenBalance, BALANCE - 100n);
+  });
+}

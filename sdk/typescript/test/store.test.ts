@@ -1,6 +1,7 @@
 /** Corruption and migration of stores. */
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
 
@@ -48,6 +49,17 @@ async function fillStore(context: TestContext, openStore: () => Promise<qp.Store
   };
 }
 
+/** Opens a copy of the store, with one of `FLIPS_PER_FILE` evenly spaced bits of a file flipped. */
+function openDamagedCopy(directory: string, name: string, index: number): Promise<FileStore> {
+  const [copy, contents] = [`${directory}-copy`, readFileSync(`${directory}/${name}`)];
+  const offset = Math.floor((contents.length * index) / FLIPS_PER_FILE);
+  contents.writeUInt8(contents.readUInt8(offset) ^ (1 << (index % 8)), offset);
+  rmSync(copy, { recursive: true, force: true });
+  cpSync(directory, copy, { recursive: true });
+  writeFileSync(`${copy}/${name}`, contents);
+  return FileStore.open(copy);
+}
+
 test("flipped bit is harmless or an error", async (context) => {
   const directory = mkdtempSync(`${devnet.directory}/store-`);
   const getErrorCode = await fillStore(context, () => FileStore.open(directory));
@@ -56,15 +68,51 @@ test("flipped bit is harmless or an error", async (context) => {
   for (const name of names) {
     const codes = new Set(["intact"]);
     for (let index = 0; index < FLIPS_PER_FILE; index++) {
-      const [copy, contents] = [`${directory}-copy`, readFileSync(`${directory}/${name}`)];
-      const offset = Math.floor((contents.length * index) / FLIPS_PER_FILE);
-      contents.writeUInt8(contents.readUInt8(offset) ^ (1 << (index % 8)), offset);
-      cpSync(directory, copy, { recursive: true });
-      writeFileSync(`${copy}/${name}`, contents);
-      codes.add(await getErrorCode(() => FileStore.open(copy)));
-      rmSync(copy, { recursive: true });
+      codes.add(await getErrorCode(() => openDamagedCopy(directory, name, index)));
     }
     assert.deepEqual([...codes], ["intact", "corrupt_store"], name);
+  }
+});
+
+test("table that is corrupted after a crash is an error", async (context) => {
+  const directory = mkdtempSync(`${devnet.directory}/store-`);
+  const getErrorCode = await fillStore(context, () => FileStore.open(directory));
+  // Opening moves the log into a new table, and a copy of the open store is what a crash leaves.
+  const store = await FileStore.open(directory);
+  context.after(() => store.close());
+  const name = readdirSync(directory).findLast((each) => each.endsWith(".ldb")) ?? "";
+  for (let index = 0; index < FLIPS_PER_FILE / 2; index++) {
+    assert.equal(
+      await getErrorCode(() => openDamagedCopy(directory, name, index)),
+      "corrupt_store",
+    );
+  }
+});
+
+test("second writer sends no transfer", async (context) => {
+  /** Its lease has expired, and it serves reads from an outdated cache. */
+  const fenceStore = (shared: MemoryStore): qp.Store => {
+    const cache = new MemoryStore(new Map(shared.entries));
+    const commitFencedBatch: qp.Store["commitFencedBatch"] = async (batch, key, token) => {
+      if (shared.entries.get(key) !== token) return false;
+      await Promise.all([shared.commitBatch(batch), cache.commitBatch(batch)]);
+      return true;
+    };
+    return Object.assign(cache, { commitFencedBatch });
+  };
+  for (const wrapStore of [(store: MemoryStore) => store, fenceStore]) {
+    const { key, payment, proxy } = await createFixture(context);
+    const [store, client] = [
+      new MemoryStore(),
+      new qp.Client(network, { gatewayUrls: [proxy.url] }),
+    ];
+    const stale = await qp.Wallet.open(client, key, wrapStore(store), GENERATED);
+    await stale.synchronize(WAIT);
+    const current = await qp.Wallet.open(devnet.client, key, wrapStore(store));
+    await current.pay(payment, WAIT);
+    await current.close();
+    await assert.rejects(stale.pay({ ...payment, key: "other" }, WAIT), { code: "in_use" });
+    assert.deepEqual(proxy.submissions, []);
   }
 });
 
@@ -73,8 +121,7 @@ test("each lost or changed entry is an error", async (context) => {
   const getErrorCode = await fillStore(context, () => store);
   assert.equal(await getErrorCode(() => new MemoryStore(new Map(store.entries))), "intact");
   for (const [name, original] of store.entries) {
-    // Nothing reads a node whose entries were all removed.
-    if (original === undefined || original === "{}") continue;
+    if (original === undefined) continue;
     for (const value of [undefined, `${original} `]) {
       const copy = new MemoryStore(new Map(store.entries).set(name, value));
       assert.equal(await getErrorCode(() => copy), "corrupt_store", name);
@@ -114,7 +161,9 @@ test("format 1 is migrated", async (context) => {
     assert(copy.entries.get("pending")?.includes(signature));
   }
   const store = await openStore();
-  await store.commitBatch(new Map([["payment/final", undefined]]));
+  // The entry that maps the idempotency key to its payment.
+  const hash = createHash("sha256").update("\x04\x05\0\0\0final").digest("hex");
+  await store.commitBatch(new Map([[`value/${hash.slice(0, 32)}`, undefined]]));
   const wallet = await qp.Wallet.open(client, key, store);
   context.after(() => wallet.close());
   await assert.rejects(wallet.enqueue(payments), { code: "corrupt_store" });

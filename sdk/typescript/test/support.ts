@@ -49,7 +49,7 @@ export async function startDevnet() {
   const binary = process.env.QUORUMPAY_BINARY;
   assert(binary, "QUORUMPAY_BINARY is not set");
   const directory = mkdtempSync(`${tmpdir()}/quorumpay-`);
-  const child = spawn(binary, ["devnet", "--json", "--directory", directory], {
+  const child = spawn(binary, ["devnet", "--json", "--opening-fee=0", "--directory", directory], {
     stdio: ["ignore", "pipe", "inherit"],
   });
   const exit = once(child, "exit");
@@ -161,7 +161,7 @@ export class Proxy {
     };
     const isDropped = this.droppedPath !== undefined && path.includes(this.droppedPath);
     const fixedReply = path.includes(this.fixedReply?.path ?? "") ? this.fixedReply : undefined;
-    const isForwarded = !fixedReply && (!isDropped || this.isDroppedForwarded);
+    const isForwarded = isDropped ? this.isDroppedForwarded : !fixedReply;
     const response = isForwarded ? await fetch(gatewayUrl + path, options) : undefined;
     this.paths.push(path);
     if (path === "/v1/transfers") this.submissions.push(body);

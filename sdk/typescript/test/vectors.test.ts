@@ -6,31 +6,25 @@ import { test } from "node:test";
 
 import { hex } from "@scure/base";
 
-import { decode } from "../src/codec.js";
-import { isValidPublicKey, verifySignature } from "../src/crypto.js";
-import { verifySignedAccounts, verifySlotStates } from "../src/gateway.js";
+import { evaluateFunction } from "../src/core.js";
 import * as qp from "../src/index.js";
-import { Field } from "../src/json.js";
-import {
-  encodeSignedTransfer,
-  formatSignedTransferJson,
-  parseTransferJson,
-  readSignedTransfer,
-} from "../src/transfer.js";
+import { Field } from "./field.js";
 
 function loadVectors(name: string): Field {
   const url = new URL(`../../../../test-vectors/${name}.json`, import.meta.url);
-  return new Field(JSON.parse(readFileSync(url, "utf8")), name);
+  return new Field(JSON.parse(readFileSync(url, "utf8")));
 }
 
 function listCases(file: string, member?: string): Field[] {
-  const cases = (member ? loadVectors(file).getMember(member) : loadVectors(file)).getItems(100);
+  const cases = (member ? loadVectors(file).getMember(member) : loadVectors(file)).getItems();
   assert(cases.length > 0);
   return cases;
 }
 
 const getText = (field: Field, name: string) => field.getMember(name).getString();
 const getBytes = (field: Field, name: string) => field.getMember(name).getBytes();
+const decodeSigned = (encoding: Uint8Array) =>
+  evaluateFunction("decode_signed_transfer", { encoding }) as qp.SignedTransfer;
 const network = new qp.Network(loadVectors("network").getMember("description").value);
 
 test("network file and description give the same ids", () => {
@@ -77,30 +71,40 @@ test("addresses", () => {
 
 test("signature validity follows ZIP 215", () => {
   for (const each of listCases("signatures")) {
-    const key = getBytes(each, "public_key");
-    const isValid = verifySignature(key, getBytes(each, "digest"), getBytes(each, "signature"));
+    const [publicKey, digest, signature] = ["public_key", "digest", "signature"].map((name) =>
+      getBytes(each, name),
+    );
+    const isValid = evaluateFunction("verify_signature", { publicKey, digest, signature });
     assert.equal(isValid, each.getMember("is_valid").value, getText(each, "name"));
-    assert.equal(isValidPublicKey(key), each.getMember("is_valid_validator_key").value);
+    const text = getText(loadVectors("network"), "network_file");
+    const parseNetwork = () =>
+      qp.Network.parse(text.replace(/(?<=public_key = ")\w+/, getText(each, "public_key")));
+    if (each.getMember("is_valid_validator_key").value) parseNetwork();
+    else assert.throws(parseNetwork, /validators\[0\]/);
   }
 });
 
 test("transfers", () => {
   const key = new qp.SigningKey(getBytes(loadVectors("transfers"), "sender_seed"));
   for (const each of listCases("transfers", "valid")) {
-    const transfer = parseTransferJson(network, each.getMember("json").getMember("transfer"));
+    const json = JSON.stringify(each.getMember("json").getMember("transfer").value);
+    const transfer = network.evaluateFunction("parse_transfer_json", { json }) as qp.Transfer;
     const signed = qp.signTransfer(network, transfer, key);
     assert.deepEqual(qp.computeTransferId(network, transfer), getBytes(each, "transfer_id"));
-    assert.deepEqual(encodeSignedTransfer(signed), getBytes(each, "encoding"));
-    assert.deepEqual(formatSignedTransferJson(network, signed), each.getMember("json").value);
-    assert.deepEqual(decode(getBytes(each, "encoding"), readSignedTransfer), signed);
+    assert.deepEqual(
+      evaluateFunction("encode_signed_transfer", { signed }),
+      getBytes(each, "encoding"),
+    );
+    const text = network.evaluateFunction("format_transfer_json", { transfer }) as string;
+    assert.deepEqual(
+      { transfer: JSON.parse(text) as unknown, signature: hex.encode(signed.signature) },
+      each.getMember("json").value,
+    );
+    assert.deepEqual(decodeSigned(getBytes(each, "encoding")), signed);
   }
   for (const each of listCases("transfers", "malformed")) {
     const encoding = getBytes(each, "encoding");
-    assert.throws(
-      () => decode(encoding, readSignedTransfer),
-      qp.FormatError,
-      getText(each, "name"),
-    );
+    assert.throws(() => decodeSigned(encoding), qp.FormatError, getText(each, "name"));
   }
 });
 
@@ -109,7 +113,7 @@ test("valid certificates", () => {
     const certificate = qp.parseCertificateJson(network, each.getMember("json").value);
     assert.deepEqual(qp.formatCertificateJson(network, certificate), each.getMember("json").value);
     const forms = [certificate, ...qp.extractPayments(certificate)];
-    const paymentFiles = each.getMember("payment_files").getItems(3);
+    const paymentFiles = each.getMember("payment_files").getItems();
     const files = [each.getMember("file"), ...paymentFiles].map((file) => file.getBytes());
     assert.deepEqual(forms.map(qp.encodeCertificateFile), files);
     assert.deepEqual(files.map(qp.decodeCertificateFile), forms);
@@ -121,7 +125,7 @@ test("valid certificates", () => {
 
 test("certificates of version 1", () => {
   for (const each of listCases("certificates-v1", "valid")) {
-    for (const file of [each.getMember("file"), ...each.getMember("payment_files").getItems(3)]) {
+    for (const file of [each.getMember("file"), ...each.getMember("payment_files").getItems()]) {
       const certificate = qp.decodeCertificateFile(file.getBytes());
       assert.equal(qp.verifyCertificate(network, certificate), getText(each, "transfer_id"));
     }
@@ -182,43 +186,15 @@ test("payment verifies only with its recipient, amount and memo", () => {
   assert.throws(() => qp.verifyPayment(network, unproven, expected), qp.VerificationError);
 });
 
-test("signed read counts once and only if valid", () => {
-  const [address, nonce] = [
-    getText(loadVectors("reads"), "address"),
-    getBytes(loadVectors("reads"), "nonce"),
-  ];
-  const account = { balance: 12_500_000n, nextSequence: 300n, creditCount: 2n };
-  for (const each of listCases("reads", "replies")) {
-    const replies = new Field(Array(2).fill(each.getMember("json").value), "replies");
-    const expected = each.getMember("is_valid").value ? [account] : [];
-    assert.deepEqual(verifySignedAccounts(network, address, nonce, replies), expected);
-  }
-});
-
-test("slot state counts once and only if valid", () => {
-  const vectors = loadVectors("slots");
-  const sender = network.parseAddress(getText(vectors, "address"));
-  const slot = { sender, sequence: vectors.getMember("sequence").getU64() };
-  for (const each of listCases("slots", "states")) {
-    const json = each.getMember("json");
-    const replies = new Field([json.value, json.value], "states");
-    const expected = each.getMember("is_valid").value ? [getText(json, "state")] : [];
-    assert.deepEqual(
-      verifySlotStates(network, slot, getBytes(vectors, "nonce"), replies),
-      expected,
-    );
-  }
-});
-
 test("authorization headers", () => {
   for (const each of listCases("authorization", "queries")) {
     const [key, sequence] = [new qp.SigningKey(getBytes(each, "seed")), each.getMember("sequence")];
-    const expiresAt = each.getMember("expires_at").getInteger(Number.MAX_SAFE_INTEGER);
+    const expiresAt = Number(each.getMember("expires_at").value);
     const options = { expiresAt, ...(sequence.value !== null && { sequence: sequence.getU64() }) };
     assert.equal(qp.signQuery(network, key, options), getText(each, "authorization"));
   }
   for (const each of listCases("authorization", "transfers")) {
-    const signed = decode(getBytes(each, "encoding"), readSignedTransfer);
+    const signed = decodeSigned(getBytes(each, "encoding"));
     assert.equal(qp.buildTransferProof(signed), getText(each, "authorization"));
   }
 });

@@ -5,6 +5,7 @@ import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { cpSync, readFileSync } from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import * as qp from "../src/index.js";
 import { FileStore } from "../src/node.js";
@@ -112,15 +113,11 @@ test("neither a copy nor a refused second opening releases the lock", async (con
 
 test("transfer is not sent unless it is durable", async (context) => {
   const { key, payment, proxy } = await createFixture(context);
-  const store = new (class extends MemoryStore {
-    override commitBatch(batch: ReadonlyMap<string, string | undefined>): Promise<void> {
-      return batch.get("pending")
-        ? Promise.reject(new Error("no space left"))
-        : super.commitBatch(batch);
-    }
-  })();
-  const client = new qp.Client(network, { gatewayUrls: [proxy.url] });
+  const [store, client] = [new MemoryStore(), new qp.Client(network, { gatewayUrls: [proxy.url] })];
   const wallet = await qp.Wallet.open(client, key, store, { origin: "generated" });
+  await wallet.synchronize(WAIT);
+  // A payment with a timeout is first stored with its transfer, which must wait for the commit.
+  store.commitBatch = () => sleep(200).then(() => Promise.reject(new Error("no space left")));
   await assert.rejects(wallet.pay(payment, WAIT), { code: "stopped", message: /no space left/ });
   await wallet.close();
   assert.deepEqual(proxy.submissions, []);
@@ -336,3 +333,74 @@ for (const hasIndexer of [true, false]) {
     assert.equal((await wallet.synchronize(WAIT)).provenBalance, BALANCE - 107n);
   });
 }
+
+test("only an unsigned payment is cancelled", async (context) => {
+  const { payment, proxy, openWallet } = await createFixture(context);
+  const unsigned = { ...payment, key: "unsigned", amount: 500n };
+  proxy.droppedPath = "/transfers";
+  const wallet = await openWallet();
+  assert.equal((await wallet.enqueue([payment])).length, 1);
+  await waitUntil(() => proxy.submissions.length > 0);
+  const receipts = await wallet.enqueue([unsigned]);
+  await assert.rejects(wallet.cancelPayments([unsigned.key, payment.key]), {
+    code: "already_signed",
+  });
+  assert.deepEqual(
+    await wallet.listUnfinished(),
+    [payment, unsigned].map((each) => ({
+      ...each,
+      memo: new Uint8Array(),
+      isSigned: each === payment,
+    })),
+  );
+  await wallet.cancelPayments([unsigned.key]);
+  await assert.rejects(Promise.all(receipts), { code: "cancelled" });
+  await wallet.close();
+  proxy.droppedPath = undefined;
+  assert.equal((await (await openWallet()).synchronize(WAIT)).provenBalance, BALANCE - 100n);
+});
+
+test("devices follow each other, but a backup stops", async (context) => {
+  const { payment, openWallet } = await createFixture(context);
+  const openDevice = async (name: string, device: number) => {
+    const wallet = await openWallet({ name, device });
+    await wallet.synchronize(WAIT);
+    return wallet;
+  };
+  const [backup, phone, laptop] = [
+    await openDevice("backup", 0),
+    await openDevice("phone", 0),
+    await openDevice("laptop", 1),
+  ];
+  for (const key of ["a", "b"]) await phone.pay({ ...payment, key }, WAIT);
+  await laptop.pay({ ...payment, key: "a" }, WAIT);
+  await phone.pay({ ...payment, key: "c" }, WAIT);
+  await assert.rejects(backup.pay({ ...payment, key: "a" }, WAIT), { code: "indeterminate" });
+  await devnet.waitForCredits(payment.recipient, 400n, 4n);
+});
+
+test("signer error fails that payment alone", async (context) => {
+  const { key, payment, openWallet } = await createFixture(context);
+  const signDigest = (digest: Uint8Array) => sleep(1, key.signDigest(digest));
+  const signer = { publicKey: key.publicKey, signDigest };
+  const wallet = await openWallet({ signer });
+  await wallet.synchronize(WAIT);
+  for (const result of [new Error("the HSM is down"), new Uint8Array(64), undefined]) {
+    signer.signDigest = () =>
+      result instanceof Error ? Promise.reject(result) : Promise.resolve(result as Uint8Array);
+    await assert.rejects(wallet.pay(payment, WAIT), { code: "signer_failed" });
+  }
+  signer.signDigest = signDigest;
+  assert.equal((await wallet.pay(payment, WAIT)).certificate.transfer.sequence, 0n);
+});
+
+test("only the first payment to an address has a fee", async (context) => {
+  const { payment, openWallet } = await createFixture(context);
+  const text = readFileSync(devnet.networkPath, "utf8").replace(
+    /^opening_fee.*/m,
+    'opening_fee = "0.000007"',
+  );
+  const wallet = await openWallet({ client: new qp.Client(qp.Network.parse(text)) });
+  assert.equal((await wallet.pay(payment, WAIT)).openingFee, 7n);
+  assert.equal((await wallet.pay({ ...payment, key: "second" }, WAIT)).openingFee, 0n);
+});
