@@ -201,3 +201,39 @@ fn send_input(
 ) {
     context.send_own_request(&Request::AdvanceCheckpoint(input), kind);
 }
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::{
+        Incarnation,
+        checkpoint::{Row, SignerView},
+        testing::TestNetwork,
+    };
+    use quorumpay_testkit::byzantine::ResponseMutator;
+
+    use super::*;
+
+    #[test]
+    fn tally_excludes_an_unproven_view_and_a_superseded_signature() {
+        let test = TestNetwork::new(4, &[1]);
+        let row = Row { address: TestNetwork::derive_address(0), state: Default::default() };
+        let (committee, checkpoint) =
+            (test.network.get_committee(), test.certify_rows(&[row]).checkpoint);
+        let mut tally = Tally::new(checkpoint);
+        let mut add_vote = |signer, incarnation_of_0, is_proven: bool| {
+            let announcement = ResponseMutator::for_validator(&test, 0)
+                .sign_statement(&(), Incarnation(incarnation_of_0));
+            let view = SignerView([(announcement.signer, announcement.body)].into_iter().collect());
+            let signature =
+                ResponseMutator::for_validator(&test, signer).sign_statement(&checkpoint, view);
+            let announcements = Vec::from_iter(is_proven.then_some(announcement));
+            tally.add_vote(committee, CheckpointVote { checkpoint, signature, announcements })
+        };
+        for (signer, incarnation, is_proven) in
+            [(0, 0, true), (1, 0, true), (2, 9, false), (2, 1, true), (0, 0, true)]
+        {
+            assert_eq!(add_vote(signer, incarnation, is_proven), None);
+        }
+        add_vote(3, 0, true).unwrap().verify(committee).unwrap();
+    }
+}

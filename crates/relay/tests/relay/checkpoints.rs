@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use quorumpay_protocol::{
-    AccountState, Record,
+    AccountState, Incarnation, Record,
     checkpoint::{Checkpoint, CheckpointProgress, Row},
     message::{Request, Response},
     recovery::Phase,
@@ -11,7 +11,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_testkit::{
     Role,
-    byzantine::{CheckpointMutation, IdListMutation},
+    byzantine::{CheckpointMutation, IdListMutation, ResponseMutator},
 };
 
 use crate::cluster::{ACCOUNT_COUNT, Cluster};
@@ -23,9 +23,13 @@ const PUBLISHING_DELAY: Duration = Duration::from_secs(1);
 const NEW_ACCOUNTS: [usize; 2] = [ACCOUNT_COUNT, ACCOUNT_COUNT + 1];
 
 fn start_cluster(validator_count: usize) -> Cluster {
+    start_cluster_with_interval(validator_count, INTERVAL)
+}
+
+fn start_cluster_with_interval(validator_count: usize, interval: Duration) -> Cluster {
     let mut cluster = Cluster::start(validator_count);
     for index in 0..validator_count {
-        cluster.nodes[index].settings.checkpoint_interval = INTERVAL;
+        cluster.nodes[index].settings.checkpoint_interval = interval;
         restart_validator(&mut cluster, index);
     }
     cluster.apply_records(0..validator_count, &[certify_payment(&cluster, 0, 0, 1)]);
@@ -175,6 +179,19 @@ fn exactly_a_quorum_certifies_in_the_first_turn_behind_13_stopped_publishers() {
 }
 
 #[test]
+fn silent_publisher_does_not_cost_its_turn() {
+    // The shortest interval with turns of 30 s. The cluster starts at a multiple of it.
+    let interval = Duration::from_secs(60);
+    for silent in 0..4 {
+        let mut cluster = start_cluster_with_interval(4, interval);
+        cluster.nodes[silent].interceptor = Some(Box::new(|_, _| None));
+        cluster.run_for(interval + Duration::from_secs(20));
+        let expected = read_rows(&mut cluster, 0);
+        assert_checkpoint(&mut cluster, (0..4).filter(|index| *index != silent), &expected);
+    }
+}
+
+#[test]
 fn each_dishonest_publisher_costs_at_most_its_turn() {
     for mutation in CheckpointMutation::ALL {
         let mut cluster = start_cluster(7);
@@ -241,6 +258,22 @@ fn recovered_validator_completes_the_quorum() {
     cluster.run_for(TURN);
     let expected = read_rows(&mut cluster, 1);
     assert_checkpoint(&mut cluster, 0..3, &expected);
+}
+
+#[test]
+fn recovery_during_a_turn_ends_the_attempt() {
+    let mut cluster = start_cluster(4);
+    let index = (run_to_next_interval(&mut cluster) + 1) % 4;
+    // A later announcement of its own makes a validator recover without a restart.
+    let announcement =
+        ResponseMutator::for_validator(&cluster.test, index).sign_statement(&(), Incarnation(1));
+    cluster.send_request(index, Role::Public, Request::Announce(vec![announcement]));
+    assert_eq!(cluster.get_status(index).phase, Phase::Recovering);
+    cluster
+        .wait_until(PUBLISHING_DELAY, |cluster| cluster.get_status(index).phase == Phase::Active);
+    cluster.run_for(TURN);
+    assert!(get_progress(&mut cluster, index).certificate.is_some());
+    assert_eq!(get_newest(&mut cluster, index), None);
 }
 
 #[test]

@@ -188,7 +188,7 @@ impl CheckpointChecker {
         Ok(())
     }
 
-    /// Checks a checkpoint for which a relay has assembled or accepted a certificate.
+    /// Checks a checkpoint whose certificate the real code accepts.
     pub fn check_certified(&mut self, checkpoint: &Checkpoint, coverage: &mut Coverage) -> Checked {
         if self.certified_roots.get(&checkpoint.transfer_count) == Some(&checkpoint.root) {
             return Ok(());

@@ -12,6 +12,10 @@ const MAX_FIXED_DURATION: Duration = Duration::from_secs(30);
 const MAX_PUBLISHING_DELAY: Duration = Duration::from_secs(10);
 /// A row of 45 bytes takes 1.4 µs at the paced write rate, and copying and sorting it 0.3 µs.
 const DURATION_PER_ACCOUNT: Duration = Duration::from_nanos(2500);
+/// The last turn of each cycle allows [`LONG_TURN_FACTOR`] times as long for each account.
+const TURNS_PER_CYCLE: u64 = 8;
+/// The computation then needs a twentieth of a core, which is what its priority gets beside two busy threads.
+const LONG_TURN_FACTOR: u64 = 6;
 /// Fewer accounts than this do not lengthen a turn.
 const ACCOUNT_GROUP_SIZE: u32 = 1 << 16;
 /// The rotation skips a validator after this prime number of turns. Otherwise the same one could start
@@ -41,12 +45,17 @@ impl Turn {
         // Three significant bits change so rarely that validators agree although their counts differ.
         let group_count = (account_count / u64::from(ACCOUNT_GROUP_SIZE)) as u32;
         let group_count = group_count.next_multiple_of(group_count.next_power_of_two().div_ceil(8));
-        let duration = (interval / 2).min(MAX_FIXED_DURATION)
-            + DURATION_PER_ACCOUNT * ACCOUNT_GROUP_SIZE * group_count;
-        let duration_ms = (duration.as_millis() as u64).max(1);
-        let number = unix_time.as_millis() as u64 / duration_ms;
-        let [start, end] =
-            [number, number + 1].map(|number| Duration::from_millis(number * duration_ms));
+        let computing_duration = DURATION_PER_ACCOUNT * ACCOUNT_GROUP_SIZE * group_count;
+        let duration = (interval / 2).min(MAX_FIXED_DURATION) + computing_duration;
+        let (time_ms, duration_ms) =
+            (unix_time.as_millis() as u64, duration.as_millis().max(1) as u64);
+        let extension_ms = computing_duration.as_millis() as u64 * (LONG_TURN_FACTOR - 1);
+        let cycle_ms = TURNS_PER_CYCLE * duration_ms + extension_ms;
+        let number = time_ms / cycle_ms * TURNS_PER_CYCLE
+            + (time_ms % cycle_ms / duration_ms).min(TURNS_PER_CYCLE - 1);
+        let [start, end] = [number, number + 1].map(|number| {
+            Duration::from_millis(number * duration_ms + number / TURNS_PER_CYCLE * extension_ms)
+        });
         Self {
             number,
             validator_count,
@@ -82,20 +91,26 @@ impl Turn {
 mod tests {
     use super::*;
 
-    fn find_turn(interval_s: u64, account_count: u64) -> Turn {
-        Turn::new(
-            Duration::from_secs(1_800_000_000),
-            Duration::from_secs(interval_s),
-            account_count,
-            40,
-        )
+    /// Returns the durations in seconds of the first nine turns.
+    fn list_durations(interval_s: u64, account_count: u64) -> [u64; 9] {
+        let find_turn = |time| Turn::new(time, Duration::from_secs(interval_s), account_count, 40);
+        let mut time = Duration::ZERO;
+        std::array::from_fn(|number| {
+            let turn = find_turn(time);
+            assert_eq!((turn.start, usize::from(turn.get_publisher(0))), (time, number));
+            assert_eq!(find_turn(turn.end - Duration::from_nanos(1)), turn);
+            time = turn.end;
+            (turn.end - turn.start).as_secs()
+        })
     }
 
     #[test]
     fn duration_follows_the_account_count_and_not_a_long_interval() {
-        let turns = [1000, 1_000_000, 40_000_000].map(|count| find_turn(600, count));
-        assert_eq!(turns.map(|turn| (turn.end - turn.start).as_secs()), [30, 32, 134]);
-        assert_eq!(find_turn(60, 39_000_000), find_turn(86_400, 41_000_000));
+        assert_eq!(list_durations(600, 1000), [30; 9]);
+        for (interval_s, account_count) in [(60, 39_000_000), (86_400, 41_000_000)] {
+            let expected = [134, 134, 134, 134, 134, 134, 134, 659, 134];
+            assert_eq!(list_durations(interval_s, account_count), expected);
+        }
     }
 
     #[test]
