@@ -1,5 +1,7 @@
 //! The recipients, amounts and memos of generated transfers.
 
+use std::hint::black_box;
+
 use quorumpay_protocol::{
     Address, Amount, Memo, Output, Outputs, Slot, Transfer, limits::MAX_MEMO_BYTES,
 };
@@ -10,6 +12,9 @@ use crate::{
     accounts::Accounts,
     workload::{Recipients, Traffic},
 };
+
+/// Recipients that are drawn together: about those of one round, which stay in the cache until their use.
+const BLOCK_LENGTH: usize = 32;
 
 /// Builds a transfer of the kind that the wallet signs.
 pub fn build_transfer(slot: Slot, outputs: Outputs, random: &mut Random) -> Transfer {
@@ -23,6 +28,7 @@ pub struct OutputSampler<'a> {
     accounts: &'a Accounts,
     /// `None` pays new addresses.
     recipients: Option<AccountSampler>,
+    next_recipients: Vec<Option<u32>>,
     /// The logarithm of the ratio of the highest amount to the lowest.
     log_amount_ratio: f64,
 }
@@ -34,12 +40,33 @@ impl<'a> OutputSampler<'a> {
             Recipients::New => None,
         };
         let log_amount_ratio = (*traffic.amount.end() as f64 / *traffic.amount.start() as f64).ln();
-        Self { traffic, accounts, recipients, log_amount_ratio }
+        Self { traffic, accounts, recipients, next_recipients: Vec::new(), log_amount_ratio }
     }
 
     /// Returns an output, and the index of its recipient if that is a genesis account.
     pub fn draw_output(&self, random: &mut Random) -> (Output, Option<u32>) {
-        let account = self.recipients.as_ref().map(|sampler| sampler.draw_account(random));
+        let account = self.draw_recipient(random);
+        self.build_output(account, random)
+    }
+
+    /// Does what [`Self::draw_output`] does, from a block whose cache misses overlap.
+    pub fn draw_buffered_output(&mut self, random: &mut Random) -> (Output, Option<u32>) {
+        if self.next_recipients.is_empty() {
+            let block = Vec::from_iter((0..BLOCK_LENGTH).map(|_| self.draw_recipient(random)));
+            for account in block.iter().flatten() {
+                black_box(self.accounts.get_address(*account));
+            }
+            self.next_recipients = block;
+        }
+        let account = self.next_recipients.pop().flatten();
+        self.build_output(account, random)
+    }
+
+    fn draw_recipient(&self, random: &mut Random) -> Option<u32> {
+        self.recipients.as_ref().map(|sampler| sampler.draw_account(random))
+    }
+
+    fn build_output(&self, account: Option<u32>, random: &mut Random) -> (Output, Option<u32>) {
         let recipient = match account {
             Some(account) => self.accounts.get_address(account),
             None => Address(random.random()),

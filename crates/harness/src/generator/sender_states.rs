@@ -5,6 +5,7 @@
 //! filled in the set-up, so that no page fault on them delays an arrival.
 
 use std::{
+    hint::black_box,
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -85,6 +86,19 @@ impl SenderStates {
 
     pub fn get_next_slot(&self, sender: u32) -> Slot {
         Slot { sender: self.accounts.get_address(sender), sequence: self.get_next_sequence(sender) }
+    }
+
+    /// Loads a sender's rows into the cache. In a loop of such calls, the cache misses overlap.
+    pub fn preload_sender(&self, sender: u32) {
+        black_box(self.get_next_slot(sender));
+    }
+
+    /// Like [`Self::preload_sender`], for the rows that a payment's certificate changes.
+    pub fn preload_payment(&self, sender: Option<u32>, recipients: &[u32]) {
+        black_box(sender.map(|sender| self.get_activity(sender).certified_count.load(Relaxed)));
+        for account in recipients {
+            black_box(self.certified_credits[*account as usize].load(Relaxed));
+        }
     }
 
     /// Records a transfer that is about to be signed, unless certificates do not fund it.

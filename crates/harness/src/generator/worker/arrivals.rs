@@ -110,7 +110,7 @@ impl Worker<'_> {
         let (mut outputs, mut recipients) = (Outputs::new(), SmallVec::new());
         for _ in 0..output_count {
             let (output, account) =
-                self.sources[arrival.source].outputs.draw_output(&mut self.random);
+                self.sources[arrival.source].outputs.draw_buffered_output(&mut self.random);
             outputs.push(output);
             recipients.extend(account.filter(|_| !is_chain));
         }

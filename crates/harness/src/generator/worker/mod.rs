@@ -161,11 +161,11 @@ impl<'a> Worker<'a> {
         while let Some(tag) = self.retries.pop_due(now) {
             self.send_job(tag, now);
         }
-        for _ in 0..MAX_ARRIVALS_PER_ROUND {
-            let Some(arrival) = self.schedule.pop_due(now) else { return false };
-            self.handle_arrival(arrival, now);
-        }
-        true
+        let due = std::iter::from_fn(|| self.schedule.pop_due(now));
+        let arrivals = Vec::from_iter(due.take(MAX_ARRIVALS_PER_ROUND));
+        arrivals.iter().for_each(|arrival| self.plan.sender_states.preload_sender(arrival.sender));
+        arrivals.iter().for_each(|arrival| self.handle_arrival(*arrival, now));
+        arrivals.len() == MAX_ARRIVALS_PER_ROUND
     }
 
     fn is_finished(&self, now: Duration) -> bool {

@@ -19,6 +19,11 @@ use crate::{
 impl Worker<'_> {
     pub(super) fn handle_completions(&mut self, completions: Vec<Completion>) {
         let now = self.plan.get_time();
+        for job in completions.iter().filter_map(|completion| self.jobs.get(&completion.tag)) {
+            if let Task::Payment(payment) = &job.task {
+                self.plan.sender_states.preload_payment(payment.sender, &payment.recipients);
+            }
+        }
         for Completion { tag, reply } in completions {
             if is_overloaded(&reply) {
                 self.handle_overload(tag);
