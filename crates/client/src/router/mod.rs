@@ -71,7 +71,7 @@ pub struct GatewayRouter {
     set: GatewaySet,
     verifier: Verifier,
     /// By the tag on the wire.
-    operations: HashMap<u64, OpenOperation>,
+    operations: HashMap<u64, Box<OpenOperation>>,
     next_tag: u64,
     timers: TimerQueue,
     next_timeout: Option<Duration>,
@@ -106,7 +106,7 @@ impl GatewayRouter {
             }
             open.route_after(now, None, &mut self.set);
             open.arm_timer(&mut self.timers);
-            self.operations.insert(open.tag, open);
+            self.operations.insert(open.tag, Box::new(open));
             self.next_tag += 1;
         }
     }

@@ -20,7 +20,7 @@ pub struct Job {
 }
 
 pub enum Task {
-    Payment(Payment),
+    Payment(Box<Payment>),
     /// A final payment that waits until a quorum has applied it.
     Spendable,
     Read {
@@ -46,8 +46,17 @@ pub struct Payment {
 impl Task {
     pub fn get_transfer(&self) -> Option<&SignedTransfer> {
         match self {
-            Self::Payment(Payment { signed, .. }) => Some(signed),
+            Self::Payment(payment) => Some(&payment.signed),
             Self::Read { .. } | Self::Spendable => None,
+        }
+    }
+
+    /// Returns whether the time until the payment is spendable is measured.
+    pub fn is_spendable_sample(&self) -> bool {
+        match self {
+            Self::Payment(payment) => payment.notify_spendable,
+            Self::Spendable => true,
+            Self::Read { .. } => false,
         }
     }
 
@@ -56,7 +65,7 @@ impl Task {
         if let &Self::Read { address, min_sequence } = self {
             return Some(Operation::Read { address, min_sequence });
         }
-        let notify_spendable = matches!(self, Self::Payment(payment) if payment.notify_spendable);
+        let notify_spendable = self.is_spendable_sample();
         Some(Operation::Submit { transfer: self.get_transfer()?.clone(), notify_spendable })
     }
 }

@@ -146,7 +146,11 @@ impl Worker<'_> {
             recipient_key,
             notify_spendable: self.draw_spendable_sample(&arrival),
         };
-        self.unsigned.push((self.plan.accounts.derive_seed(arrival.sender), arrival, payment));
+        self.unsigned.push((
+            self.plan.accounts.derive_seed(arrival.sender),
+            arrival,
+            Box::new(payment),
+        ));
         true
     }
 
@@ -168,7 +172,7 @@ impl Worker<'_> {
             recipient_key,
             notify_spendable: false,
         };
-        self.unsigned.push((*key.get_seed(), arrival, payment));
+        self.unsigned.push((*key.get_seed(), arrival, Box::new(payment)));
     }
 
     fn redirect_to_new_account(&mut self, outputs: &mut Outputs) -> Box<SigningKey> {

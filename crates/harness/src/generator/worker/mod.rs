@@ -57,7 +57,7 @@ pub struct Worker<'a> {
     shed_tags: mpsc::UnboundedReceiver<u64>,
     abandoned_generator: Option<AbandonedTransferGenerator>,
     /// The payments of this iteration of the event loop, which lack their signatures.
-    unsigned: Vec<(Seed, Arrival, Payment)>,
+    unsigned: Vec<(Seed, Arrival, Box<Payment>)>,
     jobs: HashMap<u64, Job>,
     next_tag: u64,
     retries: RetryQueue,
@@ -199,7 +199,7 @@ impl<'a> Worker<'a> {
         if !matches!(job.task, Task::Spendable) {
             self.recorder.record_result(&job.arrival, job.expiry_result, now);
         }
-        if let Task::Spendable | Task::Payment(Payment { notify_spendable: true, .. }) = job.task {
+        if job.task.is_spendable_sample() {
             self.recorder.record_spendable(&job.arrival, self.plan.get_drain_end());
         }
     }
