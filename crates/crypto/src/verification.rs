@@ -98,6 +98,17 @@ impl Backend {
         }
     }
 
+    /// Returns whether [`is_valid_public_key`] holds for all `public_keys`.
+    pub fn are_valid_public_keys(self, public_keys: &[[u8; 32]]) -> bool {
+        match self {
+            Self::Portable => public_keys.iter().all(is_valid_public_key),
+            #[cfg(target_arch = "x86_64")]
+            Self::Simd(kernel) => {
+                !public_keys.iter().any(has_small_order) && kernel.are_points(public_keys)
+            }
+        }
+    }
+
     /// [`find_invalid`] on this backend.
     pub fn find_invalid(self, batch: &[SignedDigest]) -> Vec<usize> {
         self.find_invalid_with_hints(batch, &mut [])

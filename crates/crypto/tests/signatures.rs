@@ -383,6 +383,19 @@ fn valid_public_keys_decode_and_have_large_order() {
     assert!(is_valid_public_key(&SigningKey::from_seed(&[0; 32]).get_public_key()));
     assert!(!is_valid_public_key(&UNDECODABLE_KEY));
     assert!(!list_small_order_encodings().iter().any(is_valid_public_key));
+
+    let valid_keys =
+        Vec::from_iter((0..41).map(|byte| SigningKey::from_seed(&[byte; 32]).get_public_key()));
+    for backend in Backend::list_supported() {
+        assert!((0..=41).all(|count| backend.are_valid_public_keys(&valid_keys[..count])));
+        for invalid_key in list_small_order_encodings().into_iter().chain([UNDECODABLE_KEY]) {
+            for index in 0..valid_keys.len() {
+                let mut keys = valid_keys.clone();
+                keys[index] = invalid_key;
+                assert!(!backend.are_valid_public_keys(&keys), "{backend:?}, index {index}");
+            }
+        }
+    }
 }
 
 #[test]

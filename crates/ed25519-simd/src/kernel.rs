@@ -57,6 +57,17 @@ impl Kernel {
         }
     }
 
+    /// Returns whether all `encodings` decode to points.
+    pub fn are_points(self, encodings: &[[u8; 32]]) -> bool {
+        // SAFETY: `self` proves that the CPU has the target features.
+        unsafe {
+            match self.0 {
+                InstructionSet::Avx2 => avx2::common::decompress::are_points(encodings),
+                InstructionSet::Ifma => ifma::common::decompress::are_points(encodings),
+            }
+        }
+    }
+
     /// Precomputes a table for `public_keys`. A key that does not decode never verifies.
     pub fn build_key_table(self, public_keys: &[[u8; 32]]) -> KeyTable {
         // SAFETY: `self` proves that the CPU has the target features.

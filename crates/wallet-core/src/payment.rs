@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_crypto::is_valid_public_key;
+use quorumpay_crypto::Backend;
 use quorumpay_protocol::{Amount, Certificate, OpeningFee, Output, TransferId};
 use serde::Serialize;
 
@@ -57,13 +57,20 @@ pub struct Payment {
 impl Payment {
     /// Fails if the wallet would refuse the output under an unused key.
     pub fn check_output(&self) -> Result<(), WalletError> {
-        if self.output.amount == Amount::ZERO {
+        Self::check_outputs(&[self])
+    }
+
+    /// Does what [`Self::check_output`] does, for many `payments` at a fraction of the cost.
+    pub(crate) fn check_outputs(payments: &[&Self]) -> Result<(), WalletError> {
+        let outputs = payments.iter().map(|payment| &payment.output);
+        if outputs.clone().any(|output| output.amount == Amount::ZERO) {
             return Err(WalletError::ZeroAmount);
         }
-        if self.output.memo.as_bytes() == OpeningFee::MEMO.as_bytes() {
+        if outputs.clone().any(|output| output.memo.as_bytes() == OpeningFee::MEMO.as_bytes()) {
             return Err(WalletError::ReservedMemo);
         }
-        is_valid_public_key(&self.output.recipient.0)
+        Backend::get_selected()
+            .are_valid_public_keys(&Vec::from_iter(outputs.map(|output| output.recipient.0)))
             .then_some(())
             .ok_or(WalletError::InvalidRecipient)
     }

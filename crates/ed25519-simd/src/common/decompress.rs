@@ -63,6 +63,14 @@ pub fn append_points(encodings: &[[u8; 32]], points: &mut Vec<AffinePoint>) -> b
     all_decoded
 }
 
+/// Returns whether all `encodings` decode.
+#[apply(vectorized)]
+pub fn are_points(encodings: &[[u8; 32]]) -> bool {
+    let mut all_decoded = true;
+    solve_equations(encodings, &mut |_, _, decoded| all_decoded &= decoded == ALL_LANES);
+    all_decoded
+}
+
 /// [`append_points`] with a claimed x-coordinate for each encoding. A group of eight whose claims
 /// are all roots takes no square root. Any other is decoded as usual, and its claims are replaced.
 #[apply(vectorized)]

@@ -5,7 +5,7 @@
 
 pub mod batch;
 mod challenge;
-mod decompress;
+pub mod decompress;
 mod element;
 pub mod individual;
 mod msm;

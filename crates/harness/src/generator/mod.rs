@@ -53,7 +53,7 @@ use crate::{
 
 /// The least time between two rounds of arrivals: the arrivals of one round share a frame.
 const PACING_INTERVAL: Duration = Duration::from_millis(1);
-/// Arrivals between two flushes: 2.5 ms of signing, after which replies get their turn.
+/// Arrivals between two flushes: up to 2.5 ms of work, after which replies get their turn.
 const MAX_ARRIVALS_PER_ROUND: usize = 256;
 /// The open arrivals of one thread: 300 MB, or 40 s of its arrivals. Further arrivals count as
 /// unfinished without being sent.

@@ -115,7 +115,7 @@ impl<S: Store> WalletMachine<S> {
         if queue_length > MAX_QUEUED_PAYMENTS {
             return Err(WalletError::QueueFull(queue_length));
         }
-        new_payments.iter().try_for_each(|payment| payment.check_output())?;
+        Payment::check_outputs(&new_payments)?;
         self.check_repeats(new_payments.iter().copied())?;
         Ok(new_payments)
     }
