@@ -30,7 +30,7 @@ use crate::{
 pub const BACKGROUND_NICENESS: i32 = 5;
 /// The kernel's minimum. A commit wakes the store five times, and each would wait for a busy core.
 const STORE_TIME_SLICE: Duration = Duration::from_micros(100);
-/// Above one step, and below the gateway threads, which wait for the mutex that this thread is handed.
+/// Longer than one step. It is shorter than the gateway threads', because they wait for this thread's mutex.
 pub const STATE_TIME_SLICE: Duration = Duration::from_micros(300);
 /// Below the kernel's default on two or more cores, so that a batch preempts the workers.
 pub const GATEWAY_TIME_SLICE: Duration = Duration::from_micros(700);
