@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from .protocol import OPENING_FEE_MEMO
 from .record import ApplyResult, Intent, Record
 
 WALLET_NAMES = ("gateway", "direct", "payroll", "python", "typescript")
@@ -46,6 +47,10 @@ def count_coverage(record: Record) -> dict[str, int]:
         **{f"{name} replies to an owner": attempts[name, True, True] for name in INTERFACES},
         "wallet refusals": outcomes["insufficient_funds"] + outcomes["key_conflict"],
         "outdated wallet copies": outcomes["needs_restore"],
+        "opening fees": sum(
+            transfer.outputs[-1].memo == OPENING_FEE_MEMO
+            for transfer, _ in filter(None, record.indexed_certificates.values())
+        ),
         "wallet kills": outcomes["killed"],
         **{f"final calls of wallet {name}": paid[name] for name in WALLET_NAMES},
     }

@@ -173,8 +173,10 @@ class Scenario:
     async def run_clients(self) -> None:
         await self.create_wallets()
         clients = self.create_senders()
+        for wallet in self.wallets:
+            (key,) = self.senders.create_keys(1, is_funded=False)
+            clients.append(wallet.make_payments(self.senders, get_address(key)))
         await self.fund_accounts()
-        clients += [wallet.make_payments(self.senders) for wallet in self.wallets]
         clients.append(self.indexer.follow_feed(self.stop))
         for validator in sorted(set(self.record.network.validators) - self.record.liars):
             clients.append(poll_validator(self.client, validator, self.addresses, self.stop))

@@ -78,7 +78,7 @@ class Wallet(ABC):
     async def pay_order(self, order_number: int, key: str, outputs: Sequence[Output]) -> str:
         return await self.call_pay(key, outputs, "final")
 
-    async def make_payments(self, senders: Senders) -> None:
+    async def make_payments(self, senders: Senders, new_payee: bytes) -> None:
         """Pays orders with unique memos, and adds kills, repeats, key reuse and overdrafts."""
         random = senders.random
         for order_number in itertools.count():
@@ -89,6 +89,8 @@ class Wallet(ABC):
                 senders.draw_output()._replace(memo=f"{key} row {row}".encode())
                 for row in range(random.randint(1, self.max_output_count))
             ]
+            if order_number == 0:
+                outputs[0] = outputs[0]._replace(recipient=new_payee)
             if order_number % 5 == 1:
                 overdraft = outputs[0]._replace(amount=self.client.network.supply + 1)
                 await self.call_pay(key, [overdraft], "insufficient_funds")

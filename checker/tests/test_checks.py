@@ -25,7 +25,16 @@ from records import (
 )
 
 from promise_checker.checks import CHECKS, find_violations
-from promise_checker.protocol import Account, Certificate, Output, Slot, Transfer, Vote
+from promise_checker.protocol import (
+    OPENING_FEE,
+    OPENING_FEE_MEMO,
+    Account,
+    Certificate,
+    Output,
+    Slot,
+    Transfer,
+    Vote,
+)
 from promise_checker.record import (
     ApplyResult,
     DirectPayment,
@@ -46,6 +55,8 @@ REFUSED_ATTEMPT, _ = CORRECT.access_attempts
 FIRST_DATE, SECOND_DATE = CORRECT.statement_dates
 OVERDRAFT = Transfer(Slot(ALICE, 1), (Output(MERCHANT, 71),))
 SECOND_FUNDING = FUNDING._replace(slot=Slot(TREASURY, 1))
+FEE = Output(TREASURY, OPENING_FEE, OPENING_FEE_MEMO)
+NEEDLESS_FEE = SECOND_FUNDING._replace(outputs=(*FUNDING.outputs, FEE))
 REFUSAL_OF_INDEX_0, REFUSAL_OF_INDEX_1 = b"\1\0\1", b"\1\1\1"
 
 Changes = dict[str, Any]
@@ -109,7 +120,11 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         add_votes(PURCHASE, 0) | change_intent(Intent.FORGERY),
     ],
     "no_overdraft_settles": [add_certificate(OVERDRAFT)],
-    "only_authorized_transfers_settle": [change_intent(Intent.FORGERY), add_certificate(OVERDRAFT)],
+    "only_authorized_transfers_settle": [
+        change_intent(Intent.FORGERY),
+        add_certificate(OVERDRAFT),
+        add_certificate(NEEDLESS_FEE),
+    ],
     "forged_certificates_are_refused": [
         {"handovers": [Handover(certify_transfer(PURCHASE, [0, 1]), 204)]},
         {"handovers": [Handover(certify_transfer(PURCHASE), 422)]},

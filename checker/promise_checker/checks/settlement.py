@@ -5,7 +5,16 @@ from collections.abc import Iterator
 
 from ..encoding import Domain
 from ..evidence import Evidence
-from ..protocol import Proof, Slot, compute_batch_id, find_proof_error, is_signed
+from ..protocol import (
+    OPENING_FEE,
+    OPENING_FEE_MEMO,
+    Output,
+    Proof,
+    Slot,
+    compute_batch_id,
+    find_proof_error,
+    is_signed,
+)
 from ..record import ApplyResult, Intent
 
 
@@ -83,11 +92,17 @@ def check_only_authorized_transfers_settle(evidence: Evidence) -> Iterator[str]:
     """A certified transfer is one that its owner signed, or holds payments asked of its wallet."""
     calls = [call for call in evidence.record.wallet_calls if call.expected_outcome == "final"]
     requested = {(call.sender, output) for call in calls for output in call.outputs}
+    # Only the treasury's wallet pays several recipients at once, and it owes no fee.
+    fee = Output(evidence.record.treasury, OPENING_FEE, OPENING_FEE_MEMO)
+    funded = {output.recipient for call in calls[:1] for output in call.outputs}
     for slot, transfer in evidence.final_transfers.items():
+        payments = transfer.outputs
+        if payments[1:] == (fee,) and payments[0].recipient not in funded:
+            payments = payments[:1]
         if signing := evidence.record.signings.get(transfer):
             if signing.intent == Intent.FORGERY:
                 yield f"a forgery is final in {slot}"
-        elif any((slot.sender, output) not in requested for output in transfer.outputs):
+        elif any((slot.sender, output) not in requested for output in payments):
             yield f"nobody requested the transfer that is final in {slot}"
 
 
