@@ -19,6 +19,7 @@ impl Generator<'_> {
         let indexes = (start..batch.transfers.len()).step_by(self.choose_index(2) + 1).collect();
         let mut partial = PartialBatch::new(&batch, &build_tree(&batch), indexes);
         match self.choose_index(16) {
+            10..13 => partial.endorsements = self.generate_votes(&build_tree(&batch)),
             13 => partial.leaf_count = self.generate_integer() as u16,
             14 => partial.indexes = self.generate_indexes(batch.transfers.len()),
             15 => partial.cover.push([0; 32]),
@@ -123,6 +124,10 @@ impl Generator<'_> {
                 Operation::Submit { transfer, notify_spendable: self.choose_rarely(2) }
             }
             4 => Operation::Read { address, min_sequence: sequence },
+            5 if self.choose_rarely(2) => Operation::ReadSignedBatch(ReadRequest {
+                nonce: [0; 16],
+                addresses: vec![address; 2],
+            }),
             5 => Operation::ReadSigned { address, sequence, nonce: [0; 16] },
             6 => {
                 Operation::QuerySlot { slot, proof: self.generate_slot_proof(slot), nonce: [0; 16] }

@@ -2,8 +2,8 @@
 
 use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
-    Amount, BatchTree, CertificateFile, Memo, Output, Randomness, Record, Seed, Sequence,
-    SignedTransfer, Slot, Transfer, TransferError, access::TransferProof, codec, compact,
+    Amount, BatchTree, CertificateFile, IncarnationVector, Memo, Output, Randomness, Record, Seed,
+    Sequence, SignedTransfer, Slot, Transfer, TransferError, access::TransferProof, codec, compact,
     evidence::Acceptance, testing::TestNetwork,
 };
 
@@ -112,4 +112,18 @@ fn nonce_needs_one_output_and_seed_needs_several() {
 #[test]
 fn transfer_is_one_word_larger_than_its_slot_and_output() {
     assert_eq!(size_of::<Transfer>(), size_of::<Slot>() + size_of::<Output>() + 8);
+}
+
+/// `journal/future-encodings.md` relies on no stored data having these values.
+#[test]
+fn values_for_future_encodings_are_rejected() {
+    let mut bytes = codec::encode(&sign_transfer(&TestNetwork::new(4, &[]), 1, None));
+    for kind in [0, 2, 3, 0x80, 0x81] {
+        bytes[0] = kind;
+        assert_eq!(codec::decode::<SignedTransfer>(&bytes).is_ok(), kind == 0);
+    }
+    for incarnation in [0, 1] {
+        let view = codec::decode::<IncarnationVector>(&[1, 7, incarnation, 0, 0, 0]);
+        assert_eq!(view.is_ok(), incarnation > 0);
+    }
 }
