@@ -13,6 +13,7 @@ use std::{
 };
 
 use quorumpay_harness::cluster::{Ports, fetch_page, spawn_child, sum_metric};
+use quorumpay_protocol::{AddressPrefix, testing::TestNetwork};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use toml::Table;
@@ -141,9 +142,11 @@ impl Deployment {
     pub fn build_network(&self, output_directory: &str) -> Value {
         let descriptors =
             String::from_iter((0..HOST_COUNT).map(|host| format!(" host{host}.descriptor")));
+        let fee_account =
+            AddressPrefix::new("qp").unwrap().format_address(&TestNetwork::derive_address(0));
         self.shell.run_command(&format!(
             "genesis build --network-name example --address-prefix qp --balances balances.csv \
-             --output-directory {output_directory}{descriptors}"
+             --fee-account {fee_account} --output-directory {output_directory}{descriptors}"
         ))
     }
 
