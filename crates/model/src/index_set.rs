@@ -19,6 +19,10 @@ impl IndexSet {
         self.0.count_ones() as usize
     }
 
+    pub fn is_superset(self, other: Self) -> bool {
+        self.union(other) == self
+    }
+
     pub fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }

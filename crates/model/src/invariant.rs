@@ -15,3 +15,7 @@ pub const CONVERGENCE: &str = "the accounts depend only on the set of delivered 
 pub const REPLAY: &str = "the checkpoint and the archive reproduce the accounts";
 
 pub const CHECKPOINT_ORDER: &str = "one of two certified checkpoints includes the other";
+
+pub const NO_LOSS: &str = "an installation keeps every applied transfer";
+pub const COMPLETE_REPORT: &str =
+    "a complete report gives its subject every transfer of the reporter";

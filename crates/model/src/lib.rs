@@ -1,7 +1,7 @@
 //! Explicit-state models of the protocol, checked with [`stateright`]. The crate root models voting
-//! and disk-loss recovery for one slot, [`ledger`] the apply rules, and [`checkpoint`] the signing of
-//! checkpoints. Releases and signer changes are designs that the product does not implement
-//! (journal/release-model.md).
+//! and disk-loss recovery for one slot, [`ledger`] the apply rules, [`checkpoint`] the signing of
+//! checkpoints, and [`pruning`] their use. Releases and signer changes are designs that the product does
+//! not implement (journal/release-model.md).
 //!
 //! A dishonest owner has signed the transfers and releases of a [`Scenario`] for one slot. The
 //! adversary controls the owner, every client and relay, and f validators, and chooses when honest
@@ -51,6 +51,7 @@ pub mod invariant;
 pub mod ledger;
 mod operation;
 mod protocol;
+pub mod pruning;
 mod scenario;
 mod search;
 mod state;

@@ -9,6 +9,7 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 use quorumpay_model::checkpoint::{SigningModel, check_signing};
 use quorumpay_model::ledger::{self, LedgerModel, check_ledger};
+use quorumpay_model::pruning::{PruningModel, check_pruning};
 use quorumpay_model::{Config, ConfigError, Outcome, Protocol, Scenario, Search, check_model};
 
 /// Checks that conflicting requests for one slot are never both certified, across disk losses.
@@ -37,6 +38,8 @@ enum Command {
     Ledger(ledger::Config),
     /// Checks that one of two certified checkpoints includes the other, across disk losses.
     Checkpoint(SigningModel),
+    /// Checks that pruning and installing checkpoints hide no transfer from a recovery.
+    Pruning(PruningModel),
 }
 
 fn main() -> ExitCode {
@@ -53,6 +56,9 @@ fn run_check(arguments: Arguments) -> Result<ExitCode, ConfigError> {
         }
         Some(Command::Checkpoint(model)) => {
             print_outcome(check_signing(model, search, thread_count), start_time)
+        }
+        Some(Command::Pruning(model)) => {
+            print_outcome(check_pruning(model, search, thread_count), start_time)
         }
         None => {
             let protocol = Protocol::with_scenario(config, scenario)?;
