@@ -7,7 +7,7 @@
 //! The validator also checks each reporter's record ids, and names those that it lacks. They go to
 //! an [`ArchiveFollower`] apart from that of catch-up, whose cursors may be past them already.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_follower::{ApplyBatch, ArchiveFollower, Chunk, Effect, FollowerConfig};
@@ -88,6 +88,26 @@ impl RecoveryClient {
 
     pub(crate) fn has_damage(&self) -> bool {
         self.task == Some(RecoveryTask::Repair)
+    }
+
+    /// Says whom the start-up check or the recovery waits for, and for what.
+    pub(crate) fn describe_wait<K>(&self, context: &Context<K>) -> String {
+        let mut peers_by_subject: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for peer in context.iter_peers() {
+            let subject = match self.find_step(peer) {
+                None => continue,
+                Some(_) if !context.is_connected(peer) => "a connection",
+                Some(Step::Attestation) => "an attestation",
+                Some(Step::Page { .. }) if self.needs_checkpoint() => "a report or its checkpoint",
+                Some(Step::Page { .. }) => "a report",
+                Some(Step::Chain { .. }) => "reported records",
+            };
+            peers_by_subject.entry(subject).or_default().push(peer.0);
+        }
+        let parts = peers_by_subject
+            .iter()
+            .map(|(subject, peers)| format!("{subject} from validators {peers:?}"));
+        Vec::from_iter(parts).join(", ")
     }
 
     /// Returns whether a report names a checkpoint that the recovering validator lacks.

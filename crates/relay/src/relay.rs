@@ -147,6 +147,11 @@ impl Relay {
         self.context.is_connected(self.context.own_validator) && self.recovery.is_validator_active()
     }
 
+    /// Says what the own validator needs from which peers to become active, or is empty.
+    pub fn describe_recovery_wait(&self) -> String {
+        self.recovery.describe_wait(&self.context)
+    }
+
     /// Returns the number of validators whose recent status says that they vote.
     pub fn get_active_count(&self) -> usize {
         self.resolver.driver.get_active_validators(self.context.timer.now).len()

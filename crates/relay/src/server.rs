@@ -179,9 +179,12 @@ fn update_readiness(
             ))
         }
         _ if relay.is_validator_active() => readiness.set_ready(),
-        None => {
-            readiness.set_not_ready("the validator is starting or recovering, or has a duplicate")
-        }
+        None => readiness.set_not_ready(match relay.describe_recovery_wait() {
+            wait if wait.is_empty() => {
+                "the validator is starting or recovering, or has a duplicate".into()
+            }
+            wait => format!("the validator is starting or recovering, and waits for {wait}"),
+        }),
         Some(error) => report_failure(format!(
             "the validator is down, or `validator` or `validator_endpoint` is wrong: {error}"
         )),

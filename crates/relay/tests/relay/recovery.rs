@@ -149,3 +149,36 @@ fn every_validator_is_wiped_in_turn() {
     }
     cluster.wait_until_applied(SECOND, 0..4, 40);
 }
+
+#[test]
+fn stalled_recovery_names_the_peers_that_it_waits_for_and_keeps_its_adopted_pages() {
+    let mut cluster = Cluster::start(4);
+    cluster.nodes[1].settings.report_page_length = 1;
+    cluster.stop_validator(1);
+    cluster.start_validator(1);
+    cluster.run_for(Duration::from_millis(200));
+    (0..3).for_each(|index| drop(cluster.stop_relay(index)));
+    cluster.lock_transfers(
+        1..2,
+        &[1, 2].map(|sender| cluster.test.sign_transfer(sender, 0, &[(0, 1)])),
+    );
+    cluster.apply_records(1..2, &cluster.build_records(3, 0..1, 1));
+    cluster.nodes[1].interceptor = Some(Box::new(|request, response| {
+        (!matches!(request, Request::ListRecords { .. })).then_some(response)
+    }));
+    cluster.nodes[2].interceptor = Some(Box::new(|request, response| {
+        (!matches!(request, Request::Report { .. })).then_some(response)
+    }));
+    cluster.stop_validator(3);
+    cluster.nodes[3].data.wipe();
+    cluster.start_validator(3);
+    cluster.run_for(Duration::from_secs(25));
+
+    let expected = "a report from validators [2], reported records from validators [1]";
+    assert_eq!(cluster.get_relay(3).describe_recovery_wait(), expected);
+    let starts = cluster.requests.iter().filter_map(|sent| match sent.request {
+        Request::Report { start, .. } if sent.validator == 1 => Some(start),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(starts), [0, 2, 2, 2]);
+}

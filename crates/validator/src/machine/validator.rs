@@ -532,6 +532,7 @@ impl Validator {
 
     /// Drops the queries of a closed connection. Its batches and certificates still take effect.
     fn drop_queries(&mut self, connection: ConnectionId) {
+        self.report_server.remove_connection(connection);
         let admission = &mut self.context.outbox.admission;
         if !admission.has_permits(connection) {
             return;
@@ -551,7 +552,6 @@ impl Validator {
     fn run_housekeeping(&mut self) {
         let now = self.context.now;
         self.context.outbox.admission.expire_penalties(now);
-        self.report_server.expire_cutoffs(now);
         self.account_finder.publish_accounts(self.context.ledger.get_accounts());
         let ledger = &mut self.context.ledger;
         let has_backlog = !self.is_disk_full && ledger.archive_old_locks(now);

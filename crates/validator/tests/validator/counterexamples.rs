@@ -325,7 +325,8 @@ fn report_omits_locks_that_follow_its_first_page() {
     let announcement = cluster.wipe_and_announce(0, &[1]);
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
     cluster.collect_votes(&[2], &late);
-    cluster.now += quorumpay_validator::MAX_RECENT_LOCK_AGE;
+    // The subject catches up for a minute between two pages.
+    cluster.now += 12 * quorumpay_validator::MAX_RECENT_LOCK_AGE;
     cluster.collect_votes(&[2], &recent);
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
 

@@ -37,6 +37,9 @@ pub(super) struct Report {
 /// A page that needs the reporter's archive: the last one, or one with locks that are not yet
 /// next or funded here.
 struct CatchUp {
+    page_start: u32,
+    /// `reported_end` before this page.
+    previous_end: ArchivePosition,
     target: ArchiveCursor,
     locks: Vec<SignedTransfer>,
     missing: IndexSet,
@@ -76,13 +79,14 @@ impl Report {
         }
     }
 
-    /// Requests the pages again if the archive position of one seems unreachable: its signer may have
+    /// Requests a page again if its archive position seems unreachable: its signer may have
     /// been faulty then, and be correct now. The next page's chain hash confirms `applied_prefix`.
     pub fn restart_if_stalled(&mut self, now: Duration) {
-        if let Some(CatchUp { progress_time, .. }) = self.catch_up
+        if let Some(CatchUp { page_start, previous_end, progress_time, .. }) = self.catch_up
             && now.abs_diff(progress_time) >= CATCH_UP_TIMEOUT
         {
-            *self = Self { applied_prefix: self.applied_prefix, ..Self::default() };
+            (self.next_page, self.reported_end, self.catch_up) =
+                (Some(page_start), previous_end, None);
         }
     }
 
@@ -126,6 +130,8 @@ impl Report {
         self.next_page = page.next;
         if page.next.is_none() || !locks.is_empty() {
             self.catch_up = Some(CatchUp {
+                page_start: page.start,
+                previous_end,
                 target: page.archive,
                 locks,
                 missing: IndexSet::default(),

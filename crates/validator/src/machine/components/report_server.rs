@@ -1,6 +1,6 @@
 //! Reports this validator's locks and archive position to one that recovers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use quorumpay_ledger::{AccountIndex, CoveredPrefix};
 use quorumpay_protocol::{
@@ -16,16 +16,12 @@ use crate::machine::{
     admission::AdmissionPermit, client::ConnectionId, context::Context, work::pages::build_view,
 };
 
-/// How long a cutoff is kept after a page. A later one is always safe.
-const CUTOFF_LIFETIME: Duration = Duration::from_secs(10);
-
 /// The log position whose locks all pages of one report list. A later lock was voted for with the
 /// subject's new incarnation in view, so no forgotten vote can join that vote. Without the cutoff,
 /// senders that lock slots faster than the pages advance would keep a recovery from ending.
 struct Cutoff {
     scope: CutoffScope,
     log_position: LogPosition,
-    expires_at: Duration,
 }
 
 /// A cutoff applies only while all of these are unchanged.
@@ -39,7 +35,8 @@ struct CutoffScope {
 
 pub(crate) struct ReportServer {
     page_length: usize,
-    /// Any delegate may request a report, so each connection has its own, which no other can move.
+    /// Any delegate may request a report, so each connection has its own, which no other can move. It
+    /// lasts as long as the connection, because a catch-up of any length may lie between two pages.
     cutoffs: BTreeMap<ConnectionId, Cutoff>,
 }
 
@@ -121,8 +118,8 @@ impl ReportServer {
         });
     }
 
-    pub fn expire_cutoffs(&mut self, now: Duration) {
-        self.cutoffs.retain(|_, cutoff| now < cutoff.expires_at);
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.cutoffs.remove(&connection);
     }
 
     fn choose_cutoff(
@@ -140,8 +137,7 @@ impl ReportServer {
         let current = self.cutoffs.get(&connection).filter(|cutoff| cutoff.scope == scope);
         let log_position =
             current.map_or(context.ledger.get_log().get_position(), |cutoff| cutoff.log_position);
-        let expires_at = context.now + CUTOFF_LIFETIME;
-        self.cutoffs.insert(connection, Cutoff { scope, log_position, expires_at });
+        self.cutoffs.insert(connection, Cutoff { scope, log_position });
         log_position
     }
 }
