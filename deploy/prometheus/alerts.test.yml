@@ -80,6 +80,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: quorumpay_validator_archive_required_bytes{instance="a"}
+        values: 0+2x60
+      - series: quorumpay_validator_archive_limit_bytes{instance="a"}
+        values: 100x60
+    alert_rule_test:
+      - {alertname: QuorumPayArchiveNotPrunable, eval_time: 30m}
+      - alertname: QuorumPayArchiveNotPrunable
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: Over half of archive_limit_bytes waits for a checkpoint, an exporter or an indexer.
+
+  - interval: 1m
+    input_series:
       - series: quorumpay_validator_commit_seconds_bucket{instance="bad",le="0.005"}
         values: 0+90x60
       - series: quorumpay_validator_commit_seconds_bucket{instance="bad",le="0.05"}

@@ -47,6 +47,13 @@ groups:
         annotations:
           summary: At the present rate, a disk is full within a day.
 
+      - alert: QuorumPayArchiveNotPrunable
+        expr: quorumpay_validator_archive_required_bytes > quorumpay_validator_archive_limit_bytes / 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over half of archive_limit_bytes waits for a checkpoint, an exporter or an indexer.
+
       - alert: QuorumPayCheckpointOverdue
         expr: quorumpay_validator_checkpoint_overdue_seconds > 3600 and increase(quorumpay_validator_applied_transfers_total[1h]) > 0
         labels: {severity: warning}

@@ -180,3 +180,23 @@ fn power_loss_at_any_step_of_pruning_leaves_a_suffix() {
         assert_eq!(has_first_file, start == 0);
     }
 }
+
+#[test]
+fn archive_of_an_earlier_release_with_one_index_for_several_data_files_grows_and_is_pruned() {
+    let fixture = Fixture::new(1);
+    let (_, payloads) = create_segments(&fixture);
+    let mut image = fixture.data.save_image();
+    for first_entry in [3, 6, 9] {
+        let index = image.remove(&format!("archive.a.index.{first_entry:012}")).unwrap();
+        image.get_mut("archive.a.index").unwrap().extend(&index[96..]);
+    }
+    fixture.data.load_image(&image);
+
+    let mut archive = open_archive(&fixture, 11).unwrap();
+    append_payloads(&mut archive, &payloads[..3]).unwrap();
+    let reader = open_archive(&fixture, 14).unwrap().get_reader();
+    assert_eq!(read_suffix(&reader), [&payloads[..11], &payloads[..3]].concat());
+    assert_eq!([11, 12].map(|end| reader.prune(end, 1).unwrap()), [false, true]);
+    assert_eq!(read_suffix(&open_archive(&fixture, 14).unwrap().get_reader()), payloads[1..3]);
+    assert_eq!(fixture.data.list_files().unwrap().len(), 3);
+}
