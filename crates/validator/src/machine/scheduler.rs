@@ -19,7 +19,7 @@ use super::{
     },
 };
 
-/// The cost of one step of a task that handles one record per step, in the unit of a permit's cost.
+/// The cost of one step of a task that handles one record or some proofs per step, in the unit of a permit's cost.
 const RECORD_STEP_COST: usize = 64 << 10;
 
 /// The virtual time of one housekeeping step: the batches of 2,000 transfers from listed gateways, which
@@ -78,7 +78,11 @@ impl Task {
 
     fn get_step_cost(&self) -> usize {
         let cost = self.get_permit().cost;
-        if matches!(self, Self::Apply(_)) { cost.min(RECORD_STEP_COST) } else { cost }
+        if matches!(self, Self::Apply(_) | Self::StoreProofs(..)) {
+            cost.min(RECORD_STEP_COST)
+        } else {
+            cost
+        }
     }
 
     /// Records wait in the queue while a job verifies them, so that they apply in order, and

@@ -342,7 +342,11 @@ impl Validator {
             Task::FilterLocks { permit, start, slots, includes_proven } => {
                 filter_locks(context, &self.archive_server, permit, start, &slots, includes_proven)
             }
-            Task::StoreProofs(permit, proofs) => store_proofs(context, permit, proofs),
+            Task::StoreProofs(permit, proofs) => {
+                if let Some(rest) = store_proofs(context, permit, proofs) {
+                    self.scheduler.push_front(rest);
+                }
+            }
             Task::AdoptPage(permit, page) => recovery.adopt_page(context, permit, page),
         }
     }

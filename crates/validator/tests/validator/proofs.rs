@@ -52,3 +52,15 @@ fn proof_for_a_locked_slot_keeps_the_signature_of_the_lock() {
     cluster.pass_start_up_check(0);
     assert_eq!(query_proof(&mut cluster, &a), expected);
 }
+
+#[test]
+fn proofs_that_take_several_steps_are_all_durable_at_the_reply() {
+    const PROOF_COUNT: usize = 300;
+    let mut cluster = Cluster::start(4, PROOF_COUNT);
+    let proofs = (0..PROOF_COUNT).map(|sender| {
+        EquivocationProof([1, 2].map(|amount| cluster.sign_transfer(sender, amount)))
+    });
+    assert_eq!(cluster.send_request(0, Request::SubmitProofs(proofs.collect())), Response::Done);
+    cluster.restart_node(0);
+    assert_eq!(cluster.get_status(0).proof_count, PROOF_COUNT as u64);
+}

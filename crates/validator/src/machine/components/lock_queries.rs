@@ -14,6 +14,9 @@ use crate::machine::{
     work::proofs::verify_proofs,
 };
 
+/// About 0.2 ms of work. A relay submits the proofs of up to a second to all validators at once.
+const PROOFS_PER_STEP: usize = 128;
+
 /// Returns the part of a job that verifies a public client's proofs. The request policy has checked
 /// that each of its queries has one.
 pub(super) fn create_proof_check(
@@ -125,13 +128,18 @@ pub(crate) fn submit_proofs(
     );
 }
 
+/// Stores some of `proofs`, and returns the task for the others.
 pub(crate) fn store_proofs(
     context: &mut Context,
     permit: AdmissionPermit,
-    proofs: Vec<Vec<SignedTransfer>>,
-) {
-    for transfers in proofs {
+    mut proofs: Vec<Vec<SignedTransfer>>,
+) -> Option<Task> {
+    for transfers in proofs.drain(..proofs.len().min(PROOFS_PER_STEP)) {
         context.ledger.store_proof(transfers);
     }
+    if !proofs.is_empty() {
+        return Some(Task::StoreProofs(permit, proofs));
+    }
     context.outbox.queue_reply_after_commit(permit, Response::Done);
+    None
 }
