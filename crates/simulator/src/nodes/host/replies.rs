@@ -29,8 +29,12 @@ impl Host {
         // The last request that the reply can answer, or else the last one.
         let request =
             requests.into_iter().flatten().max_by_key(|request| match &reply.response.body {
-                Response::Vote(reply) => has_accepted_leaves(request, &reply.vote),
-                _ => true,
+                // The full batch follows a rejection of its prefixed form, whose duplicate may arrive later.
+                Response::Vote(reply) => (
+                    has_accepted_leaves(request, &reply.vote),
+                    !matches!(request, Request::PrefixedVote(_)),
+                ),
+                _ => (true, true),
             });
         if let (Some(Request::PartialVote(partial)), Response::Vote(_)) =
             (request, &reply.response.body)
