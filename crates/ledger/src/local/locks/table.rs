@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The outputs of the locks that one call archives: about a quarter of a millisecond of work.
-const MAX_ARCHIVED_OUTPUTS: usize = 512;
+const MAX_ARCHIVED_OUTPUTS: usize = 256;
 
 /// Its methods take the accounts, because the annotations of their rows are this table's index.
 pub struct LockTable {
