@@ -67,7 +67,7 @@ pub struct Config {
     pub worker_threads: Option<usize>,
     /// The log size between two snapshots. The default grows with the number of accounts.
     pub snapshot_interval_bytes: Option<NonZero<u64>>,
-    /// The time between two checkpoints. The default is 600. A value below 60 also shortens the turns, and
+    /// The time between two checkpoints. The default is 300. A value below 60 also shortens the turns, and
     /// so must be the same at all validators.
     pub checkpoint_interval_s: Option<NonZero<u64>>,
     /// The validator stops voting and applying while a disk has less free space than this.

@@ -16,8 +16,8 @@ const SNAPSHOT_INTERVAL_BYTES_PER_ACCOUNT: u64 = 16;
 /// of the highest write rate, which is longer than the time between two checks.
 const DEFAULT_MIN_FREE_BYTES: u64 = 256 << 20;
 /// A validator with an empty disk replays up to this much history, which at 200,000 transfers per second
-/// takes about a minute. Checkpoints of 40 million accounts then write 3 MB/s on average.
-const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(600);
+/// takes about 45 s. Checkpoints of 40 million accounts then write 5 MB/s on average.
+const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(300);
 /// A small state is then read once an hour, and a large one continuously.
 const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_hours(1);
 

@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use quorumpay_protocol::ValidatorIndex;
 
-/// The part of a turn that does not depend on the number of accounts: the publishing delay, and twice
-/// that for clock errors and round trips.
-const MAX_FIXED_DURATION: Duration = Duration::from_secs(30);
-/// A cut must include what each signer had applied at the start of the turn. A relay takes 2 s to list
-/// 39 peers, and the rest tolerates clock errors.
-const MAX_PUBLISHING_DELAY: Duration = Duration::from_secs(10);
+/// The part of a turn that is not computing. Its first third passes before publishing, because a cut must
+/// include what each signer had applied at the start, and a relay takes 2 s to list 39 peers. The rest is
+/// for clock errors and round trips.
+const MAX_MARGIN: Duration = Duration::from_secs(30);
 /// A row of 45 bytes takes 1.4 µs at the paced write rate, and copying and sorting it 0.3 µs.
 const DURATION_PER_ACCOUNT: Duration = Duration::from_nanos(2500);
 /// The last turn of each cycle allows [`LONG_TURN_FACTOR`] times as long for each account.
@@ -46,7 +44,8 @@ impl Turn {
         let group_count = (account_count / u64::from(ACCOUNT_GROUP_SIZE)) as u32;
         let group_count = group_count.next_multiple_of(group_count.next_power_of_two().div_ceil(8));
         let computing_duration = DURATION_PER_ACCOUNT * ACCOUNT_GROUP_SIZE * group_count;
-        let duration = (interval / 2).min(MAX_FIXED_DURATION) + computing_duration;
+        let margin = (interval / 2 + computing_duration).min(MAX_MARGIN);
+        let duration = margin + computing_duration;
         let (time_ms, duration_ms) =
             (unix_time.as_millis() as u64, duration.as_millis().max(1) as u64);
         let extension_ms = computing_duration.as_millis() as u64 * (LONG_TURN_FACTOR - 1);
@@ -56,13 +55,7 @@ impl Turn {
         let [start, end] = [number, number + 1].map(|number| {
             Duration::from_millis(number * duration_ms + number / TURNS_PER_CYCLE * extension_ms)
         });
-        Self {
-            number,
-            validator_count,
-            start,
-            publishing_time: start + (duration / 3).min(MAX_PUBLISHING_DELAY),
-            end,
-        }
+        Self { number, validator_count, start, publishing_time: start + margin / 3, end }
     }
 
     pub fn get_publisher(&self, skipped_count: usize) -> ValidatorIndex {
@@ -115,10 +108,10 @@ mod tests {
 
     #[test]
     fn every_validator_starts_an_interval_within_a_day() {
-        let interval = Duration::from_mins(10);
+        let interval = Duration::from_mins(5);
         for validator_count in [4, 10, 40] {
             let turns =
-                (0..144).map(|number| Turn::new(interval * number, interval, 1, validator_count));
+                (0..288).map(|number| Turn::new(interval * number, interval, 1, validator_count));
             let publishers =
                 std::collections::BTreeSet::from_iter(turns.map(|turn| turn.get_publisher(0)));
             assert_eq!(publishers.len(), validator_count);
