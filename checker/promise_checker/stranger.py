@@ -20,10 +20,10 @@ QUERY_LIFETIME_S = 600
 SECONDS_PER_DAY = 86_400
 FIRST_POSITION = encode_list([bytes(8)])
 DELEGATE_REQUESTS = {
-    "ListRecords": b"\x07" + bytes(8) + encode_integer(100, 2),
+    "ListRecords": b"\x07" + bytes(8) + encode_integer(100, 2) + bytes(8),
     "FetchRecords": b"\x08" + FIRST_POSITION,
     "ListLocks": b"\x09" + bytes(8 + 1),
-    "Report": b"\x0c" + bytes(1 + 16) + encode_list([]) + bytes(4),
+    "Report": b"\x0c" + bytes(1 + 16) + encode_list([]) + bytes(4 + 8),
     "Audit": b"\x0f" + bytes(4 + 8) + b"\x01\x00",
     "FetchCompactRecords": b"\x11" + FIRST_POSITION,
     "GetDelegation": b"\x14" + bytes(32),
