@@ -33,8 +33,8 @@ take turns every 250 ms, for 2 to 4 s each. Every cell has three runs, and every
 One thread for everything (`worker_threads = 0`) was saturated: 5.80 µs against 7.13, and a p97.5 of 43 ms against 6.8, in one run.
 
 [An earlier entry](validator-threads.md) rejected the mutex because threads of low priority would hold it. They now send their events to the state
-thread instead. A gateway thread verifies together the batches and the certificates that have arrived together; the certificates' part was
-not measured alone. It passes a job to a worker at 768 transfers. With synchronized gateways, the former 256 cost 7.29, 6.88, 6.58 µs against
+thread instead. A gateway thread verifies together the batches and the certificates that have arrived together.
+It passes a job to a worker at 768 transfers. With synchronized gateways, the former 256 cost 7.29, 6.88, 6.58 µs against
 6.92, 6.66, 6.51.
 
 ## The trade-off between CPU time and latency
@@ -59,6 +59,7 @@ waiting at the gateway. `worker_threads = 2` selects one gateway thread.
 | change | measure | without | with | kept |
 | --- | --- | --- | --- | --- |
 | No hints computed for unhinted batches; inlined loads in SHA-256 | µs, batches of 167 | 8.10, 8.16, 7.70 | 7.88, 8.08, 7.62 | yes |
+| Certificates verified together | µs, synchronized batches of 167 | 7.20, 7.40, 7.48 | 7.18, 7.54, 7.30 | yes, for many gateways, which were not measured |
 | One codegen unit in five crates | µs | 7.04, 7.12, 7.07 | 6.88, 7.10, 6.71 | yes |
 | Time slices of 0.1, 0.3 and 0.7 ms for the store, state and gateway threads | mixed p50, ms | 11.2, 9.2, 7.9 | 10.8, 8.6, 7.0 | yes |
 | The store's slice alone | | | 10.7, 9.7, 7.3 | |
@@ -80,13 +81,22 @@ waiting at the gateway. `worker_threads = 2` selects one gateway thread.
 | | vote p50; p97.5, ms | 5.1, 5.4, 5.0; 10.5, 11.2, 10.4 | 3.9, 4.1, 3.9; 8.6, 9.4, 8.2 |
 | With 5,000 direct votes/s | µs per direct vote, on the threads that serve it | 45, 49, 45 | 46, 45, 45 |
 | With 50,000 offered | vote p50; p97.5 | 9.7, 9.7, 9.5; 23, 23, 24 | 7.6, 7.0, 7.0; 21, 22, 18 |
-| Mixed, at 280,000 transfers/s | | 15.6, 11.5, 13.2; 38, 47, 58 | 14.0, 9.1, 10.6; 41, 23, 40 |
+| `worker_threads = 0`, one core, 120,000/s | µs per transfer; p97.5 | 6.39, 7.07, 7.14; 15, 16, 19 | 6.40, 6.91, 6.90; 14, 15, 14 |
+| Mixed, at 280,000 transfers/s | vote p50; p97.5 | 15.6, 11.5, 13.2; 38, 47, 58 | 14.0, 9.1, 10.6; 41, 23, 40 |
 | Mixed, at 190,000 on two saturated cores | | 18.6, 18.4, 18.2; 251, 214, 56 | 14.0, 17.5, 16.5; 289, 228, 71 |
 
 **The CPU time is 0.87 to 0.89 times the earlier one, which misses the goal.** A direct vote costs the same as before; its signature alone
 takes 10 µs. **A saturated validator's tail is no better.** At 280,000 transfers/s the new threads without the time slices had a p97.5 of 50, 54, 44
 against 23, 27, 33 in one series, and of 45, 24, 27 against 38, 47, 58 in another. That difference was not traced. Passing all of a backlog to the workers
 did not help on two cores: 349, 281, 49.
+
+`equivocation` also ran with real processes on the same machine: 4 validators, 2 gateways, 2 million accounts, 10,000 payments/s and the whole attack.
+The newer build has other changes too. Its first pair of runs lost the most CPU time to the host.
+
+| honest p99, ms | with the attack | without | ratio |
+| --- | --- | --- | --- |
+| `0d501ab` | 15.8, 12.4, 14.2 | 10.3, 11.0, 11.6 | 1.53, 1.13, 1.23 |
+| With the new threads | 15.5, 11.0, 11.4 | 13.9, 10.3, 10.6 | 1.11, 1.07, 1.07 |
 
 What remains is the senders' signatures at 40%, the store at 19%, the ledger at 10%, and certificates and hashing at 5% each. Half the earlier cost is
 about what the signatures and the commits alone take, so it needs larger batches or hints.
