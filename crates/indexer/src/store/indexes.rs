@@ -2,17 +2,14 @@
 
 use std::path::Path;
 
-use fjall::{
-    Database, Keyspace, KeyspaceCreateOptions, PersistMode,
-    config::{FilterPolicy, PartitioningPolicy, PinningPolicy},
-};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::FilterPolicy};
 use quorumpay_crypto::HashBatch;
 use quorumpay_protocol::{Address, Slot, codec, recovery::ArchiveCursor};
 
 use super::{
     Position, Result,
     log::LogEntry,
-    options::ExpiryFilter,
+    options::{ExpiryFilter, get_paged_options},
     read_value,
     table::{Key, Table},
 };
@@ -53,18 +50,11 @@ impl Indexes {
         let salt = read_value(&metadata, SALT_KEY)?.unwrap_or_else(rand::random::<[u8; 16]>);
         metadata.insert(SALT_KEY, salt)?;
         database.persist(PersistMode::SyncAll)?;
-        // The filters of the first three levels, about 130 MB, stay in memory whole. Deeper ones are
-        // paged through the cache in partitions, so that memory does not grow with the history.
-        let options = KeyspaceCreateOptions::default()
-            .filter_block_partitioning_policy(PartitioningPolicy::new([false, false, false, true]))
-            .filter_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
-            .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-            .index_block_pinning_policy(PinningPolicy::new([true, false]));
         // Only duplicate detection looks up absent keys at a high rate.
-        let unfiltered = options.clone().filter_policy(FilterPolicy::disabled());
+        let unfiltered = get_paged_options().filter_policy(FilterPolicy::disabled());
         Ok(Self {
             ids: Table::new(database.keyspace("ids", || unfiltered.clone())?),
-            debits: Table::new(database.keyspace("debits", || options)?),
+            debits: Table::new(database.keyspace("debits", get_paged_options)?),
             credits: Table::new(database.keyspace("credits", || unfiltered)?),
             database,
             metadata,

@@ -21,6 +21,7 @@ use super::Position;
 
 /// Pages every filter and block index through the cache. A table that is pinned at its creation stays
 /// pinned when a compaction moves it down unchanged, as happens to every table with ascending keys.
+/// A whole filter can exceed a shard of the cache, and is then read again for each lookup.
 pub fn get_paged_options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
         .filter_block_partitioning_policy(PartitioningPolicy::all(true))
