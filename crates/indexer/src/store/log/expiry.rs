@@ -1,18 +1,21 @@
 //! Deletes the oldest records. Their age counts from their arrival, which periodic marks record: a
 //! source could otherwise make a sender's later transfer expire before an earlier one has arrived.
 
-use fjall::PersistMode;
-use foldhash::HashMap;
-use quorumpay_protocol::{Address, codec};
+use quorumpay_protocol::{Address, ChainHash, Sequence, codec};
 use rayon::prelude::*;
 
-use super::{
-    AccountGap, CHUNK_LENGTH, LogEntry, Position, RecordLog, Result, START_KEY, build_chunk_key,
-    iter_segments,
-};
+use super::{Position, RecordLog, Result, START_KEY};
 
-/// Queries wait while one step is written, which takes up to two inserts for each payment.
-const STEP_PAYMENTS: usize = 8192;
+/// One step then needs 70 MB, and writes a run of up to 40 MB.
+const STEP_PAYMENTS: usize = 1 << 18;
+const DELETED_COUNT_KEY: &str = "deleted";
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum ExpiredEntry {
+    Debit(Sequence),
+    /// With the index of its record in the step.
+    Credit(usize),
+}
 
 impl RecordLog {
     /// Records that the first `record_count` records had arrived at `time_ms`.
@@ -31,63 +34,81 @@ impl RecordLog {
         Ok(record_count)
     }
 
-    /// Durably deletes some records before record `end`, and adds their payments to the accounts'
-    /// gaps in the same atomic write. Returns whether it deleted any. Only one thread changes gaps.
+    /// Expires some records before record `end`, and returns whether there were any. Only one thread
+    /// changes gaps.
+    ///
+    /// The new gaps and the new start form one sorted run, which is atomic and durable. Unlike inserts,
+    /// writing it delays neither commits nor queries.
     pub fn expire_records(&self, end: u64) -> Result<bool> {
-        let (mut start, mut batch) = (*self.start.read(), self.database.batch());
-        let (mut changes, mut payment_count) = (HashMap::<Address, AccountGap>::default(), 0);
-        while let number = start.get_record_count()
-            && number < end
-            && payment_count < STEP_PAYMENTS
-        {
-            let LogEntry { record, new_transfers } = self.read_required_entry(number)?;
-            start.advance(&record.compute_id());
-            batch.remove(&self.headers, number.to_be_bytes());
-            for (index, transfer) in record.record.transfers.iter().enumerate() {
-                if index % CHUNK_LENGTH == 0 {
-                    batch.remove(&self.chunks, build_chunk_key(number, index));
-                }
-                for (output_index, _) in iter_segments(transfer) {
-                    let position = Position::new(number, index, output_index);
-                    batch.remove(&self.segments, position.0.to_be_bytes());
-                }
-                payment_count += transfer.get_outputs().len();
-                if new_transfers.contains(index) {
-                    let sender = changes.entry(transfer.get_slot().sender).or_default();
-                    sender.expired_end = sender.expired_end.max(transfer.get_slot().sequence + 1);
-                    for output in transfer.get_outputs() {
-                        let recipient = changes.entry(output.recipient).or_default();
-                        recipient.expired_credit_count += 1;
-                        recipient.expired_chain = start.chain;
-                    }
-                }
+        let (mut start, mut payment_count) = (*self.start.read(), 0);
+        let (mut entries, mut chains) = (Vec::new(), Vec::new());
+        while start.get_record_count() < end && payment_count < STEP_PAYMENTS {
+            let entry = self.read_required_entry(start.get_record_count())?;
+            for (.., transfer) in entry.iter_new_transfers() {
+                let (slot, outputs) = (transfer.get_slot(), transfer.get_outputs());
+                entries.push((slot.sender, ExpiredEntry::Debit(slot.sequence)));
+                let recipients = outputs.iter().map(|output| output.recipient);
+                entries.extend(
+                    recipients.map(|account| (account, ExpiredEntry::Credit(chains.len()))),
+                );
+                payment_count += outputs.len();
             }
+            start.advance(&entry.record.compute_id());
+            chains.push(start.chain);
         }
-        if payment_count == 0 {
+        if chains.is_empty() {
             return Ok(false);
         }
-        let apply_change = |(account, change): (Address, AccountGap)| {
-            let mut gap = self.read_gap(&account)?;
-            gap.expired_end = gap.expired_end.max(change.expired_end);
-            gap.expired_credit_count += change.expired_credit_count;
-            if change.expired_credit_count > 0 {
-                gap.expired_chain = change.expired_chain;
-            }
-            Ok((account, codec::encode(&gap)))
-        };
-        for (account, gap) in
-            changes.into_par_iter().map(apply_change).collect::<Result<Vec<_>>>()?
-        {
-            batch.insert(&self.gaps, account.0, gap);
-        }
-        batch.insert(&self.metadata, START_KEY, codec::encode(&start));
+        entries.par_sort_unstable();
+        let gaps = entries.par_chunk_by(|a, b| a.0 == b.0).map(|own| self.extend_gap(own, &chains));
+        let gaps = gaps.collect::<Result<Vec<_>>>()?;
+        let mut ingestion = self.gaps.start_ingestion()?;
+        ingestion.write(START_KEY, codec::encode(&start))?;
+        gaps.into_iter().try_for_each(|(account, gap)| ingestion.write(account.0, gap))?;
         let mut visible_start = self.start.write();
-        batch.commit()?;
+        ingestion.finish()?;
         *visible_start = start;
         drop(visible_start);
-        self.database.persist(PersistMode::SyncData)?;
-        self.expiry_filter.set_deleted_count(start.get_record_count());
-        Ok(true)
+        self.delete_expired_records().map(|()| true)
+    }
+
+    /// Returns the account of the sorted `entries`, and the encoding of its gap with them.
+    fn extend_gap(
+        &self,
+        entries: &[(Address, ExpiredEntry)],
+        chains: &[ChainHash],
+    ) -> Result<(Address, Vec<u8>)> {
+        let mut gap = self.read_gap(&entries[0].0)?;
+        for (_, entry) in entries {
+            match *entry {
+                ExpiredEntry::Debit(sequence) => {
+                    gap.expired_end = gap.expired_end.max(sequence + 1)
+                }
+                ExpiredEntry::Credit(index) => {
+                    gap.expired_credit_count += 1;
+                    gap.expired_chain = chains[index];
+                }
+            }
+        }
+        Ok((entries[0].0, codec::encode(&gap)))
+    }
+
+    /// Deletes the records before the start, which is durable.
+    pub(super) fn delete_expired_records(&self) -> Result<()> {
+        let numbers =
+            [self.load_metadata(DELETED_COUNT_KEY)?, self.start.read().get_record_count()];
+        let positions = numbers.map(|number| Position::new(number, 0, 0).0);
+        let mut batch = self.database.batch();
+        for (keyspace, [first, end]) in
+            [(&self.headers, numbers), (&self.chunks, positions), (&self.segments, positions)]
+        {
+            for item in keyspace.range(first.to_be_bytes()..end.to_be_bytes()) {
+                batch.remove(keyspace, &item.key()?[..]);
+            }
+        }
+        batch.insert(&self.metadata, DELETED_COUNT_KEY, codec::encode(&numbers[1]));
+        self.expiry_filter.set_deleted_count(numbers[1]);
+        Ok(batch.commit()?)
     }
 }
 

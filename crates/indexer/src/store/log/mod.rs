@@ -33,7 +33,8 @@ use crate::vote_time::{SortedVotes, to_timestamp};
 /// shared refused sets and expiry, and its decoders read the values of version 2.
 const FORMAT_VERSION: u8 = 3;
 const IDENTITY_KEY: &str = "identity";
-const START_KEY: &str = "start";
+/// Sorts before every address.
+const START_KEY: [u8; 1] = [0];
 
 /// A verified record, and the positions in `record.transfers` whose slots it was first to bring.
 pub struct LogEntry {
@@ -110,9 +111,9 @@ pub struct RecordLog {
     /// The id of every record whose transfers are all in the log, stored or redundant, to the end of
     /// the log at its arrival.
     record_ids: Keyspace,
-    /// Address to [`AccountGap`].
+    /// The start, and each address to its [`AccountGap`].
     gaps: Keyspace,
-    /// The identity, the start, the arrival marks, and the state of the indexer's tasks.
+    /// The identity, the arrival marks, and the state of the indexer's tasks.
     metadata: Keyspace,
     /// The first record that has not expired.
     start: RwLock<ArchiveCursor>,
@@ -143,7 +144,7 @@ impl RecordLog {
         let (headers, record_ids) = (open_keyspace("headers")?, open_keyspace("record_ids")?);
         let (chunks, segments) = (open_keyspace("transfers")?, open_keyspace("outputs")?);
         let gaps = open_keyspace("gaps")?;
-        let start = RwLock::new(read_value(&metadata, START_KEY)?.unwrap_or_default());
+        let start = RwLock::new(read_value(&gaps, START_KEY)?.unwrap_or_default());
         let log = Self {
             network_id,
             database,
@@ -162,7 +163,7 @@ impl RecordLog {
         log.metadata.insert(IDENTITY_KEY, codec::encode(&identity))?;
         // A commit that a kill interrupted before its sync is about to become visible.
         log.database.persist(PersistMode::SyncAll)?;
-        log.expiry_filter.set_deleted_count(log.start.read().get_record_count());
+        log.delete_expired_records()?;
         log.delete_old_chunks()?;
         Ok(log)
     }
@@ -230,7 +231,7 @@ impl RecordLog {
             return Ok(Some(header.chain));
         }
         // The caller may hold the lock on `self.start`.
-        let start: ArchiveCursor = self.load_metadata(START_KEY)?;
+        let start: ArchiveCursor = read_value(&self.gaps, START_KEY)?.unwrap_or_default();
         Ok((start.get_record_count() == record_count).then_some(start.chain))
     }
 
