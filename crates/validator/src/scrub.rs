@@ -17,6 +17,9 @@ use quorumpay_storage::{
 
 use crate::machine::Archives;
 
+/// A pass checks for failed reads after this many entries: about a second of full batches.
+const CHECK_INTERVAL_ENTRIES: u64 = 256;
+
 /// The validator is stopping.
 pub struct Stopped;
 
@@ -120,7 +123,9 @@ impl Scrubber {
         let segments = self.get_archive(kind).list_segments();
         for number in segments.into_iter().rev().flat_map(|segment| segment.entries) {
             host.pace_read(self.scrub_entry(kind, number).unwrap_or(0))?;
-            self.follow_failed_reads(host)?;
+            if number % CHECK_INTERVAL_ENTRIES == 0 {
+                self.follow_failed_reads(host)?;
+            }
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use quorumpay_protocol::{
     testing::TestNetwork,
 };
 use quorumpay_service::load_key_file;
+use quorumpay_validator::Config;
 use serde_json::json;
 
 use super::{
@@ -129,6 +130,34 @@ async fn pruning_waits_for_the_export_which_fills_the_gap_of_an_indexer() {
 async fn s3_export_fills_the_gap_of_an_indexer() {
     let server = S3Server::start().await;
     check_backfill(Exporter::new(), server.build_store_table("")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_continues_with_a_discontinuity_after_its_validator_is_wiped() {
+    let (mut cluster, mut exporter) = (PruningCluster::start().await, Exporter::new());
+    add_history_key(&cluster.test, &exporter.public_key).await;
+    exporter.start(&cluster.test, &exporter.build_store_table("export"));
+    cluster.pay_until_pruned(&[0, 1, 2, 3]).await;
+    let before = exporter.wait_for_transfers(cluster.transfer_count).await;
+    let validator = cluster.test.get_validator(0);
+    validator.kill().await.unwrap();
+    fs::remove_dir_all(
+        Config::load(&validator.get_setup().get_config_path()).unwrap().data_directory,
+    )
+    .unwrap();
+    validator.start().unwrap();
+    cluster.test.assert_converges(cluster.transfer_count).await;
+    // The new archive is pruned only if the exporter acknowledges its records.
+    cluster.pay_until_pruned(&[0]).await;
+    let after = exporter.shell.run_command(VERIFY_COMMAND);
+    assert_eq!(after["discontinuities"][0]["segment_number"], before["segment_count"]);
+
+    exporter.kill();
+    for entry in fs::read_dir(exporter.shell.get_path("export/checkpoints")).unwrap() {
+        fs::write(entry.unwrap().path().join("000000"), []).unwrap();
+    }
+    let message = exporter.shell.expect_error(1, VERIFY_COMMAND);
+    assert!(message.contains("000000 is missing or corrupt"), "{message}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -37,8 +37,8 @@ impl RecordLog {
     /// Expires some records before record `end`, and returns whether there were any. Only one thread
     /// changes gaps.
     ///
-    /// The new gaps and the new start form one sorted run, which is atomic and durable. Unlike inserts,
-    /// writing it delays neither commits nor queries.
+    /// The new gaps and the new start form one sorted run, which is atomic and durable. Commits and
+    /// queries wait only for its final sync.
     pub fn expire_records(&self, end: u64) -> Result<bool> {
         let (mut start, mut payment_count) = (*self.start.read(), 0);
         let (mut entries, mut chains) = (Vec::new(), Vec::new());
