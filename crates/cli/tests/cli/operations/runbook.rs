@@ -65,7 +65,7 @@ async fn rolling_restart_fails_no_payment_and_starts_no_recovery() {
 async fn online_backup_is_restored_and_the_discarded_files_are_deleted() {
     let (mut deployment, payments) = start_with_snapshot(Deployment::install()).await;
     let backup = deployment.run_validator_command(0, "backup backup");
-    deployment.run_script("backup", "test -e snapshot.* && test ! -e watermark");
+    deployment.run_script("backup", "test -e snapshot.0* && test ! -e watermark");
     payments.wait_for_progress().await;
     let message = deployment.shell.expect_error(1, &format_validator_command(0, "restore backup"));
     assert!(message.contains("in use by another process"), "{message}");
