@@ -59,8 +59,6 @@ pub struct SimulatedDisks {
     images: Vec<[DiskImage; 2]>,
     /// Whether the archive may hold a corrupt entry, which only a read of that entry detects.
     pub has_corrupt_archive: bool,
-    /// The disk index, file name and offset of each byte that was corrupted.
-    corrupt_bytes: Vec<(usize, String, u64)>,
 }
 
 impl SimulatedDisks {
@@ -77,7 +75,6 @@ impl SimulatedDisks {
             empty,
             images: Vec::new(),
             has_corrupt_archive: false,
-            corrupt_bytes: Vec::new(),
         };
         LedgerStore::create(&disks.get_disks(), random.random()).expect("new disks have no fault");
         disks.save_images();
@@ -120,19 +117,9 @@ impl SimulatedDisks {
         self.unmounted.is_empty()
     }
 
-    /// Returns the contents of every disk, and of the one that replaces an unmounted disk. Corrupt bytes
-    /// read as zero, because a validator may repair them at any time.
+    /// Returns the contents of every disk, and of the one that replaces an unmounted disk.
     pub fn read_contents(&self) -> [DiskImage; 4] {
-        let mut images =
-            [&self.data, &self.archive, &self.watermark, &self.empty].map(MemoryDisk::save_image);
-        for (index, name, offset) in &self.corrupt_bytes {
-            if let Some(byte) =
-                images[*index].get_mut(name).and_then(|bytes| bytes.get_mut(*offset as usize))
-            {
-                *byte = 0;
-            }
-        }
-        images
+        [&self.data, &self.archive, &self.watermark, &self.empty].map(MemoryDisk::save_image)
     }
 
     fn clone_disks(&self) -> [MemoryDisk; 3] {
@@ -203,8 +190,7 @@ impl SimulatedDisks {
             }
             Damage::CorruptByte => {
                 let index = random.random_range(0..disks.len());
-                let location = corrupt_used_byte(&disks[index], random);
-                self.corrupt_bytes.extend(location.map(|(name, offset)| (index, name, offset)));
+                corrupt_used_byte(&disks[index], random);
                 self.has_corrupt_archive |= index == 1;
                 Counter::CorruptedDisks
             }
@@ -214,15 +200,14 @@ impl SimulatedDisks {
 }
 
 /// Inverts a non-zero byte, because most of a log segment and of the watermark is unused padding.
-fn corrupt_used_byte(disk: &MemoryDisk, random: &mut Random) -> Option<(String, u64)> {
+fn corrupt_used_byte(disk: &MemoryDisk, random: &mut Random) {
     let mut files = Vec::from_iter(disk.save_image());
     files.retain(|(_, bytes)| bytes.iter().any(|byte| *byte != 0));
-    let (name, bytes) = files.choose(random)?;
-    let offsets: Vec<u64> =
-        (0..).zip(bytes).filter(|(_, byte)| **byte != 0).map(|(offset, _)| offset).collect();
-    let offset = random.draw_item(&offsets);
-    disk.corrupt_byte(name, offset);
-    Some((name.clone(), offset))
+    if let Some((name, bytes)) = files.choose(random) {
+        let offsets: Vec<u64> =
+            (0..).zip(bytes).filter(|(_, byte)| **byte != 0).map(|(offset, _)| offset).collect();
+        disk.corrupt_byte(name, random.draw_item(&offsets));
+    }
 }
 
 #[cfg(test)]
