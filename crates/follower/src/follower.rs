@@ -263,7 +263,10 @@ impl ArchiveFollower {
     /// Buffers the records of `response`, which is `None` after a timeout or a disconnection.
     pub fn handle_records(&mut self, now: Duration, chunk: Chunk, response: Option<Response>) {
         let source = chunk.source;
+        let is_answered =
+            matches!(response, Some(Response::Records(_) | Response::CompactRecords(_)));
         let mut records = chunk.form.extract_records(response);
+        let may_be_pruned = is_answered && records.is_empty();
         if !(1..=chunk.ids.len()).contains(&records.len()) {
             self.effects.push(Effect::Fault { source, fault: SourceFault::RequestFailed });
             records.clear();
@@ -275,6 +278,10 @@ impl ArchiveFollower {
             self.sources
                 .iter_mut()
                 .for_each(|source| source.fetcher.position = ArchivePosition::ZERO);
+        }
+        if may_be_pruned {
+            // Only a list from before these records names the checkpoint that has replaced them.
+            self.reset_cursor(source, self.get_listing(source).get_covered_cursor());
         }
     }
 

@@ -104,10 +104,8 @@ impl Ledger {
                 rows.chunks(PREFETCH_GROUP_LENGTH).zip(indexes.chunks(PREFETCH_GROUP_LENGTH));
             for (rows, indexes) in groups {
                 accounts.get_table().prefetch(indexes.iter().flatten().copied());
-                if indexes.contains(&None) {
-                    // The lookups overlap the cache misses of the insertions that follow.
-                    accounts.get_table().find_many(rows.iter().map(|row| &row.address));
-                }
+                let new_rows = rows.iter().zip(indexes).filter(|(_, index)| index.is_none());
+                accounts.get_table().prefetch_index(new_rows.map(|(row, _)| &row.address));
                 for (row, index) in rows.iter().zip(indexes) {
                     let index =
                         index.unwrap_or_else(|| accounts.find_or_create_account(&row.address));

@@ -356,3 +356,17 @@ fn recovery_reads_only_the_records_after_the_checkpoint_even_if_nothing_is_prune
         assert_eq!(chains.max(), Some(5), "after {history_length} records");
     }
 }
+
+#[test]
+fn records_that_are_pruned_between_their_list_and_their_fetch_start_a_download() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    for node in &mut cluster.nodes[..3] {
+        node.interceptor = Some(Box::new(|request, response| {
+            (!matches!(request, Request::FetchCompactRecords(_))).then_some(response)
+        }));
+    }
+    add_checkpoints(&mut cluster, 0..3, 2);
+    assert_eq!(cluster.get_statistics(3).missing_record_count, 6);
+    cluster.nodes.iter_mut().for_each(|node| node.interceptor = None);
+    cluster.wait_until(2 * TIMEOUT, |cluster| get_ranks(cluster, 3) == (6, 6));
+}

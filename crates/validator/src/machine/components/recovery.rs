@@ -42,7 +42,7 @@ use crate::machine::{
 
 /// Each announcement costs every validator a log entry, so one signer gets one per interval.
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the memory for an archive that no checkpoint covers yet: two default checkpoint intervals at
+/// Bounds the memory for an archive that no checkpoint covers yet: four default checkpoint intervals at
 /// 1,600 records/s.
 const MAX_LOADED_ID_COUNT: u64 = 2_000_000;
 
