@@ -71,7 +71,6 @@ impl Relay {
             self.restart(&self.get_cursors());
         } else {
             self.catch_up.set_connected(validator, true);
-            self.state_sync.handle_connected(validator);
         }
     }
 
@@ -81,6 +80,7 @@ impl Relay {
         self.catch_up.set_connected(validator, false);
         self.resolver.driver.handle_disconnected(now, validator);
         self.fail_requests();
+        self.state_sync.handle_disconnected(&self.context, validator);
     }
 
     /// Handles a response from an authenticated connection. An unsolicited one is ignored.

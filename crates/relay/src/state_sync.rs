@@ -1,7 +1,7 @@
 //! State sync: hands the own validator the newest certified checkpoint, if it needs pruned records or is
 //! so far behind that this is faster than catch-up. The validator verifies everything.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_follower::{CheckpointDownload, ChunkFetch};
 use quorumpay_protocol::{
@@ -10,6 +10,7 @@ use quorumpay_protocol::{
     message::{Rejection, Request, Response},
 };
 use quorumpay_sansio::{Backoff, BackoffTimer};
+use rand::seq::IteratorRandom;
 
 use crate::context::{Context, RequestResult};
 
@@ -20,6 +21,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const INSTALLATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Downloading and installing this many rows takes about as long as catching up on one transfer.
 const ROWS_PER_TRANSFER: u64 = 2;
+/// Ends a download that no honest validator may serve: three of a peer's request timeouts.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(9);
+/// What an honest validator stores.
+const MAX_LISTED_COUNT: usize = 2;
 const START_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
 
 /// What catch-up and recovery know about the records that the own validator lacks.
@@ -46,7 +51,14 @@ struct Source {
     is_listing: bool,
     /// When the last list arrived on the present connection.
     list_time: Option<Duration>,
-    checkpoints: Vec<CheckpointRank>,
+    /// They are verified.
+    certificates: Vec<Arc<CheckpointCertificate>>,
+}
+
+impl Source {
+    fn has_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        self.certificates.iter().any(|each| each.checkpoint.root == checkpoint.root)
+    }
 }
 
 pub(crate) struct StateSync {
@@ -57,10 +69,12 @@ pub(crate) struct StateSync {
     is_polling: bool,
     /// By validator index. The own validator is one, because it may store a checkpoint that its state lacks.
     sources: Vec<Source>,
-    /// It is verified.
-    newest: Option<CheckpointCertificate>,
+    /// The newest checkpoint that more than f validators list, so that an honest one serves it.
+    available: Option<Arc<CheckpointCertificate>>,
     download: Option<CheckpointDownload>,
     download_serial: u64,
+    /// When the download started, or last stored a chunk.
+    progress_time: Duration,
     is_starting: bool,
     start_backoff: BackoffTimer,
 }
@@ -73,9 +87,10 @@ impl StateSync {
             poll_time: None,
             is_polling: false,
             sources: vec![Source::default(); context.network.get_committee().get_size()],
-            newest: None,
+            available: None,
             download: None,
             download_serial: 0,
+            progress_time: Duration::ZERO,
             is_starting: false,
             start_backoff: BackoffTimer::new(START_BACKOFF),
         }
@@ -95,8 +110,13 @@ impl StateSync {
         self.download.as_ref().map_or(0, CheckpointDownload::count_missing_chunks)
     }
 
-    pub(crate) fn handle_connected(&mut self, validator: ValidatorIndex) {
-        self.sources[usize::from(validator)].list_time = None;
+    pub(crate) fn handle_disconnected<K>(
+        &mut self,
+        context: &Context<K>,
+        validator: ValidatorIndex,
+    ) {
+        self.sources[usize::from(validator)] = Source::default();
+        self.update_available(context);
     }
 
     pub(crate) fn poll(&mut self, context: &mut Context<impl From<RequestKind>>, backlog: Backlog) {
@@ -130,29 +150,35 @@ impl StateSync {
         if is_needed
             && self.download.is_none()
             && !(self.is_starting || self.is_polling)
-            && let Some((certificate, status)) = self.newest.as_ref().zip(self.status)
-            && certificate.checkpoint.get_rank() > status.checkpoint
             && context.timer.poll_deadline(self.start_backoff.get_end_time())
+            && let Some(certificate) = self.choose_target(context)
         {
             self.is_starting = true;
             self.start_backoff.record_failure(context.timer.now);
             let kind = RequestKind::Start(certificate.checkpoint);
-            send_input(context, SyncInput::Start(certificate.clone()), kind);
+            send_input(context, SyncInput::Start(Arc::unwrap_or_clone(certificate)), kind);
         }
     }
 
+    /// Without an available checkpoint, any listed one may be the one that an honest validator holds.
+    fn choose_target<K>(&self, context: &mut Context<K>) -> Option<Arc<CheckpointCertificate>> {
+        let listed = self.iter_certificates().filter(|each| self.is_newer(each));
+        let available = self.available.as_ref().filter(|available| self.is_newer(available));
+        available.or_else(|| listed.choose(&mut context.random)).cloned()
+    }
+
     fn poll_download(&mut self, context: &mut Context<impl From<RequestKind>>) {
+        let has_alternative =
+            self.available.as_ref().is_some_and(|available| self.is_newer(available));
         let Some(download) = &mut self.download else { return };
-        let (rank, committee) =
-            (download.get_checkpoint().get_rank(), context.network.get_committee());
+        let committee = context.network.get_committee();
         let holders = Vec::from_iter(committee.iter_indexes().filter(|index| {
-            context.is_connected(*index)
-                && self.sources[usize::from(*index)].checkpoints.contains(&rank)
+            self.sources[usize::from(*index)].has_checkpoint(download.get_checkpoint())
         }));
-        // The honest validators may have deleted it in favor of newer ones.
         if holders.len() <= committee.get_max_faulty()
             && download.count_missing_chunks() > 0
-            && self.newest.as_ref().is_some_and(|newest| newest.checkpoint.get_rank() > rank)
+            && (has_alternative
+                || context.timer.poll_deadline(self.progress_time + PROGRESS_TIMEOUT))
         {
             return self.replace_download(None);
         }
@@ -182,7 +208,7 @@ impl StateSync {
                 }
             }
             RequestKind::Start(checkpoint) => {
-                self.is_starting = false;
+                (self.is_starting, self.progress_time) = (false, context.timer.now);
                 let committee = context.network.get_committee();
                 self.replace_download(Some(CheckpointDownload::new(checkpoint, committee)));
                 if !self.handle_status(response) {
@@ -219,15 +245,38 @@ impl StateSync {
         let source = &mut self.sources[usize::from(validator)];
         (source.is_listing, source.list_time) = (false, Some(context.timer.now));
         let Some(Response::Checkpoints(certificates)) = response else { return };
-        source.checkpoints = certificates.iter().map(|each| each.checkpoint.get_rank()).collect();
-        let known = self.newest.as_ref().map(|newest| newest.checkpoint.get_rank());
-        let first = certificates.into_iter().next();
-        if let Some(newer) = first.filter(|first| Some(first.checkpoint.get_rank()) > known) {
-            match newer.verify(context.network.get_committee()) {
-                Ok(()) => self.newest = Some(newer),
-                Err(_) => context.record_peer_failure(validator),
+        let mut verified = Vec::new();
+        for certificate in certificates.into_iter().take(MAX_LISTED_COUNT) {
+            match self.iter_certificates().find(|known| known.checkpoint == certificate.checkpoint)
+            {
+                Some(known) => verified.push(known.clone()),
+                None if certificate.verify(context.network.get_committee()).is_ok() => {
+                    verified.push(certificate.into())
+                }
+                None => context.record_peer_failure(validator),
             }
         }
+        self.sources[usize::from(validator)].certificates = verified;
+        self.update_available(context);
+    }
+
+    fn update_available<K>(&mut self, context: &Context<K>) {
+        let by_rank: BTreeMap<_, _> =
+            self.iter_certificates().map(|each| (each.checkpoint.get_rank(), each)).collect();
+        let available = by_rank.into_values().rfind(|each| {
+            let holders =
+                self.sources.iter().filter(|source| source.has_checkpoint(&each.checkpoint));
+            holders.count() > context.network.get_committee().get_max_faulty()
+        });
+        self.available = available.cloned();
+    }
+
+    fn iter_certificates(&self) -> impl Iterator<Item = &Arc<CheckpointCertificate>> {
+        self.sources.iter().flat_map(|source| &source.certificates)
+    }
+
+    fn is_newer(&self, certificate: &CheckpointCertificate) -> bool {
+        self.get_own_checkpoint().is_some_and(|own| certificate.checkpoint.get_rank() > own)
     }
 
     /// Ends a download that is no longer the validator's target. Returns whether `response` is a status.
@@ -253,10 +302,13 @@ impl StateSync {
         if let Some(download) = &mut self.download {
             download.finish_fetch(now, fetch, is_stored);
         }
+        if is_stored {
+            self.progress_time = now;
+        }
     }
 
     fn is_far_behind(&self) -> bool {
-        let Some((newest, status)) = self.newest.as_ref().zip(self.status) else { return false };
+        let Some((newest, status)) = self.available.as_ref().zip(self.status) else { return false };
         let threshold = u64::from(newest.checkpoint.row_count) / ROWS_PER_TRANSFER;
         newest.checkpoint.transfer_count.saturating_sub(status.applied_count)
             > threshold.max(self.min_skipped_transfer_count)

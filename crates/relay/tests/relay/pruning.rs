@@ -3,9 +3,9 @@
 use std::{ops::Range, time::Duration};
 
 use quorumpay_protocol::{
-    AccountState, ArchivePosition, EquivocationProof, Record, SignedTransfer,
+    AccountState, ArchivePosition, EquivocationProof, Record, Sequence, SignedTransfer,
     access::SlotQuery,
-    checkpoint::CHUNK_ROWS,
+    checkpoint::{CHUNK_ROWS, Row},
     message::{ApplyResult, Request, Response, SlotStatus},
     recovery::{Phase, RecoveryInput},
     testing::TestNetwork,
@@ -369,4 +369,20 @@ fn records_that_are_pruned_between_their_list_and_their_fetch_start_a_download()
     assert_eq!(cluster.get_statistics(3).missing_record_count, 6);
     cluster.nodes.iter_mut().for_each(|node| node.interceptor = None);
     cluster.wait_until(2 * TIMEOUT, |cluster| get_ranks(cluster, 3) == (6, 6));
+}
+
+#[test]
+fn newer_checkpoint_that_only_a_faulty_validator_holds_does_not_delay_a_download() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    add_checkpoints(&mut cluster, 0..4, 2);
+    let state = AccountState { next_sequence: Sequence(1 << 30), ..AccountState::default() };
+    let withheld =
+        cluster.test.certify_rows(&[Row { address: TestNetwork::derive_address(0), state }]);
+    cluster.nodes[0].interceptor = Some(Box::new(move |_, response| match response {
+        Response::Checkpoints(_) => Some(Response::Checkpoints(vec![withheld.clone()])),
+        _ => Some(response),
+    }));
+    wipe_validator(&mut cluster, 3);
+    wait_until_active(&mut cluster, 3);
+    assert_eq!(get_ranks(&mut cluster, 3), (6, 6));
 }
