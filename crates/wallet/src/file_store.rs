@@ -3,26 +3,33 @@
 //! A value's checksum cannot show that a corrupt index hides a key, which would repeat a payment. So
 //! redb verifies every page when the file is opened, and [`Backend`] verifies each later read.
 
-use std::{collections::HashMap, fmt, io};
+use std::{collections::HashMap, fmt, io, sync::OnceLock};
 
 use parking_lot::Mutex;
 use quorumpay_storage::{Disk, File, FileLock, OpenMode};
-use redb::{BackendError, Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{
+    BackendError, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Store, WriteBatch};
 
 const FILE_NAME: &str = "state.redb";
-/// Maps a key to a checksum and a value.
-const TABLE: TableDefinition<&[u8], (u64, &[u8])> = TableDefinition::new("wallet");
+const TABLE: TableDefinition<&[u8], Entry> = TableDefinition::new("wallet");
 /// The size of redb's smallest page.
 const PAGE_BYTES: usize = 4096;
 /// Holds the pages that a payroll of 100,000 rows modifies.
 const CACHE_BYTES: usize = 128 << 20;
 
+/// A checksum and a value.
+type Entry = (u64, &'static [u8]);
+
 /// The file `state.redb`. [`WalletDirectory`](crate::WalletDirectory) opens it under a lock; any
 /// other caller must exclude a second writer itself.
 pub struct FileStore {
+    /// Open from a read until the next commit, because opening it costs more than a read. Declared
+    /// before `database`, so that it is closed first.
+    table: OnceLock<ReadOnlyTable<&'static [u8], Entry>>,
     database: Database,
     /// Declared after `database`, so that it is released after the file is closed.
     pub(crate) lock: Option<FileLock>,
@@ -53,11 +60,17 @@ impl FileStore {
             .set_check_integrity_on_open(true)
             .create_with_backend(Backend { file, page_checksums: Mutex::default() })
             .map_err(convert_error)?;
-        Ok(Self { database, lock: None })
+        Ok(Self { table: OnceLock::new(), database, lock: None })
     }
 
     fn read_entry(&self, key: &[u8]) -> Result<Option<(u64, Vec<u8>)>, redb::Error> {
-        let table = self.database.begin_read()?.open_table(TABLE)?;
+        let table = match self.table.get() {
+            Some(table) => table,
+            None => {
+                let table = self.database.begin_read()?.open_table(TABLE)?;
+                self.table.get_or_init(|| table)
+            }
+        };
         let entry = table.get(key)?;
         Ok(entry.map(|entry| (entry.value().0, entry.value().1.to_vec())))
     }
@@ -91,6 +104,7 @@ impl Store for FileStore {
     }
 
     fn commit_batch(&mut self, batch: &WriteBatch) -> io::Result<()> {
+        self.table.take();
         self.write_entries(batch).map_err(convert_error)
     }
 }
