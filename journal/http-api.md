@@ -63,3 +63,22 @@ releases a POSIX lock, so `FileStore` refuses that case before LevelDB sees it.
 The Rust wallet asks the validators directly for locks. A browser cannot, and slot statuses are unsigned, so one gateway
 could hide a lock. A restore therefore asks every gateway. Gateways do not serve an account's last certificate on request,
 so these wallets take a later sequence from f + 1 signed reads instead.
+
+## Toward 15,000 payments/s per core
+
+The target is missed. These are three alternating runs each of `http`, with 10 validators, on a virtual machine of 8 cores with IFMA, at 20,000/s
+unless stated. The steal was under 3%. The figures are the gateway's µs per payment; the target is 67.
+
+| change | before | after | kept |
+| --- | --- | --- | --- |
+| CORS, the version check and escaping outside the router, at 25,000/s, which saturated the machine | 112, 114, 124 | 102, 101, 100 | yes |
+| Find a batch's votes by address again, no string per hash, one buffer per reply, and a vectorized scan for escapes. At 25,000/s, and not alternated | 102, 101, 100 | 92, 89, 90 | yes |
+| Three HTTP threads instead of eight, at 25,000/s | 92, 89, 90 | 81, 84, 89 | no: one run fell a second behind |
+| A runtime for each thread, so that no connection moves | 103, 100, 99 | 101, 101, 103 | no |
+| Huge pages for the heap | 106, 95, 92 | 99, 100, 85 | no |
+| mimalloc retains full pages | 103, 105, 109 | 120, 122, 106 | no |
+| All changes since release 0.2 | 115, 115, 114 | 105, 110, 106 | |
+
+Wrong guess: that the cold state of 10,000 connections is the cost. With 1,000 it was 98, 96 and 99 µs, against 103, 105 and 109.
+The driver's threads take a fifth of the time. Of the rest, the kernel takes 32%, the allocator 18%, and hyper, axum and their
+types 13%. No function of ours reaches 2%. Even a hand-written HTTP/1 server without any allocation would thus take about 75 µs on this machine.

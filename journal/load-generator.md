@@ -109,4 +109,42 @@ No other function of the generator reached 3%, so there was no easy saving.
 
 The address table stays the full genesis file, so hosts reuse one file with and without `genesis_accounts`, and a short genesis is written
 beside it. The funding transfers are of kind 0 and follow from the workload, so a resumed funding signs the same bytes. A whole run that funds
-a million accounts on four validators took 7.5 s. One sender has one transfer in flight, so 40 million accounts take 9,766 round trips; that is not measured.
+a million accounts on four validators took 7.5 s. One sender has one transfer in flight, so 40 million accounts take 9,766 round trips.
+That took 128 s with four validators on 8 cores, in one run. The generator used 2 ms of each round trip's 13, and each validator's state thread 4.
+
+## A cheaper generator
+
+Beside a local cluster the generator took 46% of the machine, and signing was half of that. These runs are on a virtual machine of 8 cores
+with IFMA that ran nothing else, with at most 2% steal. Each row is its own series of three alternating runs of `peak-one-machine`, with
+4 validators, 4 million accounts and 150,000 transfers/s. The host's speed differs between the series.
+
+| change | generator before, µs per transfer | after |
+| --- | --- | --- |
+| Sign each round's transfers together, eight per vector | 17.9, 17.7, 18.7 | 11.4, 11.7, 11.6 |
+| Look up the owners of 256 arrivals together | 12.7, 13.0, 13.5 | 12.2, 12.7, 12.8 |
+| Load a round's rows of the account tables before using them | 12.9, 13.1, 12.7 | 12.4, 12.3, 11.9 |
+| Box the values of the two tables of open payments | 12.4, 12.3, 11.9 | 12.1, 11.6, 11.4 |
+| All changes since release 0.2 | 20.0, 20.5, 19.7 | 12.2, 11.7, 10.9 |
+
+The signatures are byte for byte those of RFC 8032. One takes 6.2 µs in AWS-LC. With IFMA it takes 10.3 µs alone, 5.4 in a batch of 2, 1.3 in
+one of 8 or 25, and 0.9 in one of 256. With AVX2 it takes 6.1 µs in a batch of 8, 6.5 in one of 25 and 4.9 in one of 64, so a machine without
+IFMA gains almost nothing. Each figure is the best of 300. The same code derives 40 million addresses in 7.4 s instead of 42.2 (one run each).
+
+**Side effect.** With the first change, a validator's CPU per transfer rose from 3.7, 3.6 and 3.9 µs to 4.1, 4.3 and 4.2, and the gateways' from
+7.9, 7.8 and 8.1 to 8.8, 9.0 and 9.0, with no change to their code. The likely cause, which was not traced, is that servers that wait less
+for a core handle smaller batches. A one-machine comparison of two releases includes that effect.
+
+**Lateness is the wait for a core.** In `refusing-liar` at half its rate, the pacing delay at p99 fell from 25, 21 and 39 ms to 10, 11 and 15,
+between builds that also differ in their validators. The payments' p99 did not: 327, 321 and 352 ms before, and 328, 401 and 303 after.
+
+| the generator's honest threads | pacing delay, p99, ms | payments, p99, ms |
+| --- | --- | --- |
+| default priority (kept) | 20, 10, 11 | 319, 295, 224 |
+| niceness -10, which needs a privilege | 3.0, 3.7, 2.4 | 331, 364, 292 |
+| a scheduler slice of 300 µs | 17, 14, 10 | 375, 323, 317 |
+
+So priority only moves the wait into the servers.
+
+**Pacing.** In `retail` with 4 validators, rounds 250 µs apart instead of 1 ms lowered p50 from 8.2, 7.4 and 7.7 ms to 7.3, 7.0 and 7.0. They raised
+the generator's cost from 17.2, 15.6 and 16.5 µs to 26.1, 25.0 and 25.9, and the gateways' from 21.9, 19.8 and 20.9 to 25.2, 23.6 and 24.7. The interval stays.
+So does the thread count, which sets the number of connections and thereby the gateways' work.
