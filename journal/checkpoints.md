@@ -69,6 +69,8 @@ Wrong guesses:
 
 - A plain rotation gave two of 40 validators the first turn of every interval. Skipping one in 11 turns had the same resonance; 43 does not.
 - One turn length is not enough. Three real validators with 40 million accounts, on the overloaded machine, finished no turn: their
-  low-priority workers ran for 31 s and waited 254 s for a core. Every eighth turn now allows six times as long.
+  low-priority workers ran for 31 s and waited 254 s for a core. Every eighth turn now allows six times as long; no
+  run of that size has met one yet. With the workers set to normal priority, the three certified 40,000,001 rows (1.6 GB) 88 s into a
+  turn, at 5,000 transfers/s and with the fourth validator stopped.
 - While the benchmark opened those accounts, the turn length changed before any turn ended. That remains, because memory bounds how long such
   growth lasts.
