@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use quorumpay_protocol::{
     AccountState, ArchivePosition, EquivocationProof, Record, Sequence, SignedTransfer,
     access::SlotQuery,
-    checkpoint::{CHUNK_ROWS, Row},
+    checkpoint::{CHUNK_ROWS, Row, SyncInput},
     message::{ApplyResult, Request, Response, SlotStatus},
     recovery::{Phase, RecoveryInput},
     testing::TestNetwork,
@@ -385,4 +385,26 @@ fn newer_checkpoint_that_only_a_faulty_validator_holds_does_not_delay_a_download
     wipe_validator(&mut cluster, 3);
     wait_until_active(&mut cluster, 3);
     assert_eq!(get_ranks(&mut cluster, 3), (6, 6));
+}
+
+#[test]
+fn repeated_start_keeps_the_chunks_of_a_download() {
+    let mut cluster = start_cluster(4, CHUNK_ROWS + 1);
+    cluster.stop_relay(3);
+    add_checkpoints(&mut cluster, 0..3, 1);
+    let Response::Checkpoints(listed) =
+        cluster.send_request(0, Role::Public, Request::ListCheckpoints)
+    else {
+        panic!("validator 0 lists no checkpoint");
+    };
+    for index in 0..2 {
+        let request = Request::FetchChunk { root: listed[0].checkpoint.root, index };
+        let Response::Chunk(Some(chunk)) = cluster.send_request(0, Role::Delegate, request) else {
+            panic!("validator 0 lacks chunk {index}");
+        };
+        for input in [SyncInput::Start(listed[0].clone()), SyncInput::Chunk(chunk)] {
+            cluster.send_request(3, Role::Relay, Request::Sync(input));
+        }
+    }
+    assert_eq!(get_ranks(&mut cluster, 3), (3, 3));
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use anyhow::Context as _;
 use quorumpay_ledger::{InstallationPlan, Ledger};
 use quorumpay_protocol::{
-    ArchivePosition,
+    ArchivePosition, CheckpointRank,
     checkpoint::{Checkpoint, Row, SyncInput, SyncStatus},
     message::{Rejection, Response},
 };
@@ -68,7 +68,6 @@ impl CheckpointReceiver {
         }
         match (input, &self.download) {
             (SyncInput::Start(certificate), _) if certificate.checkpoint.get_rank() > newest => {
-                drop_on_worker(context, self.download.take());
                 let (store, network) =
                     (self.archives.checkpoints.clone(), context.signer.network.clone());
                 start_job(context, permit, move || {
@@ -99,7 +98,10 @@ impl CheckpointReceiver {
             }
         };
         let checkpoint @ Checkpoint { transfer_count, row_count, .. } = file.certificate.checkpoint;
+        let is_target = self.get_target() == Some(checkpoint.get_rank());
         match (step, self.download.as_mut().filter(|download| Arc::ptr_eq(&download.file, &file))) {
+            // A repeated `Start` may arrive after chunks that the relay will not send again.
+            (DownloadStep::Created, _) if is_target => drop_on_worker(context, Some(file)),
             (DownloadStep::Created, _) => {
                 tracing::info!(transfer_count, row_count, "receiving a checkpoint");
                 let download = Download {
@@ -157,6 +159,10 @@ impl CheckpointReceiver {
             .ok()
     }
 
+    fn get_target(&self) -> Option<CheckpointRank> {
+        self.download.as_ref().map(|download| download.get_checkpoint().get_rank())
+    }
+
     fn send_status(&self, context: &mut Context, permit: AdmissionPermit) {
         if self.download.as_ref().is_some_and(|download| download.is_stored) {
             // The installation's snapshot needs a commit with a log entry, and this one changes nothing.
@@ -165,7 +171,7 @@ impl CheckpointReceiver {
         let status = SyncStatus {
             checkpoint: context.ledger.get_checkpoints().get_newest(),
             applied_count: context.ledger.get_counts().applied_transfers,
-            target: self.download.as_ref().map(|download| download.get_checkpoint().get_rank()),
+            target: self.get_target(),
         };
         context.outbox.queue_reply_after_commit(permit, Response::Sync(status));
     }
