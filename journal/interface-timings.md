@@ -45,8 +45,8 @@ The wallet decoded each recipient's point alone, which was 0.5 s of one thread i
 That change was not timed alone. The opening fee adds two passes of 98 sequential signed reads for new recipients, one for the summary and one
 for signing, and a stored entry for each. Concurrent reads were not tried, because they would share the timeout on a slow link.
 
-The store opened its table for each read, and now keeps it open between commits. The second payroll then took 6.8 and 6.2 s instead of 6.9 and 6.6.
-That is within the variation: the host was twice as slow during those two runs, and the builds differed in other changes too.
+The store opened its table for each read, and now keeps it open between commits. The second payroll then took 6.8, 6.2 and 5.2 s instead of 6.9, 6.6 and 6.5.
+That is within the variation: the host was twice as slow during those runs, and the builds differed in other changes too.
 
 ## Restart
 
