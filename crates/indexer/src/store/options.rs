@@ -70,3 +70,22 @@ impl CompactionFilter for ExpiryFilter {
         Ok(if is_expired { Verdict::Destroy } else { Verdict::Keep })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compaction_drops_exactly_the_entries_of_deleted_records() {
+        let (directory, filter) = (tempfile::tempdir().unwrap(), ExpiryFilter::default());
+        let database = filter.configure_database(directory.path(), &["ids"]).open().unwrap();
+        let keyspace = database.keyspace("ids", get_paged_options).unwrap();
+        keyspace.insert("expired", codec::encode(&Position::new(4, 4095, 4095))).unwrap();
+        keyspace.insert("retained", codec::encode(&Position::new(5, 0, 0))).unwrap();
+        keyspace.rotate_memtable_and_wait().unwrap();
+        filter.set_deleted_count(5);
+        keyspace.major_compact().unwrap();
+        let is_present = ["expired", "retained"].map(|key| keyspace.contains_key(key).unwrap());
+        assert_eq!(is_present, [false, true]);
+    }
+}
