@@ -55,7 +55,7 @@ impl Archive {
     /// entries. With a count of 0, the archive need not exist.
     ///
     /// Verifies the last entry and that all files exist. An archive that is short or damaged
-    /// gives an error with [`StorageError::is_data_loss`], and is not modified.
+    /// gives an error with [`crate::StorageError::is_data_loss`], and is not modified.
     pub fn open(disk: Arc<dyn Disk>, name: &str, durable_count: u64) -> Result<Self> {
         let (reader, end) = match durable_count {
             0 => (create_empty(disk, name)?, DataLocation::default()),
