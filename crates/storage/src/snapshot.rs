@@ -76,6 +76,8 @@ impl SnapshotWriter {
             return Err(StorageError::SnapshotInProgress);
         }
         let (guard, disk) = (WriterGuard(allocator.clone()), allocator.get_disk());
+        // After a failed `finish`, the newest snapshot may not have replaced the previous one durably.
+        disk.sync_directory()?;
         let mut parts = match read_newest_parts(disk) {
             // A crash may have left a part that no snapshot names.
             Ok(parts) => remove_unused_parts(disk, &parts).map(|()| parts)?,
