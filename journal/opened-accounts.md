@@ -35,9 +35,11 @@ unrelated commits. The next table adds the scaled interval, which was not measur
 | 40 million accounts, 100 s | disk bytes | µs | peak RSS, MB | p99, ms | restart on 4 cores with a cold page cache, s |
 | --- | --- | --- | --- | --- | --- |
 | in the genesis | 160 | 8.26 | 3,177 | 15.5 | 5.2, 6.2, 6.6, with 230 MB of log |
-| opened | 189 | 8.37 | 3,186 | 30.6 | 5.6, 6.1, 6.0, with 526 MB |
+| opened | 189, 183 | 8.37, 9.01 | 3,186, 3,196 | 30.6, 35.5 | 5.6, 6.1, 6.0, with 526 MB |
 
-The higher p99 of the opened accounts was not traced. That run also kept 17 GB of files on the one disk, against 4.
+**The doubled p99 at 40 million is not explained.** In the second run it lasted while no snapshot was written, and the generator's own pacing
+delay had tripled. Those runs had just written 17 GB of files to the one disk, against 4, so the host is a suspect. A run with a restart
+between the opening and the payments would tell.
 
 ## Growing the index
 
