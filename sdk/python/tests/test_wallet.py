@@ -25,6 +25,18 @@ client, key = qp.Client(qp.Network.load(network), [url]), qp.SigningKey(bytes.fr
 wallet = qp.Wallet(client, key, qp.SqliteStore(path), origin="generated")
 wallet.pay(qp.Payment(key="order", recipient=recipient, amount=100))
 """
+LATE_PAYER_SCRIPT = """
+import os, threading
+wallet.close()
+def pay_order(name):
+    with qp.Wallet(qp.Client(client.network, [url]), key, qp.SqliteStore(path)) as wallet:
+        wallet.pay(qp.Payment(key=name, recipient=recipient, amount=100))
+if os.fork() == 0:
+    pay_order("child")
+    os._exit(0)
+os.wait()
+threading.Thread(target=lambda: threading.main_thread().join() or pay_order("late")).start()
+"""
 
 
 def test_key_is_paid_once_across_restarts(devnet, open_wallet, payment):
@@ -446,3 +458,11 @@ def test_fee_in_a_gateway_description_is_not_paid(devnet, open_wallet, payment):
         client=qp.Client(qp.Network(description | {"opening_fee": "0.0009"}))
     ) as wallet:
         assert wallet.pay(payment, TIMEOUT_S).opening_fee == 0
+
+
+def test_wallet_pays_after_a_fork_and_after_the_main_thread_ends(devnet, key, payment, tmp_path):
+    url, path = devnet.network.gateway_urls[0], tmp_path / "wallet"
+    arguments = [devnet.network_path, url, key.seed.hex(), path, payment.recipient]
+    command = [sys.executable, "-c", PAYER_SCRIPT + LATE_PAYER_SCRIPT, *arguments]
+    subprocess.run(command, check=True, timeout=TIMEOUT_S)
+    devnet.wait_for_account(payment.recipient, qp.Account(300, 0, 3))

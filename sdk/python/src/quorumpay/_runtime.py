@@ -17,7 +17,7 @@ class _ThreadPool(ThreadPoolExecutor):
         try:
             return super().submit(function, *arguments, **options)
         except RuntimeError as error:
-            if "after interpreter shutdown" not in str(error):
+            if "shutdown" not in str(error):
                 raise
         future: Future[T] = Future()
         future.set_result(function(*arguments, **options))
