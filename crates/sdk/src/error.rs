@@ -28,6 +28,11 @@ impl SdkError {
     }
 }
 
+/// Returns the host's spelling of a name that a message mentions.
+pub fn select_name(python: &'static str, typescript: &'static str) -> &'static str {
+    if cfg!(target_family = "wasm") { typescript } else { python }
+}
+
 macro_rules! convert_format_errors {
     ($($error:ty),*) => {$(
         impl From<$error> for SdkError {
@@ -73,7 +78,11 @@ impl From<WalletError> for SdkError {
             NeedsRestore => "needs_restore",
             NotRecipient => "not_recipient",
             NotSent(_) => "not_sent",
-            PossibleRepeat { .. } => "possible_repeat",
+            PossibleRepeat { ref keys, .. } => {
+                let (key, name) = (&keys[0], select_name("confirm_repeats", "confirmRepeats"));
+                let detail = format!("{error}. The first is {key:?}; `{name}` permits them");
+                return Self::Wallet { code: "possible_repeat", detail };
+            }
             QueueFull(_) | TooManyCertificates => "queue_full",
             RestoreUnconfirmed { .. } => "restore_unconfirmed",
             SignerFailed(_) => "signer_failed",

@@ -12,6 +12,7 @@ use serde_bytes::{ByteArray, ByteBuf};
 
 use crate::{
     SdkError,
+    error::select_name,
     transport::format_authorization,
     values::{
         AnyCertificate, Bytes32, Certificate, Credit, SignedTransfer, Transfer, Value,
@@ -204,7 +205,7 @@ fn verify_payment(
         ([], None) => format!("no output pays {payment}"),
         ([], Some(index)) => format!("no output at index {index} pays {payment}"),
         _ => {
-            let name = if cfg!(target_family = "wasm") { "outputIndex" } else { "output_index" };
+            let name = select_name("output_index", "outputIndex");
             format!("outputs {indexes:?} each pay {payment}: pass `{name}`")
         }
     };

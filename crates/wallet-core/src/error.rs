@@ -60,9 +60,9 @@ pub enum WalletError {
     )]
     InsufficientFunds { amount: Amount, opening_fee: Amount, balance: Amount },
     #[error(
-        "another copy of this wallet has signed a transfer, and may have made payment {0:?}; this \
-         copy will not make it. Restore the wallet, and check the account's history before paying \
-         under a new idempotency key"
+        "payment {0:?} may have been made, by another copy of this wallet or in a transfer whose \
+         certificate is pruned; this copy will not make it. Restore the wallet, and check the \
+         account's history before paying under a new idempotency key"
     )]
     Indeterminate(IdempotencyKey),
     #[error("the wallet is an outdated copy or an imported key; restore it before it signs")]

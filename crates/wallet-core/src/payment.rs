@@ -108,7 +108,7 @@ pub enum PaymentStatus {
     /// The payment is queued, or signed and not yet final.
     Unfinished,
     Final(Receipt),
-    /// The payment was unfinished when the wallet proved to be an outdated copy. The other copy may
-    /// have made it.
+    /// The payment was unfinished when the wallet proved to be an outdated copy, or its slot closed
+    /// with an unknown outcome. It may have been made.
     Indeterminate,
 }

@@ -20,6 +20,7 @@ mod outages;
 mod output_files;
 mod payroll;
 mod payroll_runs;
+mod pruned_certificate;
 mod scrub;
 mod shell;
 mod unreachable_validators;

@@ -17,6 +17,7 @@ use trie::{Checksum, Miss, ROOT_KEY, Trie, compute_checksum};
 
 use crate::{
     SdkError,
+    error::select_name,
     host::{Host, Id, Request, Response},
 };
 
@@ -105,7 +106,7 @@ impl HostStore {
         };
         self.cache.lock().header = Some(text.clone());
         if let Some(header) = format_1::parse_header(&text) {
-            let name = if cfg!(target_family = "wasm") { "listKeys" } else { "list_keys" };
+            let name = select_name("list_keys", "listKeys");
             let detail = format!("migrating format 1 needs `{name}` in the `Store`");
             let mut keys =
                 self.list_keys().await?.ok_or(SdkError::Wallet { code: "wrong_store", detail })?;

@@ -73,7 +73,7 @@ pub enum RestorePolicy {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RestoreState {
     NotNeeded,
-    /// The key is imported, or another copy of the wallet has signed a transfer.
+    /// The key is imported, or the account has a transfer that the wallet does not know.
     Needed,
     Running(RestorePolicy),
     /// [`RestorePolicy::AllValidators`] got only `reply_count` replies.
