@@ -73,12 +73,14 @@ impl RecoveryClient {
     pub(crate) fn new<K>(context: &Context<K>) -> Self {
         let (committee, now) = (context.network.get_committee(), context.timer.now);
         let sources = committee.iter_indexes().map(|index| (index, ArchiveCursor::default()));
+        // The validator asks for records only once it has the checkpoint that they depend on.
+        let config = FollowerConfig { needs_causal_order: false, ..FollowerConfig::default() };
         Self {
             task: None,
             reported_checkpoint: CheckpointRank::ZERO,
             poll_time: Some(Duration::ZERO),
             jobs: committee.iter_indexes().map(|_| RetryState::IDLE).collect(),
-            follower: ArchiveFollower::new(now, FollowerConfig::default(), committee, sources),
+            follower: ArchiveFollower::new(now, config, committee, sources),
         }
     }
 

@@ -183,7 +183,6 @@ impl LedgerStore {
         if !has_snapshot && log_bytes == 0 {
             ledger.record_network_id();
         }
-        ledger.retry_deferred_transfers();
         if let Integrity::Lost(reason) = integrity {
             tracing::warn!(%reason, "the log may lack votes that were sent; recovering");
             ledger.set_recovering(true);

@@ -558,6 +558,9 @@ impl Validator {
         self.context.outbox.admission.expire_penalties(now);
         self.account_finder.publish_accounts(self.context.ledger.get_accounts());
         let ledger = &mut self.context.ledger;
+        if self.housekeeping_time.is_zero() {
+            ledger.retry_deferred_transfers();
+        }
         let has_backlog = !self.is_disk_full && ledger.archive_old_locks(now);
         self.housekeeping_time = match has_backlog {
             true if ledger.get_locks().exceeds_memory_bound() => now,
