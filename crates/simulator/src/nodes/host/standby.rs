@@ -25,11 +25,17 @@ impl Host {
     ) -> Checked {
         let index = self.index;
         require!(contents.is_some(), Durability, "validator {index} misses a file of intact disks");
-        require!(
-            contents == Some(self.disks.read_contents()),
-            Durability,
-            "validator {index} modified a file before its standby"
-        );
+        for (before, after) in contents.into_iter().flatten().zip(self.disks.read_contents()) {
+            let name = before
+                .keys()
+                .chain(after.keys())
+                .find(|name| before.get(*name) != after.get(*name));
+            require!(
+                name.is_none(),
+                Durability,
+                "validator {index} modified {name:?} before its standby"
+            );
+        }
         let Environment { scenario, scheduler, .. } = environment;
         let (network, key) = (scenario.network.clone(), scenario.validator_keys[index].clone());
         let seed = scheduler.random.random();
