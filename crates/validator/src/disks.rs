@@ -96,8 +96,11 @@ impl Disks {
         let create_overlay = |disk: &Arc<dyn Disk>| Arc::new(OverlayDisk::new(disk.clone()));
         let (data, archive) = (create_overlay(&self.data), create_overlay(&self.archive));
         let trial = Self { data, archive, ..self.clone() };
-        if !(try_repair(&trial) && trial.find_intact_files().is_ok() && try_repair(self)) {
+        if !(try_repair(&trial) && trial.find_intact_files().is_ok()) {
             return Err(error);
+        }
+        if !try_repair(self) {
+            return Err(io::Error::other(format!("cannot write the repair: {reason}")).into());
         }
         tracing::warn!(reason, "repaired a damaged file; check the disk");
         self.find_intact_files()
