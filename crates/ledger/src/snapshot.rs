@@ -149,8 +149,8 @@ impl SnapshotWriter {
         if chunk.len() > 1 { Some(chunk) } else { self.write_base_chunk(accounts.get_table()) }
     }
 
-    /// The balances may be newer than the snapshot. That is harmless: this snapshot has the state of each
-    /// of these accounts, and so has every later one if the balance has changed.
+    /// The balances may be newer than the snapshot, which therefore has the state of each of these accounts.
+    /// So has every later one if the balance has changed, by [`Flag::DiffersFromBase`] if a crash loses the change.
     fn write_base_chunk(&mut self, table: &AccountTable) -> Option<Vec<u8>> {
         let first = AccountIndex(self.unwritten_base.clone().next()?);
         let accounts = self.unwritten_base.by_ref().take(ROWS_PER_STEP).map(AccountIndex);
@@ -186,7 +186,8 @@ fn write_accounts(
         let state = account.get_state();
         let is_unchanged = index.0 < inherited_end
             && state.next_sequence == Sequence::ZERO
-            && state.credit_count == u64::from(index.0 >= genesis_count);
+            && state.credit_count == u64::from(index.0 >= genesis_count)
+            && !account.annotations.has_flag(Flag::DiffersFromBase);
         if !is_unchanged {
             let index_delta = index.0.wrapping_sub(mem::replace(&mut previous_index, index.0));
             let row = AccountRow { index_delta, state, last_record: account.get_last_record().0 };

@@ -13,7 +13,7 @@ use quorumpay_protocol::{
 use super::scan::{Scan, ScanProgress};
 use crate::{
     error::{Inconsistency, LoadError},
-    table::{Account, AccountFinder, AccountTable, Annotations},
+    table::{Account, AccountFinder, AccountTable, Annotations, Flag},
 };
 
 /// Accounts in one audit page: about 0.3 ms of work, and 64 accounts per bucket on average.
@@ -216,6 +216,8 @@ impl AccountStore {
         self.table.load_accounts(rows, |account, balance| {
             if account.get_state() == AccountState::default() {
                 account.add_credit(balance);
+            } else if account.balance != balance.0 {
+                account.annotations.set_flag(Flag::DiffersFromBase);
             }
         });
         Ok(())

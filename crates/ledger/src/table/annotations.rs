@@ -17,6 +17,8 @@ pub enum Flag {
     MayHaveDeferred = 16,
     /// `LockTable`: the next slot has a recent lock.
     HasRecentLock = 32,
+    /// `AccountStore`: the loaded snapshot and its base have different balances, so no snapshot may omit the row.
+    DiffersFromBase = 64,
 }
 
 /// Local state that shares the account's cache line, so that reading it costs no second cache miss.

@@ -248,6 +248,27 @@ fn snapshots_that_share_a_base_are_exact_although_accounts_change_between_their_
 }
 
 #[test]
+fn transfer_that_reached_the_base_but_not_the_log_is_absent_from_later_snapshots() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut ledger = create_ledger(&network);
+    apply_batch(&network, &mut ledger, &[network.sign_transfer(0, 0, &[(1, 5), (2, 5)])]);
+    let expected = read_states(&ledger, 3);
+    ledger.take_changes();
+    ledger.start_snapshot();
+    let mut chunks = Vec::from_iter(ledger.continue_snapshot(0));
+    apply_batch(&network, &mut ledger, &[network.sign_transfer(1, 0, &[(2, 3)])]);
+    let base = ledger.continue_snapshot(0).unwrap();
+    assert_eq!(count_base_rows(&base), Some(2));
+
+    for restart_count in 1..=3 {
+        chunks.push(base.clone());
+        let mut ledger = rebuild_ledger(&network, &chunks, &[]);
+        assert_eq!(read_states(&ledger, 3), expected, "after {restart_count} restarts");
+        chunks = take_snapshot(&mut ledger, 2);
+    }
+}
+
+#[test]
 fn snapshot_with_another_supply_is_an_error() {
     let network = TestNetwork::new(4, &[100]);
     let mut chunks = build_chunks_with_new_account(&network);
