@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumpay_protocol::{ValidatorIndex, message::Request};
 
-use crate::{Completion, ValidatorSet};
+use crate::{Completion, ValidatorSet, peers::REQUEST_COST_IN_TRANSFERS};
 
 /// One encoded `Envelope<Request>` for a set of validators. Frames must be sent in order on each
 /// connection. A caller that cannot queue one must close the connection.
@@ -22,8 +22,8 @@ pub enum FrameKind {
     /// It overtakes earlier frames. Otherwise it would report the queue of a saturated link as a long
     /// route, and the windows would grow with that queue.
     Status,
-    /// The votes on a batch that its recipients have. It may wait for the next [`Self::Batch`].
-    Certificate,
+    /// A certificate, a lookup, or a retry of a few transfers. It may wait for the next [`Self::Batch`].
+    Deferrable,
     /// Transfers, which may depend on any earlier certificate.
     Batch,
     Other,
@@ -33,7 +33,12 @@ impl FrameKind {
     pub(crate) fn classify_request(request: &Request) -> Self {
         match request {
             Request::GetStatus => Self::Status,
-            Request::Certify(_) => Self::Certificate,
+            Request::Certify(_) | Request::GetCertificate(_) | Request::QuerySlots(_) => {
+                Self::Deferrable
+            }
+            Request::PartialVote(partial) if partial.indexes.len() < REQUEST_COST_IN_TRANSFERS => {
+                Self::Deferrable
+            }
             _ if request.get_batch().is_some() => Self::Batch,
             _ => Self::Other,
         }

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::http::HttpConfig;
 
-/// Three threads carry well over 250,000 transfers/s. Each one adds wake-ups at every rate.
-const MAX_DEFAULT_WORKER_THREADS: usize = 3;
+/// One runs the state machine, and one the connections. The wake-ups of a third cost 15% more CPU time.
+const MAX_DEFAULT_WORKER_THREADS: usize = 2;
 /// Without AVX-512 IFMA a thread verifies 45,000 signatures/s. An idle thread costs nothing.
 const MAX_DEFAULT_VERIFIER_THREADS: usize = 8;
 /// An HTTP payment takes about 100 us of such a thread, so these carry 80,000 per second.
@@ -39,7 +39,7 @@ pub struct Config {
     /// signature check, but add a third to the gateway's traffic, which is its first limit. Turn them
     /// on where bytes cost less than CPU time, as on one machine (journal/separate-machines.md).
     pub coordinate_hints: Option<bool>,
-    /// The number of threads for the binary interface and the quorum driver: one per core, up to 3.
+    /// The number of threads for the binary interface and the quorum driver: one per core, up to 2.
     pub worker_threads: Option<NonZeroUsize>,
     /// The number of threads for sender signatures: one per core, up to 8.
     pub verifier_threads: Option<NonZeroUsize>,

@@ -62,8 +62,8 @@ pub struct GatewayMachine<T> {
     verifier_threads: Option<ThreadPool>,
     /// Replies that did not come from the driver.
     completions: Vec<Completion<OpenOperation<T>>>,
-    /// Certificates that wait for the next batch.
-    held_frames: Vec<RequestFrame>,
+    /// Frames that wait for the next batch.
+    deferred_frames: Vec<RequestFrame>,
     /// How long the oldest of the last admitted payments had waited.
     admission_delay: Option<Duration>,
     open_count: usize,
@@ -91,7 +91,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
             clients: Clients::default(),
             verifier_threads,
             completions: Vec::new(),
-            held_frames: Vec::new(),
+            deferred_frames: Vec::new(),
             admission_delay: None,
             open_count: 0,
             is_draining: false,
@@ -140,7 +140,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
         let mut output = self.driver.poll(now);
         output.completions.append(&mut self.completions);
         self.account_for_output(now, &output);
-        self.hold_certificates(&mut output.frames);
+        self.defer_frames(&mut output.frames);
         let admission_times = Class::ALL.map(|class| self.get_admission_time(class));
         let times = admission_times.into_iter().chain([self.driver.get_next_timeout()]).flatten();
         times.for_each(|time| self.timer.arm_timeout(time));
@@ -195,15 +195,15 @@ impl<T: Clone + Send> GatewayMachine<T> {
             .then(|| self.admission.get_admission_time(self.timer.now, class, &self.driver))?
     }
 
-    /// While the next batch is scheduled, certificates wait to precede it in the same packets. That halves
+    /// While the next batch is scheduled, short requests wait to precede it in the same packets. That halves
     /// the packets, and the wake-ups at both ends.
-    fn hold_certificates(&mut self, frames: &mut Vec<RequestFrame>) {
+    fn defer_frames(&mut self, frames: &mut Vec<RequestFrame>) {
         let has_batch = frames.iter().any(|frame| frame.kind == FrameKind::Batch);
         if has_batch || self.get_admission_time(Class::Payment).is_none() {
-            frames.splice(..0, self.held_frames.drain(..));
+            frames.splice(..0, self.deferred_frames.drain(..));
         } else {
-            let is_certificate = |frame: &mut RequestFrame| frame.kind == FrameKind::Certificate;
-            self.held_frames.extend(frames.extract_if(.., is_certificate));
+            let is_deferrable = |frame: &mut RequestFrame| frame.kind == FrameKind::Deferrable;
+            self.deferred_frames.extend(frames.extract_if(.., is_deferrable));
         }
     }
 
