@@ -80,12 +80,14 @@ impl Scrubber {
                 match snapshot.read_chunk() {
                     Ok(None) => return Ok(()),
                     Ok(Some(chunk)) => host.pace_read(chunk.len())?,
-                    Err(error) => match open_newest() {
+                    // Only a missing part can be the effect of a newer snapshot. That inherits a damaged one.
+                    Err(error @ StorageError::Missing(_)) => match open_newest() {
                         Ok(Some(newer)) if newer.get_position() != snapshot.get_position() => {
                             snapshot = newer
                         }
                         _ => break error,
                     },
+                    Err(error) => break error,
                 }
             },
         };

@@ -15,6 +15,7 @@ mod proofs;
 mod queries;
 mod restart;
 mod returning_log;
+mod scrub;
 mod shares;
 mod standby;
 mod support;
