@@ -25,6 +25,9 @@ const MAX_SEGMENT_BYTES: u64 = 256 << 20;
 /// A disk is nearly full below this multiple of `min_free_bytes`. The default gives 4 GiB, which holds
 /// a checkpoint and a snapshot of 40 million accounts.
 const NEARLY_FULL_FACTOR: u64 = 16;
+/// It is also nearly full without room for one signed checkpoint and one in progress. A validator that
+/// cannot store a checkpoint could never prune its later records.
+const RESERVED_CHECKPOINT_COUNT: u64 = 2;
 
 /// The end of the prefix of the record archive that an export or an indexer has stored.
 #[derive(Clone, Debug, Default)]
@@ -39,6 +42,7 @@ impl ConsumerPosition {
 #[derive(Default)]
 struct Bounds {
     covered: CoveredPrefix,
+    checkpoint_bytes: u64,
     snapshot_record_count: u64,
     consumers: Vec<(String, ConsumerPosition)>,
     has_warned: bool,
@@ -50,7 +54,7 @@ pub struct Retention {
     locks: ArchiveReader,
     disk: Arc<dyn Disk>,
     limit_bytes: Option<u64>,
-    nearly_full_bytes: u64,
+    min_free_bytes: u64,
     bounds: Mutex<Bounds>,
 }
 
@@ -65,7 +69,7 @@ impl Retention {
             locks,
             disk,
             limit_bytes: settings.archive_limit_bytes,
-            nearly_full_bytes: settings.min_free_bytes.saturating_mul(NEARLY_FULL_FACTOR),
+            min_free_bytes: settings.min_free_bytes,
             bounds: Mutex::default(),
         }
     }
@@ -77,9 +81,10 @@ impl Retention {
         position
     }
 
-    /// `covered` is the prunable prefix of a durable state.
-    pub(crate) fn set_covered_prefix(&self, covered: CoveredPrefix) {
-        self.bounds.lock().covered = covered;
+    /// Takes the prunable prefix of a durable state, and the size of a checkpoint of that state.
+    pub(crate) fn record_commit(&self, covered: CoveredPrefix, checkpoint_bytes: u64) {
+        let mut bounds = self.bounds.lock();
+        (bounds.covered, bounds.checkpoint_bytes) = (covered, checkpoint_bytes);
     }
 
     pub(crate) fn set_snapshot_record_count(&self, record_count: u64) {
@@ -95,10 +100,13 @@ impl Retention {
     pub fn prune_segment(&self) -> Result<bool, StorageError> {
         let (used_bytes, free_bytes) = (self.get_used_bytes(), self.disk.get_free_bytes()?);
         let limit_bytes = self.compute_limit_bytes(free_bytes);
-        // A disk that other files fill is no reason to delete a history that is small beside its free space.
-        let is_nearly_full = free_bytes < self.nearly_full_bytes.min(used_bytes / 4);
-
         let mut bounds = self.bounds.lock();
+        let reserved_bytes = RESERVED_CHECKPOINT_COUNT * bounds.checkpoint_bytes;
+        let nearly_full_bytes = (self.min_free_bytes.saturating_mul(NEARLY_FULL_FACTOR))
+            .max(self.min_free_bytes.saturating_add(reserved_bytes));
+        // A disk that other files fill is no reason to delete a history that is small beside its free space.
+        let is_nearly_full = free_bytes < nearly_full_bytes.min(used_bytes / 4);
+
         let CoveredPrefix { checkpoint, end } = bounds.covered;
         let safe_end = end.0.min(bounds.snapshot_record_count.saturating_sub(1));
         let positions =

@@ -235,7 +235,7 @@ impl LedgerStore {
             self.disks.remove_retained_files()?;
         }
         append_entries(&mut self.records, &mut self.locks, &commit.changes)?;
-        self.retention.set_covered_prefix(commit.prunable_prefix);
+        self.retention.record_commit(commit.prunable_prefix, commit.checkpoint_bytes);
         let snapshot = commit.starts_snapshot.then(|| SnapshotRequest {
             position: durable.get_position(),
             is_installation: commit.is_installation,

@@ -153,6 +153,24 @@ fn records_that_a_consumer_lacks_stay_until_the_disk_is_nearly_full() {
 }
 
 #[test]
+fn pruning_on_a_nearly_full_disk_leaves_room_for_the_next_checkpoint() {
+    let mut cluster = start_cluster(4, 200);
+    cluster.nodes[0].settings.min_free_bytes = 100;
+    cluster.stop_validator(0);
+    cluster.start_validator(0);
+    cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+    add_records(&mut cluster, 0..4, 200);
+    add_checkpoints(&mut cluster, 0..4, 2);
+
+    // This is 50 times `min_free_bytes`, and less than the 200 addresses of a checkpoint.
+    let disk = &cluster.nodes[0].archive;
+    disk.set_capacity(Some(disk.get_used_bytes() + 5000));
+    prune_archive(&mut cluster, 0);
+    add_checkpoints(&mut cluster, 0..4, 2);
+    assert_eq!(get_ranks(&mut cluster, 0), (212, 0));
+}
+
+#[test]
 fn every_validator_is_wiped_in_turn_and_no_balance_or_lock_is_lost() {
     let mut cluster = start_cluster(4, ACCOUNT_COUNT);
     let dormant = ACCOUNT_COUNT;

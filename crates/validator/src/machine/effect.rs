@@ -54,6 +54,7 @@ pub struct Commit {
     /// Whether that snapshot is the only record of an installed checkpoint.
     pub(crate) is_installation: bool,
     pub(crate) prunable_prefix: CoveredPrefix,
+    pub(crate) checkpoint_bytes: u64,
     pub(crate) watermark: WatermarkUpdate,
 }
 

@@ -15,6 +15,7 @@ use super::{
     durable::{CommitBarrier, CommitCounter, CommitToken},
     effect::{Action, Commit, WatermarkUpdate},
     settings::SnapshotInterval,
+    work::checkpoint_builder::estimate_checkpoint_bytes,
 };
 
 /// The longest time from one sync to the next while anything waits.
@@ -149,6 +150,7 @@ impl GroupCommit {
             starts_snapshot,
             is_installation: self.is_installing,
             prunable_prefix,
+            checkpoint_bytes: estimate_checkpoint_bytes(ledger),
             watermark,
         }
     }

@@ -100,8 +100,7 @@ impl Builder {
             stage: Stage::Undoing { position, end },
             archives,
             supply: ledger.get_network().get_file().genesis.supply,
-            required_free_bytes: min_free_bytes
-                .saturating_add(ledger.get_counts().accounts * RESERVED_BYTES_PER_ROW),
+            required_free_bytes: min_free_bytes.saturating_add(estimate_checkpoint_bytes(ledger)),
             known_end: position,
             covered_end: position,
             answer: None,
@@ -216,6 +215,11 @@ impl Builder {
         };
         Ok(BuildProgress::Complete(ComputedRows { checkpoint, file, covered_end }.into()))
     }
+}
+
+/// Returns the disk space to reserve for a checkpoint of `ledger`.
+pub(crate) fn estimate_checkpoint_bytes(ledger: &Ledger) -> u64 {
+    ledger.get_counts().accounts * RESERVED_BYTES_PER_ROW
 }
 
 /// Advances `position` towards `end` by one step's records, as far as they are committed.
