@@ -23,6 +23,9 @@ A row of the base is an address and a balance. An account with one credit and no
 without a dirty flag, and an abandoned snapshot leaves nothing to undo. **The cost follows the accounts that have changed since they were
 opened, not since the last snapshot.** That was already so for the genesis, and the interval keeps it below the log's.
 
+Wrong guess: that a base balance newer than its snapshot is harmless. A crash can remove that change from the log, and the next snapshot then
+omitted the account. Loading now flags each account whose row and base differ.
+
 | 16 million accounts, 70,000 payments/s, 40 s | disk bytes per transfer | snapshot, MB | validator µs per transfer | p99, ms |
 | --- | --- | --- | --- | --- |
 | in the genesis, before | 162 | 32 | 7.61 | 16.6 |
