@@ -18,8 +18,9 @@ import quorumpay as qp
 
 
 @pytest.fixture
-def payee_key():
-    return qp.SigningKey.generate()
+def payee_key(devnet):
+    """It has an account, because locking a payment to a new address takes a second request."""
+    return devnet.create_funded_key(1)
 
 
 @pytest.fixture
@@ -37,7 +38,7 @@ def locked_transfer(devnet, key, payment, proxy):
             qp.Client(devnet.network, devnet.network.gateway_urls[1:]).submit_transfer(signed)
         devnet.signal_processes("gateway-1", signal.SIGSTOP)
         devnet.signal_processes("validator", signal.SIGCONT)
-        wait_until(lambda: client.query_slot(key, 0).unlocked_count < devnet.network.quorum)
+        wait_until(lambda: client.query_slot(key, 0).unlocked_count <= devnet.network.max_faulty)
         yield signed
     finally:
         devnet.signal_processes("", signal.SIGCONT)
@@ -128,7 +129,7 @@ def test_false_acknowledgment_deletes_no_certificate(
         assert wallet.get_progress().undelivered_count == 1
     with open_payee(urls) as wallet:
         wallet.deliver_certificates(TIMEOUT_S)
-        assert wallet.synchronize(TIMEOUT_S).proven_balance == 100
+        assert wallet.synchronize(TIMEOUT_S).proven_balance == 101
 
 
 @pytest.mark.parametrize("code", ["insufficient_funds", "outcome_unknown", "superseded"])
@@ -178,7 +179,7 @@ def test_endless_headers_end_at_the_timeout(devnet, payment):
 
 def test_large_reply_is_read_if_no_gateway_has_a_smaller_one(devnet, payment, proxy):
     proxy.change_replies("/signed", lambda body: body | {"padding": " " * 200_000})
-    assert qp.Client(devnet.network, [proxy.url]).read_account(payment.recipient).balance == 0
+    assert qp.Client(devnet.network, [proxy.url]).read_account(payment.recipient).balance == 1
 
 
 @pytest.mark.parametrize("offset_s", [-31 * 60, 31 * 60])

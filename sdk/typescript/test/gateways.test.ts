@@ -20,7 +20,10 @@ import {
 } from "./fixture.js";
 import { MemoryStore, WAIT, waitUntil } from "./support.js";
 
-/** Makes validators lock a transfer that nobody completes during the test. */
+/**
+ * Makes a quorum lock a transfer that nobody completes during the test. Its recipient must have an
+ * account, because locking a payment to a new address takes a second request.
+ */
 async function lockTransfer(context: TestContext, key: qp.SigningKey, signed: qp.SignedTransfer) {
   context.after(() => devnet.signalProcesses(/./, "SIGCONT"));
   devnet.signalProcesses(/relay|validator-[23]/, "SIGSTOP");
@@ -28,7 +31,7 @@ async function lockTransfer(context: TestContext, key: qp.SigningKey, signed: qp
   devnet.signalProcesses(/gateway-1/, "SIGSTOP");
   devnet.signalProcesses(/validator/, "SIGCONT");
   const client = createClient([firstUrl]);
-  await waitUntil(async () => (await client.querySlot(key, 0n)).unlockedCount < network.quorum);
+  await waitUntil(async () => (await client.querySlot(key, 0n)).unlockedCount <= network.maxFaulty);
 }
 
 /** Signs a batch of one with the devnet's keys, so that no validator has the certificate. */
@@ -59,6 +62,7 @@ function buildCertificate(transfer: qp.Transfer): qp.Certificate {
 
 test("hidden lock causes no conflicting signature", async (context) => {
   const { key, payment, proxy, urls, openWallet } = await createFixture(context);
+  payment.recipient = network.formatAddress((await devnet.createFundedKey(1n)).publicKey);
   await lockTransfer(context, key, signPayment(key, payment));
   const hideTransfers = (body: string) =>
     JSON.stringify({ ...JSON.parse(body || "{}"), transfers: [] });
@@ -99,7 +103,7 @@ test("forged or replayed balance is not reported", async (context) => {
 for (const form of ["whole", "payment"]) {
   test(`false acknowledgment deletes no ${form} certificate`, async (context) => {
     const { key, proxy, urls } = await createFixture(context);
-    const [payeeKey, store] = [qp.SigningKey.generate(), new MemoryStore()];
+    const [payeeKey, store] = [await devnet.createFundedKey(1n), new MemoryStore()];
     const credit = { recipient: network.formatAddress(payeeKey.publicKey), amount: 100n };
     const signed = signPayment(key, credit);
     await lockTransfer(context, key, signed);
@@ -121,7 +125,7 @@ for (const form of ["whole", "payment"]) {
     await first.close();
     const wallet = await openPayee(createClient(urls));
     await wallet.deliverCertificates(WAIT);
-    assert.equal((await wallet.synchronize(WAIT)).provenBalance, 100n);
+    assert.equal((await wallet.synchronize(WAIT)).provenBalance, 101n);
   });
 }
 
