@@ -25,6 +25,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=int, default=30, help="the minimum seconds of faults")
     # The search for compatible quorums is exponential in the size of the committee.
     parser.add_argument("--validators", type=int, default=4, choices=range(4, 14))
+    parser.add_argument(
+        "--pruning",
+        action="store_true",
+        help="add checkpoints, pruning, exporters and their faults",
+    )
     arguments = parser.parse_args()
     if arguments.duration not in DURATIONS_S:
         limits = f"{DURATIONS_S[0]} to {DURATIONS_S[-1]}"
@@ -49,7 +54,7 @@ def main() -> int:
     directory = Path(tempfile.mkdtemp(prefix="quorumpay-checker-"))
     print(f"seed {arguments.seed}, {arguments.validators} validators, in {directory}", flush=True)
     cluster = Cluster(arguments.binary.resolve(), directory / "network", arguments.validators)
-    record = asyncio.run(record_run(cluster, arguments.seed, arguments.duration))
+    record = asyncio.run(record_run(cluster, arguments.seed, arguments.duration, arguments.pruning))
     if print_report(record):
         shutil.rmtree(directory)
         print("every promise held")

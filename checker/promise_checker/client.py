@@ -33,11 +33,13 @@ from .protocol import (
     Vote,
     compute_batch_id,
     compute_transfer_id,
+    decode_account,
     decode_vote,
     decode_votes,
     encode_payment_certificate,
     encode_prefixed_batch,
     encode_read_request,
+    encode_record,
     format_address,
     parse_address,
 )
@@ -62,7 +64,7 @@ Json = dict[str, Any]
 # A gateway answers within 2 s, so a longer silence means that it is paused or starved.
 HTTP_TIMEOUT = aiohttp.ClientTimeout(total=3)
 CALL_TIMEOUT_S = 1.5
-VOTE_REQUEST, CERTIFY_REQUEST, READ_REQUEST = 0, 1, 3
+VOTE_REQUEST, CERTIFY_REQUEST, APPLY_REQUEST, READ_REQUEST = 0, 1, 2, 3
 APPLY_PAYMENT_REQUEST, PREFIXED_VOTE_REQUEST = 24, 26
 REJECTED_RESPONSE, VOTE_RESPONSE, APPLIED_RESPONSE, READ_RESPONSE = 0, 2, 3, 4
 UNRESOLVED_PREFIX = 10
@@ -298,9 +300,21 @@ class Client:
     ) -> None:
         payment = encode_payment_certificate(certificate, output_index)
         request = bytes([APPLY_PAYMENT_REQUEST]) + payment
-        if decoder := await self.call_validator(validator, request, APPLIED_RESPONSE):
-            (result,) = decoder.read_list(lambda: ApplyResult(decoder.read_integer(1)))
+        if (result := await self.request_apply(validator, request)) is not None:
             self.record.direct_payments.append(DirectPayment(certificate, validator, result))
+
+    async def replay_record(self, validator: int, certificate: Certificate) -> None:
+        record = encode_record(certificate)
+        request = bytes([APPLY_REQUEST]) + encode_list([encode_integer(len(record), 4) + record])
+        if (result := await self.request_apply(validator, request)) is not None:
+            self.record.record_replays.append(DirectPayment(certificate, validator, result))
+
+    async def request_apply(self, validator: int, request: bytes) -> ApplyResult | None:
+        decoder = await self.call_validator(validator, request, APPLIED_RESPONSE)
+        if decoder is None:
+            return None
+        (result,) = decoder.read_list(lambda: ApplyResult(decoder.read_integer(1)))
+        return result
 
     async def read_validator(self, validator: int, addresses: Sequence[bytes]) -> SignedRead | None:
         start, nonce = monotonic(), os.urandom(16)
@@ -309,7 +323,7 @@ class Client:
         if decoder is None:
             return None
         _signer = decoder.read_integer(1)
-        values = decoder.read_list(lambda: Account(*(decoder.read_varint() for _ in range(3))))
+        values = decoder.read_list(lambda: decode_account(decoder))
         accounts = dict(zip(addresses, values, strict=False))
         read = SignedRead(validator, start, monotonic(), nonce, accounts, decoder.read_bytes(64))
         self.record.direct_reads.append(read)

@@ -10,7 +10,7 @@ import signal
 import socket
 import subprocess
 import tomllib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from pathlib import Path
 from time import monotonic
 from typing import Any
@@ -23,6 +23,23 @@ TIMEOUT_S = 60
 PORTS = range(10_000, 32_000)
 # Far below the default, so that restarts and backups also involve snapshots.
 SNAPSHOT_INTERVAL_BYTES = 200_000
+CHECKPOINT_INTERVAL_S = 2
+# About a second of a run's records.
+ARCHIVE_LIMIT_BYTES = 65_536
+# Records after the newest snapshot stay. Their index entries take less space than they do.
+MAX_RECORD_BYTES = ARCHIVE_LIMIT_BYTES + 2 * SNAPSHOT_INTERVAL_BYTES
+PRUNING_SETTINGS = f"""checkpoint_interval_s = {CHECKPOINT_INTERVAL_S}
+archive_limit_bytes = {ARCHIVE_LIMIT_BYTES}
+"""
+EXPORTER_CONFIG = """network = "../network.toml"
+key = "exporter.key"
+validator = {validator}
+segment_interval_s = 1
+checkpoint_interval_s = 1
+
+[store]
+location = "store"
+"""
 TCP_LISTEN_STATE = "0A"
 LOOPBACK_ADDRESS = re.compile(r"127\.0\.0\.1:\d+")
 
@@ -65,6 +82,7 @@ class Cluster:
         self.network_file = directory / "network.toml"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.unexpected_exits: list[str] = []
+        self.exporter_names: list[str] = []
         command = [str(binary), "devnet", "--json", "--directory", str(directory)]
         command += ["--validators", str(validator_count)]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as devnet:
@@ -93,6 +111,36 @@ class Cluster:
             if path.parent.name.startswith("validator-"):
                 text = f"snapshot_interval_bytes = {SNAPSHOT_INTERVAL_BYTES}\n{text}"
             path.write_text(LOOPBACK_ADDRESS.sub(lambda match: replacements[match[0]], text))
+
+    async def enable_pruning(self, liars: Container[int]) -> None:
+        """Also gives each honest validator an exporter, from which the indexers backfill."""
+        for index in range(len(self.validator_endpoints)):
+            path, settings = self.get_config_path(f"validator-{index}"), PRUNING_SETTINGS
+            if index not in liars:
+                settings += f'history_keys = ["{await self.add_exporter(index)}"]\n'
+            path.write_text(settings + path.read_text())
+
+    async def add_exporter(self, validator: int) -> str:
+        """Configures an exporter, and returns its public key."""
+        name = f"exporter-{validator}"
+        self.names.append(name)
+        self.exporter_names.append(name)
+        (self.directory / name).mkdir()
+        self.get_config_path(name).write_text(EXPORTER_CONFIG.format(validator=validator))
+        with self.get_config_path("indexer-0").open("a") as file:
+            file.write(f'\n[[exports]]\nlocation = "../{name}/store"\n')
+        key_path = self.directory / name / "exporter.key"
+        return str(
+            (await self.run_command("delegation", "keygen", "--key", key_path))["public_key"]
+        )
+
+    def measure_records(self, validator: int) -> int:
+        """Returns the size of a validator's record archive in bytes."""
+        size = 0
+        for path in self.directory.glob(f"validator-{validator}/data/archive.records.*"):
+            with contextlib.suppress(FileNotFoundError):
+                size += path.stat().st_size
+        return size
 
     def get_config_path(self, name: str) -> Path:
         return self.directory / name / "config.toml"
@@ -127,7 +175,7 @@ class Cluster:
     ) -> None:
         """Starts a process, or with `behavior` a validator that lies."""
         role = name.partition("-")[0]
-        arguments = ["validator", "run"] if role == "validator" else [role]
+        arguments = [role, "run"] if role in ("validator", "exporter") else [role]
         if behavior:
             arguments = ["byzantine", "--behavior", behavior]
         config_path = config_path or self.get_config_path(name)

@@ -9,6 +9,19 @@ WALLET_NAMES = ("gateway", "direct", "payroll", "python", "typescript")
 INTERFACES = ("validator", "gateway stream", "gateway HTTP")
 
 
+def count_pruning_coverage(record: Record) -> dict[str, int]:
+    return {
+        "checkpoints": len({checkpoint for checkpoint, _ in record.checkpoints}),
+        "exported checkpoints": len({entry.checkpoint for entry, _ in record.exported_checkpoints}),
+        "pruned markers": sum(entry.is_pruned for entry in record.retentions),
+        "unexported markers": sum(not entry.is_exported for entry in record.retentions),
+        "state syncs": record.state_sync_count,
+        "locks challenged after a state sync": record.challenged_lock_count,
+        "replays of pruned records": len(record.record_replays),
+        "repaired files": sum(entry.outcome == "repaired" for entry in record.bit_flips),
+    }
+
+
 def count_coverage(record: Record) -> dict[str, int]:
     final = {entry.transfer for entry in record.submissions if entry.result == "final"}
     voted = Counter(record.signings[entry.transfer].intent for entry in record.direct_votes)
@@ -53,4 +66,5 @@ def count_coverage(record: Record) -> dict[str, int]:
         ),
         "wallet kills": outcomes["killed"],
         **{f"final calls of wallet {name}": paid[name] for name in WALLET_NAMES},
+        **(count_pruning_coverage(record) if record.has_pruning else {}),
     }

@@ -29,6 +29,9 @@ class Domain(IntEnum):
     ACCOUNT_QUERY = 17
     OUTPUT_SALT = 24
     SALTED_OUTPUT = 25
+    ROW = 26
+    ROW_NODE = 27
+    CHECKPOINT = 28
 
 
 def compute_hash(domain: Domain, *parts: bytes) -> bytes:

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from .checkpoint import CheckpointCertificate, Rows
 from .protocol import (
     Account,
     Certificate,
@@ -15,7 +16,7 @@ from .protocol import (
     compute_transfer_id,
     find_proof_error,
 )
-from .record import DISK_LOSSES, Payment, Record, SignedRead
+from .record import DISK_LOSSES, Intent, Payment, Record, SignedRead
 
 
 class Claim(NamedTuple):
@@ -80,6 +81,29 @@ class Evidence:
         """Returns the reads of all accounts by validators that were not lying."""
         reads = [read for read in self.list_honest_reads() if self.record.treasury in read.accounts]
         return reads + self.record.final_reads
+
+    def list_equivocators(self) -> set[bytes]:
+        signings = self.record.signings.items()
+        return {key.slot.sender for key, value in signings if value.intent == Intent.CONFLICT}
+
+    def list_checkpoints(self) -> list[tuple[CheckpointCertificate, Rows]]:
+        exported = self.record.exported_checkpoints
+        return sorted(exported, key=lambda entry: entry[0].checkpoint.transfer_count)
+
+    def may_be_pruned(self, slot: Slot, time: float) -> bool:
+        """Returns whether two checkpoints from before `time` exceed all that lack `slot`."""
+        lacking_counts = [
+            checkpoint.transfer_count
+            for (checkpoint, _), rows in self.record.exported_checkpoints
+            if rows.get(slot.sender, Account()).next_sequence <= slot.sequence
+        ]
+        lacking_count, time_s = max(lacking_counts, default=0), time + self.record.unix_offset_s
+        roots = {
+            checkpoint.root
+            for checkpoint, _ in self.record.checkpoints
+            if checkpoint.transfer_count > lacking_count and checkpoint.time_s < time_s
+        }
+        return len(roots) >= 2
 
     def list_disk_losses(self, process: str) -> list[float]:
         faults = (fault for entry in self.record.rounds for fault in entry.faults)

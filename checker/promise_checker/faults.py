@@ -1,6 +1,7 @@
 """Rounds of faults. Each ends with every validator voting, so faults of two rounds never add up."""
 
 import asyncio
+import functools
 import shutil
 import signal
 from collections.abc import Iterator, Sequence
@@ -11,6 +12,7 @@ from nacl.signing import SigningKey
 
 from .cluster import wait_until
 from .protocol import SignedTransfer, assemble_certificate
+from .pruning import FLIPPED_BYTE_OFFSET, SNAPSHOT_FILES, PruningObserver, flip_bit
 from .record import DISK_LOSSES, Fault, Intent, Round
 from .senders import Senders
 
@@ -31,6 +33,18 @@ QUORUM_ROUND_KINDS = ("kill", "pause", "wipe", "rollback", "lie", "lie_mixed", "
 OUTAGE_ROUND_KINDS = ("lie_and_kill", "lie_and_lose_disk", "outage")
 # The seed shuffles the kinds for each pass. A run completes at least one pass.
 ROUND_KINDS = QUORUM_ROUND_KINDS + OUTAGE_ROUND_KINDS
+# With pruning, these rounds last until the others have pruned a transfer that f validators missed.
+# Each has the fault of those, and the liars' behavior throughout and from their return on.
+ABSENCES = {
+    "long_pause": ("pause", None, None),
+    "long_kill": ("kill", None, "mixed"),
+    "long_wipe": ("wipe", "sign_everything", None),
+    "long_rollback": ("rollback", None, "sign_everything"),
+}
+PRUNING_ROUND_KINDS = (*ABSENCES, "kill_exporter")
+# A lock moves to the lock archive after 5 s.
+MIN_ABSENCE_S = 5
+PARITY_BLOCK_SIZE = 4096
 # A run ends with one round of each, in which f + 1 validators start with that setting misspelled.
 MISCONFIGURATIONS = ("wrong_archive_directory", "wrong_data_directory")
 SERVICE_FAULTS = (
@@ -56,8 +70,8 @@ def cycle_shuffled(random: Random, size: int) -> Iterator[int]:
         yield from random.sample(range(size), size)
 
 
-def list_validators(plan: Plan) -> list[int]:
-    return [int(name.partition("-")[2]) for _, name in plan if name.startswith("validator-")]
+def list_validators(plan: Plan, role: str = "validator") -> list[int]:
+    return [int(name.partition("-")[2]) for _, name in plan if name.startswith(role)]
 
 
 class FaultInjector:
@@ -68,7 +82,14 @@ class FaultInjector:
         self.record = senders.record
         self.random = random
         self.duration_s = duration_s
-        max_round_count = len(ROUND_KINDS + MISCONFIGURATIONS) + int(duration_s / MIN_ROUND_S)
+        self.kinds: tuple[str, ...] = ROUND_KINDS
+        self.final_kinds: tuple[str, ...] = MISCONFIGURATIONS
+        if self.record.has_pruning:
+            self.kinds += PRUNING_ROUND_KINDS
+            # By then a snapshot covers the first archived lock, so a restart does not rewrite it.
+            self.final_kinds = ("flip_bits", *MISCONFIGURATIONS)
+        max_round_count = len(self.kinds + self.final_kinds) + int(duration_s / MIN_ROUND_S)
+        self.pruning = PruningObserver(senders, max_round_count if self.record.has_pruning else 0)
         self.keys: list[SigningKey] = senders.create_keys(max_round_count * KEYS_PER_ROUND)
 
     def plan_round(self, kind: str) -> Plan:
@@ -79,7 +100,13 @@ class FaultInjector:
         if kind == "outage":
             fault = self.random.choice(["kill", "pause"])
             return [(fault, name) for name in self.cluster.names]
-        if kind == "lie_and_kill":
+        if kind == "kill_exporter":
+            return [("kill", f"exporter-{index}") for index in targets]
+        if kind in ABSENCES:
+            fault, behavior, _ = ABSENCES[kind]
+            faults = [(behavior, index) for index in liars if behavior]
+            faults += [(fault, index) for index in targets]
+        elif kind == "lie_and_kill":
             faults = [("sign_everything", index) for index in liars]
             faults += [("kill", index) for index in honest]
         elif kind == "lie_and_lose_disk":
@@ -105,10 +132,17 @@ class FaultInjector:
             for fault, index in faults
         ]
 
-    async def create_backup(self, name: str) -> None:
+    async def create_backup(self, name: str) -> bool:
+        """Returns False if the validator pruned beyond the copied snapshot meanwhile."""
         path, config = self.cluster.directory / name / "backup", self.cluster.get_config_path(name)
         shutil.rmtree(path, ignore_errors=True)
-        await self.cluster.run_command("validator", "backup", "--config", config, path)
+        try:
+            await self.cluster.run_command("validator", "backup", "--config", config, path)
+        except RuntimeError as error:
+            if "has pruned" not in str(error):
+                raise
+            return False
+        return True
 
     async def damage_files(self, kind: str, name: str) -> None:
         directory, config = self.cluster.directory / name, self.cluster.get_config_path(name)
@@ -124,10 +158,14 @@ class FaultInjector:
             case "restore":
                 await self.cluster.run_command("validator", "restore", "--config", config, backup)
             case "corrupt":
-                path = max(data.glob("snapshot.[0-9]*"), default=data / "log.header")
-                contents = bytearray(path.read_bytes())
-                contents[len(contents) // 2] ^= 0xFF
-                path.write_bytes(contents)
+                if path := max(data.glob(SNAPSHOT_FILES), default=None):
+                    # The parity repairs only one block.
+                    flip_bit(path, FLIPPED_BYTE_OFFSET)
+                    flip_bit(path, FLIPPED_BYTE_OFFSET + PARITY_BLOCK_SIZE)
+                else:
+                    flip_bit(data / "log.header", -1)
+            case "flip_bits":
+                self.pruning.flip_bits(data)
             case "delete_watermark":
                 (directory / "key/watermark").unlink()
             case "delete_indexes":
@@ -226,7 +264,7 @@ class FaultInjector:
         background = [await self.inject_fault(*lie) for lie in lies]
         await wait_until(lambda: self.read_account(list_validators(lies), self.record.merchant))
         for name in (name for fault, name in others if fault in ("rollback", "restore")):
-            await self.create_backup(name)
+            await wait_until(functools.partial(self.create_backup, name))
             await asyncio.sleep(hold_s / 2)
         if kind == "lie_and_lose_disk":
             # Otherwise relays would restore, before the recovery ends, what the targets forget.
@@ -236,7 +274,7 @@ class FaultInjector:
         sender = await self.apply_only_at(targets)
         await self.read_account(targets, sender)
         faults = [await self.inject_fault(*entry) for entry in others]
-        start, has_quorum = monotonic(), kind in QUORUM_ROUND_KINDS
+        start, has_quorum = monotonic(), kind not in OUTAGE_ROUND_KINDS + MISCONFIGURATIONS
 
         async def has_new_payment() -> bool:
             transfers = self.senders.final_transfers[-1:]
@@ -249,12 +287,22 @@ class FaultInjector:
             await asyncio.sleep(hold_s)
         if has_quorum:
             await wait_until(has_new_payment)
+        marker = None
+        if kind in PRUNING_ROUND_KINDS:
+            marker = await self.pruning.wait_for_pruning(targets, list_validators(plan, "exporter"))
+            await asyncio.sleep(start + MIN_ABSENCE_S - monotonic())
         end = monotonic()
+        if kind in ABSENCES and (behavior := ABSENCES[kind][2]):
+            for index in sorted(self.record.liars):
+                background.append(await self.inject_fault(behavior, f"validator-{index}"))
         for fault in faults:
             self.repair_fault(fault)
         await self.interrupt_startups(faults)
         is_recovered = await self.wait_for_votes(conflicting)
         await self.read_account(targets, sender)
+        await self.pruning.wait_for_repairs()
+        if marker and is_recovered:
+            is_recovered = await self.pruning.wait_for_state_sync(targets, marker)
         for fault in background:
             self.repair_fault(fault)
         is_recovered = is_recovered and await self.wait_for_votes(conflicting)
@@ -264,12 +312,12 @@ class FaultInjector:
 
     def list_round_kinds(self, kind_indexes: Iterator[int]) -> Iterator[str]:
         deadline = monotonic() + self.duration_s
-        while len(self.record.rounds) < len(ROUND_KINDS) or monotonic() < deadline:
-            yield ROUND_KINDS[next(kind_indexes)]
-        yield from MISCONFIGURATIONS
+        while len(self.record.rounds) < len(self.kinds) or monotonic() < deadline:
+            yield self.kinds[next(kind_indexes)]
+        yield from self.final_kinds
 
     async def run_rounds(self) -> None:
-        kind_indexes = cycle_shuffled(Random(self.random.random()), len(ROUND_KINDS))
+        kind_indexes = cycle_shuffled(Random(self.random.random()), len(self.kinds))
         service_indexes = cycle_shuffled(Random(self.random.random()), len(SERVICE_FAULTS))
         for kind in self.list_round_kinds(kind_indexes):
             plan = self.plan_round(kind)
@@ -278,7 +326,7 @@ class FaultInjector:
             summary = ", ".join(f"{fault} {name}" for fault, name in plan)
             if kind == "outage":
                 summary = f"{plan[0][0]} every process"
-            print(f"round {len(self.record.rounds)}: {summary}", flush=True)
+            print(f"round {len(self.record.rounds)}, {kind}: {summary}", flush=True)
             hold_s = self.random.uniform(MIN_ROUND_S, MAX_ROUND_S)
             self.record.rounds.append(await self.run_round(kind, plan, hold_s))
             if not self.record.rounds[-1].is_recovered:

@@ -262,6 +262,13 @@ def encode_payment_certificate(certificate: Certificate, output_index: int) -> b
     )
 
 
+def encode_record(certificate: Certificate) -> bytes:
+    transfer, proof = certificate
+    indexes = b"".join(map(encode_varint, (1, proof.leaf_index, 1)))
+    lists = proof.path, [vote.encoding for vote in proof.votes], [transfer.encode()]
+    return encode_integer(proof.leaf_count, 2) + indexes + b"".join(map(encode_list, lists))
+
+
 def encode_read_request(nonce: bytes, addresses: Sequence[bytes]) -> bytes:
     return nonce + encode_list(addresses)
 
@@ -289,22 +296,31 @@ def are_compatible(votes: Sequence[Vote]) -> bool:
     return all(known <= incarnations.get(validator, known) for validator, known in entries)
 
 
+def find_votes_error(
+    network: Network, domain: Domain, context: bytes, votes: Sequence[Vote]
+) -> str | None:
+    signers = [vote.signer for vote in votes]
+    if signers != sorted(set(signers)):
+        return f"the signers {signers} do not strictly ascend"
+    if not are_compatible(votes):
+        return f"the views {[vote.view for vote in votes]} are incompatible"
+    for vote in votes:
+        if not is_signed(network, domain, context, vote.encoding):
+            return f"the signature of validator {vote.signer} is invalid"
+    return None
+
+
 def find_proof_error(network: Network, transfer_id: bytes, proof: Proof) -> str | None:
     """Returns the rule of certificate verification that `proof` breaks, or None if it is valid."""
     try:
         batch_id = compute_batch_id(transfer_id, proof)
     except ProtocolError as error:
         return str(error)
-    signers = [vote.signer for vote in proof.votes]
-    if signers != sorted(set(signers)):
-        return f"the signers {signers} do not strictly ascend"
-    if not are_compatible(proof.votes):
-        return f"the views {[vote.view for vote in proof.votes]} are incompatible"
+    if votes_error := find_votes_error(network, Domain.VOTE, batch_id, proof.votes):
+        return votes_error
     for vote in proof.votes:
         if max(vote.refused, default=0) >= proof.leaf_count:
             return f"validator {vote.signer} refuses an index beyond {proof.leaf_count} leaves"
-        if not is_signed(network, Domain.VOTE, batch_id, vote.encoding):
-            return f"the signature of validator {vote.signer} is invalid"
     accepting_count = sum(proof.leaf_index not in vote.refused for vote in proof.votes)
     if accepting_count < network.quorum:
         return f"{accepting_count} votes accept the transfer, and a quorum is {network.quorum}"
@@ -360,12 +376,20 @@ def read_refused_set(decoder: Decoder, earlier_sets: list[bytes]) -> bytes:
     return encoding
 
 
+def decode_account(decoder: Decoder) -> Account:
+    return Account(*(decoder.read_varint() for _ in range(3)))
+
+
+def decode_view(decoder: Decoder) -> tuple[tuple[int, int], ...]:
+    entry_count = decoder.read_varint()
+    return tuple((decoder.read_integer(1), decoder.read_integer(4)) for _ in range(entry_count))
+
+
 def decode_vote(decoder: Decoder, earlier_sets: list[bytes]) -> Vote:
     signer, set_encoding = decoder.read_integer(1), read_refused_set(decoder, earlier_sets)
     start = decoder.offset
     timestamp_ms, _log_position = decoder.read_varint(), decoder.read_varint()
-    entry_count = decoder.read_varint()
-    view = tuple((decoder.read_integer(1), decoder.read_integer(4)) for _ in range(entry_count))
+    view = decode_view(decoder)
     decoder.read_bytes(64)
     encoding = bytes([signer]) + set_encoding + decoder.data[start : decoder.offset]
     return Vote(signer, Decoder(set_encoding).read_index_set(), timestamp_ms, view, encoding)

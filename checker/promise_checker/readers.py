@@ -82,6 +82,15 @@ class IndexerReader:
 
         return await wait_until(request_certificate)
 
+    async def read_counts(self, address: bytes) -> bool:
+        """Records the counts of `address`, and returns whether they equal the validators'."""
+        status, body = await self.client.get_account_resource(self.url, address, "/counts")
+        if status == 200:
+            counts = int(body["next_sequence"]), int(body["credit_count"])
+            self.record.indexed_counts[address] = counts
+        counts = self.record.indexed_counts.setdefault(address, (0, 0))
+        return all(counts == read.accounts[address][1:] for read in self.record.final_reads)
+
     async def read_dates(self, sender: bytes, transfer_count: int) -> bool:
         """Records the dates of `sender`'s transfers, unless there are under `transfer_count`."""
         entries = await self.list_entries(sender, "history", "entries")

@@ -10,6 +10,7 @@ from enum import IntEnum, StrEnum
 from pathlib import Path
 from typing import NamedTuple
 
+from .checkpoint import CheckpointCertificate, Rows
 from .protocol import Account, Certificate, Network, Output, Proof, Receipt, Slot, Transfer, Vote
 
 RECORD_VERSION = 1
@@ -80,7 +81,7 @@ class ApplyResult(IntEnum):
 
 
 class DirectPayment(NamedTuple):
-    """A validator's response to an `ApplyPayment` with one output of `certificate`."""
+    """A validator's response to `certificate`: to one of its outputs, or to its record."""
 
     certificate: Certificate
     validator: int
@@ -154,6 +155,22 @@ class AccessAttempt(NamedTuple):
     is_served: bool
 
 
+class Retention(NamedTuple):
+    """Whether a validator stopped serving the certificate of an account's last transfer."""
+
+    validator: int
+    slot: Slot
+    is_exported: bool
+    """False if the validator's exporter has been stopped since before the transfer."""
+    is_pruned: bool
+
+
+class BitFlip(NamedTuple):
+    path: str
+    outcome: str
+    """`repaired`, `deleted` or `damaged`."""
+
+
 class Fault(NamedTuple):
     kind: str
     process: str
@@ -186,6 +203,9 @@ class Record:
     merchant: bytes
     liars: frozenset[int]
     """The f validators that may lie. All others are honest, though they crash and lose disks."""
+    has_pruning: bool = False
+    unix_offset_s: float = 0
+    """The Unix time minus the monotonic time."""
     signings: dict[Transfer, Signing] = field(default_factory=dict)
     submissions: list[Submission] = field(default_factory=list)
     handovers: list[Handover] = field(default_factory=list)
@@ -204,6 +224,14 @@ class Record:
     unexpected_exits: list[str] = field(default_factory=list)
     standby_writes: list[str] = field(default_factory=list)
     """The paths that validators created, changed or deleted while a directory was misspelled."""
+    checkpoints: list[CheckpointCertificate] = field(default_factory=list)
+    retentions: list[Retention] = field(default_factory=list)
+    record_replays: list[DirectPayment] = field(default_factory=list)
+    bit_flips: list[BitFlip] = field(default_factory=list)
+    state_sync_count: int = 0
+    """Returns of a validator that then applied a transfer that all others had pruned."""
+    challenged_lock_count: int = 0
+    """Votes of those validators on the conflict of a lock from before their absence."""
     # The rest is collected after the faults and the traffic have ended.
     final_reads: list[SignedRead] = field(default_factory=list)
     audit_verdict: str = "missing"
@@ -211,6 +239,12 @@ class Record:
     final_feed: list[Payment] = field(default_factory=list)
     histories: dict[bytes, list[tuple[str, Payment]]] = field(default_factory=dict)
     statement_dates: list[StatementDate] = field(default_factory=list)
+    exported_checkpoints: list[tuple[CheckpointCertificate, Rows]] = field(default_factory=list)
+    export_errors: list[str] = field(default_factory=list)
+    final_checkpoint: Rows = field(default_factory=dict)
+    archive_sizes: list[int] = field(default_factory=list)
+    indexed_counts: dict[bytes, tuple[int, int]] = field(default_factory=dict)
+    """Each account's next sequence and credit count at an indexer that starts after the run."""
 
     def save(self, path: Path) -> None:
         """Writes a version line, and then one JSON line for each event."""

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import signal
+import time
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
@@ -42,7 +43,7 @@ class Scenario:
         # The fault schedule has its own generator, because timing reorders the clients' draws.
         self.senders = Senders(client, Random(f"clients {seed}"), self.stop)
         self.injector = FaultInjector(self.senders, Random(f"faults {seed}"), duration_s)
-        self.indexer = IndexerReader(client, "indexer-0")
+        self.indexer = self.senders.indexer
         treasury_directory = self.cluster.directory / "wallets/treasury"
         self.treasury = PayrollWallet(client, "payroll", self.record.treasury, treasury_directory)
         self.wallets: list[Wallet] = [self.treasury]
@@ -153,6 +154,8 @@ class Scenario:
         while await wait_until(lambda: self.have_converged(slots)):
             accounts = self.record.final_reads[0].accounts
             await self.read_indexer()
+            if self.record.has_pruning:
+                await self.injector.pruning.read_final_state()
             audit = await self.cluster.run_command("audit", *audit_options)
             self.record.audit_verdict = audit["verdict"]
             if await self.have_converged(slots) and self.record.final_reads[0].accounts == accounts:
@@ -162,7 +165,11 @@ class Scenario:
         """Reads dates from the indexer of the run, and from one that starts after all payments."""
         honest = set(self.record.network.validators) - self.record.liars
         self.cluster.add_indexer("indexer-1", source=max(honest))
-        for indexer in (self.indexer, IndexerReader(self.client, "indexer-1")):
+        new_indexer = IndexerReader(self.client, "indexer-1")
+        for address in self.addresses:
+            if not await wait_until(functools.partial(new_indexer.read_counts, address)):
+                break
+        for indexer in (self.indexer, new_indexer):
             for sender in self.senders.payees[1:4]:
                 transfer_count = self.senders.next_sequences[sender]
                 if not await wait_until(
@@ -180,14 +187,18 @@ class Scenario:
         clients.append(self.indexer.follow_feed(self.stop))
         for validator in sorted(set(self.record.network.validators) - self.record.liars):
             clients.append(poll_validator(self.client, validator, self.addresses, self.stop))
+            if self.record.has_pruning:
+                clients.append(self.injector.pruning.poll_checkpoints(validator))
         async with asyncio.TaskGroup() as tasks:
             for client in clients:
                 tasks.create_task(client)
             await self.injector.run_rounds()
             self.stop.set()
+        if self.record.has_pruning:
+            await self.injector.pruning.certify_final_markers()
 
 
-async def record_run(cluster: Cluster, seed: int, duration_s: float) -> Record:
+async def record_run(cluster: Cluster, seed: int, duration_s: float, has_pruning: bool) -> Record:
     loop, task = asyncio.get_running_loop(), asyncio.current_task()
     assert task is not None
     # Like SIGINT, SIGTERM cancels this task, which then stops the network's processes.
@@ -202,7 +213,11 @@ async def record_run(cluster: Cluster, seed: int, duration_s: float) -> Record:
         merchant=get_address(SigningKey(random.randbytes(32))),
         liars=frozenset(random.sample(network.validators, network.max_faulty)),
         unexpected_exits=cluster.unexpected_exits,
+        has_pruning=has_pruning,
+        unix_offset_s=time.time() - time.monotonic(),
     )
+    if has_pruning:
+        await cluster.enable_pruning(record.liars)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         scenario = Scenario(Client(cluster, record, session), seed, duration_s)
         try:

@@ -25,6 +25,7 @@ from .protocol import (
     assemble_certificate,
     compute_transfer_id,
 )
+from .readers import IndexerReader
 from .record import Intent, Record
 
 # Each funded account gets this. An honest sender needs hours to spend it.
@@ -48,6 +49,7 @@ class Senders:
         self.record: Record = client.record
         self.random = random
         self.stop = stop
+        self.indexer = IndexerReader(client, "indexer-0")
         self.funded_addresses: list[bytes] = []
         self.unfunded_addresses: list[bytes] = []
         self.payees = [self.record.merchant]
@@ -100,7 +102,10 @@ class Senders:
         async def submit_pending() -> bool:
             results = await self.client.submit_transfers(self.choose_gateway(), pending)
             for signed, submission in list(zip(pending, results, strict=True)):
-                if submission.result == "final":
+                if submission.result == "final" or (
+                    submission.result == "pending/outcome_unknown"
+                    and await self.indexer.fetch_certificate(signed.transfer.slot)
+                ):
                     pending.remove(signed)
                     self.final_transfers.append(signed)
                     self.next_sequences[signed.transfer.slot.sender] += 1

@@ -4,6 +4,13 @@ from collections.abc import Iterable
 
 from nacl.signing import SigningKey
 
+from promise_checker.checkpoint import (
+    CheckpointCertificate,
+    Rows,
+    compute_checkpoint,
+    decode_signed_view,
+)
+from promise_checker.cluster import MAX_RECORD_BYTES
 from promise_checker.encoding import (
     Decoder,
     Domain,
@@ -29,6 +36,9 @@ from promise_checker.protocol import (
 )
 from promise_checker.record import (
     AccessAttempt,
+    ApplyResult,
+    BitFlip,
+    DirectPayment,
     DirectVote,
     Fault,
     FeedPage,
@@ -37,6 +47,7 @@ from promise_checker.record import (
     Payment,
     QuorumRead,
     Record,
+    Retention,
     Round,
     SignedRead,
     Signing,
@@ -79,6 +90,17 @@ def certify_transfer(transfer: Transfer, signers: Iterable[int] = (0, 1, 2)) -> 
     return Certificate(transfer, Proof(1, 0, (), votes))
 
 
+def certify_rows(
+    time_s: int, accounts: Rows, signers: Iterable[int] = (0, 1, 2)
+) -> tuple[CheckpointCertificate, Rows]:
+    rows = {address: account for address, account in accounts.items() if any(account)}
+    checkpoint, votes = compute_checkpoint(time_s, rows), []
+    for signer in signers:
+        signature = sign_statement(signer, Domain.CHECKPOINT, checkpoint.encode(), b"\0")
+        votes.append(decode_signed_view(Decoder(bytes([signer, 0]) + signature)))
+    return CheckpointCertificate(checkpoint, tuple(votes)), rows
+
+
 def sign_read(validator: int, time: float, accounts: dict[bytes, Account]) -> SignedRead:
     nonce = bytes(16)
     context = compute_hash(Domain.READ_REQUEST, encode_read_request(nonce, list(accounts)))
@@ -100,11 +122,21 @@ def build_wallet_call(transfer: Transfer) -> WalletCall:
 def build_record() -> Record:
     """The treasury funds Alice before time 1. She pays the merchant from time 3 to 4."""
     purchase = build_payment(PURCHASE)
+    checkpoints = [certify_rows(3, FUNDED_ACCOUNTS), certify_rows(6, FINAL_ACCOUNTS)]
     return Record(
         NETWORK,
         TREASURY,
         MERCHANT,
         frozenset([LIAR]),
+        has_pruning=True,
+        checkpoints=[certificate for certificate, _ in checkpoints],
+        exported_checkpoints=checkpoints,
+        final_checkpoint=FINAL_ACCOUNTS,
+        retentions=[Retention(0, PURCHASE.slot, state, state) for state in (True, False)],
+        record_replays=[DirectPayment(certify_transfer(PURCHASE), 0, ApplyResult.DUPLICATE)],
+        bit_flips=[BitFlip("snapshot.1", "repaired"), BitFlip("checkpoint.1", "deleted")],
+        archive_sizes=[MAX_RECORD_BYTES],
+        indexed_counts={MERCHANT: (0, 1)},
         signings={PURCHASE: Signing(Intent.FUNDED, 3), CONFLICT: Signing(Intent.CONFLICT, 3)},
         submissions=[Submission(PURCHASE, 3, 4, 200, "final", certify_transfer(PURCHASE))],
         handovers=[Handover(certify_transfer(PURCHASE), 204)],

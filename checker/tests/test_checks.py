@@ -19,12 +19,14 @@ from records import (
     build_payment,
     build_record,
     build_wallet_call,
+    certify_rows,
     certify_transfer,
     sign_read,
     sign_vote,
 )
 
 from promise_checker.checks import CHECKS, find_violations
+from promise_checker.cluster import MAX_RECORD_BYTES
 from promise_checker.protocol import (
     OPENING_FEE,
     OPENING_FEE_MEMO,
@@ -37,6 +39,7 @@ from promise_checker.protocol import (
 )
 from promise_checker.record import (
     ApplyResult,
+    BitFlip,
     DirectPayment,
     DirectVote,
     Fault,
@@ -44,6 +47,7 @@ from promise_checker.record import (
     Handover,
     Intent,
     QuorumRead,
+    Retention,
     Signing,
     Socket,
 )
@@ -90,6 +94,23 @@ def add_certificate(transfer: Transfer) -> Changes:
     return {"indexed_certificates": certificates}
 
 
+def add_checkpoint(time_s: int, accounts: dict[bytes, Account], *signers: int) -> Changes:
+    exported = certify_rows(time_s, accounts, signers or (0, 1, 2))
+    return {
+        "checkpoints": [*CORRECT.checkpoints, exported[0]],
+        "exported_checkpoints": [*CORRECT.exported_checkpoints, exported],
+    }
+
+
+def lose_outcome(time: float) -> Changes:
+    """The purchase is in the checkpoints of times 6 and 8, and only the indexer serves it."""
+    result = {"result": "pending/outcome_unknown", "status": 409, "certificate": None}
+    later = add_checkpoint(8, FINAL_ACCOUNTS | {TREASURY: Account(900, 2, 1)})
+    return change_submission(end=time, **result) | add_certificate(PURCHASE) | later
+
+
+FIRST_CHECKPOINT, SECOND_CHECKPOINT = CORRECT.checkpoints
+SHIFTED_ACCOUNTS = FINAL_ACCOUNTS | {ALICE: Account(71, 1, 1), MERCHANT: Account(29, 0, 1)}
 WIPE: Changes = {"rounds": [ROUND._replace(faults=(Fault("wipe", "validator-0", 6),))]}
 WRONG_DIRECTORY: Changes = {
     "rounds": [ROUND._replace(faults=(Fault("wrong_data_directory", "validator-0", 6),))]
@@ -134,7 +155,11 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         for signers, result in (([0, 1], ApplyResult.DUPLICATE), ([0, 1, 2], ApplyResult.INVALID))
     ],
     "certificates_are_applied_everywhere": [LAGGING, {"final_reads": CORRECT.final_reads[1:]}],
-    "honest_transfers_complete": [change_submission(result="pending/no_quorum")],
+    "honest_transfers_complete": [
+        change_submission(result="pending/no_quorum"),
+        lose_outcome(7),
+        lose_outcome(9) | {"indexed_certificates": {}},
+    ],
     "progress_with_f_faults": [change_submission(end=7), {"rounds": [ROUND._replace(start=3.5)]}],
     "processes_recover": [
         {"rounds": [ROUND._replace(is_recovered=False)]},
@@ -174,6 +199,7 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         change_submission(result="refused/equivocation", status=409),
         change_submission(result="pending/outcome_unknown", status=409),
         change_submission(result="storage_failure", status=500),
+        lose_outcome(7),
     ],
     "wallets_pay_exactly_once": [
         add_certificate(SECOND_FUNDING),
@@ -198,6 +224,7 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
     "indexer_has_all_history": [
         {"indexed_certificates": CORRECT.indexed_certificates | {PURCHASE.slot: None}},
         {"histories": {ALICE: CORRECT.histories[ALICE][:1]}},
+        {"indexed_counts": {MERCHANT: (0, 0)}},
     ],
     "dates_are_vote_medians": [
         {"statement_dates": [FIRST_DATE._replace(date_ms=date_ms)]} for date_ms in (0, 2)
@@ -206,6 +233,41 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         {"statement_dates": [FIRST_DATE, SECOND_DATE._replace(date_ms=2)]},
         {"statement_dates": [FIRST_DATE, SECOND_DATE, FIRST_DATE._replace(slot=FUNDING.slot)]},
     ],
+    "checkpoints_verify": [
+        add_checkpoint(8, FINAL_ACCOUNTS, 0, 1),
+        add_checkpoint(8, FINAL_ACCOUNTS, 0, 1, 1),
+        add_checkpoint(8, FINAL_ACCOUNTS | {MERCHANT: Account(31, 0, 1)}),
+        {"checkpoints": [SECOND_CHECKPOINT._replace(votes=FIRST_CHECKPOINT.votes)]},
+    ],
+    "exports_verify": [
+        {"exported_checkpoints": [(SECOND_CHECKPOINT, SHIFTED_ACCOUNTS)]},
+        {"export_errors": ["segment 3 is corrupt"]},
+    ],
+    "checkpoints_reflect_certificates": [
+        add_checkpoint(8, SHIFTED_ACCOUNTS),
+        add_checkpoint(8, FINAL_ACCOUNTS | {MERCHANT: Account()}),
+        add_checkpoint(8, FINAL_ACCOUNTS | {ALICE: Account(70, 2, 1)}),
+    ],
+    "checkpoints_are_ordered": [
+        add_checkpoint(8, SHIFTED_ACCOUNTS),
+        add_checkpoint(8, FUNDED_ACCOUNTS | {TREASURY: Account(900, 3, 2)}),
+    ],
+    "checkpoints_are_current": [
+        add_checkpoint(6, FUNDED_ACCOUNTS) | HONEST_ALICE,
+        {"final_checkpoint": SHIFTED_ACCOUNTS},
+    ],
+    "archives_are_pruned": [
+        {"retentions": [Retention(0, PURCHASE.slot, is_exported=True, is_pruned=False)]},
+        {"archive_sizes": [MAX_RECORD_BYTES + 1]},
+    ],
+    "pruning_waits_for_exporters": [
+        {"retentions": [Retention(0, PURCHASE.slot, is_exported=False, is_pruned=True)]}
+    ],
+    "pruned_records_stay_applied": [
+        {"record_replays": [DirectPayment(certify_transfer(PURCHASE), 0, result)]}
+        for result in (ApplyResult.APPLIED, ApplyResult.DEFERRED)
+    ],
+    "flipped_bits_are_repaired": [{"bit_flips": [BitFlip("archive.locks.data.0", "damaged")]}],
 }
 
 
@@ -228,6 +290,11 @@ def test_falsified_record_violates_check(name: str, changes: Changes) -> None:
 def test_disk_loss_may_lower_the_sequence_of_an_equivocator() -> None:
     changes = add_read(FUNDED_ACCOUNTS) | WIPE
     assert not find_violations(dataclasses.replace(CORRECT, **changes))["sequences_never_decrease"]
+
+
+def test_outcome_may_be_unknown_after_two_checkpoints() -> None:
+    violations = find_violations(dataclasses.replace(CORRECT, **lose_outcome(9)))
+    assert violations["results_are_true"] == violations["honest_transfers_complete"] == []
 
 
 def test_indexers_with_different_certificates_may_differ_on_a_date() -> None:

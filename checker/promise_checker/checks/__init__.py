@@ -4,11 +4,11 @@ from collections.abc import Callable, Iterator
 
 from ..evidence import Evidence
 from ..record import Record
-from . import clients, reads, settlement
+from . import clients, history, reads, settlement
 
 CHECKS: dict[str, Callable[[Evidence], Iterator[str]]] = {
     name.removeprefix("check_"): function
-    for module in (settlement, reads, clients)
+    for module in (settlement, reads, clients, history)
     for name, function in vars(module).items()
     if name.startswith("check_")
 }

@@ -41,7 +41,9 @@ def is_result_true(evidence: Evidence, submission: Submission) -> bool:
             later_slot = Slot(transfer.slot.sender, transfer.slot.sequence + 1)
             later = evidence.final_transfers.get(later_slot)
             signing = evidence.record.signings.get(later) if later else None
-            return signing is not None and signing.time < submission.end
+            has_later = signing is not None and signing.time < submission.end
+            is_final = transfer.slot in evidence.final_transfers
+            return has_later or (is_final and evidence.may_be_pruned(transfer.slot, submission.end))
         case _:
             return True
 
@@ -140,6 +142,10 @@ def check_indexer_has_all_history(evidence: Evidence) -> Iterator[str]:
         expected += [("credit", entry) for entry in payments if entry.output.recipient == address]
         if sorted(history) != sorted(expected):
             yield f"{address.hex()} has a wrong history: {len(history)} of {len(expected)} entries"
+    for read in evidence.record.final_reads[:1]:
+        for address, counts in evidence.record.indexed_counts.items():
+            if counts != (expected_counts := read.accounts[address][1:]):
+                yield f"a new indexer counts {counts} for {address.hex()}, not {expected_counts}"
 
 
 def check_dates_are_vote_medians(evidence: Evidence) -> Iterator[str]:

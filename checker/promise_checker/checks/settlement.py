@@ -136,8 +136,13 @@ def check_certificates_are_applied_everywhere(evidence: Evidence) -> Iterator[st
 
 
 def check_honest_transfers_complete(evidence: Evidence) -> Iterator[str]:
-    """An honest sender that resends its transfer gets a certificate."""
+    """An honest sender that resends its transfer gets a certificate, if pruned from an indexer."""
     final = {entry.transfer for entry in evidence.record.submissions if entry.result == "final"}
+    for entry in evidence.record.submissions:
+        found = evidence.record.indexed_certificates.get(entry.transfer.slot)
+        is_unknown = entry.result == "pending/outcome_unknown"
+        if found and is_unknown and evidence.may_be_pruned(entry.transfer.slot, entry.end):
+            final.add(found.transfer)
     for transfer, signing in evidence.record.signings.items():
         if signing.intent in (Intent.FUNDED, Intent.FORWARDED) and transfer not in final:
             yield f"the {signing.intent} transfer in {transfer.slot} never became final"
