@@ -23,6 +23,8 @@ const MAX_RESPONSE_BYTES: usize = 4 << 20;
 const USUAL_RESPONSE_BYTES: usize = 96 << 10;
 /// A gateway that has failed goes last for six default timeouts, so that few calls wait for it.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
+/// An indexer's code for a final slot whose transfer it lacks. It may still have later ones.
+pub const NOT_RETAINED: &str = "not_retained";
 
 #[derive(Deserialize)]
 #[cfg_attr(target_family = "wasm", serde(rename_all = "camelCase"))]
@@ -126,19 +128,22 @@ impl Client {
     }
 
     /// Returns the certificate of one of the account's transfers, from the first indexer that has it.
+    /// Asks the indexers at `urls` in turn. The error is [`NOT_RETAINED`] only if all give that code.
     pub async fn fetch_certificate(
         &self,
+        urls: &[String],
         signer: &Signer,
         sequence: Sequence,
     ) -> Result<Certificate, RequestError> {
         let mut last_error = RequestError::new("unreachable", "the network file lists no indexer");
-        for url in &self.network.get_file().indexers {
+        for (index, url) in urls.iter().enumerate() {
             match self
                 .build_server(url, MAX_RESPONSE_BYTES, None)
                 .fetch_certificate(signer, sequence)
                 .await
             {
                 Ok(certificate) => return Ok(certificate),
+                Err(error) if error.code == NOT_RETAINED && index > 0 => {}
                 Err(error) => last_error = error,
             }
         }
@@ -187,8 +192,9 @@ impl Client {
             }
             ClientCall::FetchCertificate { seed, sequence } => {
                 let signer = Signer::Key(SigningKey::from_seed(&seed));
+                let urls = &self.network.get_file().indexers;
                 Value::Certificate(
-                    (&self.fetch_certificate(&signer, Sequence(sequence)).await?).into(),
+                    (&self.fetch_certificate(urls, &signer, Sequence(sequence)).await?).into(),
                 )
             }
         })

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use quorumpay_indexer::{ClientError, Credential, IndexerClient};
 use quorumpay_protocol::{Certificate, Network, Sequence, Slot, access::QueryScope};
 use quorumpay_service::Clock;
@@ -26,7 +26,8 @@ pub(crate) async fn search_indexers(
 ) -> Vec<Certificate> {
     for url in &network.get_file().indexers {
         if let Ok(mut client) = HistoryClient::new(network, signer, url)
-            && let Ok(certificates) = client.fetch_certificates(sequences).await
+            && let Ok(results) = client.fetch_certificates(sequences).await
+            && let Ok(Some(certificates)) = results.into_iter().collect()
         {
             return certificates;
         }
@@ -45,17 +46,18 @@ impl<'a> HistoryClient<'a> {
         Ok(Self { network, signer, client: IndexerClient::new(url, REQUEST_TIMEOUT)? })
     }
 
-    /// Returns an unverified certificate for the account's slot at each of `sequences`.
+    /// Returns an unverified certificate for the account's slot at each of `sequences`, or `None` if
+    /// the indexer does not retain that slot.
     pub async fn fetch_certificates(
         &mut self,
         sequences: &[u64],
-    ) -> anyhow::Result<Vec<Certificate>> {
+    ) -> anyhow::Result<Vec<anyhow::Result<Option<Certificate>>>> {
         let query = self.signer.sign_query(QueryScope::History, Clock::new().now()).await?;
         self.client.set_credential(Credential::Query(query));
-        try_join_all(sequences.iter().map(|sequence| self.fetch_certificate(*sequence))).await
+        Ok(join_all(sequences.iter().map(|sequence| self.fetch_certificate(*sequence))).await)
     }
 
-    async fn fetch_certificate(&self, sequence: u64) -> anyhow::Result<Certificate> {
+    async fn fetch_certificate(&self, sequence: u64) -> anyhow::Result<Option<Certificate>> {
         let slot = Slot { sender: self.signer.address, sequence: Sequence(sequence) };
         let address = self.network.format_address(&slot.sender);
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
@@ -64,6 +66,7 @@ impl<'a> HistoryClient<'a> {
                 Err(ClientError::Problem { status: 404, .. }) if Instant::now() < deadline => {
                     sleep(POLL_INTERVAL).await;
                 }
+                Err(ClientError::Problem { status: 410, .. }) => return Ok(None),
                 result => break result?,
             }
         };
@@ -73,6 +76,6 @@ impl<'a> HistoryClient<'a> {
             *certificate.transfer.get_slot() == slot,
             "the certificate is not for sequence {sequence} of the account"
         );
-        Ok(certificate)
+        Ok(Some(certificate))
     }
 }

@@ -10,9 +10,9 @@ use tokio::{
 };
 
 use crate::{
-    AccountKey, Dispatcher, MAX_FETCHED_CERTIFICATES, Payment, Progress, Receipt, RestorePolicy,
-    Signer, Store, WalletError, WalletHandle, WalletMachine, history_client::HistoryClient,
-    signer::AccountSigner, worker::run_worker,
+    AccountKey, Dispatcher, Payment, Progress, Receipt, RestorePolicy, Signer, Store, WalletError,
+    WalletHandle, WalletMachine, history_client::HistoryClient, signer::AccountSigner,
+    worker::run_worker,
 };
 
 /// A running wallet. Share it with an `Arc`: concurrent payments leave together as one transfer.
@@ -111,14 +111,14 @@ impl Wallet {
 
     async fn import_from_indexer(&self, url: &str) -> anyhow::Result<()> {
         let mut client = HistoryClient::new(&self.network, &self.signer, url)?;
-        loop {
-            let missing = self.get_progress()?.missing_sequences;
-            let sequences =
-                Vec::from_iter(missing.into_iter().flatten().take(MAX_FETCHED_CERTIFICATES));
-            if sequences.is_empty() {
-                return Ok(());
-            }
-            self.import_certificates(client.fetch_certificates(&sequences).await?).await?;
+        for sequences in self.get_progress()?.into_missing_batches() {
+            let results = client.fetch_certificates(&sequences).await?;
+            let certificates = results.iter().flatten().flatten().cloned().collect();
+            self.import_certificates(certificates).await?;
+            results.into_iter().try_for_each(|result| result.map(drop))?;
         }
+        let missing_count = self.get_progress()?.missing_transfer_count;
+        anyhow::ensure!(missing_count == 0, "it does not retain {missing_count} of the transfers");
+        Ok(())
     }
 }

@@ -100,6 +100,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
         body = self.server.intercept(self.path, forward)
         if self.path == "/v1/transfers":
             self.server.submissions.append(content)
+        if isinstance(body, dict) and status == 200:
+            status = body.get("status", status)
         if body is not None:
             self.send_response(self.server.status or status)
             if self.server.protocol_version:

@@ -334,6 +334,23 @@ def test_restored_backup_repeats_nothing_unconfirmed(
         assert wallet.synchronize(TIMEOUT_S).proven_balance == BALANCE - 107
 
 
+def test_restore_imports_the_transfers_after_an_indexers_gap(devnet, open_wallet, payment, proxy):
+    gap_length = 33  # More than one batch of lookups.
+    with open_wallet() as wallet:
+        for sequence in range(gap_length + 3):
+            wallet.pay(replace(payment, key=str(sequence), amount=1), TIMEOUT_S)
+        wallet.deliver_certificates(TIMEOUT_S)
+
+    def intercept(path, forward):
+        is_retained = int(path.rpartition("/")[2]) >= gap_length
+        return forward() if is_retained else {"status": 410, "code": "not_retained", "detail": ""}
+
+    proxy.gateway_url, proxy.intercept = devnet.network.indexer_urls[0], intercept
+    client = qp.Client(devnet.build_network(indexers=[proxy.url]))
+    with open_wallet("backup", client=client, origin="imported") as wallet:
+        wait_until(lambda: wallet.restore(timeout_s=TIMEOUT_S).missing_transfer_count == gap_length)
+
+
 def test_only_unsigned_payment_is_cancelled(open_wallet, payment, proxy):
     unsigned = replace(payment, key="unsigned", amount=500)
     proxy.drop_submissions(is_forwarded=False)

@@ -8,7 +8,10 @@ use quorumpay_driver::{Failure, Outcome};
 use quorumpay_protocol::{Certificate, Sequence};
 use quorumpay_wallet_core::{Action, ActionResult, RequestError, StateQuery};
 
-use crate::{client::Client, transport::Signer};
+use crate::{
+    client::{Client, NOT_RETAINED},
+    transport::Signer,
+};
 
 /// The pause after a gateway has asked for one. It is fixed, so that a gateway cannot stall the wallet.
 const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
@@ -33,9 +36,12 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
                 client.try_gateways(address, |gateway| gateway.read_signed_batch(request));
             replies.await.map(|replies| ActionResult::ReadRecipients(Ok(replies)))
         }
-        Action::FetchCertificates(sequences) => Ok(ActionResult::FetchCertificates(
-            fetch_certificates(client, signer, sequences.clone().collect()).await,
-        )),
+        Action::FetchCertificates(sequences) => {
+            let urls = &client.network.get_file().indexers;
+            let results =
+                fetch_certificates(client, urls, signer, sequences.clone().collect()).await;
+            Ok(ActionResult::FetchCertificates(results.into_iter().flatten().collect()))
+        }
         Action::Deliver { certificates, nonce } => {
             let mut deliveries = Vec::new();
             for file in certificates {
@@ -91,23 +97,28 @@ async fn query_state(
     result.await.or_else(|error| partial.lock().take().ok_or(error))
 }
 
-/// Returns the certificates that the indexers have, or store within [`CATCH_UP_TIMEOUT`].
+/// Returns each certificate that the indexers at `urls` have, or store within [`CATCH_UP_TIMEOUT`].
 pub async fn fetch_certificates(
     client: &Client,
+    urls: &[String],
     signer: &Signer,
     sequences: Vec<u64>,
-) -> Vec<Certificate> {
-    let (host, has_indexer) = (&client.host, !client.network.get_file().indexers.is_empty());
+) -> Vec<Result<Certificate, RequestError>> {
+    let host = &client.host;
     let deadline = host.get_time() + CATCH_UP_TIMEOUT;
     let fetch_certificate = |sequence| async move {
         loop {
-            match client.fetch_certificate(signer, Sequence(sequence)).await {
-                Err(_) if has_indexer && host.get_time() < deadline => {
+            match client.fetch_certificate(urls, signer, Sequence(sequence)).await {
+                Err(error)
+                    if error.code != NOT_RETAINED
+                        && !urls.is_empty()
+                        && host.get_time() < deadline =>
+                {
                     host.sleep_until(host.get_time() + POLL_INTERVAL).await;
                 }
-                result => return result.ok(),
+                result => return result,
             }
         }
     };
-    join_all(sequences.into_iter().map(fetch_certificate)).await.into_iter().flatten().collect()
+    join_all(sequences.into_iter().map(fetch_certificate)).await
 }

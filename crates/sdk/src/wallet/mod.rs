@@ -7,16 +7,15 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use futures::{FutureExt, future::Fuse};
 use quorumpay_protocol::{Address, SigningKey};
 use quorumpay_wallet_core::{
-    AccountKey, Dispatcher, IdempotencyKey, KeyOrigin, MAX_FETCHED_CERTIFICATES, Payment,
-    PendingPayment, Progress, Receipt, RestorePolicy, WalletError, WalletHandle, WalletMachine,
-    describe_delay, initialize_store,
+    AccountKey, Dispatcher, IdempotencyKey, KeyOrigin, Payment, PendingPayment, Progress, Receipt,
+    RestorePolicy, WalletError, WalletHandle, WalletMachine, describe_delay, initialize_store,
 };
 use serde::Deserialize;
 use tokio::sync::Notify;
 
 use crate::{
     SdkError,
-    client::Client,
+    client::{Client, NOT_RETAINED},
     host::{Event, Host, Id, convert_milliseconds},
     store::HostStore,
     transport::Signer,
@@ -204,18 +203,21 @@ impl Wallet {
 
     /// Succeeds even if the indexers lack some of the other copies' transfers.
     async fn restore(&self, policy: RestorePolicy) -> Result<Progress, WalletError> {
-        let mut progress = self.handle.restore_sequence(policy).await?;
-        loop {
-            let missing = progress.missing_sequences.iter().cloned().flatten();
-            let sequences = Vec::from_iter(missing.take(MAX_FETCHED_CERTIFICATES));
-            let certificates =
-                actions::fetch_certificates(&self.client, &self.signer, sequences).await;
-            if certificates.is_empty() {
-                return Ok(progress);
+        self.handle.restore_sequence(policy).await?;
+        for urls in self.client.network.get_file().indexers.chunks(1) {
+            for sequences in self.handle.get_progress()?.into_missing_batches() {
+                let results =
+                    actions::fetch_certificates(&self.client, urls, &self.signer, sequences).await;
+                let has_failed = results
+                    .iter()
+                    .any(|result| matches!(result, Err(error) if error.code != NOT_RETAINED));
+                self.handle.import_certificates(results.into_iter().flatten().collect()).await?;
+                if has_failed {
+                    break;
+                }
             }
-            self.handle.import_certificates(certificates).await?;
-            progress = self.handle.get_progress()?;
         }
+        self.handle.get_progress()
     }
 
     /// Returns the progress after every earlier call has taken effect.

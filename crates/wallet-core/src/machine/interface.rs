@@ -1,6 +1,6 @@
 //! What a [`WalletMachine`](super::WalletMachine) exchanges with its caller.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, iter, ops::Range};
 
 use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal, SlotReport};
 use quorumpay_protocol::{
@@ -10,7 +10,7 @@ use quorumpay_protocol::{
 };
 
 use super::{StateQuery, StateReply};
-use crate::{IdempotencyKey, Receipt, RequestError, WalletError};
+use crate::{IdempotencyKey, MAX_FETCHED_CERTIFICATES, Receipt, RequestError, WalletError};
 
 /// Network I/O for the caller to perform. At most one action is in flight, and each gets one
 /// [`ActionResult`] of the same name, after a timeout if necessary.
@@ -121,4 +121,13 @@ pub struct Progress {
     pub is_state_queried: bool,
     pub restore: RestoreState,
     pub obstacle: Option<Obstacle>,
+}
+
+impl Progress {
+    /// Divides the missing sequences into ascending batches of [`MAX_FETCHED_CERTIFICATES`].
+    pub fn into_missing_batches(self) -> impl Iterator<Item = Vec<u64>> {
+        let mut sequences = self.missing_sequences.into_iter().flatten();
+        iter::repeat_with(move || Vec::from_iter(sequences.by_ref().take(MAX_FETCHED_CERTIFICATES)))
+            .take_while(|batch| !batch.is_empty())
+    }
 }

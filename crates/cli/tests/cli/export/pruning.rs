@@ -12,6 +12,7 @@ use quorumpay_protocol::{
 };
 use quorumpay_service::load_key_file;
 use quorumpay_validator::Config;
+use quorumpay_wallet::MAX_FETCHED_CERTIFICATES;
 use serde_json::json;
 
 use super::{
@@ -197,4 +198,21 @@ async fn indexer_that_was_down_keeps_its_history_and_counts_the_gap() {
     assert_eq!(history["entries"].as_array().unwrap().len(), amounts.len());
     let missing_count = cluster.transfer_count - amounts.len() as u64;
     assert_eq!(history["gap"]["missing_transfer_count"], missing_count.to_string());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_imports_the_transfers_after_the_gap_of_an_indexer() {
+    let mut cluster = PruningCluster::start().await;
+    // The gap then spans a whole batch of lookups.
+    cluster.transfer_count = MAX_FETCHED_CERTIFICATES as u64;
+    pay_merchant(&cluster.test, 0..cluster.transfer_count).await;
+    cluster.pay_until_pruned(&[0, 1, 2, 3]).await;
+    cluster.test.cluster.get_process(ProcessId::indexer(0)).start().unwrap();
+    cluster.read_feed(|page| page.gap.is_some()).await;
+    pay_merchant(&cluster.test, cluster.transfer_count..cluster.transfer_count + 2).await;
+    cluster.transfer_count += 2;
+    let retained_count = cluster.read_feed(|_| true).await.len() as u64;
+
+    let result = create_wallets(&cluster.test, None).run_command("wallet restore --wallet payer");
+    assert_eq!(result["missing_transfer_count"], cluster.transfer_count - retained_count);
 }
