@@ -56,11 +56,11 @@ mod tests {
 
     use super::*;
 
-    fn open_fixture() -> OsDisk {
-        OsDisk::open(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1")).unwrap()
+    fn open_fixture(release: &str) -> OsDisk {
+        OsDisk::open(format!("{}/tests/fixtures/{release}", env!("CARGO_MANIFEST_DIR"))).unwrap()
     }
 
-    fn build_cursors() -> CatchUpCursors {
+    fn build_cursors(checkpoint: CheckpointRank) -> CatchUpCursors {
         let build_cursor = |byte: u8| ArchiveCursor {
             position: ArchivePosition(1000 * u64::from(byte)),
             chain: ChainHash([byte; 32]),
@@ -68,19 +68,24 @@ mod tests {
         CatchUpCursors {
             own_cursor: build_cursor(9),
             peer_cursors: (0..4).map(build_cursor).collect(),
-            checkpoint: CheckpointRank::ZERO,
+            checkpoint,
         }
     }
 
     #[test]
-    fn cursors_of_format_version_1_load() {
-        assert_eq!(CatchUpCursors::load(&open_fixture()), build_cursors());
+    fn cursors_of_every_format_load() {
+        for (release, rank) in [("0.1.0", 0), ("0.3.0", 7)] {
+            assert_eq!(
+                CatchUpCursors::load(&open_fixture(release)),
+                build_cursors(CheckpointRank(rank))
+            );
+        }
     }
 
     #[test]
-    #[ignore = "replaces the committed fixture"]
+    #[ignore = "replaces the committed fixture of this release"]
     fn write_fixture() {
-        build_cursors().save(&open_fixture()).unwrap();
-        cursors_of_format_version_1_load();
+        build_cursors(CheckpointRank(7)).save(&open_fixture(env!("CARGO_PKG_VERSION"))).unwrap();
+        cursors_of_every_format_load();
     }
 }
