@@ -125,7 +125,7 @@ class Cluster:
         name = f"exporter-{validator}"
         self.names.append(name)
         self.exporter_names.append(name)
-        (self.directory / name).mkdir()
+        (self.directory / name / "store").mkdir(parents=True)
         self.get_config_path(name).write_text(EXPORTER_CONFIG.format(validator=validator))
         with self.get_config_path("indexer-0").open("a") as file:
             file.write(f'\n[[exports]]\nlocation = "../{name}/store"\n')

@@ -16,7 +16,7 @@ from .protocol import (
     compute_transfer_id,
     find_proof_error,
 )
-from .record import DISK_LOSSES, Intent, Payment, Record, SignedRead
+from .record import DISK_LOSSES, Payment, Record, SignedRead
 
 
 class Claim(NamedTuple):
@@ -81,10 +81,6 @@ class Evidence:
         """Returns the reads of all accounts by validators that were not lying."""
         reads = [read for read in self.list_honest_reads() if self.record.treasury in read.accounts]
         return reads + self.record.final_reads
-
-    def list_equivocators(self) -> set[bytes]:
-        signings = self.record.signings.items()
-        return {key.slot.sender for key, value in signings if value.intent == Intent.CONFLICT}
 
     def list_checkpoints(self) -> list[tuple[CheckpointCertificate, Rows]]:
         exported = self.record.exported_checkpoints

@@ -253,7 +253,7 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         add_checkpoint(8, FUNDED_ACCOUNTS | {TREASURY: Account(900, 3, 2)}),
     ],
     "checkpoints_are_current": [
-        add_checkpoint(6, FUNDED_ACCOUNTS) | HONEST_ALICE,
+        add_checkpoint(6, FUNDED_ACCOUNTS),
         {"final_checkpoint": SHIFTED_ACCOUNTS},
     ],
     "archives_are_pruned": [

@@ -52,17 +52,19 @@ def check_checkpoints_are_ordered(evidence: Evidence) -> Iterator[str]:
 def check_checkpoints_are_current(evidence: Evidence) -> Iterator[str]:
     """A checkpoint has what its honest signers had applied at its time, and the last one has all.
 
-    A disk loss may lower the sequence of an equivocator, so those are not compared.
+    A read from before a disk loss is not compared: a recovery may restore its transfers as locks.
     """
-    record, equivocators = evidence.record, evidence.list_equivocators()
+    record = evidence.record
     reads = sorted(evidence.list_complete_reads(), key=lambda read: read.end)
     for (checkpoint, votes), rows in record.exported_checkpoints:
         time = checkpoint.time_s - record.unix_offset_s
         latest = {read.validator: read for read in reads if read.end < time}
         for signer in ({vote.signer for vote in votes} - record.liars) & latest.keys():
+            losses = evidence.list_disk_losses(f"validator-{signer}")
+            if any(latest[signer].start < loss < time for loss in losses):
+                continue
             for address, account in latest[signer].accounts.items():
-                is_behind = rows.get(address, Account()).next_sequence < account.next_sequence
-                if is_behind and address not in equivocators:
+                if rows.get(address, Account()).next_sequence < account.next_sequence:
                     yield f"{checkpoint} is behind its signer {signer} for {address.hex()}"
     for read in record.final_reads[:1] if record.has_pruning else ():
         if record.final_checkpoint != {key: row for key, row in read.accounts.items() if any(row)}:

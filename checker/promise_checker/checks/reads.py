@@ -9,7 +9,7 @@ from collections.abc import Container, Iterable, Iterator
 from ..encoding import Domain, compute_hash
 from ..evidence import Evidence, ReferenceLedger
 from ..protocol import Slot, encode_accounts, encode_read_request, is_signed
-from ..record import SignedRead
+from ..record import Intent, SignedRead
 
 
 def check_read_signatures_verify(evidence: Evidence) -> Iterator[str]:
@@ -86,7 +86,9 @@ def check_sequences_never_decrease(evidence: Evidence) -> Iterator[str]:
 
     The documented exception is the sequence of a sender who equivocated, across a disk loss.
     """
-    equivocators, honest_reads = evidence.list_equivocators(), evidence.list_honest_reads()
+    signings = evidence.record.signings.items()
+    equivocators = {key.slot.sender for key, value in signings if value.intent == Intent.CONFLICT}
+    honest_reads = evidence.list_honest_reads()
     for validator in evidence.network.validators:
         reads = [read for read in honest_reads if read.validator == validator]
         losses = evidence.list_disk_losses(f"validator-{validator}")
