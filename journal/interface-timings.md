@@ -42,11 +42,41 @@ operating system instead, which is already the source of every key. `wallet bala
 ## Payroll
 
 The wallet decoded each recipient's point alone, which was 0.5 s of one thread in a profile of 100,000 rows, and is about 0.04 s with eight per vector.
-That change was not timed alone. The opening fee adds two passes of 98 sequential signed reads for new recipients, one for the summary and one
-for signing, and a stored entry for each. Concurrent reads were not tried, because they would share the timeout on a slow link.
+That change was not timed alone.
 
 The store opened its table for each read, and now keeps it open between commits. The second payroll then took 6.8, 6.2 and 5.2 s instead of 6.9, 6.6 and 6.5.
 That is within the variation: the host was twice as slow during those runs, and the builds differed in other changes too.
+
+### One pass over the recipients
+
+A profile and the code showed these further costs for 100,000 rows. The counts before are derived from the code. Tests assert those after, the store's with 100 rows.
+
+| cost | before | after |
+| --- | --- | --- |
+| Signed reads of new recipients, once for the summary and again for signing | 196 | 98 |
+| Their sequential round trips | 196 | 15, or 98 on a slow link |
+| Store lookups of a known recipient: for the summary, the choice of reads, and the choice of outputs | 3 | 1 |
+| Writes of a known recipient whose transfer also opens an account | 1 | 0 |
+| Points that the CLI's own check decoded alone, about a sixth of the profile | 100,000 | 0 in a valid file; no test counts them |
+
+The summary's results now stay in the machine as a fee quote. So a payroll pays the confirmed fee for an account that someone else opens in between.
+
+| option | result |
+| --- | --- |
+| Concurrent reads in both passes | Fresher, but twice the traffic, 25 more round trips, and a new `Action` for the SDKs and the simulator. Not built. |
+| Always eight reads in flight | They share one timeout, so a link that fits only one would fail. Not built. |
+| **Rounds of 1, 2, 4 and 8 reads**, while each takes under a quarter of the timeout | Chosen. |
+
+The CLI's CPU time, user plus system, in seconds. These are **dev** builds, alternated, against a `devnet` of 4 validators, on 32 cores with a load
+average near 100, so they do not compare with the first table. The changes were measured only together, and no release build was timed.
+
+| payroll of 100,000 rows | before | after |
+| --- | --- | --- |
+| new recipients | 3.9, 3.7, 4.1 | 2.7, 3.0, 3.0 |
+| known recipients | 3.5, 3.8, 3.7 | 2.4, 2.8, 2.9 |
+
+A wrong guess was that every certificate rewrote its known recipients: only one with a fee did. Each row still has two lookups of its idempotency key
+and two for a repeat, before and after the confirmation. `enqueue` without a quote, as in the SDKs, still makes four sequential reads per full transfer of new recipients.
 
 ## Restart
 

@@ -28,9 +28,9 @@ pub use error::RowError;
 use error::{RowErrors, TableError};
 use header::{ColumnNames, Header};
 use parser::RowParser;
-use quorumpay_crypto::is_valid_public_key;
+use quorumpay_crypto::{Backend, is_valid_public_key};
 use quorumpay_protocol::{Address, AddressPrefix, Amount, Output};
-use rayon::iter::ParallelIterator;
+use rayon::iter::{IndexedParallelIterator, ParallelIterator};
 use row::Row;
 use serde::Serialize;
 
@@ -108,9 +108,16 @@ impl TableOptions {
 /// a separate, parallel pass, because decoding a point costs more than parsing its row.
 pub fn check_recipients(
     path: &Path,
-    recipients: impl ParallelIterator<Item = (u64, Address)>,
+    recipients: impl IndexedParallelIterator<Item = (u64, Address)>,
 ) -> CommandResult {
-    let invalid = recipients.filter(|(_, address)| !is_valid_public_key(&address.0));
+    /// Fills 32 vectors of eight points.
+    const CHUNK_LENGTH: usize = 256;
+    let invalid_chunks = recipients.chunks(CHUNK_LENGTH).filter(|chunk| {
+        let keys = Vec::from_iter(chunk.iter().map(|(_, address)| address.0));
+        !Backend::get_selected().are_valid_public_keys(&keys)
+    });
+    let invalid =
+        invalid_chunks.flatten_iter().filter(|(_, address)| !is_valid_public_key(&address.0));
     let mut errors = RowErrors::default();
     for row_number in invalid.map(|(row_number, _)| row_number).collect::<Vec<_>>() {
         errors.push(row_number, RowError::InvalidRecipient);

@@ -21,13 +21,18 @@ mod state;
 mod state_query;
 mod used_slots;
 
-use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    io::ErrorKind,
+    sync::Arc,
+    time::Duration,
+};
 
 pub use interface::{
     Action, ActionResult, Effects, Obstacle, Progress, RestorePolicy, RestoreState,
 };
 use openings::RecipientReads;
-pub use openings::verify_existence;
+pub use openings::{VerifiedExistence, verify_existence};
 use provisional::ProvisionalQueue;
 use quorumpay_protocol::{
     Address, Certificate, CertificateFile, Network, Sequence, Slot, Transfer, message::ReadRequest,
@@ -83,6 +88,8 @@ pub struct WalletMachine<S> {
     provisional: ProvisionalQueue,
     confirmed_keys: BTreeSet<IdempotencyKey>,
     recipient_reads: RecipientReads,
+    /// Whether each recipient of the last fee quote has an account. It is never iterated.
+    quoted_existence: HashMap<Address, bool>,
     nonce_generator: ChaCha20Rng,
     restore: RestoreState,
     in_flight: Option<InFlight>,
@@ -131,6 +138,7 @@ impl<S: Store> WalletMachine<S> {
             provisional: ProvisionalQueue::default(),
             confirmed_keys: BTreeSet::new(),
             recipient_reads: RecipientReads::default(),
+            quoted_existence: HashMap::new(),
             nonce_generator: ChaCha20Rng::from_seed(seed),
             restore: if needs_restore { RestoreState::Needed } else { RestoreState::NotNeeded },
             in_flight: None,

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use quorumpay_driver::{Failure, remove_forged_reads};
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Network, Output, Outputs, Signed,
+    AccountState, Address, Amount, Network, Output, Outputs, Signed, Transfer,
     limits::{MAX_OUTPUTS, MAX_SIGNED_READ_ADDRESSES},
     message::{ReadReply, ReadRequest},
 };
@@ -24,13 +24,15 @@ pub(super) struct RecipientReads {
     payment_count: Option<usize>,
 }
 
-/// Returns for each address of `request` whether an honest validator has its account. It needs a quorum
-/// of valid replies, so that a gateway cannot cause a fee by withholding some.
+/// For each address of a verified read, whether an honest validator has its account.
+pub struct VerifiedExistence(Vec<(Address, bool)>);
+
+/// Fails without a quorum of valid `replies`, so that a gateway cannot cause a fee by withholding some.
 pub fn verify_existence(
     network: &Network,
     request: &ReadRequest,
     mut replies: Vec<Signed<ReadReply>>,
-) -> Result<Vec<bool>, Failure> {
+) -> Result<VerifiedExistence, Failure> {
     let committee = network.get_committee();
     remove_forged_reads(network, request, &mut replies);
     if replies.len() < committee.get_quorum() {
@@ -41,19 +43,57 @@ pub fn verify_existence(
         states.filter(|state| *state != AccountState::default()).count()
             > committee.get_max_faulty()
     };
-    Ok((0..request.addresses.len()).map(is_proven).collect())
+    Ok(VerifiedExistence(request.addresses.iter().copied().zip((0..).map(is_proven)).collect()))
 }
 
 impl<S: Store> WalletMachine<S> {
-    /// Returns false if a payment to `recipient` has no opening fee, whatever a read would show.
-    pub fn may_owe_opening_fee(&self, recipient: &Address) -> Result<bool, WalletError> {
-        let is_charged = self.build_fee_output(1).is_some_and(|fee| fee.recipient != *recipient);
-        Ok(is_charged && !self.state.is_existing_account(recipient)?)
+    /// Starts a quote of the fees for `recipients`. Returns those that need a signed read,
+    /// whose result goes to [`Self::extend_fee_quote`].
+    pub fn start_fee_quote(
+        &mut self,
+        recipients: BTreeSet<Address>,
+    ) -> Result<Vec<Address>, WalletError> {
+        self.quoted_existence.clear();
+        let mut unknown = Vec::new();
+        for recipient in recipients {
+            if self.needs_read(&recipient)? {
+                unknown.push(recipient);
+            } else {
+                self.quoted_existence.insert(recipient, true);
+            }
+        }
+        Ok(unknown)
+    }
+
+    /// Returns the number of openings in `existence`. Until the next quote, this machine pays their fees
+    /// without another read, even if someone else opens such an account first.
+    pub fn extend_fee_quote(&mut self, VerifiedExistence(existence): VerifiedExistence) -> usize {
+        let mut opening_count = 0;
+        for (address, exists) in existence {
+            self.quoted_existence.insert(address, exists);
+            match exists {
+                true => self.state.record_existing_account(&address),
+                false => opening_count += 1,
+            }
+        }
+        opening_count
+    }
+
+    /// Records that the recipients of the certified `transfer` have accounts.
+    pub(super) fn record_openings(&mut self, transfer: &Transfer) {
+        let (payments, opening_fee) = transfer.split_opening_fee();
+        for Output { recipient, .. } in payments {
+            let quoted = self.quoted_existence.get_mut(recipient);
+            let was_known = quoted.is_some_and(|exists| std::mem::replace(exists, true));
+            if opening_fee > Amount::ZERO && !was_known {
+                self.state.record_existing_account(recipient);
+            }
+        }
     }
 
     /// Returns the fee for the first queued payment alone, as far as the reads have shown.
     pub(super) fn get_next_opening_fee(&self) -> Amount {
-        let is_absent = |output: &Output| self.recipient_reads.absent.contains(&output.recipient);
+        let is_absent = |output: &Output| self.is_absent(&output.recipient);
         let opening_count = self.iter_next_outputs().next().is_some_and(is_absent).into();
         self.build_fee_output(opening_count).map_or(Amount::ZERO, |fee| fee.amount)
     }
@@ -85,9 +125,7 @@ impl<S: Store> WalletMachine<S> {
     ) -> Result<(), Obstacle> {
         let results =
             replies.and_then(|replies| verify_existence(&self.network, &request, replies));
-        for (address, exists) in
-            request.addresses.into_iter().zip(results.map_err(Obstacle::UnreadRecipients)?)
-        {
+        for (address, exists) in results.map_err(Obstacle::UnreadRecipients)?.0 {
             if exists {
                 self.state.record_existing_account(&address);
             } else {
@@ -103,7 +141,7 @@ impl<S: Store> WalletMachine<S> {
         let (mut outputs, mut fee, mut opened) = (Outputs::new(), None, BTreeSet::new());
         let mut balance = Some(self.state.header.proven_balance);
         for output in self.iter_next_outputs() {
-            opened.extend(self.recipient_reads.absent.get(&output.recipient).copied());
+            opened.extend(self.is_absent(&output.recipient).then_some(output.recipient));
             let next_fee = self.build_fee_output(opened.len());
             balance = balance.and_then(|balance| balance.checked_sub(output.amount));
             if balance < Some(next_fee.as_ref().map_or(Amount::ZERO, |fee| fee.amount))
@@ -130,9 +168,16 @@ impl<S: Store> WalletMachine<S> {
         payments.take(MAX_OUTPUTS).map(|payment| &payment.output)
     }
 
+    fn is_absent(&self, recipient: &Address) -> bool {
+        self.quoted_existence.get(recipient) == Some(&false)
+            || self.recipient_reads.absent.contains(recipient)
+    }
+
     fn needs_read(&self, recipient: &Address) -> Result<bool, WalletError> {
-        Ok(!self.recipient_reads.absent.contains(recipient)
-            && self.may_owe_opening_fee(recipient)?)
+        Ok(!self.quoted_existence.contains_key(recipient)
+            && !self.recipient_reads.absent.contains(recipient)
+            && self.build_fee_output(1).is_some_and(|fee| fee.recipient != *recipient)
+            && !self.state.is_existing_account(recipient)?)
     }
 
     fn build_fee_output(&self, opening_count: usize) -> Option<Output> {

@@ -262,10 +262,7 @@ impl<S: Store> WalletMachine<S> {
             self.delivery_time = now + DELIVERY_DELAY;
         }
 
-        let (payments, opening_fee) = transfer.split_opening_fee();
-        if opening_fee > Amount::ZERO {
-            payments.iter().for_each(|each| self.state.record_existing_account(&each.recipient));
-        }
+        self.record_openings(transfer);
         let sequence = transfer.get_slot().sequence;
         for output_index in 0..self.count_payments(transfer) {
             let status = StoredStatus::Final { sequence, output_index: output_index as u16 };

@@ -234,7 +234,7 @@ impl Model {
         self.collect_reads(ReadRequest { nonce, addresses: vec![address] })
     }
 
-    fn collect_reads(&mut self, request: ReadRequest) -> Vec<Signed<ReadReply>> {
+    pub fn collect_reads(&mut self, request: ReadRequest) -> Vec<Signed<ReadReply>> {
         let request = Request::Read(request);
         let read_account =
             |index| match self.cluster.send_intercepted_request(index, request.clone()) {

@@ -1,8 +1,16 @@
 //! The opening fee is 10. Accounts from 10 on are not in the genesis, and validators have no allowance.
 
-use std::time::Duration;
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use quorumpay_protocol::{Amount, testing::TestNetwork};
+use quorumpay_protocol::{Amount, message::ReadRequest, testing::TestNetwork};
 use quorumpay_testkit::{Cluster, byzantine::ReadMutation};
 use quorumpay_validator::OpeningAllowance;
 use quorumpay_wallet::*;
@@ -109,4 +117,70 @@ fn liars_neither_cause_nor_prevent_a_fee() {
         model.run_machine(&mut machine);
         assert_eq!(list_transfers(&model), [(1, expected_fee)]);
     }
+}
+
+/// Counts the reads and the writes of the entries for existing accounts.
+struct CountingStore(MemoryStore, Arc<[AtomicUsize; 2]>);
+
+fn is_account_key(key: &[u8]) -> bool {
+    // A tag and an address.
+    key.len() == 33
+}
+
+impl Store for CountingStore {
+    fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.1[0].fetch_add(is_account_key(key).into(), Relaxed);
+        self.0.read_value(key)
+    }
+
+    fn commit_batch(&mut self, batch: &WriteBatch) -> io::Result<()> {
+        self.1[1].fetch_add(batch.keys().filter(|key| is_account_key(key)).count(), Relaxed);
+        self.0.commit_batch(batch)
+    }
+}
+
+/// Returns the number of openings among `accounts`.
+fn quote_openings(
+    model: &mut Model,
+    machine: &mut WalletMachine<impl Store>,
+    accounts: Range<usize>,
+) -> usize {
+    let recipients = accounts.map(TestNetwork::derive_address).collect();
+    let request =
+        ReadRequest { nonce: [1; 16], addresses: machine.start_fee_quote(recipients).unwrap() };
+    let replies = model.collect_reads(request.clone());
+    machine.extend_fee_quote(verify_existence(machine.get_network(), &request, replies).unwrap())
+}
+
+#[test]
+fn quoted_recipient_costs_one_lookup_and_no_second_read() {
+    let (mut model, store, _) = open_wallet(100_000);
+    // Account 1 is in the genesis, and the fee account is neither looked up nor stored.
+    for (accounts, expected_openings, expected_accesses) in
+        [(1..101, 98, [99, 99]), (1..101, 0, [99, 0]), (1..102, 1, [100, 1])]
+    {
+        let counts = Arc::default();
+        let mut machine =
+            model.open_machine(CountingStore(store.clone(), Arc::clone(&counts))).unwrap();
+        assert_eq!(quote_openings(&mut model, &mut machine, accounts.clone()), expected_openings);
+        let build_row = |to| build_payment_to(to, &format!("{expected_openings}-{to}"), 1);
+        machine.enqueue(&Vec::from_iter(accounts.clone().map(build_row))).unwrap();
+        // The state query and the submission.
+        model.run_actions(&mut machine, 2).unwrap();
+        let expected = (accounts.len(), 10 * expected_openings as u64);
+        assert_eq!(list_transfers(&model).last(), Some(&expected));
+        model.run_machine(&mut machine);
+        assert_eq!(counts.each_ref().map(|count| count.load(Relaxed)), expected_accesses);
+    }
+}
+
+#[test]
+fn quoted_opening_is_paid_once_and_other_recipients_are_still_read() {
+    let (mut model, _, mut machine) = open_wallet(100);
+    assert_eq!(quote_openings(&mut model, &mut machine, 10..12), 2);
+    for (key, recipient) in [("a", 10), ("b", 10), ("c", 12), ("d", 11)] {
+        machine.enqueue(&[build_payment_to(recipient, key, 1)]).unwrap();
+        model.run_machine(&mut machine);
+    }
+    assert_eq!(list_transfers(&model), [(1, 10), (1, 0), (1, 10), (1, 10)]);
 }

@@ -58,6 +58,11 @@ impl Session {
         Ok(Self { network, directory, client, timeout, runtime })
     }
 
+    /// Returns the timeout of one request.
+    pub fn get_client_timeout(&self) -> Duration {
+        self.client.get_config().timeout
+    }
+
     /// Locks and opens the wallet. It sends nothing until [`Self::run_wallet`].
     pub fn open_machine(&self) -> CommandResult<WalletMachine<FileStore>> {
         let passphrase = read_passphrase(&self.directory.read_key_file()?)?;
@@ -127,7 +132,7 @@ impl Session {
     /// Repeats `operation` until it succeeds or the timeout has passed, each time on the next route.
     pub fn retry_on_routes<T>(
         &self,
-        operation: impl AsyncFn(Client) -> Result<T, Failure>,
+        mut operation: impl AsyncFnMut(Client) -> Result<T, Failure>,
     ) -> CommandResult<T> {
         let deadline = std::time::Instant::now() + self.timeout;
         let mut routes = RouteRotation::new(self.client.clone(), &self.directory.get_address());

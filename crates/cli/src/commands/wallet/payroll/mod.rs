@@ -18,7 +18,7 @@ use clap::builder::NonEmptyStringValueParser;
 use comparison::Comparison;
 use indicatif::{ProgressBar, ProgressStyle};
 use keys::StoredRun;
-use openings::estimate_opening_fees;
+use openings::quote_opening_fees;
 use quorumpay_protocol::Amount;
 use quorumpay_wallet::{
     FileStore, Payment, Progress, RestoreState, Wallet, WalletError, WalletMachine,
@@ -217,7 +217,7 @@ impl<'a> Run<'a> {
         let recipients = (payroll.outputs.iter().zip(&results))
             .filter(|(_, result)| result.status == RowStatus::Unpaid)
             .map(|(output, _)| output.recipient);
-        let unpaid_opening_fees = estimate_opening_fees(session, machine, recipients.collect())?;
+        let unpaid_opening_fees = quote_opening_fees(session, machine, recipients.collect())?;
         Ok(Self {
             arguments,
             session,

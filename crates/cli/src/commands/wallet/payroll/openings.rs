@@ -1,7 +1,12 @@
 //! Computes a payroll's opening fees before it is confirmed.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
+use futures::future::try_join_all;
+use quorumpay_client::Failure;
 use quorumpay_protocol::{
     Address, Amount, limits::MAX_SIGNED_READ_ADDRESSES, message::ReadRequest,
 };
@@ -9,25 +14,94 @@ use quorumpay_wallet::{FileStore, WalletMachine, verify_existence};
 
 use crate::{commands::wallet::session::Session, error::CommandResult};
 
-/// Returns the fees that `machine` would now pay for `recipients`.
-pub(super) fn estimate_opening_fees(
+/// An eighth of a gateway's read window of 65,000 addresses.
+const MAX_CONCURRENT_READS: usize = 8;
+
+/// Returns the fees that `machine` will pay for `recipients`.
+pub(super) fn quote_opening_fees(
     session: &Session,
-    machine: &WalletMachine<FileStore>,
+    machine: &mut WalletMachine<FileStore>,
     recipients: BTreeSet<Address>,
 ) -> CommandResult<Amount> {
-    let mut unknown = Vec::new();
-    for recipient in recipients {
-        unknown.extend(machine.may_owe_opening_fee(&recipient)?.then_some(recipient));
-    }
+    let unread = &machine.start_fee_quote(recipients)?;
+    let mut reader =
+        RecipientReader { unread, concurrency: 1, timeout: session.get_client_timeout() };
     let mut opening_count = 0;
-    for addresses in unknown.chunks(MAX_SIGNED_READ_ADDRESSES) {
-        let request = ReadRequest { nonce: rand::random(), addresses: addresses.to_vec() };
+    while !reader.unread.is_empty() {
         let results = session.retry_on_routes(async |client| {
-            let replies = client.read_signed_batch(request.clone()).await?;
-            verify_existence(&session.network, &request, replies)
+            let read_batch = async |addresses| {
+                let request = ReadRequest { nonce: rand::random(), addresses };
+                let replies = client.read_signed_batch(request.clone()).await?;
+                verify_existence(&session.network, &request, replies)
+            };
+            reader.run_round(read_batch).await
         })?;
-        opening_count += results.iter().filter(|exists| !**exists).count();
+        for existence in results {
+            opening_count += machine.extend_fee_quote(existence);
+        }
     }
     let fee = session.network.get_opening_fee().build_output(&machine.get_address(), opening_count);
     Ok(fee.map_or(Amount::ZERO, |fee| fee.amount))
+}
+
+/// Reads in rounds. The reads of a round share the link, so `concurrency` doubles only if that would
+/// take less than half of `timeout`. After a slower or a failed round it is 1.
+struct RecipientReader<'a> {
+    unread: &'a [Address],
+    concurrency: usize,
+    timeout: Duration,
+}
+
+impl RecipientReader<'_> {
+    async fn run_round<T>(
+        &mut self,
+        read_batch: impl AsyncFn(Vec<Address>) -> Result<T, Failure>,
+    ) -> Result<Vec<T>, Failure> {
+        let (start, concurrency) = (Instant::now(), std::mem::replace(&mut self.concurrency, 1));
+        let address_count = self.unread.len().min(concurrency * MAX_SIGNED_READ_ADDRESSES);
+        let batches = self.unread[..address_count].chunks(MAX_SIGNED_READ_ADDRESSES);
+        let results = try_join_all(batches.map(|batch| read_batch(batch.to_vec()))).await?;
+        self.unread = &self.unread[address_count..];
+        if start.elapsed() < self.timeout / 4 {
+            self.concurrency = MAX_CONCURRENT_READS.min(2 * concurrency);
+        }
+        Ok(results)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads 100,000 addresses, and returns the number of results of each round.
+    async fn count_reads(timeout: Duration, failing_round: Option<usize>) -> Vec<usize> {
+        let expected = Vec::from_iter((0..100_000).map(|_| Address(rand::random())));
+        let mut reader = RecipientReader { unread: &expected, concurrency: 1, timeout };
+        let (mut addresses, mut read_counts) = (Vec::new(), Vec::new());
+        while !reader.unread.is_empty() {
+            let is_answered = failing_round != Some(read_counts.len());
+            let read_batch = async |batch| is_answered.then_some(batch).ok_or(Failure::NoQuorum);
+            let batches = reader.run_round(read_batch).await.unwrap_or_default();
+            read_counts.push(batches.len());
+            addresses.extend(batches.concat());
+        }
+        assert!(addresses == expected);
+        read_counts
+    }
+
+    #[tokio::test]
+    async fn fast_link_needs_15_round_trips() {
+        let read_counts = count_reads(Duration::MAX, None).await;
+        assert_eq!((read_counts.len(), &read_counts[..5]), (15, &[1, 2, 4, 8, 8][..]));
+    }
+
+    #[tokio::test]
+    async fn slow_link_has_one_read_in_flight() {
+        assert_eq!(count_reads(Duration::ZERO, None).await, [1; 98]);
+    }
+
+    #[tokio::test]
+    async fn failed_round_is_retried_with_one_read() {
+        assert_eq!(count_reads(Duration::MAX, Some(3)).await[..6], [1, 2, 4, 0, 1, 2]);
+    }
 }
