@@ -113,6 +113,8 @@ impl Deployment {
             fs::copy(self.shell.get_path(format!("{key_directory}/{role}.key")), path).unwrap();
         }
         self.set_config_value(host, "validator", "relay_key", keys["relay_key"].as_str().unwrap());
+        // With the default, `init` preallocates 340 MiB for each host of each parallel test.
+        self.set_config_value(host, "validator", "snapshot_interval_bytes", 24 << 20);
         let [endpoint, gateway_endpoint] =
             ["validator", "gateway"].map(|role| self.read_config(host, role)["listen"].clone());
         for role in ["relay", "exporter"] {

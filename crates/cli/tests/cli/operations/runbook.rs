@@ -145,6 +145,8 @@ async fn full_file_system_stops_votes_until_it_has_room() {
         deployment.set_config_value(0, "validator", key, file_system.path.to_str().unwrap());
     }
     deployment.set_config_value(0, "validator", "min_free_bytes", 48 << 20);
+    // The default preallocation exceeds this file system.
+    deployment.edit_config(0, "validator", |config| drop(config.remove("snapshot_interval_bytes")));
     let (mut deployment, payments) = start_payments(deployment).await;
 
     let filler = file_system.path.join("filler");
@@ -225,7 +227,8 @@ async fn archives_move_to_a_second_directory_without_a_recovery() {
     deployment.stop_process(0, "validator");
     deployment.run_script(
         STATE_DIRECTORY,
-        "mkdir archive && mv data/archive.* archive/ && sync archive/*",
+        "mkdir archive && find data -name 'archive.*' -o -name 'checkpoint.*' | xargs mv -t archive \
+         && sync archive/*",
     );
     deployment.set_config_value(0, "validator", "archive_directory", archive_directory);
     deployment.start_process(0, "validator");
