@@ -70,6 +70,20 @@ fn equivocations_are_locked_and_never_certified() {
 }
 
 #[test]
+fn slots_that_reach_a_quorum_of_locks_in_a_recovery_after_the_drain_are_resolved() {
+    // The first group is empty, so the four running validators lock the second transfer.
+    // Validator 1 adopts the fifth lock when it recovers.
+    let traffic = "{ name = 'equivocation', kind = 'equivocation', rate = 50, split = [1, 7] }";
+    let faults = "
+        { kind = 'kill', at_s = 0, indexes = [0, 2] },
+        { kind = 'wipe', at_s = 0, indexes = [1] }";
+    let report = run_workload(7, 1, &[traffic], faults);
+    let equivocation = &report["equivocation"];
+    assert!(report["sources"]["equivocation"]["refused"].as_u64() > Some(0), "{report}");
+    assert_eq!(equivocation["certified_once"], equivocation["slots"], "{equivocation}");
+}
+
+#[test]
 fn payments_complete_beside_byzantine_validators_and_a_gateway_crash() {
     let others = "
         { name = 'reads', kind = 'balance_read', rate = 100 },

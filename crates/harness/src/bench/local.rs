@@ -55,9 +55,12 @@ pub async fn run_local(bench: Bench<'_>, executable: &Path, directory: &Path) ->
 async fn measure_run(run: &Run<'_>, cluster: &LocalCluster) -> Result<Report> {
     let get_instant = |time| Instant::from(run.plan.start) + time;
     let origin = get_instant(run.plan.workload.warmup);
+    run.plan.has_pending_faults.send_replace(true);
     let (result, faults, costs) = tokio::try_join!(
         run.generate_and_monitor(cluster.get_direct_network()),
-        run_faults(cluster, origin, get_instant(run.plan.get_drain_end())),
+        run_faults(cluster, origin, get_instant(run.plan.get_drain_end())).inspect(|_| {
+            run.plan.has_pending_faults.send_replace(false);
+        }),
         Costs::measure_interval(cluster, origin, get_instant(run.plan.get_arrivals_end())).map(Ok),
     )?;
     let mut report = run.audit(result, &faults.honest_validators).await?;

@@ -24,6 +24,7 @@ pub use prepare::{Endpoint, HostOptions, prepare_host};
 use quorumpay_monitor::audit::{audit_validators, fetch_summary};
 use quorumpay_protocol::{Network, ValidatorIndex};
 pub use shard::ShardResult;
+use tokio::sync::watch;
 
 use self::baseline::Baseline;
 use crate::{
@@ -166,6 +167,7 @@ impl<'a> Bench<'a> {
             sender_states,
             owners,
             progress: Default::default(),
+            has_pending_faults: watch::Sender::new(false),
             workload,
             network,
             accounts,

@@ -38,6 +38,7 @@ pub use recorder::Progress;
 pub use schedule::Partition;
 pub use sender_states::SenderStates;
 pub use threads::SenderOwners;
+use tokio::sync::watch;
 pub(crate) use votes::Acceptances;
 
 use self::{
@@ -77,6 +78,8 @@ pub struct Plan {
     pub start: Instant,
     /// Returns the validators that are Byzantine now. Equivocators send them every transfer.
     pub get_byzantine: Box<dyn Fn() -> Vec<ValidatorIndex> + Send + Sync>,
+    /// True until every injected fault has ended and its targets have recovered.
+    pub has_pending_faults: watch::Sender<bool>,
     pub history: Option<HistoryWriter>,
     pub progress: Mutex<Progress>,
 }

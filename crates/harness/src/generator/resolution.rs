@@ -4,6 +4,9 @@
 //! validators first get the equivocation proof of each slot whose conflict may be hidden. A relay
 //! still completes a transfer that a quorum has locked, so the generator completes those itself.
 //! After that the set of applied slots no longer changes, and each needs a verified certificate.
+//!
+//! This requires every validator's locks, so it starts after all recoveries. A stopped validator may
+//! hold the last lock of a quorum, and a recovering one adds locks by adopting those of its peers.
 
 use std::time::Duration;
 
@@ -39,6 +42,7 @@ pub async fn resolve_slots(
     recorder: &mut Recorder<'_>,
     slots: &mut [AttackedSlot],
 ) -> Result<()> {
+    plan.has_pending_faults.subscribe().wait_for(|is_pending| !is_pending).await?;
     let quorum = plan.network.get_committee().get_quorum();
     let mut unresolved: Vec<_> = (slots.iter_mut())
         .filter(|slot| !slot.is_conflict_visible || slot.locked_count < quorum)
