@@ -84,6 +84,29 @@ fn slots_that_reach_a_quorum_of_locks_in_a_recovery_after_the_drain_are_resolved
 }
 
 #[test]
+fn attacked_slots_with_pruned_certificates_are_resolved() {
+    // Three of four validators lock the second transfer, so relays complete it after 5 s.
+    let workload = "
+        name = 'test'
+        seed = 1
+        validators = 4
+        accounts = 10_000
+        warmup_s = 0
+        duration_s = 15
+        validator = { checkpoint_interval_s = 1, archive_limit_bytes = 500_000 }
+        traffic = [
+            { name = 'retail', kind = 'payment', rate = 2_000, senders = { count = 5_000 } },
+            { name = 'equivocation', kind = 'equivocation', rate = 20, split = [1, 3], senders = { first = 9_000 } },
+        ]";
+    let shell = Shell::new();
+    shell.write_file("workload.toml", workload);
+    let report = shell.run_command("bench --workload workload.toml");
+    assert_eq!(report["audit"]["passed"], true);
+    let warnings = report["warnings"].to_string();
+    assert!(warnings.contains("no longer store the certificates"), "{warnings}");
+}
+
+#[test]
 fn payments_complete_beside_byzantine_validators_and_a_gateway_crash() {
     let others = "
         { name = 'reads', kind = 'balance_read', rate = 100 },

@@ -49,6 +49,9 @@ pub struct AttackedSlot {
     /// Whether two transfers each have more than f accepting votes, so that a relay, which reads a
     /// quorum, sees an honest lock on each.
     pub is_conflict_visible: bool,
+    /// The position of the only transfer that more than n - q honest validators have accepted. No
+    /// other transfer can have a certificate.
+    pub certifiable_position: Option<usize>,
     /// The distinct transfers for which a certificate exists.
     pub certified: Vec<TransferId>,
 }
@@ -196,6 +199,7 @@ impl<'a> Equivocator<'a> {
             arrival,
             locked_count: 0,
             is_conflict_visible: false,
+            certifiable_position: None,
             certified,
         });
         self.open.insert(index, attack);
@@ -250,12 +254,18 @@ impl<'a> Equivocator<'a> {
             self.recorder.record_result(&slot.arrival, result, self.plan.get_time());
         }
         let (mut lockers, mut visible_count) = (Vec::new(), 0);
+        let mut blocking_positions = Vec::new();
         for (position, (id, acceptances)) in attack.transfers.into_iter().enumerate() {
             self.client.close_request(index as u64 * IDS_PER_ATTACK + position as u64);
             let votes = acceptances.get_votes();
             votes.iter().for_each(|vote| self.lock_check.record_acceptance(index, vote));
             lockers.extend(votes.iter().map(|vote| vote.signer));
             visible_count += usize::from(votes.len() > committee.get_max_faulty());
+            let honest_votes =
+                votes.iter().filter(|vote| !self.ever_byzantine.contains(&vote.signer));
+            if honest_votes.count() > committee.get_size() - committee.get_quorum() {
+                blocking_positions.push(position);
+            }
             if acceptances.find_quorum(committee.get_quorum()).is_some() {
                 slot.add_certified(id);
             }
@@ -264,6 +274,9 @@ impl<'a> Equivocator<'a> {
         lockers.sort_unstable();
         lockers.dedup();
         slot.locked_count = lockers.len();
+        if let [position] = blocking_positions[..] {
+            slot.certifiable_position = Some(position);
+        }
         // A validator that accepts two transfers is in both counts, and may hide either lock.
         let is_disjoint = (self.plan.get_byzantine)().is_empty();
         slot.is_conflict_visible = visible_count >= 2 && is_disjoint;

@@ -3,7 +3,8 @@
 //! A relay completes a lock unless it sees a conflict, and it may do so at any time. So the
 //! validators first get the equivocation proof of each slot whose conflict may be hidden. A relay
 //! still completes a transfer that a quorum has locked, so the generator completes those itself.
-//! After that the set of applied slots no longer changes, and each needs a verified certificate.
+//! After that the set of applied slots no longer changes, and each needs a verified certificate or,
+//! if validators have pruned it, verified votes that exclude every other transfer.
 //!
 //! This requires every validator's locks, so it starts after all recoveries. A stopped validator may
 //! hold the last lock of a quorum, and a recovering one adds locks by adopting those of its peers.
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use quorumpay_client::{Operation, Outcome, Reply, Route, ValidatorConnection};
+use quorumpay_client::{Operation, Outcome, PendingReason, Reply, Route, ValidatorConnection};
 use quorumpay_protocol::{
     EquivocationProof, Sequence, SignedTransfer,
     access::SlotQuery,
@@ -36,6 +37,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const COMPLETION_TIME: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_ATTEMPTS: usize = 30;
+const PRUNED_CERTIFICATE_WARNING: &str = "validators no longer store the certificates of some attacked \
+    slots, so the audit expects the only transfer that each slot's votes permit";
 
 pub async fn resolve_slots(
     plan: &Plan,
@@ -194,7 +197,8 @@ async fn apply_completed(
                 (_, 0 | 1) => (),
                 (_, ..MAX_ATTEMPTS) => sleep(RETRY_DELAY).await,
                 _ => bail!(
-                    "no quorum of validators answers about {outstanding_count} attacked slots"
+                    "{outstanding_count} attacked slots are unresolved: no quorum of validators answers, or \
+                     the certificate is pruned and the collected votes do not identify its transfer"
                 ),
             }
             connections.flush();
@@ -235,6 +239,14 @@ fn advance_slot(
             if let Some(history) = recorder.get_history() {
                 history.record_certificates(certified.get_record());
             }
+            *operation = None;
+        }
+        Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown)) => {
+            let Some(position) = slot.certifiable_position else { return };
+            let (signed, _) = sign_conflicts(plan, &slot.arrival).swap_remove(position);
+            slot.add_certified(signed.transfer.compute_id(plan.network.get_id()));
+            recorder.record_certified(&signed.transfer, plan.get_time());
+            recorder.measurements.warnings.insert(PRUNED_CERTIFICATE_WARNING.into());
             *operation = None;
         }
         _ => (),
