@@ -70,10 +70,31 @@ Locks from before the announcement still cost their signatures on the state thre
 The gate of 10 s was not met. Checkpoints and catch-up run at niceness 10, so other processes starve them: turns end without a checkpoint, and
 the catch-up after an installation is longer and slower. In the third run, the recovery was incomplete when two more validators stopped. All
 validators then agreed on one transfer more than the generator knew, with 635 equivocations unfinished. A run without any checkpoint had the same
-difference, of 30 with 169 unfinished. We suspect that relays complete such slots after the generator has resolved them, and did not confirm it.
+difference, of 30 with 169 unfinished.
 
 With 4 validators, 200,000 accounts and 50,000 transfers/s, a recovery after 1.0 million transfers took 5.4 s and about 230 MB, by catch-up. After
 10.2 million it took 4.9 s and about 200 MB, by a checkpoint.
+
+On an otherwise idle virtual machine with 8 cores, one run each:
+
+| rate scale | audit | honest unfinished | current after |
+| --- | --- | --- | --- |
+| 0.2 | passed | 0 | 4.3 and 5.3 s |
+| 0.4 | passed | 0 | 5.0 and 4.7 s |
+| 0.8, a test build with the fixes below | passed | 2,067,547 | 31.3 and 44.1 s |
+
+At 0.4, a download began at most 0.3 s after the validator listened with its state loaded, and took 1.3 s. The installation took 0.7 and 1.3 s, and
+the catch-up the rest, so we changed no interval. At 0.8 the machine was overloaded, neither validator received a checkpoint, and both caught up by records.
+
+## The failed audits
+
+Both causes were in the generator. Unfinished equivocations were a wrong guess: they and the failure both follow from a slow recovery.
+
+- A recovery adopts its peers' locks, so a transfer with four locks of seven can get a fifth, and relays then complete it. The generator resolved slots
+  at the end of the drain, when stopped validators only start. With three such validators and 40,097 slots, it expected 22 transfers and all had 249.
+  It now waits for the recoveries, and that run passes with 1,116. The logs of the two original runs were not available.
+- A run ended with an error if the certificate of an attacked slot was pruned. Reading all slots during the run would add load, and the sender's
+  balance depends on other shards' credits. So the collected votes identify the transfer. `bench check` still needs the certificate.
 
 ## Limits
 
