@@ -27,9 +27,13 @@ thus add a job and two wake-ups to each batch, or verify the signatures of repla
 lock-free copy of the index's directory that is replaced every 250 ms. A lock would let a preempted reader block the state thread.
 The state thread looks up only what that copy lacks, after the preceding certificates. The worker compares the batch id.
 
-**What to truncate.** Sign-ups put a new recipient into most batches, so a recipient must be in a cache of certified ones, for a
+**What to truncate, at first.** Sign-ups put a new recipient into most batches, so a recipient had to be in a cache of certified ones, for a
 second. That age stands in for tracking acknowledgments. No cache can hold the senders, and `sequence > 0` would prove nothing,
 so senders are truncated optimistically.
+
+**With the opening fee,** a transfer itself says whether it has a new recipient. So every address of a transfer without the fee is truncated, and
+the cache is deleted. Six gateways at 200,000 payments/s to 27 validators then sent 614 instead of 676 MB/s. Unpaid openings cause misses, so the first two
+misses of a period restore full recipients alone. A network without a fee therefore loses what the cache saved.
 
 **Misses.** The fallback is the full batch, to that validator alone. An unknown sender is refused, which soon restricts its client.
 But a client can reconnect, or create an account with its own prefix before it funds its own, and then every valid payment of it

@@ -55,7 +55,21 @@ Of seeds 0 to 199 at `71a647a`, 192 pass. Seed 108 recovers from a stall in 13.8
 that changes its behavior every second, and reach 79 to 90%, or 43% for seed 128. In that seed, batches grow while the liars help, until each costs the slow validator 130 ms.
 Its queue reaches 900 ms, and a liar's late vote makes that work obsolete. Eight combinations of four rules were tried on those seeds: one request for a bypassed validator,
 a longer bypass, no window for obsolete votes, and an end of the bypass at a timely vote. One raised the worst seed to 82%, but none passed more than four of the
-seven, so none was kept. A message that cancels a decided batch at the validator is the next thing to try.
+seven, so none was kept.
+
+A second analysis found three more causes.
+
+| symptom | cause | change |
+| --- | --- | --- |
+| Seed 128: the slow validator certified 4,000 transfers/s, and clients received 1,300 | Batches outlasted the timeout of 2 s. The resubmissions queued behind new payments, and counted as unproductive | They are admitted at once, and cost their client nothing |
+| Seed 108: a queue of 320 ms remained at 0.7 times the capacity | While a batch waited for the slow validator's window, an eighth of it was refused. That validator then got a partial batch, and later every transfer again in the record | It gets the whole batch while most of that is open |
+| A needed validator idled for 400 ms | It was still limited to two batches after its backlog had gone | One batch at a time, and only while it has a backlog |
+
+Twenty-one more settings were tried on five or six seeds. A vote window of 40 ms with small batches and a base latency of at most 300 ms passed all six,
+at 91 to 96%. It was rejected unmeasured on real machines: a validator whose unqueued latency exceeds that window would lose its rate, and so would a route of over 500 ms.
+Batches of at most 512 transfers gained nothing clear, and a minimum window of 16 KiB failed three tests of long routes. Between neighbouring settings a seed moves by 10 points, so
+passing one says little. What remains is the slow validator's backlog when the liars stop helping, and the round trips that reveal that they have. Skipping a certified batch at
+the validator was not built: a real validator hands all that has arrived to its workers at once, so it has no queue to skip in.
 
 Five definitions of the simulator's measures changed after they had failed. Each change makes a limit easier to meet:
 
