@@ -68,7 +68,8 @@ Records now carry the 6-byte prefixes of [votes](address-prefixes.md), which the
 - **An unknown prefix** is the fault of the source that served the record, or of the one whose order was used. Suspending both would let a
   liar suspend honest sources. The record is fetched again in full, which shows whose it is.
 - **Accounts that records in flight open.** A job remembers those of its own request. Other records get a second job when their request is
-  next. That path was not timed: the benchmark opens no account during catch-up.
+  next. That path was at first not timed. Under `cluster-outage-mixed`, whose chains spend from new accounts at once, it halved the rate:
+  the median of 13 validators was 0.84 million transfers/s, and 1.56 without the chains. So the sender of an opened account's first transfer is now in full.
 
 `catch_up quorumpay 4 1 12000000 170 16000001 GENESIS_ACCOUNTS`. The newer build also has unrelated changes to the validator's threads.
 

@@ -21,11 +21,15 @@ const TYPICAL_TRANSFER_BYTES: usize = 16;
 /// so covers every archive entry up to then.
 pub struct RecordConverter {
     addresses: AddressReader,
+    genesis_count: u32,
 }
 
 impl RecordConverter {
     pub fn new(accounts: &AccountStore) -> Self {
-        Self { addresses: accounts.get_table().get_address_reader().clone() }
+        Self {
+            addresses: accounts.get_table().get_address_reader().clone(),
+            genesis_count: accounts.get_genesis_count(),
+        }
     }
 
     /// Restores the record that an entry of the record archive holds.
@@ -43,12 +47,20 @@ impl RecordConverter {
     }
 
     /// Converts an entry of the record archive for a [`crate::RecordImporter`]. It truncates the address of
-    /// each account that predates the record and has a unique prefix.
+    /// each account that predates the record and has a unique prefix, except in an opened account's first
+    /// transfer. That often follows the opening so closely that the importer has not yet applied it.
     pub fn export_record(&self, payload: &[u8]) -> Result<CompactRecord, LoadError> {
         let (record, accounts) = self.decode_record(payload)?;
         let is_unique = |account| !self.addresses.has_ambiguous_prefix(account);
-        let is_truncated: Vec<_> =
+        let mut is_truncated: Vec<_> =
             accounts.iter().map(|account| account.is_some_and(is_unique)).collect();
+        let mut sender_offset = 0;
+        for transfer in &record.transfers {
+            let is_opened =
+                accounts[sender_offset].is_some_and(|index| index.0 >= self.genesis_count);
+            is_truncated[sender_offset] &= !is_opened || transfer.get_slot().sequence.0 > 0;
+            sender_offset += 1 + transfer.get_outputs().len();
+        }
         Ok(record.encode_compact(&is_truncated))
     }
 

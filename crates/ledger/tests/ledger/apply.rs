@@ -125,3 +125,19 @@ fn deferred_set_is_bounded() {
     assert!(matches!(deliver(0), ApplyResult::Applied(_)));
     assert_eq!(read_states(&ledger, 2)[1].balance.0, 100);
 }
+
+#[test]
+fn first_transfer_of_an_opened_account_is_imported_before_its_opening_is_applied() {
+    let network = TestNetwork::new(4, &[100]);
+    let mut ledger = create_ledger(&network);
+    for (sender, sequence, outputs) in [(0, 0, (1, 9)), (1, 0, (0, 1)), (1, 1, (0, 1))] {
+        apply_batch(&network, &mut ledger, &[network.sign_transfer(sender, sequence, &[outputs])]);
+    }
+    let converter = RecordConverter::new(ledger.get_accounts());
+    let finder = create_ledger(&network).get_accounts().create_finder();
+    let is_imported = ledger.take_changes().records.into_iter().map(|entry| {
+        let exported = converter.export_record(&entry.payload).unwrap();
+        RecordImporter::default().import_record(&finder, &exported).is_ok()
+    });
+    assert_eq!(Vec::from_iter(is_imported), [true, true, false]);
+}

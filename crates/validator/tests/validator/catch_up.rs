@@ -38,12 +38,12 @@ fn start_cluster() -> Cluster {
 }
 
 #[test]
-fn exported_record_has_prefixes_for_all_existing_accounts_and_applies_elsewhere() {
+fn exported_record_has_prefixes_except_for_a_new_sender_and_applies_elsewhere() {
     let mut cluster = start_cluster();
     let record = certify_payment(&cluster, NEW_ACCOUNTS[0], 0, 2);
     cluster.send_request(0, Request::Apply(vec![record.encode()]));
 
-    let exported = record.encode_compact(&[true, true]);
+    let exported = record.encode_compact(&[false, true]);
     let response = cluster
         .send_request(0, Request::FetchCompactRecords([2, 3, 0].map(ArchivePosition).into()));
     assert_eq!(response, Response::CompactRecords(vec![exported.clone()]));

@@ -8,12 +8,13 @@ use quorumpay_protocol::ValidatorIndex;
 /// include what each signer had applied at the start, and a relay takes 2 s to list 39 peers. The rest is
 /// for clock errors and round trips.
 const MAX_MARGIN: Duration = Duration::from_secs(30);
-/// A row of 45 bytes takes 1.4 µs at the paced write rate, and copying and sorting it 0.3 µs.
-const DURATION_PER_ACCOUNT: Duration = Duration::from_nanos(2500);
+/// A row of 45 bytes takes 1.4 µs at the paced write rate, and copying and sorting it 0.3 µs. Beside the
+/// peak, the slowest validator of a quorum needs over 3 µs.
+const DURATION_PER_ACCOUNT: Duration = Duration::from_micros(5);
 /// The last turn of each cycle allows [`LONG_TURN_FACTOR`] times as long for each account.
 const TURNS_PER_CYCLE: u64 = 8;
 /// The computation then needs a twentieth of a core, which is what its priority gets beside two busy threads.
-const LONG_TURN_FACTOR: u64 = 6;
+const LONG_TURN_FACTOR: u64 = 3;
 /// Fewer accounts than this do not lengthen a turn.
 const ACCOUNT_GROUP_SIZE: u32 = 1 << 16;
 /// The rotation skips a validator after this prime number of turns. Otherwise the same one could start
@@ -44,7 +45,7 @@ impl Turn {
         let group_count = (account_count / u64::from(ACCOUNT_GROUP_SIZE)) as u32;
         let group_count = group_count.next_multiple_of(group_count.next_power_of_two().div_ceil(8));
         let computing_duration = DURATION_PER_ACCOUNT * ACCOUNT_GROUP_SIZE * group_count;
-        let margin = (interval / 2 + computing_duration).min(MAX_MARGIN);
+        let margin = ((interval + computing_duration) / 2).min(MAX_MARGIN);
         let duration = margin + computing_duration;
         let (time_ms, duration_ms) =
             (unix_time.as_millis() as u64, duration.as_millis().max(1) as u64);
@@ -101,7 +102,7 @@ mod tests {
     fn duration_follows_the_account_count_and_not_a_long_interval() {
         assert_eq!(list_durations(600, 1000), [30; 9]);
         for (interval_s, account_count) in [(60, 39_000_000), (86_400, 41_000_000)] {
-            let expected = [134, 134, 134, 134, 134, 134, 134, 659, 134];
+            let expected = [239, 239, 239, 239, 239, 239, 239, 659, 239];
             assert_eq!(list_durations(interval_s, account_count), expected);
         }
     }
