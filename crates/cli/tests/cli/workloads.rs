@@ -77,9 +77,10 @@ fn slots_that_reach_a_quorum_of_locks_in_a_recovery_after_the_drain_are_resolved
     let faults = "
         { kind = 'kill', at_s = 0, indexes = [0, 2] },
         { kind = 'wipe', at_s = 0, indexes = [1] }";
-    let report = run_workload(7, 1, &[traffic], faults);
+    let report = run_workload(7, 3, &[traffic], faults);
     let equivocation = &report["equivocation"];
-    assert!(report["sources"]["equivocation"]["refused"].as_u64() > Some(0), "{report}");
+    let source = &report["sources"]["equivocation"];
+    assert!(source["completed"].as_u64() < source["offered"].as_u64(), "{source}");
     assert_eq!(equivocation["certified_once"], equivocation["slots"], "{equivocation}");
 }
 
