@@ -88,13 +88,16 @@ the catch-up the rest, so we changed no interval. At 0.8 the machine was overloa
 
 ## The failed audits
 
-Both causes were in the generator. Unfinished equivocations were a wrong guess: they and the failure both follow from a slow recovery.
+We reproduced two faults, both in the generator.
 
 - A recovery adopts its peers' locks, so a transfer with four locks of seven can get a fifth, and relays then complete it. The generator resolved slots
   at the end of the drain, when stopped validators only start. With three such validators and 40,097 slots, it expected 22 transfers and all had 249.
   It now waits for the recoveries, and that run passes with 1,116. The logs of the two original runs were not available.
 - A run ended with an error if the certificate of an attacked slot was pruned. Reading all slots during the run would add load, and the sender's
   balance depends on other shards' credits. So the collected votes identify the transfer. `bench check` still needs the certificate.
+
+`byzantine` had a difference of 11 on a saturated host, without a recovery. We did not reproduce that. The code showed that one timeout left a validator
+without proofs, and that a failed submission of a quorum lock was not repeated. The generator now scans until nothing is left to complete.
 
 ## Limits
 

@@ -278,7 +278,7 @@ impl<'a> Equivocator<'a> {
             slot.certifiable_position = Some(position);
         }
         // A validator that accepts two transfers is in both counts, and may hide either lock.
-        let is_disjoint = (self.plan.get_byzantine)().is_empty();
+        let is_disjoint = self.ever_byzantine.is_empty();
         slot.is_conflict_visible = visible_count >= 2 && is_disjoint;
     }
 }

@@ -37,6 +37,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const COMPLETION_TIME: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_ATTEMPTS: usize = 30;
+/// Scans that time out then take 56 s, in which an overloaded network processes its backlog.
+const MAX_SCANS: usize = 8;
 const PRUNED_CERTIFICATE_WARNING: &str = "validators no longer store the certificates of some attacked \
     slots, so the audit expects the only transfer that each slot's votes permit";
 
@@ -52,10 +54,9 @@ pub async fn resolve_slots(
         .collect();
     let mut connections = Connections::default();
     connections.open_pipeline(plan, Route::Direct, None);
-    if !unresolved.is_empty() {
-        let quorum_locks = count_locks_and_submit_proofs(plan, &mut unresolved).await;
-        submit_transfers(&mut connections, &quorum_locks).await;
-        sleep(COMPLETION_TIME).await;
+    if !unresolved.is_empty() && !stabilize_slots(plan, &mut connections, &mut unresolved).await {
+        let warning = format!("relays may still complete attacked slots after {MAX_SCANS} scans");
+        recorder.measurements.warnings.insert(warning);
     }
     apply_completed(plan, &mut connections, recorder, slots).await?;
     for slot in slots {
@@ -73,33 +74,80 @@ pub async fn resolve_slots(
     Ok(())
 }
 
-/// Counts the validators that have locked or applied each slot, and hands them its proof. A
-/// validator that fails to answer is not asked again. Returns the transfers that a quorum has locked.
-async fn count_locks_and_submit_proofs(
+/// Submits proofs and quorum locks until a scan shows that no relay can complete any of `slots`.
+/// Returns false if none of [`MAX_SCANS`] does.
+async fn stabilize_slots(
     plan: &Plan,
+    connections: &mut Connections,
     slots: &mut [&mut AttackedSlot],
-) -> Vec<SignedTransfer> {
+) -> bool {
+    for scan_index in 0..MAX_SCANS {
+        let scan = count_locks_and_submit_proofs(plan, slots).await;
+        // The first scan may precede queued vote requests, or the end of a Byzantine behavior.
+        if scan_index > 0 && scan.is_converged && scan.quorum_locks.is_empty() {
+            return true;
+        }
+        submit_transfers(connections, &scan.quorum_locks).await;
+        sleep(COMPLETION_TIME).await;
+    }
+    false
+}
+
+struct Scan {
+    /// The transfers that a quorum has locked.
+    quorum_locks: Vec<SignedTransfer>,
+    /// Whether a quorum is reachable, and the honest validators among it [`have_converged`].
+    is_converged: bool,
+}
+
+/// Returns whether all `replies` have arrived, agree on the applied slots, and have each open slot's proof.
+fn have_converged<'a>(mut replies: impl Iterator<Item = Option<&'a [SlotStatus]>>) -> bool {
+    let is_applied = |status: &SlotStatus| matches!(status, SlotStatus::Applied);
+    let mut first = None;
+    replies.all(|reply| {
+        reply.is_some_and(|statuses| {
+            let expected = first.get_or_insert(statuses).iter().map(is_applied);
+            statuses.iter().map(is_applied).eq(expected) && !statuses.iter().any(lacks_proof)
+        })
+    })
+}
+
+fn lacks_proof(status: &SlotStatus) -> bool {
+    matches!(status, SlotStatus::Open { proof: None, .. })
+}
+
+/// Counts the validators that have locked or applied each slot, and hands them its proof. A
+/// validator that fails to answer is not asked again in this scan.
+async fn count_locks_and_submit_proofs(plan: &Plan, slots: &mut [&mut AttackedSlot]) -> Scan {
     let quorum = plan.network.get_committee().get_quorum();
     let mut quorum_locks = Vec::new();
-    let connect =
-        |index| timeout(REQUEST_TIMEOUT, ValidatorConnection::connect(&plan.network, index, None));
+    let byzantine = (plan.get_byzantine)();
+    let connect = async |index| {
+        let connection = ValidatorConnection::connect(&plan.network, index, None);
+        Some((timeout(REQUEST_TIMEOUT, connection).await.ok()?.ok()?, byzantine.contains(&index)))
+    };
     let connections = join_all(plan.network.get_committee().iter_indexes().map(connect)).await;
-    let mut connections: Vec<_> = connections.into_iter().flatten().flatten().collect();
+    let mut connections: Vec<_> = connections.into_iter().flatten().collect();
+    let mut is_converged = connections.len() >= quorum;
     for chunk in slots.chunks_mut(SLOTS_PER_REQUEST) {
         let proofs = Vec::from_iter(chunk.iter().map(|slot| {
             let conflicts = sign_conflicts(plan, &slot.arrival);
             EquivocationProof([0, 1].map(|position| conflicts[position].0.clone()))
         }));
         let queries = Vec::from_iter(proofs.iter().map(|proof| SlotQuery::from(&proof.0[0])));
-        let visits = connections.drain(..).map(async |connection| {
+        let visits = connections.drain(..).map(async |(connection, is_byzantine)| {
             let statuses = timeout(
                 REQUEST_TIMEOUT,
                 query_slots_and_submit_proofs(&connection, &queries, &proofs),
             );
-            Some((statuses.await.ok()??, connection))
+            (statuses.await.ok().flatten(), (connection, is_byzantine))
         });
-        let (replies, answered): (Vec<_>, _) = join_all(visits).await.into_iter().flatten().unzip();
-        connections = answered;
+        let results = join_all(visits).await;
+        let honest = results.iter().filter(|(_, (_, is_byzantine))| !is_byzantine);
+        is_converged &= have_converged(honest.map(|(statuses, _)| statuses.as_deref()));
+        let answered = results.into_iter().filter_map(|(statuses, peer)| Some((statuses?, peer)));
+        let replies: Vec<_>;
+        (replies, connections) = answered.unzip();
         for (position, slot) in chunk.iter_mut().enumerate() {
             let statuses = replies.iter().map(|statuses| &statuses[position]);
             quorum_locks.extend(find_quorum_lock(statuses.clone(), quorum).cloned());
@@ -109,7 +157,7 @@ async fn count_locks_and_submit_proofs(
             slot.locked_count = slot.locked_count.max(locked.count());
         }
     }
-    quorum_locks
+    Scan { quorum_locks, is_converged }
 }
 
 /// Returns the transfer that at least `quorum` of one slot's `statuses` have as their lock.
@@ -164,8 +212,7 @@ async fn query_slots_and_submit_proofs(
             _ => return None,
         }
     }
-    let missing = (statuses.iter().zip(proofs))
-        .filter(|(status, _)| matches!(status, SlotStatus::Open { proof: None, .. }));
+    let missing = (statuses.iter().zip(proofs)).filter(|(status, _)| lacks_proof(status));
     send_until_served(Request::SubmitProofs(missing.map(|(_, proof)| proof.clone()).collect()))
         .await?;
     Some(statuses)
@@ -250,5 +297,31 @@ fn advance_slot(
             *operation = None;
         }
         _ => (),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn timeout_missing_proof_or_partial_application_prevents_convergence() {
+        let network = TestNetwork::new(4, &[10, 10]);
+        let proof =
+            EquivocationProof([1, 2].map(|amount| network.sign_transfer(0, 0, &[(1, amount)])));
+        let applied = &[SlotStatus::Applied][..];
+        let proven = &[SlotStatus::Open { lock: None, proof: Some(proof.into()) }][..];
+        let unproven = &[SlotStatus::Open { lock: None, proof: None }][..];
+        for (replies, expected) in [
+            ([Some(applied), Some(applied)], true),
+            ([Some(proven), Some(proven)], true),
+            ([Some(proven), None], false),
+            ([Some(proven), Some(unproven)], false),
+            ([Some(proven), Some(applied)], false),
+        ] {
+            assert_eq!(have_converged(replies.into_iter()), expected, "{replies:?}");
+        }
     }
 }
