@@ -398,3 +398,68 @@ tests of the driver, the gateway and the wallet were not reviewed.
 
 **Repetition after the last fixes**, among them the start-up's syncs in `cebe434`: seed 128 with 4 validators at `0e5f255`, and seed
 129 with 7 at `71a647a`, each passed 32 of 32 checks. Together they had 36 rounds and 22,180 final HTTP transfers.
+
+## Ninth check: `bb5f92a`
+
+Since `0d501ab`, the product gained checkpoints, pruning, state sync, the export, the scrub and the opening fee. Locks, snapshots,
+the validator's threads and the SDKs' core changed. A model that wrote none of that extended the checker from the docs, and ran
+it. It read product source for the controls and the findings. **No promise was violated. Three changed tests are less strict.**
+
+| new promise | check |
+| --- | --- |
+| A checkpoint has a quorum, and is the state after one set of transfers. | `checkpoints_verify`, `checkpoints_reflect_certificates` |
+| Of two checkpoints, one includes the other. | `checkpoints_are_ordered` |
+| A checkpoint has what its honest signers had applied, and `checkpoint export` lists it. | `checkpoints_are_current` |
+| The archive is bounded, also with f validators stopped. | `archives_are_pruned` |
+| Pruning waits for an exporter, and the exports restore an indexer's history. | `pruning_waits_for_exporters`, `exports_verify`, `indexer_has_all_history` |
+| A validator obtains a transfer that all others have pruned, and applies none twice. | `processes_recover`, `pruned_records_stay_applied`, and the checks of balances |
+| Locks survive pruning and state sync. | A returning validator gets the conflict of each of its locks. `one_vote_per_slot`, `one_certificate_per_slot` |
+| One flipped bit is repaired, without a recovery. | `flipped_bits_are_repaired`, `incarnation_follows_disk_loss` |
+
+`results_are_true` and `honest_transfers_complete` now allow `outcome_unknown` for an account's last transfer, as the docs do. They
+require two earlier checkpoints that may include it, and an honest sender must get its certificate from the indexer. The fault
+`corrupt` now damages two blocks of a snapshot, because the parity repairs one. No second model has reviewed these two changes.
+
+The builds have the development profile, and the 32-core machine had a load average of 43 to 196. Every run is listed.
+`quorumpay byzantine` tells no lie about cuts, chunks or pruning. **Patched** builds add the testkit's mutations of those to it.
+
+| run at `bb5f92a` | validators | result |
+| --- | --- | --- |
+| `--pruning`, seeds 141 to 143 | 4, 7 and 10 | 41 of 41 checks each; 54 rounds, 49,611 final HTTP transfers, 385 checkpoints, 23 state syncs, 1,372 challenged locks, 315 replays of pruned records, 17 repaired files |
+| The same, patched, seed 146 | 7 | 41 of 41; 15,385 final HTTP transfers, 107 checkpoints, 8 state syncs |
+| Without `--pruning`, seeds 144 and 145 | 4 and 13 | All checks passed; 24 rounds, 11,197 final HTTP transfers |
+| `pruning-under-load.toml`: 100,000 accounts, 3,000 payments/s | 10 | Audit and `bench check` passed; 6 installations; none of 245,801 conflicts accepted; nothing unfinished |
+| `faults-under-load.toml` | 13 | Audit and `bench check` passed; 12 of 12 recoveries; none of 46,340 slots certified twice. One of 20,086 reads was unfinished, with no idle CPU time; that was not traced. |
+| A one-off script that uses up the opening allowance, with one liar | 4 | A missing, low, misplaced or misdirected fee was refused, and so was the all-zero recipient. Correct fees and an existing recipient were admitted. |
+
+| earlier run | validators | result |
+| --- | --- | --- |
+| `29e5e7a` with `--pruning`, and `26dfd3c` without; seed 1 | 4 | Passed |
+| `29e5e7a`, seed 131, twice | 7 | Findings 27 and 28 |
+| `40d1f32`, patched: seeds 134, 131 and 136, the workload twice, and the fee script | 4, 7 and 10 | Passed. In one workload run, the partitioned validator caught up without an installation, which was not traced. |
+| Control: an installation clears all locks, pruning ignores exporters, and the scrub skips archives; seed 132 | 4 | Failed as expected: 18 slots with two certificates, 33 double votes, one unexported record pruned. The scrub's mutation passed in an early round, so bits are now flipped near the end. |
+| Control: the scrub skips archives, seed 135 | 4 | Failed as expected: the lock archive stayed damaged. See finding 29. |
+| Control: the same, and an installation drops transfers beyond the cut; seed 133 | 4 | Failed as expected: the validator's own assertion ended it. |
+
+27. **A backup fails if the validator prunes beyond its snapshot meanwhile.** The error says to repeat it, which the checker now does.
+    The archive held only seconds of records here. The first run of seed 131 ended with this error.
+28. Two reported violations were the checker's errors. It started an indexer before an export's directory existed. It also compared
+    a checkpoint with a read from before its signer's rollback, which had lost a certificate that only the failed disks held.
+29. **An unrepaired lock entry can also block reads.** In the control, a validator that had recovered earlier restarted with such an
+    entry. It voted, but answered no read of all accounts. By reading, each start after a recovery withholds every locked account
+    without a proof, and the damage fails the relay's `ListLocks`. The runbook's remedy applies, but it does not name this symptom.
+
+| changed test | as strict? |
+| --- | --- |
+| `settle_transfer` in the driver's `prefixes.rs` | **No.** It no longer requires finality in one round trip. The latencies are still 2 ms, and 4 ms after an unresolved prefix. |
+| `peers_that_serve_unknown_prefixes_are_not_asked_for_prefixes_again` | **No**, like the product: such a peer's failure is not counted. It newly requires that the peer is asked only once. |
+| `long_run_of_later_locks_does_not_hide_the_locks_behind_it` | **No.** It allows any number of empty pages, and allowed one. The listed locks are still exact. |
+| `every_damaged_byte_of_the_header_or_a_snapshot_is_detected` | Yes. It omits only the new parity trailer. |
+| `vote_rule_matches_its_decision_table` | Yes. The comparison of ids moved to the lock table, and five tests in `vote.rs` fail without it. |
+| `inactive_peer_serves_the_backlog_only_if_no_active_peer_has_it`, whose records became smaller | Yes. It fails if the relay prefetches from inactive peers. |
+| All other changed tests of the driver, gateway, validator, relay, ledger and storage | Yes, by reading. The snapshot fixture of the unreleased 0.3.0 was regenerated. |
+
+The relay's `pruning.rs` also detects the controls' three mutations of installation and pruning.
+
+Not covered: power losses, full disks, clock skew, the default checkpoint interval, S3, Parquet, an indexer's retention and gaps,
+row proofs, repairs that need a peer, and the wallet's cancellation, devices, signer and `Indeterminate` result.
