@@ -34,10 +34,11 @@ fn settle_transfer(
     sender: usize,
     outputs: &[(usize, u64)],
 ) -> Vec<bool> {
-    let request_index = simulation.requests.len();
+    let (request_index, full_count) = (simulation.requests.len(), count_full_requests(simulation));
     let tag = simulation.submit_transfer(&simulation.sign_transfer(sender, 0, outputs));
     simulation.run_for(100);
-    simulation.get_certificate(tag);
+    let latency_ms = if count_full_requests(simulation) == full_count { 2 } else { 4 };
+    assert_eq!(simulation.get_final_latencies(tag..tag + 1), [to_duration(latency_ms)]);
     match &simulation.requests[request_index].1 {
         Request::PrefixedVote(prefixed) => prefixed.is_truncated.clone(),
         request => panic!("expected a prefixed vote request, got {request:?}"),
