@@ -111,3 +111,50 @@ generator showed there: it read attacked slots before relays had completed them,
 
 `refusing-liar` without IFMA stayed at 347 to 499 ms at `bd05ead`, with the generator 24 to 90 ms late. With IFMA and over 40% of the CPU idle, it has 204 to 302. So
 the machine limits it, but a regression since `50db079` is not excluded: the two commits were not alternated.
+
+## The first full table
+
+Separate machines at `bc266ac`, chosen from a larger pool for their speed and low steal. 32 cores without IFMA at `bd05ead`, with 13 validators. 8 cores with IFMA at `e991e32`.
+In six of the nine `starved-quorum` runs the backlog outlasted the drain.
+
+| Workload | Transfers/s | p50, ms | p99, ms | Maximum, ms | Limit |
+| --- | --: | --: | --: | --: | --- |
+| *Separate machines* | | | | | |
+| `cluster-mixed` | 200,945 | 50 | 115 | 349 | p99 250 ms; 99.99% within 1 s |
+| The same, one gateway partitioned from 42 s | 200,915 | 53 | 178 | 623 | The same |
+| `cluster-flash-sale` | 186,074 | 51 | **294** | 950 | p99 200 ms; all within 5 s |
+| The same, one validator stopped for 1 s in every 20 | 186,072 | 46 | 807 | 2,080 | Per-second p99 under 300 ms within 10 s of each stop. It took at most 2 s; the validator was needed in three of the six stops. |
+| `cluster-outage-mixed`, with default validator settings | | | **not recorded** | **over 40,000** | p99 250 ms; all within 5 s. |
+| *One machine of 32 cores* | | | | | |
+| `refusing-liar` | | 211, 203, 205 | **499, 399, 347** | 1,389, 914, 751 | p99 300 ms |
+| The same at `bc266ac` with IFMA, over 40% idle | | 172, 170, 170 | **302**, 207, 204 | 711, 519, 505 | The same |
+| `byzantine` | | 26, 36, 29 | 87, 317, 152 | 191, 589, 329 | p99 1 s; nothing unfinished |
+| `equivocation` | | 13, 12, 13 | **40**, 25, **43** | 93, 58, 92 | 1.5 times the p99 without the attack: 19.5, 16.8, 25.8 |
+| `outage-short` | | 15, 15, 16 | 31, 33, 35 | 100, 91, 107 | Likewise: 31, 38, 29 |
+| `retail` beside 50,000 sequence gaps/s | | 26, 16, 24 | 48, 27, 47 | 89, 50, 108 | Likewise: 33, 22, 61 |
+| `starved-quorum`, an overload; the rate is of the worst 2 s | **5,670**, 13,501, 17,513 | 27,542, 3,979, 4,211 | 69,468, 33,817, 33,686 | | 12,800/s, which is 80% of a rate that the throttled network sustains |
+| The same with `refuse_everything` | 15,298, 13,042, 13,072 | 10,846, 10,641, 11,510 | 50,889, 49,807, 54,952 | | The same |
+| The same with `random_votes` | **12,130**, 12,883, 14,509 | 11,551, 10,322, 10,633 | 49,218, 45,974, 51,118 | | The same |
+| *One machine of 8 cores, at two thirds of its capacity* | | | | | |
+| `payday`, rates times 0.133 | | 69 | 211 | 503 | 99.99% within 1 s |
+| `ticket-sale`, times 0.2 | | 36 | 162 | 600 | The same |
+| `rolling-restart`, times 0.2 | | 88 | 456 | 2,726 | The same: 99.9994% |
+
+## Runs after checkpoints and the new validator threads
+
+Unselected machines, one run each. docs/performance.md has the runs that followed these.
+
+| workload | build | result |
+| --- | --- | --- |
+| `cluster-flash-sale` | `d986921` | p50 70 ms, p99 304, maximum 1,676. One slow machine completed about half of the quorums. |
+| `cluster-mixed` | `d986921` | 184,671/s; p99 27 s; 319,066 unfinished at the end of the drain; the audit passed. One validator lost up to 2.1 cores, and later was slow without steal. Its votes took 230 ms while 0.8 cores were idle. |
+| 36 s of the flash sale beside that machine | `d986921` | Per-second p99 of 1 to 3.7 s with two gateway threads (two runs), and 1.2 to 2.6 s with four (one run) |
+| `cluster-outage-mixed` | `d986921` | No quorum during the second partition: p99 38 s. Catch-up had [halved](opened-accounts.md#catch-up), and [no checkpoint](checkpoints.md#turns) was certified. The audit passed. |
+| 18 s of `cluster-mixed`, alternating | `0d501ab`; `bb5f92a` | Mean time in the gateway: 117 and 66 ms, with a first run that carried no load; 120, 105 and 100 ms. A validator used 1.73 and 1.62 cores. So the lower cost did not shorten the latency beside a slow validator, and may have lengthened it. |
+| `byzantine`, 7 validators on three machines of 8 cores | `ca3d782` | p99 93, 1,893 and 10,871 ms, at 0, 5 and 34% steal and 18, 12 and 8% idle. Nothing was unfinished, and the audits passed. |
+
+The gateway partition and the three independent mixes were not repeated.
+
+`retail` without IFMA on a saturated machine has about twice the p99 of release 0.2. With 13 validators on 8 cores, one run each, that was already so at `0d501ab`:
+223 against 101 ms. Unfair unlocking, default time slices, queued votes, undeferred certificates and a third gateway worker each changed nothing clear.
+The remaining suspects are hedging, which asked a validator for up to 0.9 votes per transfer where rotation needs 0.75, and the rule for the batch interval.

@@ -104,3 +104,13 @@ without proofs, and that a failed submission of a quorum lock was not repeated. 
 - The lock archive is never pruned.
 - The download is not kept across a restart.
 - A backup fails if pruning passes its snapshot while it runs.
+
+## `pruning` with longer turns
+
+Release builds at the full rate. The archive's size is the largest at the end of the run, against a limit of 100 MB. Its course over time was not recorded.
+
+| machine | generator | current after, s: returning; wiped | archive, MB | audit |
+| --- | --- | --- | --- | --- |
+| 32 cores, 70% idle | corrected | 2.6; 2.0 | 170 | passed, nothing unfinished |
+| Three of 8 cores, 9 to 14% idle | corrected | 3.0, 5.7, 21.4; 4.5, 9.6, 25.0 | 195, 198, 300 | passed; the third left 275,931 unfinished |
+| 8 cores, three runs | uncorrected | 6.7, 12.0, 11.8; 9.3, 11.4, 14.1 | 99, 100, 104 | the first two failed by 12 and 1 transfers |
