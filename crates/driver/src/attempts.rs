@@ -36,8 +36,8 @@ pub struct Attempt<T> {
     is_retrying: bool,
     /// The reply at a deadline.
     pub pending_reason: PendingReason,
-    /// Whether a lookup of an unconfirmed hint is running.
-    pub has_lookup: bool,
+    /// For each kind of lookup, whether one of an unconfirmed hint is running.
+    pub has_lookup: [bool; 2],
     pub retry_count: u8,
     /// The transfer, while it waits to enter another batch.
     pub waiting: Option<Box<Candidate>>,
@@ -100,7 +100,7 @@ impl<T: Clone> Attempts<T> {
                     is_refused: false,
                     is_retrying: false,
                     pending_reason: PendingReason::NoQuorum,
-                    has_lookup: false,
+                    has_lookup: [false; 2],
                     retry_count: 0,
                     waiting: None,
                 });
@@ -113,7 +113,7 @@ impl<T: Clone> Attempts<T> {
         self.attempts.get_mut(id)
     }
 
-    /// Records that more than f validators have refused the transfer.
+    /// Records that more than f validators have refused the transfer, or one with evidence.
     pub fn record_refusal(&mut self, context: &mut Context<T>, id: &TransferId) {
         let Some(attempt) = self.attempts.get_mut(id) else { return };
         attempt.is_retrying = false;

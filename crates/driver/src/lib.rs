@@ -21,6 +21,7 @@ mod attempts;
 mod batcher;
 mod cache;
 mod candidate;
+mod certificate_search;
 mod config;
 mod context;
 mod delivery;

@@ -1,14 +1,19 @@
 //! Turns unsigned hints into evidence: the certificate of an applied slot, or the other signed
 //! transfer of a conflicting one.
 //!
-//! A lookup asks one hinting validator at a time, and at most f + 1 of them, which include an
-//! honest one if there are that many. Conflict lookups for one validator share a request, and
-//! the certificate lookups of one poll go to one validator, so that they share packets.
+//! A lookup asks one hinting validator at a time, and at most f + 1 of them, which
+//! include an honest one if there are that many. A [`CertificateSearch`] continues a certificate lookup
+//! from there. Conflict lookups for one validator share a request, and the certificate lookups of one
+//! poll go to one validator, so that they share packets.
 //!
 //! A timeout must not add load to a slow validator. So it gets no further lookup until it has answered
 //! its overdue ones, and a late certificate still counts.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use quorumpay_protocol::{
     Network, SignedTransfer, Slot, SlotEvidence, ValidatorIndex,
@@ -20,7 +25,8 @@ use quorumpay_sansio::{Budget, PendingRequest, RequestTable};
 
 use crate::{
     CertifiedTransfer, TransferClass, ValidatorSet, Verifier, candidate::Candidate,
-    context::Context, peers::REQUEST_LIFETIME, request::Component,
+    certificate_search::CertificateSearch, context::Context, peers::REQUEST_LIFETIME,
+    request::Component,
 };
 
 /// The first certificate of a batch costs q signature checks, so this rate takes at most about a third
@@ -31,7 +37,9 @@ const CERTIFICATE_BUDGET: Budget = Budget::new(4000, 128);
 const CONFLICT_BUDGET: Budget = Budget::new(10_000, 2 * MAX_SLOTS_PER_REQUEST);
 /// Waiting lookups of each kind: what a failed gateway had in flight, and a second of the budget.
 const MAX_QUEUED_LOOKUPS: usize = 4096;
-/// The part of that queue for restricted clients, and for hints that may be lies.
+/// The part of that queue for hints that may be lies, whose transfers occupy the payment window.
+const MAX_QUEUED_DISPUTES: usize = MAX_QUEUED_LOOKUPS / 2;
+/// The part for restricted clients.
 const MAX_QUEUED_LOW_PRIORITY_LOOKUPS: usize = MAX_QUEUED_LOOKUPS / 8;
 /// Slots in one request, whose verification takes about a millisecond.
 const MAX_SLOTS_PER_REQUEST: usize = 256;
@@ -49,22 +57,32 @@ pub struct Lookup {
     pub candidate: Candidate,
     /// The hinting validators that have not been asked.
     pub sources: ValidatorSet,
+    /// The validator that was asked last.
+    pub last_source: Option<ValidatorIndex>,
     /// The validators that lack the certificate, if there is one.
     pub lagging: ValidatorSet,
     /// Whether more than f validators gave the hint. Otherwise it may be a lie, and the transfer stays
     /// in its batch while the lookup runs.
     pub is_confirmed: bool,
     /// The validators that answered without evidence.
-    miss_count: usize,
-    deadline: Duration,
+    pub misses: ValidatorSet,
+    pub deadline: Duration,
 }
 
 impl Lookup {
-    fn get_slot(&self) -> &Slot {
+    fn get_queue_limit(&self) -> usize {
+        match self.candidate.charge.class {
+            TransferClass::Regular if self.is_confirmed => MAX_QUEUED_LOOKUPS,
+            TransferClass::Regular => MAX_QUEUED_DISPUTES,
+            TransferClass::Restricted => MAX_QUEUED_LOW_PRIORITY_LOOKUPS,
+        }
+    }
+
+    pub fn get_slot(&self) -> &Slot {
         self.candidate.transfer.transfer.get_slot()
     }
 
-    fn build_query(&self) -> SlotQuery {
+    pub fn build_query(&self) -> SlotQuery {
         SlotQuery::from(&self.candidate.transfer)
     }
 }
@@ -72,7 +90,8 @@ impl Lookup {
 pub enum LookupResult {
     Certificate(CertifiedTransfer),
     Conflict(Box<SignedTransfer>),
-    /// More than f hinting validators have no evidence.
+    /// More than f hinting validators have no conflict, or a quorum has no certificate and no other
+    /// validator answers with one.
     NoEvidence,
     /// The queue was full, the deadline passed, or too few validators answered.
     Shed,
@@ -85,6 +104,10 @@ pub struct Lookups {
     requests: RequestTable<ValidatorIndex, Vec<Lookup>>,
     /// The unanswered requests that have timed out.
     overdue: RequestTable<ValidatorIndex, ()>,
+    /// By request id.
+    searches: BTreeMap<u64, CertificateSearch>,
+    /// The lookups that become searches at the next poll.
+    exhausted: Vec<Lookup>,
     results: Vec<(Lookup, LookupResult)>,
     timeout: Duration,
     /// Indexed by [`LookupKind`].
@@ -102,6 +125,8 @@ impl Lookups {
             queues: Default::default(),
             requests: RequestTable::default(),
             overdue: RequestTable::default(),
+            searches: BTreeMap::new(),
+            exhausted: Vec::new(),
             results: Vec::new(),
             timeout,
             budgets: [CERTIFICATE_BUDGET, CONFLICT_BUDGET],
@@ -118,15 +143,19 @@ impl Lookups {
         lagging: ValidatorSet,
     ) {
         let is_confirmed = sources.len() > context.get_max_faulty();
-        let limit = match candidate.charge.class {
-            TransferClass::Regular if is_confirmed => MAX_QUEUED_LOOKUPS,
-            _ => MAX_QUEUED_LOW_PRIORITY_LOOKUPS,
-        };
         let deadline = context.get_time() + self.timeout;
-        let lookup =
-            Lookup { kind, candidate, sources, lagging, is_confirmed, miss_count: 0, deadline };
+        let lookup = Lookup {
+            kind,
+            candidate,
+            sources,
+            lagging,
+            is_confirmed,
+            last_source: None,
+            misses: ValidatorSet::default(),
+            deadline,
+        };
         match &mut self.queues[kind as usize] {
-            queue if queue.len() < limit => queue.push_back(lookup),
+            queue if queue.len() < lookup.get_queue_limit() => queue.push_back(lookup),
             _ => self.results.push((lookup, LookupResult::Shed)),
         }
     }
@@ -140,6 +169,10 @@ impl Lookups {
     ) -> Option<CertifiedTransfer> {
         if let Some(lookups) = self.requests.match_response(id, validator) {
             self.answer_lookups(lookups, response);
+            return None;
+        }
+        if let Some(search) = self.searches.get_mut(&id) {
+            search.handle_response(&mut self.verifier, validator, response);
             return None;
         }
         self.overdue.match_response(id, validator)?;
@@ -173,7 +206,9 @@ impl Lookups {
             match results.next() {
                 Some(Some(result)) => self.results.push((lookup, result)),
                 answer => {
-                    lookup.miss_count += usize::from(answer.is_some());
+                    if let Some(source) = answer.and(lookup.last_source) {
+                        lookup.misses.insert(source);
+                    }
                     self.continue_lookup(lookup);
                 }
             }
@@ -183,6 +218,7 @@ impl Lookups {
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
         self.requests.expire_peer(validator);
         self.overdue.expire_peer(validator);
+        self.searches.values_mut().for_each(|search| search.handle_disconnected(validator));
     }
 
     /// Sends the requests that are due, and returns the lookups that have ended.
@@ -203,16 +239,32 @@ impl Lookups {
             }
         }
         self.rotation += usize::from(has_sent);
+        self.poll_searches(context);
         self.requests.get_next_deadline().inspect(|time| context.timer.arm_timeout(*time));
         std::mem::take(&mut self.results)
     }
 
     fn continue_lookup(&mut self, lookup: Lookup) {
-        if lookup.miss_count > self.network.get_committee().get_max_faulty() {
-            self.results.push((lookup, LookupResult::NoEvidence));
-        } else {
+        if lookup.misses.len() <= self.network.get_committee().get_max_faulty() {
             self.queues[lookup.kind as usize].push_front(lookup);
+        } else if lookup.kind == LookupKind::Certificate {
+            self.exhausted.push(lookup);
+        } else {
+            self.results.push((lookup, LookupResult::NoEvidence));
         }
+    }
+
+    fn poll_searches<T>(&mut self, context: &mut Context<T>) {
+        for lookup in self.exhausted.drain(..) {
+            if self.searches.len() < lookup.get_queue_limit() {
+                let search = CertificateSearch::new(context, lookup);
+                self.searches.insert(search.get_request_id(), search);
+            } else {
+                self.results.push((lookup, LookupResult::Shed));
+            }
+        }
+        let ended = self.searches.extract_if(.., |_, search| search.poll(context));
+        self.results.extend(ended.map(|(_, search)| search.into_result()));
     }
 
     /// Serves the first lookup of `kind`, and returns false if there is none or it must wait.
@@ -255,6 +307,7 @@ impl Lookups {
         budget.withdraw_cost(now, lookups.len());
         for lookup in &mut lookups {
             lookup.sources.remove(validator);
+            lookup.last_source = Some(validator);
         }
         let request = context.encode_request(Component::Lookups, request);
         context.send_request(ValidatorSet::from_iter([validator]), &request);

@@ -72,6 +72,11 @@ impl Round {
         }
     }
 
+    /// Returns a round that never asks `validators`.
+    pub fn exclude_validators(self, validators: ValidatorSet) -> Self {
+        Self { asked: validators, ..self }
+    }
+
     pub fn get_outstanding(&self) -> ValidatorSet {
         self.outstanding
     }

@@ -20,7 +20,7 @@ use crate::{
     lookups::{Lookup, LookupKind, LookupResult, Lookups},
     peers::WORK_PER_RETRY,
     round::RETRY_BACKOFF,
-    voting::{Decision, Hints, Voting},
+    voting::{Decision, Dispute, Hints, Voting},
 };
 
 /// Remembered shed lookups: seconds of an overload, in 4 MB.
@@ -107,8 +107,8 @@ impl<T: Clone> Transfers<T> {
         }
         self.deliveries.poll(context);
         self.queue_due_retries(context.get_time());
-        for (candidate, hints) in self.voting.request_votes(context) {
-            self.look_up_dispute(context, candidate, &hints);
+        for dispute in self.voting.request_votes(context) {
+            self.look_up_dispute(context, &dispute);
         }
         self.poll_lookups(context);
         self.retries.keys().next().inspect(|time| context.timer.arm_timeout(**time));
@@ -194,21 +194,24 @@ impl<T: Clone> Transfers<T> {
         );
     }
 
-    /// Looks up the more frequent hint, which is the likelier, while the transfer stays in its batch.
-    fn look_up_dispute(&mut self, context: &Context<T>, candidate: Candidate, hints: &Hints) {
-        let Some(attempt) = self.attempts.get_attempt_mut(&candidate.id) else { return };
-        if !std::mem::replace(&mut attempt.has_lookup, true) {
-            let (kind, sources) = match hints.applied.len() > hints.conflict.len() {
-                true => (LookupKind::Certificate, hints.applied),
-                false => (LookupKind::Conflict, hints.conflict),
-            };
-            self.lookups.start_lookup(
-                context,
-                kind,
-                candidate,
-                sources,
-                hints.find_lagging_validators(),
-            );
+    /// Looks up both kinds of hint, because liars may give the more frequent one. The transfer stays in its
+    /// batch meanwhile.
+    fn look_up_dispute(&mut self, context: &mut Context<T>, dispute: &Dispute) {
+        let Dispute { id, hints, .. } = dispute;
+        let Some(attempt) = self.attempts.get_attempt_mut(id) else { return };
+        for (kind, sources) in
+            [(LookupKind::Certificate, hints.applied), (LookupKind::Conflict, hints.conflict)]
+        {
+            if attempt.has_lookup[kind as usize] {
+                continue;
+            }
+            let sources = context.peers.withdraw_disputes(context.get_time(), sources);
+            if !sources.is_empty() {
+                attempt.has_lookup[kind as usize] = true;
+                let (candidate, lagging) =
+                    (self.voting.get_candidate(dispute), hints.find_lagging_validators());
+                self.lookups.start_lookup(context, kind, candidate, sources, lagging);
+            }
         }
     }
 
@@ -226,12 +229,15 @@ impl<T: Clone> Transfers<T> {
     ) {
         let (id, now) = (lookup.candidate.id, context.get_time());
         if !lookup.is_confirmed {
+            context.peers.refund_disputes(lookup.sources);
             if matches!(result, LookupResult::NoEvidence | LookupResult::Shed) {
                 if let Some(attempt) = self.attempts.get_attempt_mut(&id) {
-                    attempt.has_lookup = false;
+                    attempt.has_lookup[lookup.kind as usize] = false;
                 }
                 return;
             }
+            context.peers.refund_disputes(lookup.last_source.into_iter().collect());
+            self.attempts.record_refusal(context, &id);
             self.voting.remove_transfer(&id);
         }
         let outcome = match result {

@@ -36,6 +36,9 @@ pub const REQUEST_COST_IN_TRANSFERS: usize = 16;
 pub const WORK_PER_RETRY: usize = 10;
 /// Beyond that share: the transfers of a few retries per second, and of one average batch at once.
 const RETRY_BUDGET: Budget = Budget::new(250, 512);
+/// The lookups that one validator's unconfirmed hints may cause. Only those that it leaves without evidence
+/// stay charged, so a liar exhausts its own budget, and true hints are looked up at any rate.
+const DISPUTE_BUDGET: Budget = Budget::new(100, 512);
 
 struct Peer {
     /// Indexed by [`RequestClass`].
@@ -46,6 +49,7 @@ struct Peer {
     has_forged: bool,
     /// In transfers.
     retry_budget: Budget,
+    dispute_budget: Budget,
 }
 
 impl Peer {
@@ -117,6 +121,7 @@ impl Peers {
             refusal_ratio: 0.0,
             has_forged: false,
             retry_budget: RETRY_BUDGET,
+            dispute_budget: DISPUTE_BUDGET,
         };
         Self {
             peers: committee.iter_indexes().map(create_peer).collect(),
@@ -271,6 +276,18 @@ impl Peers {
             self.get_peer_mut(*index).retry_budget.try_withdraw_cost(now, cost)
         };
         validators.iter().filter(has_budget).collect()
+    }
+
+    /// Charges the lookup of a hint to each of `validators` that has a budget, and returns those.
+    pub fn withdraw_disputes(&mut self, now: Duration, validators: ValidatorSet) -> ValidatorSet {
+        let has_budget = |index: &ValidatorIndex| {
+            self.get_peer_mut(*index).dispute_budget.try_withdraw_cost(now, 1)
+        };
+        validators.iter().filter(has_budget).collect()
+    }
+
+    pub fn refund_disputes(&mut self, validators: ValidatorSet) {
+        validators.iter().for_each(|index| self.get_peer_mut(index).dispute_budget.deposit_cost(1));
     }
 }
 

@@ -35,8 +35,15 @@ use crate::{
 const LEAVES_PER_REMAINDER: usize = 8;
 /// It allows a batch at most eight such records.
 const RECORD_BACKOFF: Backoff = Backoff::new(Duration::from_millis(32), REQUEST_LIFETIME);
-/// The transfers whose unconfirmed hints are looked up with each retry. A liar has hints for all.
-const MAX_DISPUTES_PER_RETRY: usize = 32;
+
+/// An open transfer of which at most f validators say that its slot is applied, and at most f that it
+/// is locked.
+pub struct Dispute {
+    pub id: TransferId,
+    pub hints: Hints,
+    pub request_id: u64,
+    pub index: usize,
+}
 
 /// What a poll found out about transfers.
 pub enum Decision {
@@ -220,13 +227,8 @@ impl OpenBatch {
         }
     }
 
-    /// Asks for the votes that the open transfers lack. A retry adds to `disputes` the transfers of which
-    /// at most f validators say that their slot is applied or locked.
-    pub fn request_votes<T>(
-        &mut self,
-        context: &mut Context<T>,
-        disputes: &mut Vec<(Candidate, Hints)>,
-    ) {
+    /// Asks for the votes that the open transfers lack. Each retry adds to `disputes`.
+    pub fn request_votes<T>(&mut self, context: &mut Context<T>, disputes: &mut Vec<Dispute>) {
         if self.leaves.get_open_count() == 0 {
             return;
         }
@@ -247,7 +249,8 @@ impl OpenBatch {
             && !self.round.poll_expected(&mut context.timer)
             && self.retry_timer.poll_retry(&mut context.timer)
         {
-            self.retry_refusers(context, disputes);
+            self.retry_refusers(context);
+            disputes.extend(self.iter_disputes());
         }
     }
 
@@ -363,11 +366,18 @@ impl OpenBatch {
         true
     }
 
-    fn retry_refusers<T>(
-        &mut self,
-        context: &mut Context<T>,
-        disputes: &mut Vec<(Candidate, Hints)>,
-    ) {
+    fn iter_disputes(&self) -> impl Iterator<Item = Dispute> {
+        let disputed =
+            self.hints.iter().filter(|(_, hints)| !(hints.applied | hints.conflict).is_empty());
+        disputed.map(|(&index, &hints)| Dispute {
+            id: self.leaves.get_id(index),
+            hints,
+            request_id: self.request.id,
+            index,
+        })
+    }
+
+    fn retry_refusers<T>(&mut self, context: &mut Context<T>) {
         let open_count = self.leaves.get_open_count();
         let is_remainder = open_count <= self.leaves.get_count() / 2;
         // While most of the batch waits for a slow validator, one refusal does not repeat all of it.
@@ -390,12 +400,6 @@ impl OpenBatch {
         self.round.record_request(validators);
         let endorsed = self.send_endorsements(context, validators);
         self.send_open_transfers(context, validators - endorsed);
-
-        let is_disputed =
-            |hints: &Hints| !((hints.applied | hints.conflict) & validators).is_empty();
-        let disputed = self.hints.iter().filter(|(_, hints)| is_disputed(hints));
-        let disputed = disputed.map(|(index, hints)| (self.leaves.to_candidate(*index), *hints));
-        disputes.extend(disputed.take(MAX_DISPUTES_PER_RETRY));
     }
 
     /// Asks those of `validators` again that have not admitted a transfer which f + 1 others accept, and

@@ -10,7 +10,7 @@ mod whole_request;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-pub use batch::Decision;
+pub use batch::{Decision, Dispute};
 use batch::{OpenBatch, Results};
 use double_votes::DoubleVoteDetector;
 pub use hints::Hints;
@@ -170,7 +170,7 @@ impl Voting {
 
     /// Asks for the votes that open batches lack, oldest first, and then starts the new batches. Returns
     /// the disputed transfers whose hints should be looked up.
-    pub fn request_votes<T>(&mut self, context: &mut Context<T>) -> Vec<(Candidate, Hints)> {
+    pub fn request_votes<T>(&mut self, context: &mut Context<T>) -> Vec<Dispute> {
         self.double_votes.submit_evidence(context);
         let mut disputes = Vec::new();
         self.batches.values_mut().for_each(|batch| batch.request_votes(context, &mut disputes));
@@ -183,6 +183,11 @@ impl Voting {
             self.batches.insert(batch.get_request_id(), batch.into());
         }
         disputes
+    }
+
+    /// Returns the transfer of a dispute from the latest [`Self::request_votes`].
+    pub fn get_candidate(&self, dispute: &Dispute) -> Candidate {
+        self.batches[&dispute.request_id].leaves.to_candidate(dispute.index)
     }
 
     /// Compares the known votes on `certified` with those on the other transfers of its slot.

@@ -1,7 +1,7 @@
 //! Transfers that validators refuse, truthfully or not.
 
 use quorumpay_driver::{Outcome, PendingReason, Refusal, Reply, TransferClass};
-use quorumpay_protocol::message::{RefusalReason, Rejection, Request};
+use quorumpay_protocol::message::{RefusalReason, Rejection, Request, Response};
 use quorumpay_testkit::byzantine::ReadMutation;
 
 use crate::{
@@ -349,7 +349,7 @@ fn conflict_lookup_does_not_wait_for_a_later_deadline_of_another() {
 }
 
 #[test]
-fn slot_that_becomes_old_after_the_vote_is_pending_after_f_plus_one_lookups() {
+fn slot_that_becomes_old_after_the_vote_is_pending_after_one_lookup_at_each_validator() {
     let mut simulation = Simulation::new(40);
     let [old, new] = [0, 1].map(|n| simulation.sign_transfer(0, n, &[(1, 1)]));
     simulation.apply_transfer(0..40, &old);
@@ -359,8 +359,8 @@ fn slot_that_becomes_old_after_the_vote_is_pending_after_f_plus_one_lookups() {
     simulation.run_until_idle();
     let pending = Reply::Outcome(Outcome::Pending(PendingReason::OutcomeUnknown));
     assert_eq!(simulation.get_reply(tag), pending);
-    assert_eq!(simulation.count_requests(is_lookup), 14);
-    assert_eq!(simulation.get_latency(tag), to_duration(2 + 14 * 2));
+    assert_eq!(simulation.count_requests(is_lookup), 40);
+    assert_eq!(simulation.get_latency(tag), to_duration(2 + 14 * 2 + 2));
 }
 
 #[test]
@@ -376,8 +376,8 @@ fn old_slots_take_one_token_of_the_lookup_rate_each() {
     simulation.run_for(1);
     simulation.apply_batch(0..40, &new);
     simulation.run_until_idle();
-    assert_eq!(simulation.count_requests(is_lookup), 100 * 14);
-    assert!(tags.iter().all(|tag| simulation.get_latency(*tag) == to_duration(2 + 14 * 2)));
+    assert_eq!(simulation.count_requests(is_lookup), 100 * 40);
+    assert!(tags.iter().all(|tag| simulation.get_latency(*tag) == to_duration(2 + 14 * 2 + 2)));
 }
 
 #[test]
@@ -443,4 +443,37 @@ fn false_hints_neither_delay_nor_refuse_an_honest_transfer() {
     assert_eq!(latency_without_lookups, to_duration(136));
     assert!(run_scenario(RefusalReason::Applied) <= latency_without_lookups);
     assert!(run_scenario(RefusalReason::Conflict) <= latency_without_lookups);
+}
+
+#[test]
+fn certificate_is_found_at_the_only_validator_that_serves_it() {
+    for holder in 0..10 {
+        let mut simulation = Simulation::new(10);
+        let transfer = simulation.sign_transfer(0, 0, &[(1, 1)]);
+        simulation.apply_transfer(0..10, &transfer);
+        // The others answer like a validator that has installed a checkpoint.
+        for index in (0..10).filter(|index| *index != holder) {
+            simulation.cluster.nodes[index].interceptor = Some(Box::new(|_, response| {
+                Some(match response {
+                    Response::Certificate(_) => Response::Certificate(None),
+                    response => response,
+                })
+            }));
+        }
+        // Its vote is not among the first quorum.
+        simulation.set_round_trip(holder..holder + 1, 30);
+        let tag = simulation.submit_transfer(&transfer);
+        simulation.run_until_idle();
+        assert_eq!(simulation.get_certificate(tag).transfer, transfer.transfer);
+    }
+}
+
+#[test]
+fn false_hints_cause_a_bounded_number_of_lookups() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_behavior(0..1, Behavior::RefuseEverything(RefusalReason::Applied));
+    simulation.set_queueing_delay(3..4, 1000);
+    (0..2000).for_each(|_| _ = simulation.submit_payment());
+    simulation.run_for(1000);
+    assert!((1..=612).contains(&simulation.count_requests(is_lookup)));
 }

@@ -2,5 +2,6 @@
 
 mod clock;
 mod delay;
+mod disputes;
 mod isolation;
 mod simulation;

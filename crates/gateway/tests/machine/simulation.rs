@@ -1,4 +1,4 @@
-//! One gateway and four validators. Each validator serves its requests in order at a finite rate, so
+//! One gateway and its validators. Each validator serves its requests in order at a finite rate, so
 //! that unproductive work that reaches it delays payments.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -24,20 +24,20 @@ const ROUND_TRIP: Duration = Duration::from_millis(2);
 const SERVICE_TIME_PER_BYTE: Duration = Duration::from_nanos(50);
 const START_TIME: Duration = Duration::from_secs(1_800_000_000);
 
-pub struct Simulation {
+pub struct Simulation<const N: usize = 4> {
     pub cluster: Cluster,
     pub machine: GatewayMachine<usize>,
     pub now: Duration,
     /// For each validator, the delay of every response but a status.
-    pub queueing_delays_ms: [u64; 4],
+    pub queueing_delays_ms: [u64; N],
     /// For each validator, its requests and the encoded length of each response.
-    pub requests: [Vec<(Request, usize)>; 4],
+    pub requests: [Vec<(Request, usize)>; N],
     /// By tag, with their latencies.
     pub replies: BTreeMap<usize, (Duration, Reply<Certificate>)>,
     operation_count: usize,
     payment_count: usize,
     /// For each validator, the time at which it has served all its requests.
-    idle_times: [Duration; 4],
+    idle_times: [Duration; N],
     /// By arrival time and then by send order.
     responses: BTreeMap<(Duration, usize, ValidatorIndex), Envelope<Response>>,
 }
@@ -48,24 +48,30 @@ pub fn build_submission(transfer: SignedTransfer) -> Operation {
 
 impl Simulation {
     pub fn new() -> Self {
-        let mut cluster = Cluster::start(TestNetwork::new(4, &[10_000; ACCOUNT_COUNT]));
+        Self::start()
+    }
+}
+
+impl<const N: usize> Simulation<N> {
+    pub fn start() -> Self {
+        let mut cluster = Cluster::start(TestNetwork::new(N, &[10_000; ACCOUNT_COUNT]));
         cluster.nodes.iter_mut().for_each(|node| node.poll_interval = Duration::from_millis(1));
         let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
         let mut machine =
             GatewayMachine::new(cluster.test.network.clone(), config, 1 << 16, None, 0);
-        for index in 0..4 {
+        for index in 0..N as u8 {
             machine.get_driver_mut().handle_connected(START_TIME, ValidatorIndex(index));
         }
         Self {
             cluster,
             machine,
             now: START_TIME,
-            queueing_delays_ms: [0; 4],
-            requests: Default::default(),
+            queueing_delays_ms: [0; N],
+            requests: [const { Vec::new() }; N],
             replies: BTreeMap::new(),
             operation_count: 0,
             payment_count: 0,
-            idle_times: [START_TIME; 4],
+            idle_times: [START_TIME; N],
             responses: BTreeMap::new(),
         }
     }

@@ -1,0 +1,72 @@
+//! Equivocated transfers that at most f validators refuse, while f others do not help.
+
+use std::{ops::Range, time::Duration};
+
+use quorumpay_client::{Outcome, Refusal, Reply, driver::TransferClass};
+use quorumpay_gateway::ClientId;
+use quorumpay_protocol::{ValidatorIndex, limits::MAX_OUTPUTS, message::RefusalReason};
+use quorumpay_testkit::byzantine::VoteMutation;
+
+use crate::simulation::{Simulation, build_submission};
+
+fn disconnect_validators<const N: usize>(simulation: &mut Simulation<N>, indexes: Range<usize>) {
+    let driver = simulation.machine.get_driver_mut();
+    indexes
+        .for_each(|index| driver.handle_disconnected(simulation.now, ValidatorIndex(index as u8)));
+}
+
+/// With f validators down, submits two transfers per millisecond that `refuser_count` validators refuse.
+fn check_split_slots<const N: usize>(refuser_count: usize) {
+    let (mut simulation, quorum) = (Simulation::<N>::start(), N - (N - 1) / 3);
+    disconnect_validators(&mut simulation, quorum..N);
+    let test = &simulation.cluster.test;
+    let [first, second] = [1, 2].map(|amount| {
+        Vec::from_iter((0..1000).map(|sender| test.sign_transfer(sender, 0, &[(1, amount)])))
+    });
+    simulation.cluster.lock_transfers(0..refuser_count, &first);
+    let tags = simulation.run_load(500, |simulation, time_ms| {
+        for transfer in &second[2 * time_ms..][..2] {
+            // Each connection is new, and so is not restricted.
+            let client = ClientId(1 + time_ms as u64);
+            simulation.submit_operation(client, build_submission(transfer.clone()));
+        }
+    });
+    simulation.run_until_idle();
+    let latency = simulation.get_max_final_latency(&tags);
+    assert!(latency <= Duration::from_millis(60), "a payment took {latency:?}");
+    let is_refused = |reply: &&(_, _)| {
+        matches!(reply.1, Reply::Outcome(Outcome::Refused(Refusal::Equivocation(_))))
+    };
+    assert_eq!(simulation.replies.values().filter(is_refused).count(), second.len());
+}
+
+#[test]
+fn split_slots_do_not_fill_the_window_with_one_of_4_validators_down() {
+    check_split_slots::<4>(1);
+}
+
+#[test]
+fn split_slots_do_not_fill_the_window_with_13_of_40_validators_down() {
+    check_split_slots::<40>(7);
+}
+
+#[test]
+fn false_hints_do_not_hide_the_conflict_of_a_maximum_transfer() {
+    let mut simulation = Simulation::<10>::start();
+    disconnect_validators(&mut simulation, 9..10);
+    for index in 7..9 {
+        simulation.cluster.set_mutation(index, VoteMutation::RefuseAll(RefusalReason::Applied));
+    }
+    let locked = simulation.cluster.test.sign_transfer(0, 0, &[(1, 1)]);
+    simulation.cluster.lock_transfers(0..1, &[locked]);
+    let large = simulation.cluster.test.sign_transfer(0, 0, &[(1, 1); MAX_OUTPUTS]);
+    let tags = simulation.run_load(600, |simulation, time_ms| {
+        if time_ms % 200 == 0 {
+            simulation.submit_operation(ClientId(1), build_submission(large.clone()));
+        }
+        let open_bytes = simulation.machine.get_driver().get_open_bytes(TransferClass::Regular);
+        assert!(time_ms < 200 || open_bytes < 10_000, "the transfer is in the payment window");
+    });
+    simulation.run_until_idle();
+    assert!(simulation.get_max_final_latency(&tags) <= Duration::from_millis(100));
+}
