@@ -16,7 +16,7 @@ const MAX_FILE_BYTES: usize = 1 << 20;
 pub enum NetworkSource {
     /// The contents of a network file.
     Toml(ByteBuf),
-    /// A parsed network file, or the body of `/v1/network`.
+    /// A parsed network file, or the body of `/v1/network`. Its `fee_account` is ignored.
     Json(String),
 }
 
@@ -37,10 +37,9 @@ impl NetworkSource {
 
 /// The body of `/v1/network` has an id, decimal strings for integers, and no binary endpoints.
 fn convert_description(mut description: Map<String, Value>) -> Value {
-    if description.remove("network_id").is_some() {
-        // The id does not cover the fee, so the gateway could have named itself and any amount.
-        description.remove("fee_account");
-    }
+    description.remove("network_id");
+    // The id does not cover the fee, and a gateway can make its body equal to a parsed file.
+    description.remove("fee_account");
     for (list, name, default) in [
         ("validators", "endpoint", String::new()),
         ("gateways", "endpoint", String::new()),
@@ -91,5 +90,24 @@ impl From<&Network> for NetworkSummary {
             gateway_urls: file.gateways.iter().filter_map(|entry| entry.http_url.clone()).collect(),
             indexer_urls: file.indexers.clone(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_bytes_of_a_network_file_name_a_fee_account() {
+        let load_vectors = |text| serde_json::from_str::<Value>(text).unwrap();
+        let vectors = load_vectors(include_str!("../../../test-vectors/network.json"));
+        let reads = load_vectors(include_str!("../../../test-vectors/reads.json"));
+        let network = Network::from_toml(vectors["network_file"].as_str().unwrap()).unwrap();
+        let mut file = network.get_file().clone();
+        file.fee_account = reads["address"].as_str().map(String::from);
+        let has_fee =
+            |source: NetworkSource| source.parse().unwrap().get_opening_fee().account.is_some();
+        assert!(has_fee(NetworkSource::Toml(ByteBuf::from(file.to_toml()))));
+        assert!(!has_fee(NetworkSource::Json(serde_json::to_string(&file).unwrap())));
     }
 }

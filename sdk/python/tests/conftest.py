@@ -7,7 +7,6 @@ import os
 import subprocess
 import threading
 import time
-import tomllib
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -42,7 +41,10 @@ class Devnet:
                 os.kill(process_id, signal_number)
 
     def build_network(self, **changes):
-        return qp.Network(tomllib.loads(Path(self.network_path).read_text()) | changes)
+        lines = Path(self.network_path).read_text().splitlines()
+        changed = [f"{name} = {json.dumps(value)}" for name, value in changes.items()]
+        kept = [line for line in lines if line.partition(" = ")[0] not in changes]
+        return qp.Network("\n".join(changed + kept).encode())
 
     def create_address(self):
         return self.network.format_address(qp.SigningKey.generate().public_key)

@@ -471,6 +471,7 @@ def test_recipient_behind_a_full_transfer_is_read_from_the_store(devnet, open_wa
 def test_fee_in_a_gateway_description_is_not_paid(devnet, open_wallet, payment):
     description = httpx.get(f"{devnet.network.gateway_urls[0]}/v1/network").json()
     assert description["fee_account"]
+    del description["network_id"]
     with open_wallet(
         client=qp.Client(qp.Network(description | {"opening_fee": "0.0009"}))
     ) as wallet:

@@ -19,7 +19,10 @@ export class Network {
   /** @internal */
   readonly native: native.Network;
 
-  /** Takes a parsed network file, or its bytes. For the body of `/v1/network`, also compare `id`. */
+  /**
+   * Takes a parsed network file, or its bytes. For the body of `/v1/network`, also compare `id`.
+   * A wallet pays opening fees only with the file's bytes or text: an object may come from a gateway.
+   */
   constructor(description: unknown) {
     const convertValue = (_: string, value: unknown) =>
       typeof value === "bigint" ? Number(value) : value;
