@@ -1,6 +1,14 @@
 //! A client of the indexer's API. Pages are the indexer's claims: only a certificate is proof.
 
-use std::{fmt::Display, time::Duration};
+use std::{
+    fmt::Display,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use reqwest::{StatusCode, header::AUTHORIZATION, redirect::Policy};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -13,6 +21,8 @@ use crate::{
 
 /// Above the largest page with certificates.
 const MAX_RESPONSE_BYTES: usize = 2 << 20;
+/// 32 kbit/s. A lower rate is no progress, so that an indexer cannot hold a call with single bytes.
+const MIN_BYTES_PER_SECOND: u64 = 4000;
 /// The time in which the rate limit of an indexer refills.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -50,10 +60,13 @@ pub struct IndexerClient {
     base_url: String,
     timeout: Duration,
     credential: Option<Credential>,
+    /// Of all responses, because concurrent calls share one link.
+    received_bytes: Arc<AtomicU64>,
 }
 
 impl IndexerClient {
     /// `timeout` bounds each call, with its retries after a rate limit and without its long poll.
+    /// It restarts while the client's responses keep arriving.
     pub fn new(base_url: &str, timeout: Duration) -> Result<Self, ClientError> {
         let builder = reqwest::Client::builder().redirect(Policy::none());
         // Loading the system's root certificates fails on a machine that has none.
@@ -64,6 +77,7 @@ impl IndexerClient {
             base_url: base_url.trim_end_matches('/').into(),
             timeout,
             credential: None,
+            received_bytes: Arc::default(),
         })
     }
 
@@ -138,7 +152,7 @@ impl IndexerClient {
         duration: Duration,
     ) -> Result<Vec<u8>, ClientError> {
         let url = format!("{}/v1/{path}", self.base_url);
-        let fetch = async {
+        let mut fetch = pin!(async {
             loop {
                 let mut request = self.http.get(&url).query(&query);
                 if let Some(credential) = &self.credential {
@@ -146,18 +160,31 @@ impl IndexerClient {
                 }
                 let response = request.send().await?;
                 if response.status() != StatusCode::TOO_MANY_REQUESTS {
-                    return read_response(response).await;
+                    return read_response(response, &self.received_bytes).await;
                 }
                 sleep(RETRY_DELAY).await;
             }
-        };
-        timeout(duration, fetch).await.map_err(|_| ClientError::Timeout(duration))?
+        });
+        loop {
+            let min_bytes = MIN_BYTES_PER_SECOND.saturating_mul(duration.as_secs().max(1));
+            let earlier_bytes = self.received_bytes.load(Relaxed);
+            if let Ok(result) = timeout(duration, &mut fetch).await {
+                return result;
+            }
+            if self.received_bytes.load(Relaxed) - earlier_bytes < min_bytes {
+                return Err(ClientError::Timeout(duration));
+            }
+        }
     }
 }
 
-async fn read_response(mut response: reqwest::Response) -> Result<Vec<u8>, ClientError> {
+async fn read_response(
+    mut response: reqwest::Response,
+    received_bytes: &AtomicU64,
+) -> Result<Vec<u8>, ClientError> {
     let (status, mut body) = (response.status(), Vec::new());
     while let Some(chunk) = response.chunk().await? {
+        received_bytes.fetch_add(chunk.len() as u64, Relaxed);
         body.extend_from_slice(&chunk);
         if body.len() > MAX_RESPONSE_BYTES {
             return Err(ClientError::TooLarge);

@@ -122,6 +122,7 @@ pub struct GatewaySet {
     pub service_clocks: [ServiceClock; CLASS_COUNT],
     /// Whether some operations may now have a better gateway, or a connection.
     pub has_health_changed: bool,
+    pub validator_count: usize,
     ranking: GatewayRanking,
     home: Option<usize>,
 }
@@ -133,6 +134,7 @@ impl GatewaySet {
             gateways: (0..count).map(|_| Gateway::default()).collect(),
             service_clocks: Default::default(),
             has_health_changed: false,
+            validator_count: network.get_committee().get_size(),
             ranking: GatewayRanking::new(network),
             home: home.and_then(|index| index.checked_rem(count)),
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quorumpay_protocol::AccountState;
 use quorumpay_sansio::Backoff;
 use rand::Rng;
 
@@ -20,8 +21,8 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often the timeouts of an operation are postponed while its bytes are in transit. The slowest
 /// link carries several packets in this time.
 const TRANSIT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A slot report with two of the largest transfers, of 440 KB each, on the slowest link.
-const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(880_000 / MIN_BYTES_PER_SECOND);
+/// A slot report with two of the largest transfers, of 440 KB each.
+const MAX_SLOT_REPORT_BYTES: usize = 880_000;
 /// How long a shed operation waits for its gateway before it may use another's spare capacity: from
 /// the time that a gateway's queue takes to drain, doubling with each move.
 const OVERFLOW_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(4));
@@ -150,6 +151,7 @@ impl OpenOperation {
 
     fn start_attempt(&mut self, now: Duration, is_paced: bool, set: &mut GatewaySet) {
         self.detach_from_flow(set);
+        let validator_count = set.validator_count;
         let was_waiting = set.gateways[self.gateway].owes_reply();
         self.get_flow(set).record_send(now, is_paced);
         (self.state, self.is_paced) = (State::Unsent, is_paced);
@@ -158,10 +160,15 @@ impl OpenOperation {
             connection.start_waiting(now);
         }
         let position = connection.queue_operation(now, self.tag, &self.operation);
-        let mut transit_deadline = now + connection.estimate_upload_time(position);
-        if matches!(self.operation, Operation::QuerySlot { .. }) {
-            transit_deadline += MAX_DOWNLOAD_TIME;
-        }
+        let reply_bytes = match &self.operation {
+            Operation::QuerySlot { .. } => MAX_SLOT_REPORT_BYTES,
+            Operation::ReadSignedBatch(request) => {
+                validator_count * request.addresses.len() * size_of::<AccountState>()
+            }
+            _ => 0,
+        };
+        let download_time = Duration::from_secs(reply_bytes as u64 / MIN_BYTES_PER_SECOND);
+        let transit_deadline = now + connection.estimate_upload_time(position) + download_time;
         self.recipient_mask |= 1 << (self.gateway % 64);
         self.state = State::Sent(Attempt {
             position,

@@ -17,7 +17,9 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{
     AccountState, Address, Amount, GatewayEntry, Memo, Network, Output, Sequence, Signed,
-    SignedTransfer, Slot, Transfer, ValidatorIndex, access::AccessError, message::SlotState,
+    SignedTransfer, Slot, Transfer, ValidatorIndex,
+    access::AccessError,
+    message::{ReadReply, SlotState},
     testing::TestNetwork,
 };
 use rand::{Rng, SeedableRng};
@@ -73,6 +75,7 @@ pub struct Model {
     pub bytes_per_milli: u64,
     pub capacity: usize,
     pub slot_report: SlotReport,
+    pub signed_reads: Vec<Signed<ReadReply>>,
     /// By tag.
     pub submit_times: Vec<u64>,
     /// By tag, for the operations that got their result.
@@ -116,6 +119,7 @@ impl Model {
             one_way_millis: 1,
             bytes_per_milli: u64::MAX,
             capacity: CAPACITY,
+            signed_reads: Vec::new(),
             slot_report: SlotReport::default(),
             submit_times: Vec::new(),
             result_times: Vec::new(),
@@ -232,8 +236,10 @@ impl Model {
         let output = self.router.poll(now);
         assert!(self.router.get_next_timeout().is_none_or(|time| time > now));
         for completion in output.completions {
-            if let Reply::Outcome(Outcome::Refused(_)) | Reply::Account(_) | Reply::Slot(_) =
-                completion.reply
+            if let Reply::Outcome(Outcome::Refused(_))
+            | Reply::Account(_)
+            | Reply::Slot(_)
+            | Reply::SignedAccounts(_) = completion.reply
             {
                 assert_eq!(self.result_times[completion.tag as usize].replace(self.now), None);
             }
@@ -303,6 +309,9 @@ impl Model {
                 (Reply::Failed(Failure::InvalidProof(AccessError::InvalidSignature)), false)
             }
             Operation::QuerySlot { .. } => (Reply::Slot(self.slot_report.clone()), false),
+            Operation::ReadSignedBatch(_) => {
+                (Reply::SignedAccounts(self.signed_reads.clone()), false)
+            }
             _ => {
                 (Reply::Account(AccountState::default()), gateway.fault == Some(Fault::ShedsReads))
             }

@@ -3,7 +3,13 @@
 use std::time::Duration;
 
 use quorumpay_client::Operation;
-use quorumpay_protocol::{access::SlotProof, limits::MAX_OUTPUTS, testing::TestNetwork};
+use quorumpay_protocol::{
+    AccountState, Sequence, Signed, ValidatorIndex,
+    access::SlotProof,
+    limits::{MAX_OUTPUTS, MAX_SIGNED_READ_ADDRESSES},
+    message::{ReadReply, ReadRequest},
+    testing::TestNetwork,
+};
 
 use crate::model::{Fault, Model};
 
@@ -63,4 +69,31 @@ fn large_reply_is_requested_once() {
     model.run_until_idle();
     assert!((4000..6000).contains(&model.get_latency(tag)));
     assert!(model.gateways[1..].iter().all(|gateway| !gateway.is_open));
+}
+
+#[test]
+fn large_signed_read_is_requested_once() {
+    let (mut model, test) = (create_slow_model(), TestNetwork::new(4, &[1]));
+    let addresses = (0..MAX_SIGNED_READ_ADDRESSES).map(TestNetwork::derive_address).collect();
+    let request = ReadRequest { nonce: [0; 16], addresses };
+    let account = AccountState {
+        next_sequence: Sequence(1 << 40),
+        credit_count: u64::MAX,
+        ..Default::default()
+    };
+    for (signer, key) in (0..).map(ValidatorIndex).zip(&test.validator_keys) {
+        let reply = ReadReply { accounts: vec![account; MAX_SIGNED_READ_ADDRESSES] };
+        let committee = test.network.get_committee();
+        model.signed_reads.push(Signed::sign(
+            committee,
+            signer,
+            key,
+            &request.compute_hash(),
+            reply,
+        ));
+    }
+    let tag = model.submit_operation(Operation::ReadSignedBatch(request));
+    model.run_until_idle();
+    let latency = model.get_latency(tag);
+    assert!((3000..4000).contains(&latency), "{latency}");
 }
