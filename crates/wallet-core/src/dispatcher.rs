@@ -25,6 +25,7 @@ pub(crate) enum Command {
     ListUnfinished(oneshot::Sender<Vec<UnfinishedPayment>>),
     Cancel(Vec<IdempotencyKey>),
     ConfirmRepeats(Vec<IdempotencyKey>),
+    MarkReported(Vec<IdempotencyKey>),
     Import(Vec<Certificate>),
     AcceptMissingHistory,
     Receive(Box<CertificateFile>),
@@ -115,6 +116,7 @@ impl<S: Store> Dispatcher<S> {
                     .for_each(|each| state.prefetch_unresolved(each.transfer.get_slot().sequence)),
                 Command::ListUnfinished(_)
                 | Command::ConfirmRepeats(_)
+                | Command::MarkReported(_)
                 | Command::AcceptMissingHistory
                 | Command::Receive(_)
                 | Command::QueryState
@@ -132,7 +134,12 @@ impl<S: Store> Dispatcher<S> {
     /// Passes `input` to the machine, and commits.
     pub fn execute_step(&mut self, now: Duration, mut input: StepInput) -> Step {
         // A key that this step finishes must not be queued again in it, so what finishes keys goes last.
-        input.calls.sort_by_key(|(command, _)| matches!(command, Command::Cancel(_)));
+        input.calls.sort_by_key(|(command, _)| {
+            matches!(
+                command,
+                Command::Cancel(_) | Command::Import(_) | Command::AcceptMissingHistory
+            )
+        });
         let answers = (input.calls.into_iter())
             .map(|(command, responder)| (responder, self.execute_command(command)))
             .collect();
@@ -179,6 +186,7 @@ impl<S: Store> Dispatcher<S> {
             }
             Command::Cancel(keys) => self.machine.cancel_payments(&keys)?,
             Command::ConfirmRepeats(keys) => self.machine.confirm_repeats(keys),
+            Command::MarkReported(keys) => self.machine.mark_reported(&keys),
             Command::Import(certificates) => {
                 certificates.iter().try_for_each(|each| self.machine.import_certificate(each))?;
             }

@@ -79,13 +79,18 @@ impl WalletHandle {
 
     /// Waits until no payment is unfinished and the proven balance is fresh.
     pub async fn synchronize(&self) -> Result<Progress, WalletError> {
-        self.wait_for_progress(|progress| progress.unfinished_count == 0).await?;
+        self.wait_for_progress(|progress| {
+            progress.unfinished_count == 0 || progress.restore.is_stopped()
+        })
+        .await?;
         self.send_command(Command::QueryState).await?;
-        let is_usable = |progress: &Progress| progress.restore == RestoreState::NotNeeded;
-        let progress = self
-            .wait_for_progress(|progress| progress.is_state_queried || !is_usable(progress))
-            .await?;
-        Some(progress).filter(is_usable).ok_or(WalletError::NeedsRestore)
+        let progress = self.wait_for_state_query().await?;
+        (!progress.restore.is_stopped()).then_some(progress).ok_or(WalletError::NeedsRestore)
+    }
+
+    /// Durably records that the application has reported the results of the payments with `keys`.
+    pub async fn mark_reported(&self, keys: Vec<IdempotencyKey>) -> Result<(), WalletError> {
+        self.send_command(Command::MarkReported(keys)).await.map(drop)
     }
 
     /// Records the outputs of those certificates that are among [`Progress::missing_sequences`].
@@ -106,12 +111,7 @@ impl WalletHandle {
     pub async fn restore_sequence(&self, policy: RestorePolicy) -> Result<Progress, WalletError> {
         loop {
             self.send_command(Command::Restore(policy)).await?;
-            let progress = self.wait_for_progress(|progress| match progress.restore {
-                RestoreState::NotNeeded => progress.is_state_queried,
-                RestoreState::Running(_) => false,
-                RestoreState::Needed | RestoreState::Unconfirmed { .. } => true,
-            });
-            let progress = progress.await?;
+            let progress = self.wait_for_state_query().await?;
             match progress.restore {
                 RestoreState::NotNeeded => return Ok(progress),
                 RestoreState::Unconfirmed { reply_count } => {
@@ -155,6 +155,15 @@ impl WalletHandle {
         let (responder, answer) = oneshot::channel();
         self.calls.send((command, responder)).await.map_err(|_| get_stop_reason(&self.progress))?;
         answer.await.map_err(|_| get_stop_reason(&self.progress))?
+    }
+
+    /// Also waits for a running restore, and returns at once if the wallet needs one.
+    async fn wait_for_state_query(&self) -> Result<Progress, WalletError> {
+        self.wait_for_progress(|progress| match progress.restore {
+            RestoreState::NotNeeded => progress.is_state_queried,
+            restore => restore.is_stopped(),
+        })
+        .await
     }
 
     async fn wait_for_progress(

@@ -20,8 +20,8 @@ pub use handle::WalletHandle;
 pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
 pub use machine::{
     Action, ActionResult, Effects, KeyOrigin, Obstacle, Progress, RestorePolicy, RestoreState,
-    StateQuery, StateReply, StoreContents, StoredStatus, VerifiedExistence, WalletMachine,
-    import_store, initialize_store, verify_existence, verify_slot_report,
+    StateQuery, StateReply, StoreContents, StoreUpgrade, StoredStatus, VerifiedExistence,
+    WalletMachine, import_store, initialize_store, verify_existence, verify_slot_report,
 };
 pub use payment::{IdempotencyKey, Payment, PaymentStatus, Receipt, UnfinishedPayment};
 pub use pending_payment::PendingPayment;

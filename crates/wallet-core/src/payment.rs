@@ -25,6 +25,11 @@ impl IdempotencyKey {
         Self(hex::encode(rand::random::<[u8; 16]>()))
     }
 
+    /// Returns whether [`Self::generate`] can have returned this key.
+    pub fn has_generated_form(&self) -> bool {
+        hex::decode_to_slice(&self.0, &mut [0; 16]).is_ok()
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -69,10 +74,12 @@ impl Payment {
         if outputs.clone().any(|output| output.memo.as_bytes() == OpeningFee::MEMO.as_bytes()) {
             return Err(WalletError::ReservedMemo);
         }
-        Backend::get_selected()
-            .are_valid_public_keys(&Vec::from_iter(outputs.map(|output| output.recipient.0)))
-            .then_some(())
-            .ok_or(WalletError::InvalidRecipient)
+        Self::are_recipients_valid(payments).then_some(()).ok_or(WalletError::InvalidRecipient)
+    }
+
+    pub(crate) fn are_recipients_valid(payments: &[&Self]) -> bool {
+        let keys = Vec::from_iter(payments.iter().map(|payment| payment.output.recipient.0));
+        Backend::get_selected().are_valid_public_keys(&keys)
     }
 }
 

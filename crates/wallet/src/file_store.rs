@@ -105,7 +105,9 @@ impl Store for FileStore {
 
     fn commit_batch(&mut self, batch: &WriteBatch) -> io::Result<()> {
         self.table.take();
-        self.write_entries(batch).map_err(convert_error)
+        self.write_entries(batch).map_err(convert_error)?;
+        // A bit without a checksum selects one of redb's last two commits, so both must have `batch`.
+        self.write_entries(&WriteBatch::new()).map_err(convert_error)
     }
 }
 

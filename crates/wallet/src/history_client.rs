@@ -3,47 +3,82 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::join_all;
+use futures::{StreamExt, TryFutureExt, future::join_all, stream::FuturesUnordered};
 use quorumpay_indexer::{ClientError, Credential, IndexerClient};
 use quorumpay_protocol::{Certificate, Network, Sequence, Slot, access::QueryScope};
 use quorumpay_service::Clock;
 use tokio::time::{Instant, sleep};
 
-use crate::signer::AccountSigner;
+use crate::{RequestError, fetch_network_time, signer::AccountSigner};
 
-/// It includes the waits for the indexer's rate limit.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// For an import, without progress. It includes the waits for the indexer's rate limit.
+pub(crate) const IMPORT_TIMEOUT: Duration = Duration::from_secs(15);
+/// Likewise for a lookup. A wallet's four attempts fit in the default `--timeout`.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// Three times the target for an indexer's lag at the peak rate.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval at which an indexer polls its sources.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Returns the unverified certificates at `sequences` from the first indexer that has them all, or none.
+/// Returns the certificates of a prefix of `sequences`, from the fastest indexer that has the first. The
+/// result is empty only if every indexer has answered that it does not retain it.
 pub(crate) async fn search_indexers(
     network: &Network,
     signer: &AccountSigner,
     sequences: &[u64],
-) -> Vec<Certificate> {
-    for url in &network.get_file().indexers {
-        if let Ok(mut client) = HistoryClient::new(network, signer, url)
-            && let Ok(results) = client.fetch_certificates(sequences).await
-            && let Ok(Some(certificates)) = results.into_iter().collect()
-        {
-            return certificates;
+) -> Result<Vec<Certificate>, RequestError> {
+    let urls = network.get_file().indexers.iter();
+    let mut searches = FuturesUnordered::from_iter(urls.map(|url| {
+        search_indexer(network, signer, url, sequences).map_err(move |error| {
+            RequestError::new("unreachable", format_args!("indexer {url} failed: {error:#}"))
+        })
+    }));
+    let mut result = Ok(Vec::new());
+    while let Some(search) = searches.next().await {
+        match search {
+            Ok(certificates) if certificates.is_empty() => {}
+            Ok(certificates) => return Ok(certificates),
+            Err(error) => result = Err(error),
         }
     }
-    Vec::new()
+    result
+}
+
+async fn search_indexer(
+    network: &Network,
+    signer: &AccountSigner,
+    url: &str,
+    sequences: &[u64],
+) -> anyhow::Result<Vec<Certificate>> {
+    let mut client = HistoryClient::new(network, signer, url, LOOKUP_TIMEOUT)?;
+    let mut results = client.fetch_certificates(sequences).await?.into_iter();
+    let Some(first) = results.next().transpose()?.flatten() else { return Ok(Vec::new()) };
+    // Otherwise a fast forgery would hide the other indexers' answers.
+    first.verify(network)?;
+    Ok([first].into_iter().chain(results.map_while(|result| result.ok()?)).collect())
 }
 
 pub(crate) struct HistoryClient<'a> {
     network: &'a Network,
     signer: &'a AccountSigner,
     client: IndexerClient,
+    /// The validators' Unix time, and when it was read, if the indexer has refused the local clock's.
+    validator_time: Option<(Duration, Instant)>,
 }
 
 impl<'a> HistoryClient<'a> {
-    pub fn new(network: &'a Network, signer: &'a AccountSigner, url: &str) -> anyhow::Result<Self> {
-        Ok(Self { network, signer, client: IndexerClient::new(url, REQUEST_TIMEOUT)? })
+    pub fn new(
+        network: &'a Network,
+        signer: &'a AccountSigner,
+        url: &str,
+        timeout: Duration,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            network,
+            signer,
+            client: IndexerClient::new(url, timeout)?,
+            validator_time: None,
+        })
     }
 
     /// Returns an unverified certificate for the account's slot at each of `sequences`, or `None` if
@@ -52,7 +87,24 @@ impl<'a> HistoryClient<'a> {
         &mut self,
         sequences: &[u64],
     ) -> anyhow::Result<Vec<anyhow::Result<Option<Certificate>>>> {
-        let query = self.signer.sign_query(QueryScope::History, Clock::new().now()).await?;
+        let results = self.fetch_with_new_credential(sequences).await?;
+        let is_unauthorized =
+            (results.iter().filter_map(|result| result.as_ref().err()?.downcast_ref()))
+                .any(|error| matches!(error, &ClientError::Problem { status: 401, .. }));
+        if is_unauthorized && let Some(time) = fetch_network_time(self.network).await {
+            self.validator_time = Some((time, Instant::now()));
+            return self.fetch_with_new_credential(sequences).await;
+        }
+        Ok(results)
+    }
+
+    async fn fetch_with_new_credential(
+        &mut self,
+        sequences: &[u64],
+    ) -> anyhow::Result<Vec<anyhow::Result<Option<Certificate>>>> {
+        let now = (self.validator_time)
+            .map_or_else(|| Clock::new().now(), |(time, start)| time + start.elapsed());
+        let query = self.signer.sign_query(QueryScope::History, now).await?;
         self.client.set_credential(Credential::Query(query));
         Ok(join_all(sequences.iter().map(|sequence| self.fetch_certificate(*sequence))).await)
     }

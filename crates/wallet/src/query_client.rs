@@ -2,11 +2,12 @@
 
 use std::{
     collections::{BTreeMap, HashMap, hash_map::Entry},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
 use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
-use quorumpay_client::{Client, Route, ValidatorConnection};
+use quorumpay_client::{Client, Route, VALIDATOR_OPTIONS, ValidatorConnection};
 use quorumpay_protocol::{
     Network, Sequence, Slot, ValidatorIndex,
     access::{QueryScope, SlotProof, SlotQuery},
@@ -15,13 +16,17 @@ use quorumpay_protocol::{
 use quorumpay_service::Clock;
 use tokio::{
     sync::Mutex,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, timeout_at},
 };
 
 use crate::{ActionResult, RequestError, StateQuery, StateReply, signer::AccountSigner};
 
 /// Covers a TLS handshake and two requests to the farthest validator, with retransmissions.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Without a gateway, each validator's reply can hold a transfer of 440 KB. This is the time after which a
+/// connection gives up on one frame.
+const DIRECT_QUORUM_TIMEOUT: Duration = VALIDATOR_OPTIONS.frame_timeout;
 
 /// The slot proofs of one state query. Validators share each, because a signature may be a remote call.
 struct SlotProofs<'a> {
@@ -61,14 +66,15 @@ pub(crate) async fn collect_replies(
         Ok(proof) => proof,
         Err(error) => return ActionResult::Failed(error),
     };
-    let replies = query_validators(network, &proofs, state_query).await;
+    let is_direct = client.get_config().route == Route::Direct;
+    let replies = query_validators(network, &proofs, state_query, is_direct).await;
     let forwarded = try_join(
         client.read_signed_accounts(slot.sender, slot.sequence, read.nonce),
         client.query_signed_slot(*slot, proof, read.nonce),
     );
     if replies.len() < network.get_committee().get_quorum()
-        && client.get_config().route != Route::Direct
-        && let Ok(Ok((reads, mut report))) = timeout(QUERY_TIMEOUT, forwarded).await
+        && !is_direct
+        && let Ok((reads, mut report)) = forwarded.await
     {
         report.transfers.extend(replies.into_values().filter_map(|reply| match reply.status {
             SlotStatus::Open { lock, .. } => Some(*lock?),
@@ -86,30 +92,44 @@ async fn query_validators(
     network: &Network,
     proofs: &SlotProofs<'_>,
     state_query: &StateQuery,
+    is_direct: bool,
 ) -> BTreeMap<ValidatorIndex, StateReply> {
     let committee = network.get_committee();
-    let mut queries: FuturesUnordered<_> = committee
-        .iter_indexes()
-        .map(|index| query_validator(network, proofs, index, state_query))
-        .collect();
-    let mut replies = BTreeMap::new();
-    let mut deadline = Instant::now() + QUERY_TIMEOUT;
-    while let Ok(Some(reply)) = timeout_at(deadline, queries.next()).await {
-        replies.extend(reply);
+    let (start, connection_count) = (Instant::now(), &AtomicUsize::new(0));
+    let mut queries =
+        FuturesUnordered::from_iter(committee.iter_indexes().map(|validator| async move {
+            let connection = ValidatorConnection::connect(network, validator, None).await.ok()?;
+            connection_count.fetch_add(1, Relaxed);
+            let reply = query_validator(connection, proofs, state_query).await;
+            connection_count.fetch_sub(1, Relaxed);
+            Some((validator, reply?))
+        }));
+    let (mut replies, mut deadline) = (BTreeMap::new(), start + QUERY_TIMEOUT);
+    loop {
+        match timeout_at(deadline, queries.next()).await {
+            Ok(Some(reply)) => replies.extend(reply),
+            // A silent connection closes, so the open ones are slow.
+            Err(_)
+                if is_direct
+                    && deadline < start + DIRECT_QUORUM_TIMEOUT
+                    && replies.len() < committee.get_quorum()
+                    && replies.len() + connection_count.load(Relaxed) >= committee.get_quorum() =>
+            {
+                deadline += QUERY_TIMEOUT;
+            }
+            Ok(None) | Err(_) => return replies,
+        }
         if replies.len() >= committee.get_quorum() {
             deadline = deadline.min(Instant::now() + state_query.grace_period.min(QUERY_TIMEOUT));
         }
     }
-    replies
 }
 
 async fn query_validator(
-    network: &Network,
+    connection: ValidatorConnection,
     proofs: &SlotProofs<'_>,
-    validator: ValidatorIndex,
     state_query: &StateQuery,
-) -> Option<(ValidatorIndex, StateReply)> {
-    let connection = ValidatorConnection::connect(network, validator, None).await.ok()?;
+) -> Option<StateReply> {
     let query_slot = async |sequence, build_request: fn(SlotQuery) -> Request| {
         let send_at = async |time| {
             let proof = Some(proofs.sign_once(sequence, time).await.ok()?);
@@ -138,5 +158,5 @@ async fn query_validator(
         let Response::Certificate(last) = response else { return None };
         certificate = last;
     }
-    Some((validator, StateReply { read, status: statuses.pop()?, certificate }))
+    Some(StateReply { read, status: statuses.pop()?, certificate })
 }

@@ -15,7 +15,8 @@ pub type SignerError = Box<dyn Error + Send + Sync>;
 
 /// An account's key in an HSM or a KMS. It signs transfers, and the queries that read them.
 ///
-/// An error, an invalid signature or [`SIGNER_TIMEOUT`] fails only the payments of that transfer.
+/// An error or an invalid signature fails the payments of that transfer. [`SIGNER_TIMEOUT`] fails only
+/// those that have a timeout of their own.
 pub trait Signer: Send + Sync + 'static {
     /// Returns the RFC 8032 signature of the 32-byte message `digest`.
     fn sign_digest(&self, digest: Hash) -> BoxFuture<'_, Result<Signature, SignerError>>;

@@ -11,7 +11,9 @@ use tokio::{
 
 use crate::{
     AccountKey, Dispatcher, Payment, Progress, Receipt, RestorePolicy, Signer, Store, WalletError,
-    WalletHandle, WalletMachine, history_client::HistoryClient, signer::AccountSigner,
+    WalletHandle, WalletMachine,
+    history_client::{HistoryClient, IMPORT_TIMEOUT},
+    signer::AccountSigner,
     worker::run_worker,
 };
 
@@ -110,7 +112,7 @@ impl Wallet {
     }
 
     async fn import_from_indexer(&self, url: &str) -> anyhow::Result<()> {
-        let mut client = HistoryClient::new(&self.network, &self.signer, url)?;
+        let mut client = HistoryClient::new(&self.network, &self.signer, url, IMPORT_TIMEOUT)?;
         for sequences in self.get_progress()?.into_missing_batches() {
             let results = client.fetch_certificates(&sequences).await?;
             let certificates = results.iter().flatten().flatten().cloned().collect();

@@ -51,9 +51,10 @@ async fn perform_action(
 ) -> ActionResult {
     match action {
         Action::Sign(id) => ActionResult::Sign(signer.sign_digest(id.0).await),
-        Action::FetchCertificates(sequences) => ActionResult::FetchCertificates(
-            search_indexers(&network, signer, &Vec::from_iter(sequences)).await,
-        ),
+        Action::FetchCertificates(sequences) => {
+            let result = search_indexers(&network, signer, &Vec::from_iter(sequences)).await;
+            result.map_or_else(ActionResult::Failed, ActionResult::FetchCertificates)
+        }
         Action::Submit(transfer) => ActionResult::Submit(client.submit(transfer).await),
         Action::QueryState(state_query) => {
             collect_replies(&network, signer, &client, &state_query).await

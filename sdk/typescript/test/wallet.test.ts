@@ -375,7 +375,7 @@ test("devices follow each other, but a backup stops", async (context) => {
   for (const key of ["a", "b"]) await phone.pay({ ...payment, key }, WAIT);
   await laptop.pay({ ...payment, key: "a" }, WAIT);
   await phone.pay({ ...payment, key: "c" }, WAIT);
-  await assert.rejects(backup.pay({ ...payment, key: "a" }, WAIT), { code: "indeterminate" });
+  await assert.rejects(backup.pay({ ...payment, key: "a" }, WAIT), { code: "needs_restore" });
   await devnet.waitForCredits(payment.recipient, 400n, 4n);
 });
 

@@ -1,13 +1,18 @@
 //! The wallet and certificate commands against a devnet.
 
-use std::{fs, process::Stdio, sync::Arc, thread::sleep, time::Instant};
+use std::{fs, net::TcpListener, process::Stdio, sync::Arc, thread::sleep, time::Instant};
 
-use quorumpay_protocol::{Address, Amount, Memo, Network, Output};
-use quorumpay_wallet::{Payment, WalletDirectory};
+use quorumpay_protocol::{
+    Address, Amount, CertificateFile, Memo, Network, Output, testing::TestNetwork,
+};
+use quorumpay_wallet::{KeyOrigin, Payment, WalletDirectory};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::shell::{Shell, expect_exit_code};
+use crate::{
+    network::TestCluster,
+    shell::{Shell, expect_exit_code},
+};
 
 fn copy_wallet(shell: &Shell, source: &str, destination: &str) {
     fs::create_dir(shell.get_path(destination)).unwrap();
@@ -15,6 +20,19 @@ fn copy_wallet(shell: &Shell, source: &str, destination: &str) {
         fs::copy(shell.get_path(source).join(name), shell.get_path(destination).join(name))
             .unwrap();
     }
+}
+
+/// Stores an unsigned payment for each of `keys`.
+fn enqueue_payments(shell: &Shell, wallet: &str, recipient: &str, keys: &[&str]) {
+    let network = Arc::new(Network::load(&shell.get_path("devnet/network.toml")).unwrap());
+    let recipient = network.parse_address(recipient).unwrap();
+    let directory = WalletDirectory::open(shell.get_path(wallet)).unwrap();
+    let mut machine = directory.open_machine(network, None).unwrap();
+    for key in keys {
+        let output = Output { recipient, amount: Amount(5), memo: Memo::default() };
+        machine.enqueue(&[Payment { key: key.parse().unwrap(), output }]).unwrap();
+    }
+    machine.commit_changes().unwrap();
 }
 
 #[test]
@@ -253,21 +271,7 @@ fn pending_lists_payments_and_only_unsigned_ones_are_cancelled() {
         &shell,
         &format!("wallet pay --wallet alice --to {bob} --amount 1 --idempotency-key signed"),
     );
-    let network = Arc::new(Network::load(&shell.get_path("devnet/network.toml")).unwrap());
-    let output = Output {
-        recipient: network.parse_address(&bob).unwrap(),
-        amount: Amount(5),
-        memo: Memo::default(),
-    };
-    let payments =
-        ["a", "b"].map(|key| Payment { key: key.parse().unwrap(), output: output.clone() });
-    let mut machine = WalletDirectory::open(shell.get_path("alice"))
-        .unwrap()
-        .open_machine(network, None)
-        .unwrap();
-    machine.enqueue(&payments).unwrap();
-    machine.commit_changes().unwrap();
-    drop(machine);
+    enqueue_payments(&shell, "alice", &bob, &["a", "b"]);
 
     assert!(shell.expect_error(3, "wallet cancel --wallet alice a signed").contains("is signed"));
     assert!(shell.expect_error(3, "wallet cancel --wallet alice a typo").contains("typo"));
@@ -301,5 +305,92 @@ fn two_devices_make_equal_payments_without_a_restore() {
         shell.run_command(&pay(name));
     }
     shell.expect_error(9, &pay("backup"));
+    shell.write_file("may.csv", format!("address,amount\n{shop},1\n"));
+    shell.run_command("wallet payroll may.csv --run-id may --dry-run --wallet phone");
     shell.wait_for_balance("shop", 25);
+}
+
+#[test]
+fn payment_without_a_key_is_retried_until_a_command_has_printed_it() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    let pay = format!("wallet pay --wallet alice --to {} --amount 1", shell.create_wallet("bob"));
+    let fail_output = || {
+        let full_device = fs::OpenOptions::new().write(true).open("/dev/full").unwrap();
+        assert!(!shell.build_command(&pay).stdout(full_device).status().unwrap().success());
+    };
+    fail_output();
+    assert_eq!(shell.run_command(&pay)["is_repeat"], true);
+    fail_output();
+    assert_eq!(shell.run_command("wallet resume --wallet alice")["resumed"][0]["sequence"], 1);
+    assert_eq!(shell.run_command(&pay)["is_repeat"], false);
+
+    shell.signal_processes("gateway", Signal::KILL);
+    leave_payment_pending(&shell, &pay);
+    shell.run_command("wallet restore --wallet alice --direct --yes");
+    let retry = shell.run_command(&format!("{pay} --direct"));
+    assert_eq!((&retry["is_repeat"], &retry["sequence"]), (&true.into(), &3.into()));
+}
+
+/// Returns the payee, after the device `phone` has missed two transfers. Validators serve only the last.
+/// `outage.toml` lists the indexer that `build_indexer_url` derives from the real one.
+fn leave_device_behind(shell: &Shell, build_indexer_url: impl FnOnce(&str) -> String) -> String {
+    shell.create_funded_wallet("phone", 100);
+    let shop = shell.create_wallet("shop");
+    copy_wallet(shell, "phone", "laptop");
+    for (number, name) in ["phone", "laptop"].iter().enumerate() {
+        shell.run_command(&format!("wallet restore --wallet {name} --device {number} --yes"));
+    }
+    for _ in 0..2 {
+        shell.run_command(&format!("wallet pay --wallet laptop --to {shop} --amount 1"));
+    }
+    let mut file =
+        Network::load(&shell.get_path("devnet/network.toml")).unwrap().get_file().clone();
+    file.indexers = vec![build_indexer_url(&file.indexers[0])];
+    shell.write_file("outage.toml", file.to_toml());
+    shop
+}
+
+#[test]
+fn device_makes_its_stored_payment_after_an_indexer_outage() {
+    let shell = Shell::start_devnet();
+    let shop = leave_device_behind(&shell, |url| url.replace("http:", "https:"));
+    enqueue_payments(&shell, "phone", &shop, &["a"]);
+    shell.expect_error(6, "wallet resume --wallet phone --network outage.toml --timeout 3");
+    assert_eq!(shell.run_command("wallet resume --wallet phone")["resumed"][0]["sequence"], 2);
+}
+
+#[test]
+fn confirmed_payment_of_a_device_does_not_need_a_silent_indexer() {
+    let (shell, listener) = (Shell::start_devnet(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let shop =
+        leave_device_behind(&shell, |_| format!("http://{}", listener.local_addr().unwrap()));
+    shell.run_command(&format!(
+        "wallet pay --wallet phone --network outage.toml --to {shop} --amount 1 --allow-repeat --timeout 55"
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn receive_delivers_the_certificates_of_an_earlier_outage() {
+    const MAX_RECEIVED_CERTIFICATES: u64 = 64;
+    let (test, shell) = (TestCluster::start(&[100]).await, Shell::new());
+    shell.write_file("network.toml", test.get_network().get_file().to_toml());
+    let build_file = |sequence| {
+        CertificateFile::from(test.keys.certify_transfer(&test.keys.sign_transfer(
+            0,
+            sequence,
+            &[(1, 1)],
+        )))
+    };
+    let key = TestNetwork::derive_account_key(1);
+    let directory =
+        WalletDirectory::create(shell.get_path("shop"), &key, KeyOrigin::Generated, None);
+    let mut machine = directory.unwrap().open_machine(test.get_network().clone(), None).unwrap();
+    for sequence in 0..MAX_RECEIVED_CERTIFICATES {
+        machine.receive_certificate(build_file(sequence)).unwrap();
+    }
+    machine.commit_changes().unwrap();
+    drop(machine);
+    shell.write_file("last", build_file(MAX_RECEIVED_CERTIFICATES).encode());
+    shell.run_command("wallet receive last --wallet shop --network network.toml");
 }

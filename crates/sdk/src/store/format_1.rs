@@ -91,6 +91,7 @@ pub fn convert_entries<'a>(
     let address = network.parse_address(&header.address);
     let contents = StoreContents {
         address: address.map_err(|error| WalletError::Corrupt(error.to_string()))?,
+        network_id: expected,
         next_sequence: Sequence(header.next_sequence.into()),
         proven_balance: Amount(header.proven_balance.into()),
         is_last_undelivered: header.is_last_undelivered,

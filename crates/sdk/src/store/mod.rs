@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, io, mem::take, sync::Arc};
 
 use parking_lot::Mutex;
 use quorumpay_protocol::{Network, codec};
-use quorumpay_wallet_core::{Fence, Store, WalletError, WriteBatch, import_store};
+use quorumpay_wallet_core::{Fence, Store, StoreUpgrade, WalletError, WriteBatch, import_store};
 use serde::{Deserialize, Serialize};
 use trie::{Checksum, Miss, ROOT_KEY, Trie, compute_checksum};
 
@@ -117,6 +117,7 @@ impl HostStore {
                 format_1::convert_entries(network, header, keys.iter().zip(values))?,
             )?;
             self.cache.lock().obsolete_keys = keys;
+            self.upgrade_contents().await?;
             return Ok(true);
         }
         let header = serde_json::from_str::<Header>(&text).ok();
@@ -126,11 +127,26 @@ impl HostStore {
         })?;
         WalletError::check_version(FORMAT_VERSION, header.version)?;
         self.cache.lock().trie.root = Some(header.root);
+        self.upgrade_contents().await?;
         Ok(true)
     }
 
+    /// Runs the core's upgrade in batches, because the cache cannot hold the whole history.
+    async fn upgrade_contents(&mut self) -> Result<(), WalletError> {
+        if let Some(mut upgrade) = self.repeat_until_cached(|| StoreUpgrade::new(self)).await?? {
+            while self.repeat_until_cached(|| upgrade.read_batch(self)).await?? {
+                self.cache.lock().trie.evict_entries();
+            }
+            self.commit_batch(&upgrade.into_changes())?;
+        }
+        Ok(())
+    }
+
     /// Repeats `read` until the cache has had every value that it reads, and returns that result.
-    pub async fn repeat_until_cached<T>(&self, read: impl Fn() -> T) -> Result<T, WalletError> {
+    pub async fn repeat_until_cached<T>(
+        &self,
+        mut read: impl FnMut() -> T,
+    ) -> Result<T, WalletError> {
         loop {
             let (result, misses) = (read(), take(&mut self.cache.lock().misses));
             if misses.is_empty() {

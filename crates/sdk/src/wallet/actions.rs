@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, try_join};
+use futures::{
+    TryFutureExt,
+    future::{join_all, try_join},
+};
 use parking_lot::Mutex;
 use quorumpay_driver::{Failure, Outcome};
-use quorumpay_protocol::{Certificate, Sequence};
+use quorumpay_protocol::{Certificate, Sequence, SignedTransfer};
 use quorumpay_wallet_core::{Action, ActionResult, RequestError, StateQuery};
 
 use crate::{
@@ -24,12 +27,7 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
     let address = signer.get_address();
     let result = match &action {
         Action::Sign(id) => Ok(ActionResult::Sign(signer.sign_digest(id.0).await)),
-        Action::Submit(signed) => {
-            let certificate =
-                client.try_gateways(address, |gateway| gateway.submit_transfer(signed));
-            // The machine compares the certified transfer with its own.
-            certificate.await.map(|certificate| ActionResult::Submit(Outcome::Final(certificate)))
-        }
+        Action::Submit(signed) => submit_transfer(client, signed).await,
         Action::QueryState(query) => query_state(client, signer, query).await,
         Action::ReadRecipients(request) => {
             let replies =
@@ -40,7 +38,14 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
             let urls = &client.network.get_file().indexers;
             let results =
                 fetch_certificates(client, urls, signer, sequences.clone().collect()).await;
-            Ok(ActionResult::FetchCertificates(results.into_iter().flatten().collect()))
+            match &results[..] {
+                [Err(error), ..] if error.code != NOT_RETAINED && !urls.is_empty() => {
+                    Err(error.clone())
+                }
+                _ => Ok(ActionResult::FetchCertificates(
+                    results.into_iter().map_while(Result::ok).collect(),
+                )),
+            }
         }
         Action::Deliver { certificates, nonce } => {
             let mut deliveries = Vec::new();
@@ -72,6 +77,27 @@ pub async fn perform_action(client: &Client, signer: &Signer, action: Action) ->
             }
             ActionResult::Failed(error)
         }
+    }
+}
+
+/// Fails with `outcome_unknown` only if every gateway does: one that is down may have the certificate.
+async fn submit_transfer(
+    client: &Client,
+    signed: &SignedTransfer,
+) -> Result<ActionResult, RequestError> {
+    let other_error = Mutex::new(None);
+    let certificate = client.try_gateways(signed.transfer.get_slot().sender, |gateway| {
+        gateway.submit_transfer(signed).inspect_err(|error| {
+            if !error.is_outcome_unknown() {
+                *other_error.lock() = Some(error.clone());
+            }
+        })
+    });
+    match certificate.await {
+        // The machine compares the certified transfer with its own.
+        Ok(certificate) => Ok(ActionResult::Submit(Outcome::Final(certificate))),
+        Err(error) if error.is_outcome_unknown() => Err(other_error.into_inner().unwrap_or(error)),
+        Err(error) => Err(error),
     }
 }
 

@@ -1,10 +1,13 @@
 //! Which payments a wallet accepts.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use quorumpay_protocol::Certificate;
 
-use super::WalletMachine;
+use super::{InFlight, WalletMachine};
 use crate::{
     IdempotencyKey, Payment, PaymentStatus, Store, WalletError, limits::MAX_QUEUED_PAYMENTS,
 };
@@ -13,8 +16,10 @@ impl<S: Store> WalletMachine<S> {
     /// Returns the status of each payment, or an error if its key was used for another output.
     pub fn read_statuses(&self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
         let statuses = payments.iter().zip(self.state.read_statuses(payments)?);
+        let unresolved = BTreeSet::from_iter(self.iter_unresolved().map(|payment| &payment.key));
         statuses
             .map(|(payment, status)| match self.provisional.get_payment(&payment.key) {
+                None if unresolved.contains(&payment.key) => Ok(PaymentStatus::Indeterminate),
                 None => Ok(status),
                 Some(queued) if queued == payment => Ok(PaymentStatus::Unfinished),
                 Some(_) => Err(WalletError::KeyConflict(payment.key.clone())),
@@ -30,6 +35,9 @@ impl<S: Store> WalletMachine<S> {
         let provisional =
             payments.iter().filter_map(|each| self.provisional.remove_payment(&each.key));
         provisional.chain(new_payments).for_each(|payment| self.state.push_payment(payment));
+        if let Some(InFlight::Sign { provisional_keys, .. }) = &mut self.in_flight {
+            payments.iter().for_each(|payment| _ = provisional_keys.remove(&payment.key));
+        }
         Ok(statuses)
     }
 
@@ -57,7 +65,7 @@ impl<S: Store> WalletMachine<S> {
     ) -> Result<(), WalletError> {
         let (missing_transfer_count, mut keys) = (self.state.count_missing_transfers(), Vec::new());
         for Payment { key, output } in new_payments {
-            if self.state.header.needs_restore {
+            if self.needs_restore() {
                 return Err(WalletError::NeedsRestore);
             }
             if !self.confirmed_keys.contains(key)
@@ -71,9 +79,11 @@ impl<S: Store> WalletMachine<S> {
             .ok_or(WalletError::PossibleRepeat { keys, missing_transfer_count })
     }
 
-    /// Exempts `keys` from [`Self::check_repeats`] until the wallet is closed.
+    /// Exempts `keys` from [`Self::check_repeats`] until the wallet is closed. Payments that a missing
+    /// transfer blocks continue once all of their keys are exempt.
     pub fn confirm_repeats(&mut self, keys: impl IntoIterator<Item = IdempotencyKey>) {
         self.confirmed_keys.extend(keys);
+        self.unblock_payments();
     }
 
     /// Records the outputs of one of [`Progress::missing_sequences`](crate::Progress), and ignores any
@@ -81,18 +91,29 @@ impl<S: Store> WalletMachine<S> {
     pub fn import_certificate(&mut self, certificate: &Certificate) -> Result<(), WalletError> {
         let (transfer_id, transfer) = (certificate.verify(&self.network)?, &certificate.transfer);
         if transfer.get_slot().sender == self.get_address() {
-            let is_own = self.state.resolve_transfer(transfer_id, certificate)?;
-            let was_missing = self.state.remove_missing_sequence(transfer.get_slot().sequence);
-            if was_missing && !is_own && !self.is_from_other_device(transfer) {
+            let (sequence, is_from_other_device) =
+                (transfer.get_slot().sequence, self.is_from_other_device(transfer));
+            let is_own =
+                self.state.resolve_transfer(transfer_id, certificate, is_from_other_device)?;
+            if self.state.remove_missing_sequence(sequence) && !is_own && !is_from_other_device {
                 self.state.record_foreign_outputs(transfer);
+                if sequence >= self.state.restrictions.blocking_sequence {
+                    self.end_outdated_payments(self.state.restrictions.blocked_count);
+                }
             }
+            self.unblock_payments();
         }
         Ok(())
     }
 
     /// Forgets the missing transfers. A payment that repeats one of theirs then needs no confirmation.
+    /// It also ends a failing search for a used slot's certificate.
     pub fn accept_missing_history(&mut self) {
+        if self.search.has_failed {
+            self.skip_used_slots();
+        }
         self.state.update_missing_sequences(Vec::clear);
+        self.unblock_payments();
     }
 
     /// Returns one payment for each unused key, or an error if any of them cannot be queued.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{Randomness, Seed, Sequence, Transfer};
 use rand::Rng;
 
-use super::WalletMachine;
+use super::{Obstacle, WalletMachine, state_query::VerifiedAccountState};
 use crate::{Store, WalletError};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -38,7 +38,8 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    pub(super) fn is_following_devices(&self) -> bool {
+    /// Returns whether the wallet has a device number, so that a later sequence need not outdate it.
+    pub fn is_following_devices(&self) -> bool {
         self.state.get_device().is_some() && !self.state.header.needs_restore
     }
 
@@ -46,6 +47,34 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn is_state_current(&self) -> bool {
         let is_device = self.state.get_device().is_some() || self.requested_device.is_some();
         !self.needs_state_query && (self.is_slot_unlocked || !is_device)
+    }
+
+    /// For the same reason it resubmits only right after one, unless the slot is used.
+    pub(super) fn needs_query_to_submit(&self) -> bool {
+        self.state.get_device().is_some() && !self.is_next_slot_used()
+    }
+
+    /// Chooses a device's next submission. Its pending transfer may never have left, so sending that
+    /// after another device's has a lock would split the validators.
+    pub(super) fn select_submission(
+        &mut self,
+        verified: &VerifiedAccountState,
+    ) -> Result<(), Obstacle> {
+        let Some(pending) = self.state.get_pending().filter(|_| self.needs_query_to_submit())
+        else {
+            return Ok(());
+        };
+        let (locked, quorum) = (&verified.transfers, self.network.get_committee().get_quorum());
+        let reply_count =
+            if locked.is_empty() { verified.disclosed_count } else { verified.read_count };
+        if reply_count < quorum {
+            self.is_submission_due = false;
+            return Err(Obstacle::TooFewReplies { reply_count, quorum });
+        }
+        if locked.iter().all(|signed| signed.transfer != pending.transfer) {
+            self.competing_transfer = locked.first().cloned();
+        }
+        Ok(())
     }
 
     pub(super) fn is_from_other_device(&self, transfer: &Transfer) -> bool {

@@ -46,9 +46,10 @@ pub enum ActionResult {
     ReadRecipients(Result<Vec<Signed<ReadReply>>, Failure>),
     /// For each certificate, the signed reads of its sender.
     Deliver(Vec<Result<Vec<Signed<ReadReply>>, Failure>>),
-    /// The certificates that an indexer has, ascending.
+    /// The certificates that an indexer has, ascending. It is empty only if every indexer has answered that
+    /// it does not retain the first; otherwise the result is [`Self::Failed`].
     FetchCertificates(Vec<Certificate>),
-    /// No gateway had a result for the action.
+    /// No server had a result for the action.
     Failed(RequestError),
 }
 
@@ -73,7 +74,8 @@ pub enum RestorePolicy {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RestoreState {
     NotNeeded,
-    /// The key is imported, or the account has a transfer that the wallet does not know.
+    /// The key is imported, the account has a transfer that the wallet does not know, or nobody has the
+    /// certificate of the pending transfer's slot.
     Needed,
     Running(RestorePolicy),
     /// [`RestorePolicy::AllValidators`] got only `reply_count` replies.
@@ -82,7 +84,14 @@ pub enum RestoreState {
     },
 }
 
-/// Why the last action achieved nothing. The wallet retries.
+impl RestoreState {
+    /// Returns whether the wallet makes no payment until the next request for a restore.
+    pub fn is_stopped(self) -> bool {
+        matches!(self, Self::Needed | Self::Unconfirmed { .. })
+    }
+}
+
+/// Why the wallet makes no progress. It keeps its stored payments.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {
     #[error("{reply_count} validators answered at the account's sequence, a quorum is {quorum}")]
@@ -101,6 +110,23 @@ pub enum Obstacle {
     Request(RequestError),
     #[error("cannot read whether the recipients have accounts: {0}")]
     UnreadRecipients(Failure),
+    #[error(
+        "sequence {sequence} is used, but no server has returned its certificate ({cause}); if none \
+         will, accept the missing history"
+    )]
+    MissingCertificate { sequence: Sequence, cause: Box<Obstacle> },
+    #[error(
+        "a missing transfer may have made the queued payments: restore the wallet to import it, or \
+         accept the missing history"
+    )]
+    MissingHistory,
+    #[error("the queued payments wait until the wallet is restored")]
+    NeedsRestore,
+    #[error(
+        "validators refuse the pending transfer, which has a recipient of small order: restore the \
+         wallet to drop that payment"
+    )]
+    InvalidRecipient,
 }
 
 /// A summary of a wallet's state.

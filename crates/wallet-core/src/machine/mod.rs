@@ -14,11 +14,13 @@ mod admission;
 mod cancellation;
 mod devices;
 mod interface;
+mod invalid_recipients;
 mod openings;
 mod provisional;
 mod results;
 mod state;
 mod state_query;
+mod unreported;
 mod used_slots;
 
 use std::{
@@ -35,17 +37,21 @@ use openings::RecipientReads;
 pub use openings::{VerifiedExistence, verify_existence};
 use provisional::ProvisionalQueue;
 use quorumpay_protocol::{
-    Address, Certificate, CertificateFile, Network, Sequence, Slot, Transfer, message::ReadRequest,
+    Address, Certificate, CertificateFile, Network, Sequence, SignedTransfer, Slot, Transfer,
+    message::ReadRequest,
 };
 use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use state::State;
-pub use state::{KeyOrigin, StoreContents, StoredStatus, import_store, initialize_store};
+pub use state::{
+    KeyOrigin, StoreContents, StoreUpgrade, StoredStatus, import_store, initialize_store,
+};
 pub use state_query::{StateQuery, StateReply, verify_slot_report};
+use used_slots::CertificateSearch;
 
 use crate::{
-    AccountKey, IdempotencyKey, Payment, Receipt, Store, WalletError,
+    AccountKey, IdempotencyKey, Payment, Receipt, SIGNER_TIMEOUT, Store, WalletError,
     limits::MAX_RECEIVED_CERTIFICATES,
 };
 
@@ -62,7 +68,12 @@ struct QueueEnds {
 
 /// The action that awaits its result.
 enum InFlight {
-    Sign(Transfer),
+    /// `provisional_keys` are those of the payments that were stored only for this request.
+    Sign {
+        transfer: Transfer,
+        deadline: Duration,
+        provisional_keys: BTreeSet<IdempotencyKey>,
+    },
     Submit,
     FetchCertificates,
     ReadRecipients(ReadRequest),
@@ -99,10 +110,11 @@ pub struct WalletMachine<S> {
     requested_device: Option<u8>,
     /// The account has provably used every earlier sequence.
     proven_sequence: Sequence,
-    /// Searches for the certificate of the next slot, since that proved to be used.
-    failed_lookup_count: u32,
+    search: CertificateSearch,
     /// While a transfer stays pending, submissions alternate with state queries, which find the cause.
     is_submission_due: bool,
+    /// Another device's locked transfer, which the next submission sends instead of the pending one.
+    competing_transfer: Option<SignedTransfer>,
     /// Consecutive failed submissions and state queries.
     failure_count: u32,
     route_failure_count: u64,
@@ -121,16 +133,17 @@ impl<S: Store> WalletMachine<S> {
         store: S,
         seed: [u8; 32],
     ) -> Result<Self, WalletError> {
-        let (key, mut state) = (key.into(), State::load(store)?);
+        let (key, state) = (key.into(), State::load(store)?);
         if state.header.address != key.get_address() {
             return Err(WalletError::WrongKey);
         }
         let actual = *network.get_id();
-        let expected = *state.header.network_id.get_or_insert(actual);
+        let expected = state.header.network_id.unwrap_or(actual);
         if expected != actual {
             return Err(WalletError::WrongNetwork { expected, actual });
         }
-        let needs_restore = state.header.needs_restore;
+        let needs_restore = state.header.needs_restore || state.restrictions.is_restore_unconfirmed;
+        let is_submission_due = state.get_device().is_none();
         Ok(Self {
             network,
             key,
@@ -146,8 +159,9 @@ impl<S: Store> WalletMachine<S> {
             is_slot_unlocked: false,
             requested_device: None,
             proven_sequence: Sequence::ZERO,
-            failed_lookup_count: 0,
-            is_submission_due: true,
+            search: CertificateSearch::default(),
+            is_submission_due,
+            competing_transfer: None,
             failure_count: 0,
             route_failure_count: 0,
             retry_time: Duration::ZERO,
@@ -202,8 +216,33 @@ impl<S: Store> WalletMachine<S> {
             undelivered_count: self.get_undelivered_count(),
             is_state_queried: !self.needs_state_query && !is_querying_state,
             restore: self.restore,
-            obstacle: self.obstacle.clone(),
+            obstacle: self.get_obstacle(),
         }
+    }
+
+    /// Prefers a cause that the user must remove to that of the last failure.
+    fn get_obstacle(&self) -> Option<Obstacle> {
+        if self.needs_restore() && self.get_unfinished_count() > 0 {
+            return Some(Obstacle::NeedsRestore);
+        }
+        match (self.obstacle.clone(), self.state.get_pending()) {
+            (None, _) => {
+                (self.state.restrictions.blocked_count > 0).then_some(Obstacle::MissingHistory)
+            }
+            (Some(cause), _) if self.search.has_failed => {
+                let sequence = self.state.header.next_sequence;
+                Some(Obstacle::MissingCertificate { sequence, cause: cause.into() })
+            }
+            (Some(_), Some(pending)) if pending.transfer.has_small_order_recipient() => {
+                Some(Obstacle::InvalidRecipient)
+            }
+            (obstacle, _) => obstacle,
+        }
+    }
+
+    /// A wallet that is not known to be outdated accepts payments while a restore runs.
+    fn needs_restore(&self) -> bool {
+        self.state.header.needs_restore || self.restore.is_stopped()
     }
 
     /// Keeps the certificate of a payment to this account, and hands it to the validators until a
@@ -240,17 +279,16 @@ impl<S: Store> WalletMachine<S> {
         self.delivery_time = Duration::ZERO;
     }
 
-    /// If the wallet needs a restore, finds the account's sequence and completes its pending
-    /// transfer.
+    /// Finds the account's sequence and completes its pending transfer. The wallet signs nothing until
+    /// the validators that `policy` requires have answered.
     pub fn request_restore(&mut self, policy: RestorePolicy) {
-        if self.restore != RestoreState::NotNeeded {
-            self.restore = RestoreState::Running(policy);
-        }
+        self.restore = RestoreState::Running(policy);
         self.request_state_query();
     }
 
     /// Makes all changes durable, without starting an action.
     pub fn commit_changes(&mut self) -> Result<(), WalletError> {
+        self.state.bind_network(*self.network.get_id());
         self.state.commit()
     }
 
@@ -258,7 +296,7 @@ impl<S: Store> WalletMachine<S> {
     /// error, the caller drops the machine and opens the store again.
     pub fn poll(&mut self, now: Duration) -> Result<Effects, WalletError> {
         while let Some(payment) = self.provisional.pop_expired(now) {
-            self.results.push((payment.key, Err(WalletError::NotSent(self.obstacle.clone()))));
+            self.results.push((payment.key, Err(WalletError::NotSent(self.get_obstacle()))));
         }
         let is_due = self.get_next_action_time().is_some_and(|time| time <= now);
         let action = match is_due.then(|| self.start_action(now)).transpose() {
@@ -271,7 +309,7 @@ impl<S: Store> WalletMachine<S> {
             self.recipient_reads = RecipientReads::default();
         }
         self.is_slot_unlocked = false;
-        self.state.commit()?;
+        self.commit_changes()?;
         Ok(Effects { action, results: std::mem::take(&mut self.results) })
     }
 
@@ -282,7 +320,9 @@ impl<S: Store> WalletMachine<S> {
 
     fn get_next_action_time(&self) -> Option<Duration> {
         let has_work = match self.restore {
-            RestoreState::NotNeeded => self.needs_state_query || self.get_unfinished_count() > 0,
+            RestoreState::NotNeeded => {
+                self.needs_state_query || self.iter_next_outputs().next().is_some()
+            }
             RestoreState::Running(_) => true,
             RestoreState::Needed | RestoreState::Unconfirmed { .. } => false,
         };
@@ -291,17 +331,25 @@ impl<S: Store> WalletMachine<S> {
         times.min().filter(|_| self.in_flight.is_none())
     }
 
+    fn is_queue_blocked(&self) -> bool {
+        self.restore != RestoreState::NotNeeded || self.state.restrictions.blocked_count > 0
+    }
+
     fn get_unfinished_count(&self) -> usize {
         self.state.get_queue().len() + self.provisional.iter_payments().len()
     }
 
-    /// Moves provisional payments to the durable queue until that has `length` payments.
-    fn extend_durable_queue(&mut self, length: usize) {
+    /// Moves provisional payments to the durable queue until that has `length` payments, and returns
+    /// their keys.
+    fn extend_durable_queue(&mut self, length: usize) -> Vec<IdempotencyKey> {
+        let mut keys = Vec::new();
         while let Some(payment) =
             self.provisional.pop_first_if(|_, _| self.state.get_queue().len() < length)
         {
+            keys.push(payment.key.clone());
             self.state.push_payment(payment);
         }
+        keys
     }
 
     fn get_undelivered_count(&self) -> usize {
@@ -311,7 +359,7 @@ impl<S: Store> WalletMachine<S> {
     /// Returns how many payments of the queue are in the pending transfer, or in the one being signed.
     fn count_signed_payments(&self) -> usize {
         match (&self.in_flight, self.state.get_pending()) {
-            (Some(InFlight::Sign(transfer)), _) => self.count_payments(transfer),
+            (Some(InFlight::Sign { transfer, .. }), _) => self.count_payments(transfer),
             (_, pending) => pending.map_or(0, |pending| self.count_payments(&pending.transfer)),
         }
     }
@@ -320,7 +368,10 @@ impl<S: Store> WalletMachine<S> {
     fn count_payments(&self, transfer: &Transfer) -> usize {
         match self.is_from_other_device(transfer) {
             true => 0,
-            false => transfer.split_opening_fee().0.len().min(self.state.get_queue().len()),
+            // The memo does not identify the fee: releases before 0.3.0 let a payment have it.
+            false => (transfer.get_outputs().iter().zip(self.state.get_queue()))
+                .take_while(|(output, payment)| **output == payment.output)
+                .count(),
         }
     }
 
@@ -329,32 +380,43 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn start_action(&mut self, now: Duration) -> Result<Action, WalletError> {
-        if self.get_undelivered_count() > 0 && self.delivery_time <= now {
+        // A delivery would outdate the state query that has just permitted a device's submission.
+        let is_urgent = self.is_submission_due
+            && self.state.get_pending().is_some()
+            && self.needs_query_to_submit()
+            && !self.restore.is_stopped()
+            && self.retry_time <= now;
+        if self.get_undelivered_count() > 0 && self.delivery_time <= now && !is_urgent {
             return Ok(self.start_delivery());
         }
-        if self.state.get_pending().is_none()
-            && !self.needs_state_query
-            && let Some(read) = self.start_recipient_read()?
-        {
-            return Ok(read);
+        if self.state.get_pending().is_none() && !self.needs_state_query {
+            self.refuse_invalid_recipients();
+            if let Some(read) = self.start_recipient_read()? {
+                return Ok(read);
+            }
         }
         if self.state.get_pending().is_none()
             && self.is_state_current()
-            && let Some(transfer) = self.build_funded_transfer()?
+            && let Some((transfer, provisional_keys)) = self.build_funded_transfer()?
         {
             // No other code has a transfer signed.
             let AccountKey::Local(key) = &self.key else {
                 let id = transfer.compute_id(self.network.get_id());
-                self.in_flight = Some(InFlight::Sign(transfer));
+                self.in_flight = Some(InFlight::Sign {
+                    transfer,
+                    deadline: now + SIGNER_TIMEOUT,
+                    provisional_keys: BTreeSet::from_iter(provisional_keys),
+                });
                 return Ok(Action::Sign(id));
             };
             self.state.set_pending(transfer.sign(self.network.get_id(), key));
             self.is_submission_due = true;
         }
+        let competing_transfer = self.competing_transfer.take();
         Ok(match self.state.get_pending().filter(|_| self.is_submission_due) {
             Some(transfer) => {
                 self.in_flight = Some(InFlight::Submit);
-                Action::Submit(transfer.clone())
+                Action::Submit(competing_transfer.unwrap_or_else(|| transfer.clone()))
             }
             None if self.is_next_slot_used() && self.needs_each_certificate() => {
                 self.start_lookup()
@@ -363,14 +425,19 @@ impl<S: Store> WalletMachine<S> {
         })
     }
 
-    /// Returns a transfer of the longest prefix of the queue that the proven balance covers.
-    fn build_funded_transfer(&mut self) -> Result<Option<Transfer>, WalletError> {
+    /// Returns a transfer of the longest prefix of the queue that the proven balance covers, and the keys
+    /// of its payments that were provisional.
+    fn build_funded_transfer(
+        &mut self,
+    ) -> Result<Option<(Transfer, Vec<IdempotencyKey>)>, WalletError> {
         let (mut outputs, fee) = self.select_funded_outputs()?;
         Ok((!outputs.is_empty()).then(|| {
-            self.extend_durable_queue(outputs.len());
+            let provisional_keys = self.extend_durable_queue(outputs.len());
             outputs.extend(fee);
-            Transfer::new_randomized(self.get_next_slot(), outputs, self.draw_random_bytes())
-                .expect("queued amounts are positive, and their sum is at most the balance")
+            let transfer =
+                Transfer::new_randomized(self.get_next_slot(), outputs, self.draw_random_bytes())
+                    .expect("queued amounts are positive, and their sum is at most the balance");
+            (transfer, provisional_keys)
         }))
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use quorumpay_driver::{Failure, remove_forged_reads};
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Network, Output, Outputs, Signed, Transfer,
+    AccountState, Address, Amount, Network, OpeningFee, Output, Outputs, Signed, Transfer,
     limits::{MAX_OUTPUTS, MAX_SIGNED_READ_ADDRESSES},
     message::{ReadReply, ReadRequest},
 };
@@ -146,6 +146,8 @@ impl<S: Store> WalletMachine<S> {
             balance = balance.and_then(|balance| balance.checked_sub(output.amount));
             if balance < Some(next_fee.as_ref().map_or(Amount::ZERO, |fee| fee.amount))
                 || outputs.len() + usize::from(next_fee.is_some()) == MAX_OUTPUTS
+                // Receipts and histories take a later output with this memo for the fee.
+                || (!outputs.is_empty() && output.memo.as_bytes() == OpeningFee::MEMO.as_bytes())
                 || self.needs_read(&output.recipient)?
             {
                 break;
@@ -163,9 +165,11 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    fn iter_next_outputs(&self) -> impl Iterator<Item = &Output> {
+    /// Returns the outputs that the next transfer may hold, which are none while the queue is blocked.
+    pub(super) fn iter_next_outputs(&self) -> impl Iterator<Item = &Output> {
+        let count = if self.is_queue_blocked() { 0 } else { MAX_OUTPUTS };
         let payments = self.iter_unfinished().chain(self.provisional.iter_payments());
-        payments.take(MAX_OUTPUTS).map(|payment| &payment.output)
+        payments.take(count).map(|payment| &payment.output)
     }
 
     fn is_absent(&self, recipient: &Address) -> bool {

@@ -1,7 +1,7 @@
 //! How the results of actions change a wallet. Every certificate and signature is verified here, so
 //! the caller and the gateway need no trust.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use quorumpay_driver::{Failure, Outcome, PendingReason, build_read_request, remove_forged_reads};
 use quorumpay_protocol::{
@@ -11,10 +11,10 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Backoff;
 
 use super::{
-    ActionResult, InFlight, Obstacle, QueueEnds, RestorePolicy, RestoreState, WalletMachine,
-    state::StoredStatus, state_query::VerifiedAccountState,
+    ActionResult, InFlight, Obstacle, QueueEnds, RestorePolicy, RestoreState, StateQuery,
+    WalletMachine, state::StoredStatus, state_query::VerifiedAccountState,
 };
-use crate::{Payment, Receipt, RequestError, Store, WalletError};
+use crate::{IdempotencyKey, Payment, Receipt, RequestError, Store, WalletError};
 
 /// The first delay is about the time that validators need to apply a certificate.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
@@ -29,12 +29,22 @@ impl<S: Store> WalletMachine<S> {
     /// If no action of that kind is in flight.
     pub fn handle_result(&mut self, now: Duration, result: ActionResult) {
         let result = match (self.in_flight.take(), result) {
-            (Some(InFlight::Sign(transfer)), ActionResult::Sign(signature)) => {
+            (
+                Some(InFlight::Sign { deadline, provisional_keys, .. }),
+                ActionResult::Sign(Err(cause)),
+            ) if now >= deadline => {
+                // A timeout is no refusal, so the payments that never expire stay queued.
+                self.refuse_payments(provisional_keys, &WalletError::SignerFailed(cause.clone()));
+                Err(Obstacle::Request(RequestError::new("signer_failed", cause)))
+            }
+            (Some(InFlight::Sign { transfer, .. }), ActionResult::Sign(signature)) => {
                 return self.handle_signature(transfer, signature);
             }
             (Some(InFlight::FetchCertificates), ActionResult::FetchCertificates(certificates)) => {
-                self.is_submission_due = true;
-                self.handle_lookup(now, certificates)
+                self.handle_lookup(now, Ok(certificates))
+            }
+            (Some(InFlight::FetchCertificates), ActionResult::Failed(error)) => {
+                self.handle_lookup(now, Err(error))
             }
             (Some(InFlight::Submit), ActionResult::Submit(outcome)) => {
                 self.is_submission_due = false;
@@ -49,6 +59,7 @@ impl<S: Store> WalletMachine<S> {
                 self.handle_verified_state(
                     now,
                     state_query.verify_replies(&self.network, replies),
+                    &state_query,
                     queue_ends,
                 )
             }
@@ -57,7 +68,7 @@ impl<S: Store> WalletMachine<S> {
                 ActionResult::QueryGateway { reads, report },
             ) => {
                 let verified = state_query.verify_gateway_replies(&self.network, reads, report);
-                self.handle_verified_state(now, verified, queue_ends)
+                self.handle_verified_state(now, verified, &state_query, queue_ends)
                     .inspect_err(|_| self.route_failure_count += 1)
             }
             (
@@ -90,10 +101,11 @@ impl<S: Store> WalletMachine<S> {
 
     fn handle_failure(&mut self, action: &InFlight, error: RequestError) -> Obstacle {
         let is_submission = matches!(action, InFlight::Submit);
-        let is_unknown = is_submission && error.is_outcome_unknown();
-        self.failed_lookup_count += u32::from(is_unknown && self.is_next_slot_used());
+        if is_submission {
+            self.record_failed_submission(error.is_outcome_unknown());
+        }
         self.route_failure_count += 1;
-        self.is_submission_due = !is_submission;
+        self.is_submission_due = !is_submission && !self.needs_query_to_submit();
         self.needs_state_query |= matches!(action, InFlight::QueryState { .. });
         Obstacle::Request(error)
     }
@@ -103,15 +115,13 @@ impl<S: Store> WalletMachine<S> {
         let payment_count = self.count_payments(&transfer);
         let cause = match signature.map(|signature| SignedTransfer { transfer, signature }) {
             Ok(signed) if signed.verify(self.network.get_id()).is_some() => {
-                self.is_submission_due = true;
+                self.is_submission_due = !self.needs_query_to_submit();
                 return self.state.set_pending(signed);
             }
             Ok(_) => "its signature is not valid for the account's key".into(),
             Err(cause) => cause,
         };
-        for payment in std::iter::from_fn(|| self.state.pop_payment(None)).take(payment_count) {
-            self.results.push((payment.key, Err(WalletError::SignerFailed(cause.clone()))));
-        }
+        self.end_payments(payment_count, None, |_| WalletError::SignerFailed(cause.clone()));
     }
 
     fn handle_outcome(&mut self, now: Duration, outcome: Outcome) -> Result<(), Obstacle> {
@@ -120,8 +130,7 @@ impl<S: Store> WalletMachine<S> {
             Outcome::Invalid => return Err(Obstacle::InvalidReply),
             Outcome::Refused(refusal) => return Err(Obstacle::Refused(refusal)),
             Outcome::Pending(reason) => {
-                let is_unknown = reason == PendingReason::OutcomeUnknown;
-                self.failed_lookup_count += u32::from(is_unknown && self.is_next_slot_used());
+                self.record_failed_submission(reason == PendingReason::OutcomeUnknown);
                 return Err(Obstacle::Pending(reason));
             }
             Outcome::Overloaded => return Err(Obstacle::Overloaded),
@@ -144,11 +153,11 @@ impl<S: Store> WalletMachine<S> {
     fn handle_verified_state(
         &mut self,
         now: Duration,
-        verified: VerifiedAccountState,
+        mut verified: VerifiedAccountState,
+        state_query: &StateQuery,
         queue_ends: QueueEnds,
     ) -> Result<(), Obstacle> {
-        let VerifiedAccountState { mut certificates, transfers, reply_count, balances, .. } =
-            verified;
+        let certificates = &mut verified.certificates;
         let certified_end = certificates.keys().last().map(|last| *last + 1).unwrap_or_default();
         self.proven_sequence =
             self.proven_sequence.max(verified.signed_sequence).max(certified_end);
@@ -159,7 +168,9 @@ impl<S: Store> WalletMachine<S> {
             }
             if self.is_next_slot_used() && !self.needs_each_certificate() {
                 self.mark_outdated();
-                certificates.into_values().for_each(|(id, proof)| self.close_slot(now, id, proof));
+                std::mem::take(certificates)
+                    .into_values()
+                    .for_each(|(id, proof)| self.close_slot(now, id, proof));
                 if self.is_next_slot_used() {
                     self.skip_used_slots();
                 }
@@ -167,7 +178,12 @@ impl<S: Store> WalletMachine<S> {
             self.needs_state_query = true;
             return Ok(());
         }
-        self.adopt_unknown_transfer(transfers);
+        self.drop_refused_transfers(&mut verified);
+        self.adopt_unknown_transfer(&verified.transfers);
+        // The balance is unknown until the slot is closed.
+        self.needs_state_query |= self.state.get_pending().is_some();
+        self.select_submission(&verified)?;
+        let VerifiedAccountState { reply_count, balances, .. } = verified;
         let committee = self.network.get_committee();
         let (quorum, validator_count) = (committee.get_quorum(), committee.get_size());
         let usable_count = match self.state.get_pending() {
@@ -187,18 +203,22 @@ impl<S: Store> WalletMachine<S> {
         self.refuse_unfunded_payments(balance, queue_ends);
         (self.failure_count, self.obstacle) = (0, None);
         match self.restore {
+            // A query that began before the restore has not waited for every validator.
+            _ if state_query.grace_period < Duration::MAX => {}
             RestoreState::Running(RestorePolicy::AllValidators)
                 if reply_count < validator_count =>
             {
                 self.restore = RestoreState::Unconfirmed { reply_count };
+                self.state.restrictions.is_restore_unconfirmed = true;
             }
             RestoreState::Running(_) => {
                 self.restore = RestoreState::NotNeeded;
                 self.state.header.needs_restore = false;
+                self.state.restrictions.is_restore_unconfirmed = false;
             }
             _ => {}
         }
-        if !self.state.header.needs_restore {
+        if self.restore == RestoreState::NotNeeded {
             self.is_slot_unlocked = true;
             self.activate_device();
         }
@@ -207,23 +227,23 @@ impl<S: Store> WalletMachine<S> {
 
     /// If another copy has signed for the slot, makes the transfer with the most locks the pending
     /// one: it is the likeliest to reach a quorum. A device completes that of another, unless it has its own.
-    fn adopt_unknown_transfer(&mut self, mut transfers: Vec<SignedTransfer>) {
+    fn adopt_unknown_transfer(&mut self, transfers: &[SignedTransfer]) {
         let pending = self.state.get_pending().map(|pending| &pending.transfer);
         let is_from_other_copy = |SignedTransfer { transfer, .. }: &SignedTransfer| {
             Some(transfer) != pending && !self.is_from_other_device(transfer)
         };
         if transfers.iter().any(is_from_other_copy) {
             self.mark_outdated();
-            self.state.set_pending(transfers.swap_remove(0));
+            self.state.set_pending(transfers[0].clone());
         } else if pending.is_none() && !transfers.is_empty() {
-            self.state.set_pending(transfers.swap_remove(0));
+            self.state.set_pending(transfers[0].clone());
         }
     }
 
     /// Refuses the leading payments that exceed `balance`. A payment that arrived during the state query
     /// may rely on a later credit, so it waits for the next one.
     fn refuse_unfunded_payments(&mut self, balance: Amount, queue_ends: QueueEnds) {
-        loop {
+        while !self.is_queue_blocked() {
             let opening_fee = self.get_next_opening_fee();
             let is_unfunded =
                 |payment: &Payment| Some(payment.output.amount) > balance.checked_sub(opening_fee);
@@ -249,6 +269,7 @@ impl<S: Store> WalletMachine<S> {
         let is_from_other_device = self.is_from_other_device(transfer);
         let is_pending = self.state.get_pending().is_some_and(|own| own.transfer == *transfer);
         if !is_pending && !is_from_other_device {
+            self.release_superseded_payments();
             self.mark_outdated();
         }
         let balance = &mut self.state.header.proven_balance;
@@ -257,7 +278,7 @@ impl<S: Store> WalletMachine<S> {
             self.state.record_foreign_outputs(transfer);
         }
         self.state.record_certificate(transfer_id, &certificate);
-        (self.failed_lookup_count, self.failure_count, self.obstacle) = (0, 0, None);
+        (self.search, self.failure_count, self.obstacle) = Default::default();
         if self.state.get_received().is_empty() {
             self.delivery_time = now + DELIVERY_DELAY;
         }
@@ -279,14 +300,58 @@ impl<S: Store> WalletMachine<S> {
         if self.restore == RestoreState::NotNeeded {
             self.restore = RestoreState::Needed;
         }
-        self.extend_durable_queue(usize::MAX);
-        self.finish_as_indeterminate(usize::MAX);
+        self.finish_as_indeterminate(self.count_signed_payments());
+        self.end_outdated_payments(usize::MAX);
+        self.refuse_provisional_payments();
+    }
+
+    /// Frees the keys of the pending transfer, whose slot another copy has used, unless that copy may have
+    /// found them in its store. After a restore, [`Self::check_repeats`] covers a retry.
+    fn release_superseded_payments(&mut self) {
+        let signed_count = self.count_signed_payments();
+        let loaded_count = signed_count.min(self.state.get_loaded_count());
+        self.finish_as_indeterminate(loaded_count);
+        self.end_payments(signed_count - loaded_count, None, WalletError::Indeterminate);
+        self.state.remove_pending();
+    }
+
+    /// Ends the first `payment_count` payments, which are unsigned. A newer copy may have made or
+    /// cancelled those that it found in its store. The others end as if they had arrived later.
+    pub(super) fn end_outdated_payments(&mut self, payment_count: usize) {
+        let loaded_count = payment_count.min(self.state.get_loaded_count());
+        self.finish_as_indeterminate(loaded_count);
+        self.end_payments(payment_count - loaded_count, None, |_| WalletError::NeedsRestore);
+    }
+
+    pub(super) fn refuse_provisional_payments(&mut self) {
+        while let Some(payment) = self.provisional.pop_first_if(|_, _| true) {
+            self.results.push((payment.key, Err(WalletError::NeedsRestore)));
+        }
+    }
+
+    /// Ends the unsigned stored payments with `keys`, and frees those keys.
+    pub(super) fn refuse_payments(&mut self, keys: BTreeSet<IdempotencyKey>, error: &WalletError) {
+        self.state.remove_payments(|payment| keys.contains(&payment.key));
+        self.results.extend(keys.into_iter().map(|key| (key, Err(error.clone()))));
     }
 
     pub(super) fn finish_as_indeterminate(&mut self, payment_count: usize) {
-        let pop_payment = || self.state.pop_payment(Some(StoredStatus::Indeterminate));
-        for payment in std::iter::from_fn(pop_payment).take(payment_count) {
-            self.results.push((payment.key.clone(), Err(WalletError::Indeterminate(payment.key))));
+        self.end_payments(
+            payment_count,
+            Some(StoredStatus::Indeterminate),
+            WalletError::Indeterminate,
+        );
+    }
+
+    /// Ends the first `payment_count` stored payments. Without a `status`, their keys become free.
+    fn end_payments(
+        &mut self,
+        payment_count: usize,
+        status: Option<StoredStatus>,
+        build_error: impl Fn(IdempotencyKey) -> WalletError,
+    ) {
+        for payment in std::iter::from_fn(|| self.state.pop_payment(status)).take(payment_count) {
+            self.results.push((payment.key.clone(), Err(build_error(payment.key))));
         }
     }
 

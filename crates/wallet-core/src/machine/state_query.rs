@@ -49,6 +49,10 @@ pub(super) struct VerifiedAccountState {
     pub signed_sequence: Sequence,
     /// Validators whose locks cannot be hidden: they answered directly, or signed that they have none.
     pub disclosed_count: usize,
+    /// Validators that are at the slot and have no lock.
+    pub unlocked_count: usize,
+    /// Validators that have signed a read, at any sequence.
+    pub read_count: usize,
 }
 
 /// Keeps the validly signed states of distinct validators, and up to two validly signed transfers.
@@ -93,6 +97,9 @@ impl StateQuery {
                 && read.verify(network.get_committee(), &read_hash)
             {
                 sequences.push(account.next_sequence);
+                verified.read_count += 1;
+                verified.unlocked_count +=
+                    usize::from(SlotState::from(&status) == SlotState::Unlocked);
                 if account.next_sequence <= self.slot.sequence && status != SlotStatus::Applied {
                     verified.reply_count += 1;
                     if account.next_sequence == self.slot.sequence {
@@ -138,6 +145,8 @@ impl StateQuery {
             balances,
             signed_sequence: select_signed_sequence(network, sequences),
             disclosed_count: unlocked_count,
+            unlocked_count,
+            read_count: reads.len(),
         }
     }
 

@@ -1,19 +1,29 @@
 //! Slots that are provably used, and whose certificates the wallet lacks.
 //!
 //! Validators serve only a sender's last certificate, and only until they prune it. So the wallet asks
-//! the indexers too. If nobody has it, the slot closes with an unknown outcome, and no payment that it
-//! may hold is made again.
+//! the indexers too. No answer to that is signed, so none removes a stored payment: a signed one keeps
+//! its slot open until the user restores the wallet, and an unsigned one is blocked while the
+//! transfer is missing.
 
 use std::time::Duration;
 
 use quorumpay_driver::PendingReason;
 use quorumpay_protocol::{Amount, Certificate};
 
-use super::{Action, InFlight, Obstacle, WalletMachine};
-use crate::{MAX_FETCHED_CERTIFICATES, Store, WalletError};
+use super::{Action, InFlight, Obstacle, RestoreState, WalletMachine};
+use crate::{MAX_FETCHED_CERTIFICATES, Payment, RequestError, Store, WalletError};
 
 /// A gateway can falsely claim an unknown outcome, so each of a wallet's four routes gets an attempt.
 const MAX_FAILED_LOOKUPS: u32 = 4;
+
+/// The search for the certificate of the next slot, since that proved to be used.
+#[derive(Default)]
+pub(super) struct CertificateSearch {
+    /// With signed payments, consecutive submissions with an unknown outcome. Otherwise, failed lookups.
+    failure_count: u32,
+    /// Whether a lookup has failed.
+    pub has_failed: bool,
+}
 
 impl<S: Store> WalletMachine<S> {
     pub(super) fn is_next_slot_used(&self) -> bool {
@@ -32,46 +42,96 @@ impl<S: Store> WalletMachine<S> {
         Action::FetchCertificates(start..self.proven_sequence.0.min(start + max_count as u64))
     }
 
+    /// A route that does not report an unknown outcome may have the certificate.
+    pub(super) fn record_failed_submission(&mut self, is_outcome_unknown: bool) {
+        if self.is_next_slot_used() && self.count_signed_payments() > 0 {
+            let count = &mut self.search.failure_count;
+            *count = if is_outcome_unknown { count.saturating_add(1) } else { 0 };
+        }
+    }
+
     pub(super) fn handle_lookup(
         &mut self,
         now: Duration,
-        certificates: Vec<Certificate>,
+        result: Result<Vec<Certificate>, RequestError>,
     ) -> Result<(), Obstacle> {
         let start = self.state.header.next_sequence;
-        // An invalid certificate counts as a missing one.
-        let _ = certificates.into_iter().try_for_each(|each| self.handle_certificate(now, each));
-        if self.state.header.next_sequence > start {
+        let result = result.map_err(Obstacle::Request).and_then(|certificates| {
+            certificates.into_iter().try_for_each(|each| self.handle_certificate(now, each))
+        });
+        self.is_submission_due = true;
+        if self.state.header.next_sequence > start || !self.is_next_slot_used() {
             return Ok(());
         }
-        // With a pending transfer, its submissions count: an outage must not end the search.
-        self.failed_lookup_count += u32::from(self.state.get_pending().is_none());
-        if self.failed_lookup_count < MAX_FAILED_LOOKUPS {
-            return Err(Obstacle::Pending(PendingReason::OutcomeUnknown));
+        let has_signed = self.count_signed_payments() > 0;
+        let is_restoring = matches!(self.restore, RestoreState::Running(_));
+        self.search.has_failed = true;
+        self.search.failure_count = self.search.failure_count.saturating_add((!has_signed).into());
+        // Stored payments outlast an indexer's outage, and then need no action of the user.
+        let awaits_indexer = has_signed || (!is_restoring && !self.state.get_queue().is_empty());
+        if self.search.failure_count < MAX_FAILED_LOOKUPS || (result.is_err() && awaits_indexer) {
+            return result.and(Err(Obstacle::Pending(PendingReason::OutcomeUnknown)));
         }
-        self.skip_used_slots();
+        match has_signed && !is_restoring {
+            true => self.report_unknown_outcome(),
+            false => self.skip_used_slots(),
+        }
         Ok(())
+    }
+
+    /// Stops the wallet until its next restore or opening, and changes nothing in the store.
+    fn report_unknown_outcome(&mut self) {
+        (self.restore, self.search.failure_count, self.failure_count) =
+            (RestoreState::Needed, 0, 0);
+        for key in Vec::from_iter(self.iter_unresolved().map(|payment| payment.key.clone())) {
+            self.results.push((key.clone(), Err(WalletError::Indeterminate(key))));
+        }
+        self.refuse_provisional_payments();
+    }
+
+    /// Returns the queued payments that [`Self::report_unknown_outcome`] has reported.
+    pub(super) fn iter_unresolved(&self) -> impl Iterator<Item = &Payment> {
+        let is_reported = self.restore == RestoreState::Needed && self.is_next_slot_used();
+        self.iter_unfinished().take(if is_reported { self.count_signed_payments() } else { 0 })
     }
 
     /// Makes the slots before the proven sequence missing transfers, which a restore can import later.
     pub(super) fn skip_used_slots(&mut self) {
-        let signed_count = self.count_signed_payments();
+        let (signed_count, start) = (self.count_signed_payments(), self.state.header.next_sequence);
         self.state.record_unresolved(self.network.get_id(), signed_count);
         self.finish_as_indeterminate(signed_count);
         self.state.skip_to_sequence(self.proven_sequence);
         self.state.header.proven_balance = Amount::ZERO;
-        // This copy has not signed the others, so they are like new payments.
-        let missing_transfer_count = self.state.count_missing_transfers();
-        self.extend_durable_queue(usize::MAX);
-        while let Some(payment) = self.state.pop_payment(None) {
-            let keys = vec![payment.key.clone()];
-            self.results.push((
-                payment.key,
-                Err(WalletError::PossibleRepeat { keys, missing_transfer_count }),
-            ));
-        }
-        if !self.is_following_devices() {
+        let may_be_own = signed_count > 0 && self.proven_sequence == start + 1;
+        if !self.is_following_devices() && !may_be_own {
             self.mark_outdated();
         }
-        (self.failed_lookup_count, self.failure_count, self.obstacle) = (0, 0, None);
+        if self.state.restrictions.blocked_count == 0 {
+            self.state.restrictions.blocking_sequence = start;
+        }
+        self.state.restrictions.blocked_count = self.state.get_queue().len();
+        self.unblock_payments();
+        let missing_transfer_count = self.state.count_missing_transfers();
+        let keys = self.provisional.iter_payments().map(|payment| payment.key.clone());
+        for key in Vec::from_iter(keys.filter(|key| !self.confirmed_keys.contains(key))) {
+            self.provisional.remove_payment(&key);
+            let error =
+                WalletError::PossibleRepeat { keys: vec![key.clone()], missing_transfer_count };
+            self.results.push((key, Err(error)));
+        }
+        (self.search, self.failure_count, self.obstacle) = Default::default();
+        self.needs_state_query = true;
+    }
+
+    /// Unblocks the queue if no missing transfer can have made its payments, or all are confirmed.
+    pub(super) fn unblock_payments(&mut self) {
+        let restrictions = self.state.restrictions;
+        let mut blocked = self.state.get_queue().iter().take(restrictions.blocked_count);
+        let last_missing = self.state.get_missing_sequences().last();
+        if last_missing.is_none_or(|range| range.end <= restrictions.blocking_sequence.0)
+            || blocked.all(|payment| self.confirmed_keys.contains(&payment.key))
+        {
+            self.state.restrictions.blocked_count = 0;
+        }
     }
 }

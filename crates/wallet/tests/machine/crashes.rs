@@ -94,7 +94,7 @@ fn corruption_is_reported_or_harmless() {
     assert!(error_count > 0);
 }
 
-/// After a crash, redb's header selects one of two commits, and the older one lacks the payment.
+/// After a crash, redb's header selects one of two commits by a bit that has no checksum.
 #[test]
 fn corrupt_header_after_a_crash_repeats_no_payment() {
     const HEADER_BITS: u64 = 320 * 8;
@@ -111,7 +111,11 @@ fn corrupt_header_after_a_crash_repeats_no_payment() {
         flip_bits(&disk, bit / 8, 1 << (bit % 8));
         let open_machine = || model.open_machine(FileStore::open(&disk)?);
         if let Ok(mut machine) = open_machine() {
-            machine.enqueue(&payments).unwrap();
+            assert_eq!(
+                machine.enqueue(&payments).unwrap(),
+                [PaymentStatus::Unfinished],
+                "bit {bit}"
+            );
             model.run_machine(&mut machine);
         }
         assert_eq!(model.get_paid_memos(), ["a"], "bit {bit}");

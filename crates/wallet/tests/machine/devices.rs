@@ -1,5 +1,7 @@
 //! Several devices with one key.
 
+use std::time::Duration;
+
 use quorumpay_wallet::*;
 
 use crate::model::*;
@@ -81,9 +83,10 @@ fn backup_of_a_device_repeats_nothing() {
         for backup in [before_setup, after_setup] {
             let mut copy = model.open_machine(backup).unwrap();
             copy.set_device(0).unwrap();
+            copy.enqueue_with_deadline(&build_payment("a", 1), Duration::MAX).unwrap();
             assert!(matches!(
-                pay_key(&mut model, &mut copy, "a"),
-                Err(WalletError::Indeterminate(_) | WalletError::PossibleRepeat { .. })
+                model.run_machine(&mut copy)[..],
+                [(_, Err(WalletError::NeedsRestore | WalletError::PossibleRepeat { .. }))]
             ));
             assert!(
                 copy.enqueue(&[Payment { key: "again".parse().unwrap(), ..build_payment("a", 1) }])
@@ -92,4 +95,129 @@ fn backup_of_a_device_repeats_nothing() {
         }
         assert_eq!(model.get_paid_memos(), ["a", "b"]);
     }
+}
+
+/// Returns the store of device 0 with the unsigned payment "a", after device `number` has paid "b"
+/// and the validators have pruned that certificate.
+fn queue_behind_pruned_transfer(number: u8) -> (Model, MemoryStore) {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut first = open_device(&mut model, store.clone(), 0);
+    first.enqueue(&[build_payment("a", 1)]).unwrap();
+    first.commit_changes().unwrap();
+    let mut second = open_device(&mut model, create_store(KeyOrigin::Generated), number);
+    pay_key(&mut model, &mut second, "b").unwrap();
+    model.is_pruned = true;
+    (model, store)
+}
+
+#[test]
+fn stored_payment_is_made_after_an_indexer_outage() {
+    let (mut model, store) = queue_behind_pruned_transfer(1);
+    model.is_indexer_down = true;
+    let mut machine = open_device(&mut model, store, 0);
+    assert!(machine.get_progress().obstacle.is_some());
+    model.is_indexer_down = false;
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["b", "a"]);
+}
+
+#[test]
+fn stored_payment_is_blocked_across_restarts_while_a_transfer_is_missing() {
+    let remedies: [fn(&Model, &mut Machine); 3] = [
+        |model, machine| machine.import_certificate(&model.certified[&0]).unwrap(),
+        |_, machine| machine.accept_missing_history(),
+        |_, machine| machine.confirm_repeats(["a".parse().unwrap()]),
+    ];
+    for apply_remedy in remedies {
+        let (mut model, store) = queue_behind_pruned_transfer(1);
+        model.has_indexer = false;
+        open_device(&mut model, store.clone(), 0);
+        let mut machine = open_device(&mut model, store, 0);
+        let Progress { unfinished_count, obstacle, .. } = machine.get_progress();
+        assert_eq!((unfinished_count, obstacle.is_some()), (1, true));
+        assert_eq!(machine.get_next_timeout(), None);
+        apply_remedy(&model, &mut machine);
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["b", "a"]);
+    }
+}
+
+#[test]
+fn blocked_payment_is_not_made_if_the_missing_transfer_is_that_of_a_newer_copy() {
+    let (mut model, store) = queue_behind_pruned_transfer(0);
+    model.has_indexer = false;
+    let mut machine = open_device(&mut model, store, 0);
+    machine.import_certificate(&model.certified[&0]).unwrap();
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]));
+    assert_eq!(model.get_paid_memos(), ["b"]);
+}
+
+#[test]
+fn indeterminate_key_is_free_once_its_slot_proves_to_be_that_of_another_device() {
+    let (mut model, [mut first, mut second]) = create_devices();
+    model.sign_payments(&mut first, &[build_payment("a", 1)]);
+    pay_key(&mut model, &mut second, "b").unwrap();
+    model.sent.clear();
+    (model.is_pruned, model.has_indexer) = (true, false);
+    first.request_restore(RestorePolicy::AllValidators);
+    assert!(matches!(pay_key(&mut model, &mut first, "a"), Err(WalletError::Indeterminate(_))));
+    for _ in 0..2 {
+        first.import_certificate(&model.certified[&0]).unwrap();
+        first.enqueue(&[build_payment("a", 1)]).unwrap();
+        model.run_machine(&mut first);
+        assert_eq!(model.get_paid_memos(), ["b", "a"]);
+    }
+}
+
+/// The model asserts that no slot gets two transfers.
+#[test]
+fn unsent_transfer_stays_unsent_once_another_device_has_a_lock() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut first = open_device(&mut model, store.clone(), 0);
+    model.sign_payments(&mut first, &[build_payment("a", 1)]);
+    let mut second = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+    let signed = model.sign_payments(&mut second, &[build_payment("b", 1)]);
+    model.reachable = 0..3;
+    model.submit_transfer(signed);
+    model.reachable = 3..VALIDATOR_COUNT;
+    let mut first = open_device(&mut model, store, 0);
+    model.set_down_count(0);
+    model.run_machine(&mut first);
+    assert_eq!(model.get_paid_memos(), ["b", "a"]);
+}
+
+#[test]
+fn balance_is_fresh_after_a_query_that_finds_the_lock_of_another_device() {
+    let (mut model, [mut first, mut second]) = create_devices();
+    model.credit_wallet(500);
+    let signed = model.sign_payments(&mut second, &[build_payment("b", 1)]);
+    model.reachable = 0..1;
+    model.submit_transfer(signed);
+    model.set_down_count(0);
+    first.request_state_query();
+    while !first.get_progress().is_state_queried {
+        model.run_actions(&mut first, 1).unwrap();
+    }
+    assert_eq!(first.get_progress().proven_balance.0, 599);
+}
+
+#[test]
+#[should_panic(expected = "known issue: simultaneous devices lock the account")]
+fn known_issue_simultaneous_devices_lock_the_account() {
+    let (mut model, mut devices) = create_devices();
+    let transfers =
+        devices.each_mut().map(|device| model.sign_payments(device, &[build_payment("a", 1)]));
+    for (signed, reachable) in transfers.into_iter().zip([0..3, 3..VALIDATOR_COUNT]) {
+        model.reachable = reachable;
+        model.submit_transfer(signed);
+        model.sent.clear();
+    }
+    model.set_down_count(0);
+    for device in &mut devices {
+        model.run_machine(device);
+        model.sent.clear();
+    }
+    let memos = model.get_paid_memos();
+    assert_eq!(memos, ["a", "a"], "known issue: simultaneous devices lock the account");
 }

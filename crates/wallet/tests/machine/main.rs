@@ -11,3 +11,4 @@ mod payments;
 mod pruning;
 mod restore;
 mod signer;
+mod upgrade;

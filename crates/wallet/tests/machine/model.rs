@@ -33,6 +33,7 @@ pub struct Model {
     /// Whether the validators have pruned every certificate.
     pub is_pruned: bool,
     pub has_indexer: bool,
+    pub is_indexer_down: bool,
     pub now: Duration,
     /// Gives each machine its own seed.
     open_count: Cell<u8>,
@@ -68,6 +69,7 @@ impl Model {
             distributes_certificates: true,
             is_pruned: false,
             has_indexer: true,
+            is_indexer_down: false,
             now: Duration::ZERO,
             open_count: Cell::new(0),
         }
@@ -150,6 +152,9 @@ impl Model {
         match action {
             Action::Sign(id) => {
                 ActionResult::Sign(Ok(TestNetwork::derive_account_key(0).sign(&id.0)))
+            }
+            Action::FetchCertificates(_) if self.is_indexer_down => {
+                ActionResult::Failed(RequestError::new("unreachable", "the indexer is down"))
             }
             Action::FetchCertificates(sequences) => {
                 let stored = self.certified.range(sequences).filter(|_| self.has_indexer);

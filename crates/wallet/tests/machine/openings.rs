@@ -19,7 +19,7 @@ use crate::model::*;
 
 const FEE_ACCOUNT: usize = 2;
 
-fn open_wallet(balance: u64) -> (Model, MemoryStore, WalletMachine<MemoryStore>) {
+pub fn open_wallet(balance: u64) -> (Model, MemoryStore, WalletMachine<MemoryStore>) {
     let test =
         TestNetwork::new(VALIDATOR_COUNT, &[balance, 1]).with_opening_fee(Amount(10), FEE_ACCOUNT);
     let model = Model::from_cluster(Cluster::start_with_settings(test, |_, settings| {
@@ -30,7 +30,7 @@ fn open_wallet(balance: u64) -> (Model, MemoryStore, WalletMachine<MemoryStore>)
     (model, store, machine)
 }
 
-fn build_payment_to(recipient: usize, key: &str, units: u64) -> Payment {
+pub fn build_payment_to(recipient: usize, key: &str, units: u64) -> Payment {
     let mut payment = build_payment(key, units);
     payment.output.recipient = TestNetwork::derive_address(recipient);
     payment

@@ -294,3 +294,12 @@ fn invalid_and_small_order_recipients_are_refused() {
     }
     assert_eq!(machine.get_progress().unfinished_count, 0);
 }
+
+#[test]
+fn unanswered_payment_does_not_bind_the_wallet_to_a_network() {
+    let (mut model, store, mut machine) = open_wallet(100);
+    model.set_down_count(VALIDATOR_COUNT);
+    machine.enqueue_with_deadline(&build_payment("a", 1), std::time::Duration::MAX).unwrap();
+    model.run_machine(&mut machine);
+    assert!(Model::new(1).open_machine(store).is_ok());
+}

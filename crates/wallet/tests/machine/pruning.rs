@@ -30,10 +30,9 @@ fn indexer_supplies_the_receipt() {
 fn without_an_indexer_the_payment_is_never_repeated_and_resolves_later() {
     let (mut model, mut machine) = prune_pending_transfer();
     model.has_indexer = false;
-    assert!(matches!(
-        model.run_machine(&mut machine)[..],
-        [(_, Err(WalletError::Indeterminate(_))), (_, Err(WalletError::PossibleRepeat { .. }))]
-    ));
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_)))]));
+    assert_eq!(machine.list_unfinished().len(), 2);
     machine.request_restore(RestorePolicy::AllValidators);
     model.run_machine(&mut machine);
     let Progress { next_sequence, proven_balance, missing_transfer_count, .. } =
@@ -44,10 +43,11 @@ fn without_an_indexer_the_payment_is_never_repeated_and_resolves_later() {
     );
     let payments = [build_payment("signed", 60), build_payment("queued", 1)];
     assert_eq!(machine.enqueue(&payments[..1]).unwrap(), [PaymentStatus::Indeterminate]);
+    assert_eq!(model.get_paid_memos(), ["signed"]);
 
     machine.import_certificate(&model.certified[&0]).unwrap();
     let statuses = machine.enqueue(&payments).unwrap();
-    assert!(matches!(statuses[..], [PaymentStatus::Final(_), PaymentStatus::Absent]));
+    assert!(matches!(statuses[..], [PaymentStatus::Final(_), PaymentStatus::Unfinished]));
     model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["signed", "queued"]);
 }
@@ -87,4 +87,49 @@ fn gateway_indexer_and_f_validators_cannot_close_a_slot() {
         machine.handle_result(model.now, result);
     }
     assert!(matches!(model.run_machine(&mut machine)[..], [(_, Ok(_))]));
+}
+
+#[test]
+fn indexer_outage_ends_no_payment_even_in_a_restore() {
+    let (mut model, mut machine) = prune_pending_transfer();
+    model.is_indexer_down = true;
+    assert!(model.run_machine(&mut machine).is_empty());
+    machine.request_restore(RestorePolicy::AllValidators);
+    assert!(model.run_machine(&mut machine).is_empty());
+    model.is_indexer_down = false;
+    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Ok(_)), (_, Ok(_))]));
+}
+
+#[test]
+fn accepting_missing_history_ends_the_wait_for_an_indexer() {
+    let (mut model, mut machine) = prune_pending_transfer();
+    model.is_indexer_down = true;
+    model.run_machine(&mut machine);
+    machine.accept_missing_history();
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Err(WalletError::Indeterminate(_))), (_, Ok(_))]));
+    assert_eq!(model.get_paid_memos(), ["signed", "queued"]);
+}
+
+#[test]
+fn unknown_outcome_on_one_route_and_silence_on_another_end_no_payment() {
+    let (mut model, mut machine) = prune_pending_transfer();
+    (model.is_pruned, model.has_indexer) = (false, false);
+    let mut reasons =
+        [PendingReason::OutcomeUnknown, PendingReason::Unreachable].into_iter().cycle();
+    for _ in 0..40 {
+        model.now = model.now.max(machine.get_next_timeout().unwrap());
+        let Effects { action, results } = machine.poll(model.now).unwrap();
+        assert!(results.is_empty());
+        let mut result = match action.unwrap() {
+            Action::Submit(_) => ActionResult::Submit(Outcome::Pending(reasons.next().unwrap())),
+            action => model.perform_action(action),
+        };
+        // A state query through a gateway returns no certificate.
+        if let ActionResult::QueryState(replies) = &mut result {
+            replies.values_mut().for_each(|reply| reply.certificate = None);
+        }
+        machine.handle_result(model.now, result);
+    }
+    assert!(matches!(model.run_machine(&mut machine)[..], [(_, Ok(_)), (_, Ok(_))]));
 }

@@ -1,5 +1,7 @@
 //! Outdated copies of a wallet, and wallets that have only the key.
 
+use std::time::Duration;
+
 use quorumpay_protocol::{Sequence, message::SlotStatus, testing::TestNetwork};
 use quorumpay_testkit::byzantine::ReadMutation::*;
 use quorumpay_wallet::*;
@@ -153,4 +155,71 @@ fn restored_backup_repeats_no_payment_without_confirmation() {
     copy.confirm_repeats([payments[1].key.clone()]);
     pay_each(&mut model, &mut copy, &["b", "new"]);
     assert_eq!(model.get_paid_memos(), ["a", "b", "c", "last", "pending", "b", "new"]);
+}
+
+#[test]
+fn backup_needs_every_validator_or_a_confirmation() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let backup = store.copy_contents();
+    leave_pending_transfer(&mut model, store, "a");
+    let mut machine = model.open_machine(backup.clone()).unwrap();
+    machine.enqueue(&[build_payment("b", 1)]).unwrap();
+    model.set_down_count(1);
+    machine.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut machine);
+    assert_eq!(machine.get_progress().restore, RestoreState::Unconfirmed { reply_count: 6 });
+
+    let mut machine = model.open_machine(backup).unwrap();
+    assert!(matches!(machine.enqueue(&[build_payment("c", 1)]), Err(WalletError::NeedsRestore)));
+    model.run_machine(&mut machine);
+    model.set_down_count(0);
+    machine.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut machine);
+    pay_each(&mut model, &mut machine, &["c"]);
+    assert_eq!(model.get_paid_memos(), ["a", "c"]);
+}
+
+#[test]
+fn restore_is_not_decided_by_a_state_query_that_preceded_it() {
+    let mut model = Model::new(100);
+    let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    model.set_down_count(1);
+    let result = model.perform_action(machine.poll(model.now).unwrap().action.unwrap());
+    machine.request_restore(RestorePolicy::AllValidators);
+    machine.handle_result(model.now, result);
+    model.set_down_count(0);
+    model.run_machine(&mut machine);
+    assert_eq!(machine.get_progress().restore, RestoreState::NotNeeded);
+}
+
+#[test]
+fn new_payments_of_an_outdated_copy_succeed_after_its_restore() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    let mut copy = model.open_machine(store.copy_contents()).unwrap();
+    let mut original = model.open_machine(store).unwrap();
+    pay_each(&mut model, &mut original, &["a"]);
+    copy.enqueue(&[build_payment("b", 1)]).unwrap();
+    copy.enqueue_with_deadline(&build_payment("c", 1), Duration::MAX).unwrap();
+    assert!(matches!(
+        model.run_machine(&mut copy)[..],
+        [(_, Err(WalletError::NeedsRestore)), (_, Err(WalletError::NeedsRestore))]
+    ));
+    copy.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut copy);
+    pay_each(&mut model, &mut copy, &["b", "c"]);
+    assert_eq!(model.get_paid_memos(), ["a", "b", "c"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a quorum can miss a pending transfer")]
+fn known_issue_quorum_misses_the_pending_transfer_of_another_copy() {
+    let mut model = Model::new(100);
+    leave_pending_transfer(&mut model, create_store(KeyOrigin::Generated), "a");
+    let mut machine = model.open_machine(create_store(KeyOrigin::Imported)).unwrap();
+    model.set_down_count(1);
+    machine.request_restore(RestorePolicy::Quorum);
+    model.run_machine(&mut machine);
+    let signed = model.sign_payments(&mut machine, &[build_payment("b", 1)]);
+    let sequence = signed.transfer.get_slot().sequence;
+    assert_eq!(sequence, Sequence(1), "known issue: a quorum can miss a pending transfer");
 }

@@ -1,19 +1,24 @@
 //! A key outside the wallet.
 
+use std::time::Duration;
+
 use quorumpay_protocol::testing::TestNetwork;
 use quorumpay_wallet::*;
 
 use crate::model::*;
 
+fn open_wallet() -> (Model, WalletMachine<MemoryStore>) {
+    let (mut model, key) = (Model::new(100), AccountKey::External(TestNetwork::derive_address(0)));
+    let (network, store) = (model.cluster.test.network.clone(), create_store(KeyOrigin::Generated));
+    let mut machine = WalletMachine::open(network, key, store, [0; 32]).unwrap();
+    model.run_machine(&mut machine);
+    (model, machine)
+}
+
 #[test]
 fn signer_error_or_invalid_signature_fails_that_payment_alone() {
     for signature in [Err("timeout".into()), Ok([1; 64])] {
-        let (mut model, key) =
-            (Model::new(100), AccountKey::External(TestNetwork::derive_address(0)));
-        let (network, store) =
-            (model.cluster.test.network.clone(), create_store(KeyOrigin::Generated));
-        let mut machine = WalletMachine::open(network, key, store, [0; 32]).unwrap();
-        model.run_machine(&mut machine);
+        let (mut model, mut machine) = open_wallet();
         let [first, second] = ["a", "b"].map(|key| [build_payment(key, 1)]);
         machine.enqueue(&first).unwrap();
         assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Sign(_))));
@@ -27,4 +32,20 @@ fn signer_error_or_invalid_signature_fails_that_payment_alone() {
         model.run_machine(&mut machine);
         assert_eq!(model.get_paid_memos(), ["b", "a"]);
     }
+}
+
+#[test]
+fn signer_timeout_ends_only_payments_with_a_deadline() {
+    let (mut model, mut machine) = open_wallet();
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    for key in ["b", "c"] {
+        machine.enqueue_with_deadline(&build_payment(key, 1), Duration::MAX).unwrap();
+    }
+    assert!(matches!(machine.poll(model.now).unwrap().action, Some(Action::Sign(_))));
+    machine.enqueue(&[build_payment("c", 1)]).unwrap();
+    model.now += SIGNER_TIMEOUT;
+    machine.handle_result(model.now, ActionResult::Sign(Err("no signature".into())));
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[0], (_, Err(WalletError::SignerFailed(_)))));
+    assert_eq!(model.get_paid_memos(), ["a", "c"]);
 }

@@ -12,6 +12,7 @@ mod restore;
 mod resume;
 mod session;
 mod sign_query;
+mod unreported;
 
 use crate::{console::Console, error::CommandResult};
 

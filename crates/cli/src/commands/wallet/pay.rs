@@ -4,13 +4,16 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use quorumpay_protocol::{Amount, CertificateFile, Memo, Output};
-use quorumpay_wallet::{IdempotencyKey, Payment, PaymentStatus, Receipt, WalletError};
+use quorumpay_wallet::{
+    FileStore, IdempotencyKey, Payment, PaymentStatus, Receipt, WalletError, WalletMachine,
+};
 use serde::Serialize;
 
 use super::{
     repeats::confirm_repeats,
-    resume::{PaymentView, complete_payments, describe_resumed_payments},
+    resume::{PaymentView, complete_payments, describe_resumed_payments, list_printed_keys},
     session::{Session, SessionArguments},
+    unreported::mark_reported,
 };
 use crate::{
     commands::certificate::write_certificate_file,
@@ -67,10 +70,10 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     arguments.certificate.as_deref().map(check_output_path).transpose()?;
     let mut machine = session.open_machine()?;
 
-    // Without a key, a command that equals an interrupted one is its retry, not a second payment.
-    let interrupted = machine.iter_unfinished().find(|payment| payment.output == output);
-    let key = arguments.idempotency_key.or_else(|| interrupted.map(|payment| payment.key.clone()));
-    let payment = Payment { key: key.unwrap_or_else(IdempotencyKey::generate), output };
+    let payment = match arguments.idempotency_key {
+        Some(key) => Payment { key, output },
+        None => select_payment(&mut machine, output, arguments.allow_repeat)?,
+    };
     let payments = std::slice::from_ref(&payment);
     let statuses = machine.read_statuses(payments)?;
     let is_repeat = statuses != [PaymentStatus::Absent];
@@ -80,7 +83,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     confirm_repeats(&mut machine, payments, &statuses, arguments.allow_repeat)?;
     let others = machine.iter_unfinished().filter(|other| other.key != payment.key);
     let others: Vec<Payment> = others.cloned().collect();
-    let (resumed, receipt) = session.run_wallet(machine, async |wallet| {
+    session.run_wallet(machine, async |wallet| {
         let results = match complete_payments(&session, wallet, &others).await {
             // Exit code 6 would say that the wallet holds this payment too.
             Err(error) if error.get_kind() == ErrorKind::Unfinished && !is_repeat => {
@@ -106,8 +109,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             result => result,
         };
         session.deliver_certificates(wallet, console).await;
-        Ok((resumed, result?))
-    })?;
+        let receipt = result?;
 
     if is_repeat {
         console.print_notice("an earlier command requested this payment; it was made only once");
@@ -119,7 +121,33 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     }
     let payment = PaymentView::new(&session.network, &payment, &Ok(receipt));
     let report = Report { payment, is_repeat, resumed };
-    Ok(console.print_result(&report, &report.payment)?)
+    console.print_result(&report, &report.payment)?;
+    let mut keys = list_printed_keys(&report.resumed, console);
+    keys.extend(list_printed_keys(&[report.payment], console));
+    mark_reported(wallet, keys, console).await;
+    Ok(())
+    })
+}
+
+/// Returns the payment that a command without a key retries, or a new one.
+fn select_payment(
+    machine: &mut WalletMachine<FileStore>,
+    output: Output,
+    is_repeat_allowed: bool,
+) -> CommandResult<Payment> {
+    let earlier = (machine.read_unreported()?.iter().chain(machine.iter_unfinished()))
+        .find(|payment| payment.output == output)
+        .cloned();
+    if let Some(earlier) = earlier {
+        let statuses = machine.read_statuses(std::slice::from_ref(&earlier))?;
+        if !is_repeat_allowed || statuses != [PaymentStatus::Indeterminate] {
+            return Ok(earlier);
+        }
+        machine.mark_reported(&[earlier.key]);
+    }
+    let payment = Payment { key: IdempotencyKey::generate(), output };
+    machine.mark_unreported(vec![payment.key.clone()]);
+    Ok(payment)
 }
 
 /// Returns the whole certificate, which the payee can hand to validators, unless it would disclose

@@ -21,7 +21,16 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let session = Session::open(&arguments.session)?;
     let transfer_id = file.verify(&session.network).map_err(WalletError::from)?;
     session.run_wallet(session.open_machine()?, async |wallet| {
-        Ok(session.wait_for(wallet, wallet.receive_certificate(file)).await??)
+        let receive_file =
+            async || session.wait_for(wallet, wallet.receive_certificate(file.clone())).await;
+        match receive_file().await? {
+            Err(error @ WalletError::TooManyCertificates) => {
+                // After a timeout, only this error says that the new certificate is not stored.
+                session.wait_for(wallet, wallet.deliver_certificates()).await.or(Err(error))??;
+                Ok(receive_file().await??)
+            }
+            result => Ok(result?),
+        }
     })?;
     let text = format!("a quorum of validators has acknowledged transfer {transfer_id}");
     Ok(console.print_result(&json!({ "transfer_id": transfer_id }), text)?)

@@ -19,16 +19,16 @@ pub fn confirm_repeats(
     statuses: &[PaymentStatus],
     is_allowed: bool,
 ) -> CommandResult {
+    if is_allowed {
+        // A device can find a missing transfer after this check.
+        machine.confirm_repeats(payments.iter().map(|payment| payment.key.clone()));
+    }
     let new_payments = (payments.iter().zip(statuses))
         .filter_map(|(payment, status)| (*status == PaymentStatus::Absent).then_some(payment));
     let Err(error) = machine.check_repeats(new_payments) else { return Ok(()) };
     let WalletError::PossibleRepeat { keys, missing_transfer_count } = &error else {
         return Err(error.into());
     };
-    if is_allowed {
-        machine.confirm_repeats(keys.iter().cloned());
-        return Ok(());
-    }
     let mut message = error.to_string();
     if *missing_transfer_count > 0 {
         message += "\nRun `quorumpay wallet restore` again, with --indexer or --accept-missing-history if necessary.";

@@ -1,9 +1,15 @@
 //! `quorumpay wallet restore`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fmt::Display,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-use quorumpay_protocol::Address;
-use quorumpay_wallet::{KeyFile, KeyOrigin, RestorePolicy, WalletDirectory, WalletError};
+use quorumpay_protocol::{Address, Network};
+use quorumpay_wallet::{
+    KeyFile, KeyOrigin, Obstacle, RestorePolicy, Wallet, WalletDirectory, WalletError,
+};
 use serde_json::json;
 
 use super::{
@@ -44,12 +50,43 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     if let Some(key_file) = &arguments.key_file {
         import_key(key_file, &arguments)?;
     }
-    let session = Session::open(&arguments.session)?;
+    let mut session = Session::open(&arguments.session)?;
+    if let Some(url) = &arguments.indexer {
+        let mut file = session.network.get_file().clone();
+        file.indexers = vec![url.clone()];
+        session.network = Arc::new(Network::new(file)?);
+    }
     let mut machine = session.open_machine()?;
     arguments.device.map(|number| machine.set_device(number)).transpose()?;
     let progress = session.run_wallet(machine, async |wallet| {
-        let restore =
-            async |policy| session.wait_for(wallet, wallet.restore_sequence(policy)).await;
+        let import_history = async || match wallet
+            .import_history(&session.network.get_file().indexers)
+            .await
+        {
+            Err(error @ WalletError::HistoryUnavailable(_)) if arguments.accept_missing_history => {
+                accept_missing_history(wallet, error, console).await
+            }
+            Err(error @ WalletError::HistoryUnavailable(_)) => {
+                console.print_notice(format_args!(
+                    "warning: {error}. Until a restore imports them or has \
+                         --accept-missing-history, every payment needs --allow-repeat"
+                ));
+                Ok(())
+            }
+            result => result,
+        };
+        let restore = async |policy| loop {
+            let result = session.wait_for(wallet, wallet.restore_sequence(policy)).await;
+            match wallet.get_progress()?.obstacle {
+                Some(cause @ Obstacle::MissingCertificate { .. })
+                    if result.is_err() && arguments.accept_missing_history =>
+                {
+                    import_history().await?;
+                    accept_missing_history(wallet, cause, console).await?;
+                }
+                _ => return result,
+            }
+        };
         match restore(RestorePolicy::AllValidators).await? {
             Err(risk @ WalletError::RestoreUnconfirmed { .. }) => {
                 console.print_notice(format_args!("warning: {risk}"));
@@ -61,20 +98,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             result => result?,
         };
         session.deliver_certificates(wallet, console).await;
-        let urls = arguments.indexer.as_ref().map(std::slice::from_ref);
-        match wallet.import_history(urls.unwrap_or(&session.network.get_file().indexers)).await {
-            Err(error @ WalletError::HistoryUnavailable(_)) if arguments.accept_missing_history => {
-                console.print_notice(format_args!(
-                    "warning: {error}. The wallet may repeat their payments"
-                ));
-                wallet.accept_missing_history().await?;
-            }
-            Err(error @ WalletError::HistoryUnavailable(_)) => console.print_notice(format_args!(
-                "warning: {error}. Until a restore imports them or has --accept-missing-history, \
-                 every new payment needs --allow-repeat"
-            )),
-            result => result?,
-        }
+        import_history().await?;
         Ok(wallet.get_progress()?)
     })?;
     let address = session.network.format_address(&session.directory.get_address());
@@ -87,6 +111,16 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     });
     let text = format!("restored {address}: next sequence {next_sequence}, balance {balance}");
     Ok(console.print_result(&document, text)?)
+}
+
+async fn accept_missing_history(
+    wallet: &Wallet,
+    cause: impl Display,
+    console: Console,
+) -> Result<(), WalletError> {
+    console
+        .print_notice(format_args!("warning: {cause}. The wallet may repeat the missing payments"));
+    wallet.accept_missing_history().await
 }
 
 /// Creates the wallet, unless an earlier attempt has created it from the same key.

@@ -3,11 +3,16 @@
 use std::fmt;
 
 use quorumpay_protocol::{Amount, Network, Sequence, TransferId};
-use quorumpay_wallet::{IdempotencyKey, Payment, Receipt, RestoreState, Wallet, WalletError};
+use quorumpay_wallet::{
+    IdempotencyKey, Payment, PaymentStatus, Receipt, RestoreState, Wallet, WalletError,
+};
 use serde::Serialize;
 use serde_json::json;
 
-use super::session::{Session, SessionArguments};
+use super::{
+    session::{Session, SessionArguments},
+    unreported::mark_reported,
+};
 use crate::{console::Console, error::CommandResult, text::OutputView};
 
 /// An interrupted payroll leaves many payments; its own results file lists them all.
@@ -108,34 +113,49 @@ pub fn describe_resumed_payments(
     (views, text)
 }
 
+/// Returns the keys of the payments that the output of `views` shows as final.
+pub fn list_printed_keys(views: &[PaymentView], console: Console) -> Vec<IdempotencyKey> {
+    let printed =
+        views.iter().take(if console.is_json { views.len() } else { MAX_LISTED_PAYMENTS });
+    let finals = printed.filter(|view| matches!(view.status, Status::Final { .. }));
+    finals.map(|view| view.idempotency_key.clone()).collect()
+}
+
 pub fn run(arguments: SessionArguments, console: Console) -> CommandResult {
     let session = Session::open(&arguments)?;
-    let machine = session.open_machine()?;
+    let mut machine = session.open_machine()?;
     if machine.get_progress().restore != RestoreState::NotNeeded {
         return Err(WalletError::NeedsRestore.into());
     }
-    let payments: Vec<Payment> = machine.iter_unfinished().cloned().collect();
+    let unreported = machine.read_unreported()?;
+    let finals = (unreported.iter().zip(machine.read_statuses(&unreported)?)).filter_map(
+        |(payment, status)| matches!(status, PaymentStatus::Final(_)).then_some(payment),
+    );
+    let payments: Vec<Payment> = finals.chain(machine.iter_unfinished()).cloned().collect();
     let last_certificate = machine.read_last_certificate()?;
-    let (results, progress) = session.run_wallet(machine, async |wallet| {
+    session.run_wallet(machine, async |wallet| {
         let results = complete_payments(&session, wallet, &payments).await?;
         session.deliver_certificates(wallet, console).await;
-        Ok((results, wallet.get_progress()?))
-    })?;
+        let progress = wallet.get_progress()?;
 
-    let (views, mut text) = describe_resumed_payments(&session.network, &payments, &results);
-    if let Some(error) = results.into_iter().find_map(Result::err) {
-        console.print_notice(text);
-        return Err(error.into());
-    }
-    if payments.is_empty() {
-        // A command that was killed just before it printed its result has left no other trace.
-        text = "no payment is unfinished".into();
-        if let Some(last) =
-            last_certificate.as_ref().and_then(|last| last.transfer.split_opening_fee().0.last())
-        {
-            text += &format!("; the last final one is {}", OutputView::new(&session.network, last));
+        let (views, mut text) = describe_resumed_payments(&session.network, &payments, &results);
+        if let Some(error) = results.into_iter().find_map(Result::err) {
+            console.print_notice(text);
+            return Err(error.into());
         }
-    }
-    let document = json!({ "resumed": views, "next_sequence": progress.next_sequence });
-    Ok(console.print_result(&document, text)?)
+        if payments.is_empty() {
+            text = "no payment is unfinished".into();
+            if let Some(last) = last_certificate
+                .as_ref()
+                .and_then(|last| last.transfer.split_opening_fee().0.last())
+            {
+                text +=
+                    &format!("; the last final one is {}", OutputView::new(&session.network, last));
+            }
+        }
+        let document = json!({ "resumed": views, "next_sequence": progress.next_sequence });
+        console.print_result(&document, text)?;
+        mark_reported(wallet, list_printed_keys(&views, console), console).await;
+        Ok(())
+    })
 }

@@ -7,6 +7,7 @@ use quorumpay_protocol::{AccountState, Network};
 use quorumpay_wallet::{FileStore, RouteRotation, Wallet, WalletDirectory, WalletMachine};
 use tokio::runtime::Runtime;
 
+use super::unreported::mark_generated_keys;
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
@@ -66,7 +67,10 @@ impl Session {
     /// Locks and opens the wallet. It sends nothing until [`Self::run_wallet`].
     pub fn open_machine(&self) -> CommandResult<WalletMachine<FileStore>> {
         let passphrase = read_passphrase(&self.directory.read_key_file()?)?;
-        Ok(self.directory.open_machine(self.network.clone(), passphrase.as_deref())?)
+        let mut machine =
+            self.directory.open_machine(self.network.clone(), passphrase.as_deref())?;
+        mark_generated_keys(&mut machine);
+        Ok(machine)
     }
 
     /// Runs `machine` for the duration of `operation`, and closes it.
@@ -99,6 +103,12 @@ impl Session {
         let cause = cause.unwrap_or_else(|| "the network has not answered".into());
         Err(match progress.unfinished_count {
             0 => self.report_unavailable(cause),
+            count if progress.restore.is_stopped() => CommandError::new(
+                ErrorKind::NeedsRestore,
+                format_args!(
+                    "the wallet keeps {count} unfinished payment(s) until `quorumpay wallet restore`"
+                ),
+            ),
             count => CommandError::new(
                 ErrorKind::Unfinished,
                 format_args!(

@@ -20,9 +20,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use keys::StoredRun;
 use openings::quote_opening_fees;
 use quorumpay_protocol::Amount;
-use quorumpay_wallet::{
-    FileStore, Payment, Progress, RestoreState, Wallet, WalletError, WalletMachine,
-};
+use quorumpay_wallet::{FileStore, Payment, RestoreState, Wallet, WalletError, WalletMachine};
 use repeats::EqualPayments;
 use results::{RowResult, RowStatus, write_certificates, write_results};
 use rows::Payroll;
@@ -125,7 +123,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let mut run = Run::new(&arguments, &session, &mut machine, payroll, console)?;
 
     let outcome = if arguments.dry_run {
-        run.check_account(&machine.get_progress())
+        run.check_account(&machine)
     } else {
         session.run_wallet(machine, async |wallet| run.pay_rows(wallet, console).await)
     };
@@ -230,11 +228,12 @@ impl<'a> Run<'a> {
     }
 
     /// Checks a dry run, which must not start the wallet: that would pay its unfinished payments.
-    fn check_account(&self, progress: &Progress) -> CommandResult {
-        let account = self.session.read_account()?;
+    fn check_account(&self, machine: &WalletMachine<FileStore>) -> CommandResult {
+        let (account, progress) = (self.session.read_account()?, machine.get_progress());
         // This copy has signed at most one transfer whose certificate it lacks.
         let max_sequence = progress.next_sequence + u64::from(progress.unfinished_count > 0);
-        if progress.restore != RestoreState::NotNeeded || account.next_sequence > max_sequence {
+        let is_outdated = account.next_sequence > max_sequence && !machine.is_following_devices();
+        if progress.restore != RestoreState::NotNeeded || is_outdated {
             return Err(WalletError::NeedsRestore.into());
         }
         self.check_funds(account.balance)

@@ -4,6 +4,8 @@
 //! payments that arrived meanwhile and the next signed transfer. Opening reads only the unfinished
 //! payments, whatever the length of the history.
 
+mod upgrade;
+
 use std::{
     collections::{BTreeMap, VecDeque, btree_map::Entry},
     ops::Range,
@@ -15,6 +17,7 @@ use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, NetworkId, Output, Sequence, SignedTransfer,
     Transfer, TransferId, codec,
 };
+pub use upgrade::{StoreContents, StoreUpgrade, import_store};
 
 use super::devices::Device;
 use crate::{
@@ -22,8 +25,8 @@ use crate::{
     WalletError, WriteBatch,
 };
 
-/// Version 2 only adds keys and transfers of kind 1, so a store of version 1 needs no conversion.
-const FORMAT_VERSION: u32 = 2;
+/// Each version adds keys that an earlier release must not ignore.
+const FORMAT_VERSION: u32 = 3;
 
 /// The keys of the store. Numbers are big-endian, so that consecutive entries share pages.
 #[derive(BorshSerialize)]
@@ -56,6 +59,21 @@ enum StoreKey<'a> {
     FencingToken,
     /// Present if this recipient provably has an account.
     ExistingAccount(&'a Address),
+    /// The [`Restrictions`].
+    Restrictions,
+    /// The generated keys of the payments whose result the application has not reported.
+    Unreported,
+}
+
+/// What keeps a wallet from signing although it has not proved to be outdated.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Restrictions {
+    /// The leading payments of the queue that a missing transfer of another copy may have made.
+    pub blocked_count: usize,
+    /// The first sequence that such a transfer can have.
+    pub blocking_sequence: Sequence,
+    /// The last restore heard only a quorum, and the user has not confirmed that.
+    pub is_restore_unconfirmed: bool,
 }
 
 /// A transfer that the wallet signed for a slot whose outcome is unknown.
@@ -86,7 +104,7 @@ pub enum KeyOrigin {
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Header {
     pub address: Address,
-    /// Set on first use, because a treasury's wallet is older than its network.
+    /// Set with the first state that depends on it, because a treasury's wallet is older than its network.
     pub network_id: Option<NetworkId>,
     /// Only a certificate, or the signed reads of f + 1 validators, advance it.
     pub next_sequence: Sequence,
@@ -121,50 +139,6 @@ pub fn initialize_store(
     values.write(StoreKey::Version, &FORMAT_VERSION);
     values.write(StoreKey::Header, &header);
     Ok(store.commit_batch(&values.0)?)
-}
-
-/// A wallet's state, from a store of another layout.
-pub struct StoreContents {
-    pub address: Address,
-    pub next_sequence: Sequence,
-    pub proven_balance: Amount,
-    pub is_last_undelivered: bool,
-    pub needs_restore: bool,
-    pub pending: Option<SignedTransfer>,
-    pub received: Vec<CertificateFile>,
-    pub certificates: Vec<(TransferId, Certificate)>,
-    pub finished: Vec<(Payment, StoredStatus)>,
-    pub queue: Vec<Payment>,
-}
-
-/// Writes `contents` to an empty `store`, in two commits that the caller must make atomic.
-pub fn import_store(
-    store: &mut (impl Store + Clone),
-    contents: StoreContents,
-) -> Result<(), WalletError> {
-    initialize_store(store, contents.address, KeyOrigin::Imported)?;
-    let mut state = State::load(store.clone())?;
-    for (payment, status) in contents.finished {
-        state.push_payment(payment);
-        state.pop_payment(Some(status));
-    }
-    contents.queue.into_iter().for_each(|payment| state.push_payment(payment));
-    contents
-        .certificates
-        .iter()
-        .for_each(|(id, certificate)| state.write_certificate(*id, certificate));
-    contents.pending.into_iter().for_each(|transfer| state.set_pending(transfer));
-    state.update_received(|received| *received = contents.received);
-    let StoreContents { next_sequence, proven_balance, is_last_undelivered, needs_restore, .. } =
-        contents;
-    state.header = Header {
-        next_sequence,
-        proven_balance,
-        is_last_undelivered,
-        needs_restore,
-        ..state.header
-    };
-    state.commit()
 }
 
 #[derive(Default)]
@@ -204,6 +178,11 @@ impl StagedValues {
 pub(crate) struct State<S> {
     pub header: Header,
     committed_header: Header,
+    pub restrictions: Restrictions,
+    committed_restrictions: Restrictions,
+    /// The leading payments of the queue that the store had at its opening, as a copy of it may.
+    loaded_count: usize,
+    unreported: Vec<IdempotencyKey>,
     /// The unfinished payments. If `pending` exists, its outputs are the first of them.
     queue: VecDeque<Payment>,
     pending: Option<SignedTransfer>,
@@ -222,10 +201,11 @@ pub(crate) struct State<S> {
 impl<S: Store> State<S> {
     pub fn load(store: S) -> Result<Self, WalletError> {
         let mut staged = StagedValues::default();
-        match staged.read_required(&store, StoreKey::Version)? {
-            1 => staged.write(StoreKey::Version, &FORMAT_VERSION),
-            version => WalletError::check_version(FORMAT_VERSION, version)?,
+        if let Some(mut upgrade) = StoreUpgrade::new(&store)? {
+            while upgrade.read_batch(&store)? {}
+            staged.0 = upgrade.into_changes();
         }
+        let restrictions = staged.read(&store, StoreKey::Restrictions)?.unwrap_or_default();
         let header: Header = staged.read_required(&store, StoreKey::Header)?;
         let transfers: Vec<_> = staged.read(&store, StoreKey::Received)?.unwrap_or_default();
         let payments: Vec<_> = staged.read(&store, StoreKey::ReceivedPayments)?.unwrap_or_default();
@@ -238,6 +218,10 @@ impl<S: Store> State<S> {
         let mut state = Self {
             committed_header: header.clone(),
             header,
+            restrictions,
+            committed_restrictions: restrictions,
+            loaded_count: 0,
+            unreported: staged.read(&store, StoreKey::Unreported)?.unwrap_or_default(),
             queue: VecDeque::new(),
             pending: staged.read(&store, StoreKey::Pending)?,
             last_certificate: last.map(|(_, certificate)| certificate),
@@ -260,7 +244,21 @@ impl<S: Store> State<S> {
         for number in state.get_queue_numbers() {
             state.queue.push_back(state.read_payment(number)?.0);
         }
+        state.loaded_count = state.queue.len();
+        state.finish_payment_taken_for_fee()?;
         Ok(state)
+    }
+
+    /// Stores `network_id` with the next commit, unless all of its changes hold on any network.
+    pub fn bind_network(&mut self, network_id: NetworkId) {
+        if self.header.network_id.is_none() {
+            let portable_keys =
+                [StoreKey::Version, StoreKey::MissingSequences, StoreKey::Unreported]
+                    .map(|key| codec::encode(&key));
+            let has_changed = self.header != self.committed_header
+                || self.staged.0.keys().any(|key| !portable_keys.contains(key));
+            self.header.network_id = has_changed.then_some(network_id);
+        }
     }
 
     /// Makes every change durable. After one failure, it always fails.
@@ -271,6 +269,10 @@ impl<S: Store> State<S> {
         if self.header != self.committed_header {
             self.staged.write(StoreKey::Header, &self.header);
             self.committed_header = self.header.clone();
+        }
+        if self.restrictions != self.committed_restrictions {
+            self.staged.write(StoreKey::Restrictions, &self.restrictions);
+            self.committed_restrictions = self.restrictions;
         }
         if self.staged.0.is_empty() {
             return Ok(());
@@ -293,6 +295,21 @@ impl<S: Store> State<S> {
         self.header.queue_start..self.header.queue_end
     }
 
+    pub fn get_loaded_count(&self) -> usize {
+        self.loaded_count
+    }
+
+    pub fn get_unreported(&self) -> &[IdempotencyKey] {
+        &self.unreported
+    }
+
+    pub fn set_unreported(&mut self, keys: Vec<IdempotencyKey>) {
+        if keys != self.unreported {
+            self.staged.write(StoreKey::Unreported, &keys);
+            self.unreported = keys;
+        }
+    }
+
     pub fn push_payment(&mut self, payment: Payment) {
         let number = self.header.queue_end;
         self.header.queue_end += 1;
@@ -307,6 +324,9 @@ impl<S: Store> State<S> {
         let payment = self.queue.pop_front()?;
         let key = StoreKey::Payment(self.header.queue_start.to_be_bytes());
         self.header.queue_start += 1;
+        for count in [&mut self.loaded_count, &mut self.restrictions.blocked_count] {
+            *count = count.saturating_sub(1);
+        }
         match status {
             Some(status) => self.staged.write(key, &(&payment, status)),
             None => {
@@ -320,6 +340,9 @@ impl<S: Store> State<S> {
     /// Frees the keys of the queued payments that `is_removed` selects, and renumbers the later ones.
     pub fn remove_payments(&mut self, is_removed: impl Fn(&Payment) -> bool) {
         let Some(index) = self.queue.iter().position(&is_removed) else { return };
+        for count in [&mut self.loaded_count, &mut self.restrictions.blocked_count] {
+            *count = self.queue.iter().take(*count).filter(|each| !is_removed(each)).count();
+        }
         let tail = self.queue.split_off(index);
         for payment in &tail {
             self.header.queue_end -= 1;
@@ -395,7 +418,7 @@ impl<S: Store> State<S> {
         entries.map(|entry| entry.map(|(payment, _): (_, StoredStatus)| payment))
     }
 
-    fn read_payment(&self, number: u64) -> Result<(Payment, StoredStatus), WalletError> {
+    pub fn read_payment(&self, number: u64) -> Result<(Payment, StoredStatus), WalletError> {
         self.staged.read_required(&self.store, StoreKey::Payment(number.to_be_bytes()))
     }
 
@@ -430,8 +453,8 @@ impl<S: Store> State<S> {
         if !skipped.is_empty() {
             self.update_missing_sequences(|missing| missing.push(skipped));
         }
-        self.staged.remove(StoreKey::Pending);
-        (self.pending, self.last_certificate) = (None, None);
+        self.remove_pending();
+        self.last_certificate = None;
         (self.header.next_sequence, self.header.is_last_undelivered) = (sequence, false);
     }
 
@@ -452,18 +475,28 @@ impl<S: Store> State<S> {
     }
 
     /// Returns whether the verified `certificate` is that of an unresolved transfer, whose payments
-    /// then become final.
+    /// then become final. If `is_from_other_device`, nobody has made them, and their keys become free.
     pub fn resolve_transfer(
         &mut self,
         transfer_id: TransferId,
         certificate: &Certificate,
+        is_from_other_device: bool,
     ) -> Result<bool, WalletError> {
         let sequence = certificate.transfer.get_slot().sequence;
-        let key = StoreKey::Unresolved(sequence.0.to_be_bytes());
-        let unresolved: Option<Unresolved> = self.staged.read(&self.store, key)?;
-        let Some(own) = unresolved.filter(|own| own.transfer_id == transfer_id) else {
+        let get_key = || StoreKey::Unresolved(sequence.0.to_be_bytes());
+        let Some(own) = self.staged.read::<Unresolved>(&self.store, get_key())? else {
             return Ok(false);
         };
+        if own.transfer_id != transfer_id {
+            if is_from_other_device {
+                self.staged.remove(get_key());
+                for (number, payment) in (own.first_number..).zip(&own.payments) {
+                    self.staged.remove(StoreKey::Payment(number.to_be_bytes()));
+                    self.staged.remove(StoreKey::Number(&payment.key));
+                }
+            }
+            return Ok(false);
+        }
         self.write_certificate(transfer_id, certificate);
         for (output_index, payment) in (0..).zip(own.payments) {
             let key = StoreKey::Payment((own.first_number + u64::from(output_index)).to_be_bytes());
@@ -521,6 +554,11 @@ impl<S: Store> State<S> {
     pub fn set_pending(&mut self, transfer: SignedTransfer) {
         self.staged.write(StoreKey::Pending, &transfer);
         self.pending = Some(transfer);
+    }
+
+    pub fn remove_pending(&mut self) {
+        self.staged.remove(StoreKey::Pending);
+        self.pending = None;
     }
 
     pub fn get_received(&self) -> &[CertificateFile] {

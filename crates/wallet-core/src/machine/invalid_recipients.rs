@@ -1,0 +1,40 @@
+//! Payments to invalid recipients, which releases before 0.3.0 accepted.
+
+use std::collections::BTreeSet;
+
+use quorumpay_protocol::{SignedTransfer, limits::MAX_OUTPUTS};
+
+use super::{RestoreState, WalletMachine, state_query::VerifiedAccountState};
+use crate::{Payment, Store, WalletError};
+
+impl<S: Store> WalletMachine<S> {
+    /// Ends those that the next transfer would hold.
+    pub(super) fn refuse_invalid_recipients(&mut self) {
+        loop {
+            let count = self.state.get_loaded_count().min(MAX_OUTPUTS);
+            let payments = Vec::from_iter(self.iter_unfinished().take(count));
+            if Payment::are_recipients_valid(&payments) {
+                return;
+            }
+            let invalid = payments.iter().filter(|each| !Payment::are_recipients_valid(&[each]));
+            let keys = BTreeSet::from_iter(invalid.map(|payment| payment.key.clone()));
+            self.refuse_payments(keys, &WalletError::InvalidRecipient);
+        }
+    }
+
+    /// An honest validator votes for a transfer to a recipient of small order only after f + 1 others
+    /// have. So if a quorum has no lock, only another transfer can use the slot, and a restore drops the
+    /// pending one. At most one of the two is certified, so no payment is made twice.
+    pub(super) fn drop_refused_transfers(&mut self, verified: &mut VerifiedAccountState) {
+        let is_invalid = |signed: &SignedTransfer| signed.transfer.has_small_order_recipient();
+        let is_unlocked = verified.unlocked_count >= self.network.get_committee().get_quorum();
+        let pending = self.state.get_pending();
+        if is_unlocked || pending.is_some_and(|pending| !is_invalid(pending)) {
+            verified.transfers.retain(|signed| !is_invalid(signed));
+        }
+        let is_restoring = matches!(self.restore, RestoreState::Running(_));
+        if is_unlocked && is_restoring && pending.is_some_and(is_invalid) {
+            self.state.remove_pending();
+        }
+    }
+}

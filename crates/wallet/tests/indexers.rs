@@ -1,0 +1,62 @@
+//! The import of an account's history from indexers that refuse a credential or answer slowly.
+
+use std::time::Duration;
+
+use quorumpay_client::{Client, ClientConfig, Route};
+use quorumpay_indexer::{ClientError, IndexerClient};
+use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_testkit::{Role, ServedCluster};
+use quorumpay_wallet::*;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::TcpListener,
+    time::sleep,
+};
+
+/// Returns the URL of a server that answers with each of `statuses` once. A body takes `delay_count`
+/// delays of 100 ms, with 10 KB of white space before each.
+async fn serve_problems(statuses: &'static [u16], delay_count: usize) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        for status in statuses {
+            let mut stream = listener.accept().await.unwrap().0;
+            let mut lines = BufReader::new(&mut stream).lines();
+            while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+            let head = format!("HTTP/1.1 {status} Problem\r\nConnection: close\r\n\r\n");
+            stream.write_all(head.as_bytes()).await.unwrap();
+            for _ in 0..delay_count {
+                stream.write_all(&[b' '; 10_000]).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+            }
+            stream.write_all(br#"{"code": "problem", "detail": ""}"#).await.unwrap();
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn response_that_keeps_arriving_outlasts_the_timeout() {
+    let client = IndexerClient::new(&serve_problems(&[410], 60).await, Duration::from_secs(5));
+    let error = client.unwrap().read_transfer("address", 0).await.err().unwrap();
+    assert!(matches!(error, ClientError::Problem { status: 410, .. }), "{error}");
+}
+
+#[tokio::test]
+async fn refused_credential_is_signed_again_for_the_time_of_the_validators() {
+    let cluster = ServedCluster::start(TestNetwork::new(4, &[100, 100]), Role::Public);
+    let (network, urls) = (cluster.test.network.clone(), [serve_problems(&[401, 410], 0).await]);
+    let config =
+        ClientConfig { timeout: Duration::from_secs(60), ..ClientConfig::new(Route::Direct) };
+    let client = Client::connect(network.clone(), config);
+    for sequence in 0..2 {
+        let transfer = cluster.test.sign_transfer(0, sequence, &[(1, 1)]);
+        client.submit_certificate(cluster.test.certify_transfer(&transfer)).await.unwrap();
+    }
+    let (key, mut store) = (TestNetwork::derive_account_key(0), MemoryStore::default());
+    initialize_store(&mut store, (&key).into(), KeyOrigin::Imported).unwrap();
+    let wallet = Wallet::start(WalletMachine::open(network, key, store, [0; 32]).unwrap(), client);
+    wallet.restore_sequence(RestorePolicy::Quorum).await.unwrap();
+    let error = wallet.import_history(&urls).await.unwrap_err();
+    assert!(error.to_string().contains("does not retain 1 "), "{error}");
+}

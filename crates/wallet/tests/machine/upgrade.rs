@@ -1,0 +1,137 @@
+//! Stores of earlier releases, with contents that this release would not have written.
+
+use quorumpay_protocol::{
+    Address, Amount, OpeningFee, Sequence, SignedTransfer, Slot, Transfer, codec,
+    testing::TestNetwork,
+};
+use quorumpay_wallet::*;
+
+use crate::model::*;
+
+/// Opens a store of format version 2, as release 0.3.0 leaves it after migrating an older one.
+fn open_old_store(
+    model: &Model,
+    update_contents: impl FnOnce(&mut StoreContents),
+) -> WalletMachine<MemoryStore> {
+    const VERSION_KEY: u8 = 0;
+    let mut contents = StoreContents {
+        address: TestNetwork::derive_address(0),
+        network_id: *model.cluster.test.network.get_id(),
+        next_sequence: Sequence::ZERO,
+        proven_balance: Amount::ZERO,
+        is_last_undelivered: false,
+        needs_restore: false,
+        pending: None,
+        received: Vec::new(),
+        certificates: Vec::new(),
+        finished: Vec::new(),
+        queue: Vec::new(),
+    };
+    update_contents(&mut contents);
+    let mut store = MemoryStore::default();
+    import_store(&mut store, contents).unwrap();
+    assert_eq!(store.read_value(&[VERSION_KEY]).unwrap(), Some(codec::encode(&2u32)));
+    model.open_machine(store).unwrap()
+}
+
+fn sign_first_transfer(model: &Model, payments: &[Payment]) -> SignedTransfer {
+    let slot = Slot { sender: TestNetwork::derive_address(0), sequence: Sequence::ZERO };
+    let outputs = Vec::from_iter(payments.iter().map(|payment| payment.output.clone()));
+    let transfer = Transfer::new_randomized(slot, outputs, Default::default()).unwrap();
+    transfer.sign(model.cluster.test.network.get_id(), &TestNetwork::derive_account_key(0))
+}
+
+fn build_queue_with_invalid_recipient() -> Vec<Payment> {
+    let mut payments = ["a", "invalid", "b"].map(|key| build_payment(key, 1));
+    payments[1].output.recipient = Address([0; 32]);
+    payments.into()
+}
+
+#[test]
+fn payment_with_the_memo_of_the_fee_is_made_once() {
+    let payments = ["a", OpeningFee::MEMO].map(|key| build_payment(key, 1));
+    for is_signed in [false, true] {
+        let mut model = Model::new(100);
+        let mut machine = open_old_store(&model, |contents| {
+            contents.queue = payments.to_vec();
+            contents.pending = is_signed.then(|| sign_first_transfer(&model, &payments));
+        });
+        assert!(matches!(model.run_machine(&mut machine)[..], [(_, Ok(_)), (_, Ok(_))]));
+        assert_eq!(model.get_paid_memos(), ["a", OpeningFee::MEMO]);
+    }
+}
+
+#[test]
+fn final_payment_that_was_taken_for_the_fee_is_not_made_again() {
+    let (mut model, payments) =
+        (Model::new(100), ["a", OpeningFee::MEMO].map(|key| build_payment(key, 1)));
+    model.submit_transfer(sign_first_transfer(&model, &payments));
+    let certificate = model.certified[&0].clone();
+    let transfer_id = certificate.verify(&model.cluster.test.network).unwrap();
+    let mut machine = open_old_store(&model, |contents| {
+        let status = StoredStatus::Final { sequence: Sequence::ZERO, output_index: 0 };
+        contents.finished = vec![(payments[0].clone(), status)];
+        contents.queue = vec![payments[1].clone()];
+        contents.certificates = vec![(transfer_id, certificate)];
+        contents.next_sequence = Sequence(1);
+    });
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["a", OpeningFee::MEMO]);
+    let status = machine.read_statuses(&payments).unwrap().remove(1);
+    assert!(matches!(status, PaymentStatus::Final(Receipt { output_index: 1, .. })));
+}
+
+#[test]
+fn unsigned_payment_to_an_invalid_recipient_fails_alone() {
+    let mut model = Model::new(100);
+    let mut machine =
+        open_old_store(&model, |contents| contents.queue = build_queue_with_invalid_recipient());
+    let results = model.run_machine(&mut machine);
+    assert!(matches!(results[..], [(_, Err(WalletError::InvalidRecipient)), _, _]));
+    assert_eq!(model.get_paid_memos(), ["a", "b"]);
+}
+
+#[test]
+fn restore_drops_a_transfer_that_validators_refuse_for_its_recipient() {
+    let mut model = Model::new(100);
+    let mut machine = open_old_store(&model, |contents| {
+        contents.queue = build_queue_with_invalid_recipient();
+        contents.pending = Some(sign_first_transfer(&model, &contents.queue));
+    });
+    assert!(model.run_machine(&mut machine).is_empty());
+    machine.request_restore(RestorePolicy::AllValidators);
+    for _ in 0..10 {
+        model.run_actions(&mut machine, 1).unwrap();
+        // The slot gets a second transfer, which the model would refuse.
+        model.sent.clear();
+    }
+    assert_eq!(model.get_paid_memos(), ["a", "b"]);
+}
+
+#[test]
+fn sequences_without_a_payment_of_the_store_are_missing() {
+    let mut machine = open_old_store(&Model::new(100), |contents| {
+        contents.finished = Vec::from_iter((0..5000).rev().map(|number| {
+            let status = StoredStatus::Final { sequence: Sequence(number + 2), output_index: 0 };
+            (build_payment(&number.to_string(), 1), status)
+        }));
+        contents.next_sequence = Sequence(5005);
+    });
+    assert_eq!(machine.get_progress().missing_sequences, [0..2, 5002..5005]);
+    let result = machine.enqueue(&[build_payment("a", 1)]);
+    assert!(matches!(result, Err(WalletError::PossibleRepeat { .. })));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a transfer without its fee waits for the allowance")]
+fn known_issue_transfer_signed_without_its_fee_waits_for_the_allowance() {
+    let (mut model, ..) = crate::openings::open_wallet(100);
+    let mut machine = open_old_store(&model, |contents| {
+        contents.queue = vec![crate::openings::build_payment_to(10, "a", 1)];
+        contents.pending = Some(sign_first_transfer(&model, &contents.queue));
+    });
+    assert!(
+        matches!(model.run_machine(&mut machine)[..], [(_, Ok(_))]),
+        "known issue: a transfer without its fee waits for the allowance"
+    );
+}

@@ -1,0 +1,14 @@
+# A wallet reported a false `indeterminate`, `needs_restore` or `insufficient_funds`
+
+**Found by** the models that tested the SDKs and the wallet.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| A new order in a backup stayed indeterminate after a restore. | Every queued payment was stored as such. | Only those that the store had at its opening are. The others' keys are freed, and `check_repeats` covers their retry. | `new_payments_of_an_outdated_copy_succeed_after_its_restore` |
+| So did a device's superseded payment. | An import resolved only the wallet's own transfer. | Another device's certificate frees the keys. | `indeterminate_key_is_free_once_its_slot_proves_to_be_that_of_another_device` |
+| A device's dry run needed a restore. | It took any later sequence for a newer copy. | Devices skip that comparison. | `two_devices_make_equal_payments_without_a_restore` |
+| A device's payroll saw an old balance. | A query that found a lock counted as complete. | Another one follows. | `balance_is_fresh_after_a_query_that_finds_the_lock_of_another_device` |
+
+Queuing the superseded payments again was rejected: the user may have paid them under a new key by then.
+
+**Cost.** None. Keys that 0.3.0 has stored as indeterminate stay so, because the store does not say which were never signed.
