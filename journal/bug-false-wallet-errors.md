@@ -8,6 +8,7 @@
 | So did a device's superseded payment. | An import resolved only the wallet's own transfer. | Another device's certificate frees the keys. | `indeterminate_key_is_free_once_its_slot_proves_to_be_that_of_another_device` |
 | A device's dry run needed a restore. | It took any later sequence for a newer copy. | Devices skip that comparison. | `two_devices_make_equal_payments_without_a_restore` |
 | A device's payroll saw an old balance. | A query that found a lock counted as complete. | Another one follows. | `balance_is_fresh_after_a_query_that_finds_the_lock_of_another_device` |
+| A dry run passed although unfinished payments needed the funds. | It used the whole balance. | It subtracts their amounts, but not their fees, which are not quoted. | `dry_run_reserves_the_funds_of_unfinished_payments` |
 
 Queuing the superseded payments again was rejected: the user may have paid them under a new key by then.
 

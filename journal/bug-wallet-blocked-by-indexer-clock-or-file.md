@@ -9,7 +9,7 @@
 | 64 receives during an outage | The command failed before any delivery ended. | It delivers the stored certificates, and tries again. | `receive_delivers_the_certificates_of_an_earlier_outage` |
 | One command with another network's file | Opening stored the id. | The first state that depends on the network does. | `unanswered_payment_does_not_bind_the_wallet_to_a_network` |
 
-**Cost.** Correcting the clock needs direct connections to f + 1 validators.
+**Cost.** Correcting the clock needs direct connections to a quorum.
 
 **Not fixed.** A wallet whose fee settings differ from the validators' signs a transfer that waits for their allowance; see
 bug-upgraded-wallet-store.md.

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, HashMap, hash_map::Entry},
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -16,17 +15,16 @@ use quorumpay_protocol::{
 use quorumpay_service::Clock;
 use tokio::{
     sync::Mutex,
-    time::{Instant, timeout_at},
+    time::{sleep, timeout},
 };
 
 use crate::{ActionResult, RequestError, StateQuery, StateReply, signer::AccountSigner};
 
-/// Covers a TLS handshake and two requests to the farthest validator, with retransmissions.
-pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
-
+/// Covers two requests to the farthest validator, with retransmissions. Connecting has its own timeouts.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Without a gateway, each validator's reply can hold a transfer of 440 KB. This is the time after which a
 /// connection gives up on one frame.
-const DIRECT_QUORUM_TIMEOUT: Duration = VALIDATOR_OPTIONS.frame_timeout;
+const DIRECT_QUERY_TIMEOUT: Duration = VALIDATOR_OPTIONS.frame_timeout;
 
 /// The slot proofs of one state query. Validators share each, because a signature may be a remote call.
 struct SlotProofs<'a> {
@@ -67,7 +65,8 @@ pub(crate) async fn collect_replies(
         Err(error) => return ActionResult::Failed(error),
     };
     let is_direct = client.get_config().route == Route::Direct;
-    let replies = query_validators(network, &proofs, state_query, is_direct).await;
+    let query_timeout = if is_direct { DIRECT_QUERY_TIMEOUT } else { QUERY_TIMEOUT };
+    let replies = query_validators(network, &proofs, state_query, query_timeout).await;
     let forwarded = try_join(
         client.read_signed_accounts(slot.sender, slot.sequence, read.nonce),
         client.query_signed_slot(*slot, proof, read.nonce),
@@ -92,37 +91,25 @@ async fn query_validators(
     network: &Network,
     proofs: &SlotProofs<'_>,
     state_query: &StateQuery,
-    is_direct: bool,
+    query_timeout: Duration,
 ) -> BTreeMap<ValidatorIndex, StateReply> {
     let committee = network.get_committee();
-    let (start, connection_count) = (Instant::now(), &AtomicUsize::new(0));
     let mut queries =
         FuturesUnordered::from_iter(committee.iter_indexes().map(|validator| async move {
             let connection = ValidatorConnection::connect(network, validator, None).await.ok()?;
-            connection_count.fetch_add(1, Relaxed);
-            let reply = query_validator(connection, proofs, state_query).await;
-            connection_count.fetch_sub(1, Relaxed);
-            Some((validator, reply?))
+            let reply = timeout(query_timeout, query_validator(connection, proofs, state_query));
+            Some((validator, reply.await.ok()??))
         }));
-    let (mut replies, mut deadline) = (BTreeMap::new(), start + QUERY_TIMEOUT);
-    loop {
-        match timeout_at(deadline, queries.next()).await {
-            Ok(Some(reply)) => replies.extend(reply),
-            // A silent connection closes, so the open ones are slow.
-            Err(_)
-                if is_direct
-                    && deadline < start + DIRECT_QUORUM_TIMEOUT
-                    && replies.len() < committee.get_quorum()
-                    && replies.len() + connection_count.load(Relaxed) >= committee.get_quorum() =>
-            {
-                deadline += QUERY_TIMEOUT;
-            }
-            Ok(None) | Err(_) => return replies,
-        }
-        if replies.len() >= committee.get_quorum() {
-            deadline = deadline.min(Instant::now() + state_query.grace_period.min(QUERY_TIMEOUT));
-        }
+    let (mut replies, quorum) = (BTreeMap::new(), committee.get_quorum());
+    while replies.len() < quorum && replies.len() + queries.len() >= quorum {
+        replies.extend(queries.next().await.flatten());
     }
+    // Even without a quorum, a reply can show a lock or a certificate.
+    let grace_period =
+        if replies.len() < quorum { QUERY_TIMEOUT } else { state_query.grace_period };
+    let late_replies = queries.take_until(sleep(grace_period.min(QUERY_TIMEOUT)));
+    replies.extend(late_replies.collect::<Vec<_>>().await.into_iter().flatten());
+    replies
 }
 
 async fn query_validator(

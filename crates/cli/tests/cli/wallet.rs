@@ -101,6 +101,7 @@ fn invalid_payments_have_distinct_exit_codes_and_sign_nothing() {
     let address = shell.create_funded_wallet("alice", 10);
     let pay = format!("wallet pay --wallet alice --to {address}");
     shell.expect_error(2, &pay);
+    shell.expect_error(2, &format!("{pay} --amount 1 --memo --idempotency-key=a"));
     for arguments in
         ["q --amount 1", " --amount 0", " --amount -1", " --amount 1,50", " --amount 0.0000001"]
     {
@@ -393,4 +394,15 @@ async fn receive_delivers_the_certificates_of_an_earlier_outage() {
     drop(machine);
     shell.write_file("last", build_file(MAX_RECEIVED_CERTIFICATES).encode());
     shell.run_command("wallet receive last --wallet shop --network network.toml");
+}
+
+#[test]
+fn dry_run_reserves_the_funds_of_unfinished_payments() {
+    let shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 1);
+    shell.write_file("may.csv", format!("address,amount\n{alice},1\n"));
+    let dry_run = "wallet payroll may.csv --run-id may --dry-run --wallet alice";
+    shell.run_command(dry_run);
+    enqueue_payments(&shell, "alice", &shell.create_wallet("bob"), &["a"]);
+    shell.expect_error(5, dry_run);
 }

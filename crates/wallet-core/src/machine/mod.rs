@@ -143,7 +143,6 @@ impl<S: Store> WalletMachine<S> {
             return Err(WalletError::WrongNetwork { expected, actual });
         }
         let needs_restore = state.header.needs_restore || state.restrictions.is_restore_unconfirmed;
-        let is_submission_due = state.get_device().is_none();
         Ok(Self {
             network,
             key,
@@ -160,7 +159,7 @@ impl<S: Store> WalletMachine<S> {
             requested_device: None,
             proven_sequence: Sequence::ZERO,
             search: CertificateSearch::default(),
-            is_submission_due,
+            is_submission_due: false,
             competing_transfer: None,
             failure_count: 0,
             route_failure_count: 0,

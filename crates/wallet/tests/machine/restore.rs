@@ -223,3 +223,14 @@ fn known_issue_quorum_misses_the_pending_transfer_of_another_copy() {
     let sequence = signed.transfer.get_slot().sequence;
     assert_eq!(sequence, Sequence(1), "known issue: a quorum can miss a pending transfer");
 }
+
+/// The model asserts that no slot gets two transfers.
+#[test]
+fn reopened_wallet_does_not_send_its_transfer_after_another_copy_has_a_lock() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+    model.sign_payments(&mut model.open_machine(store.clone()).unwrap(), &[build_payment("a", 1)]);
+    leave_pending_transfer(&mut model, create_store(KeyOrigin::Generated), "b");
+    let mut machine = model.open_machine(store).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(machine.get_progress().restore, RestoreState::Needed);
+}

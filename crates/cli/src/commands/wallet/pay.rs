@@ -36,7 +36,7 @@ pub struct Arguments {
     amount: String,
     /// Up to 64 bytes for the recipient. Validators and indexers can read them.
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
-    #[arg(allow_hyphen_values = true)]
+    #[arg(allow_hyphen_values = true, value_parser = parse_memo)]
     memo: String,
     /// A name for this payment, such as an order number. Repeating the command with it prints the
     /// same result and pays nothing more.
@@ -58,6 +58,16 @@ struct Report {
     is_repeat: bool,
     /// Other payments that an earlier command left unfinished.
     resumed: Vec<PaymentView>,
+}
+
+/// An empty shell variable after `--memo` would otherwise turn the next option into the memo.
+fn parse_memo(text: &str) -> Result<String, &'static str> {
+    let name = text.strip_prefix("--").and_then(|option| option.split('=').next());
+    let command = <Arguments as clap::Args>::augment_args(clap::Command::default());
+    match name.is_some() && command.get_arguments().any(|option| option.get_long() == name) {
+        true => Err("it is an option of this command; quote an empty memo"),
+        false => Ok(text.into()),
+    }
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {

@@ -236,7 +236,13 @@ impl<'a> Run<'a> {
         if progress.restore != RestoreState::NotNeeded || is_outdated {
             return Err(WalletError::NeedsRestore.into());
         }
-        self.check_funds(account.balance)
+        // The unfinished payments leave first. After their slot, the balance reflects the signed ones.
+        let is_slot_open = account.next_sequence <= progress.next_sequence;
+        let unfinished =
+            machine.list_unfinished().into_iter().filter(|each| is_slot_open || !each.is_signed);
+        self.check_funds(unfinished.fold(account.balance, |balance, each| {
+            balance.checked_sub(each.payment.output.amount).unwrap_or(balance)
+        }))
     }
 
     fn check_funds(&self, balance: Amount) -> CommandResult {
