@@ -1,8 +1,9 @@
 //! Exported checkpoints: one object for each chunk, and then the certificate, which completes them.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, fs::File, io::Write, os::unix::fs::FileExt, time::Duration};
 
 use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use quorumpay_protocol::{
     Network,
     checkpoint::{Checkpoint, CheckpointCertificate, Chunk},
@@ -10,46 +11,106 @@ use quorumpay_protocol::{
 };
 use tokio::time::sleep;
 
-use crate::{ObjectStore, Source};
+use crate::{
+    ObjectStore, Source,
+    health::{
+        Activity::{CheckpointDownload, CheckpointUpload},
+        Health,
+    },
+};
 
 const DIRECTORY: &str = "checkpoints";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Hides the round trip, and keeps under 3 MB in flight.
+const CONCURRENT_FETCHES: usize = 4;
 
-/// Exports each checkpoint that is at least `interval_s` newer than the last exported one.
+/// A whole checkpoint in a temporary file. A validator keeps one for two of its intervals only, which
+/// an upload can outlast.
+pub(crate) struct DownloadedCheckpoint {
+    certificate: CheckpointCertificate,
+    file: File,
+    chunk_lengths: Vec<usize>,
+}
+
+impl DownloadedCheckpoint {
+    async fn download_chunks(source: &Source, certificate: CheckpointCertificate) -> Result<Self> {
+        let describe_failure =
+            || format!("cannot write a temporary file in {}", std::env::temp_dir().display());
+        let (checkpoint, mut chunk_lengths) = (certificate.checkpoint, Vec::new());
+        let mut file = tempfile::tempfile().with_context(describe_failure)?;
+        let fetches =
+            (0..checkpoint.get_chunk_count()).map(|index| source.fetch_chunk(checkpoint, index));
+        let mut chunks = stream::iter(fetches).buffered(CONCURRENT_FETCHES);
+        while let Some((chunk, _)) = chunks.try_next().await? {
+            let bytes = codec::encode(&chunk);
+            file.write_all(&bytes).with_context(describe_failure)?;
+            chunk_lengths.push(bytes.len());
+        }
+        Ok(Self { certificate, file, chunk_lengths })
+    }
+
+    async fn upload_objects(&self, store: &ObjectStore, health: &Health) -> Result<()> {
+        let (transfer_count, mut offset) = (self.certificate.checkpoint.transfer_count, 0);
+        for (index, &length) in (0..).zip(&self.chunk_lengths) {
+            let (name, mut bytes) = (get_chunk_name(transfer_count, index), vec![0; length]);
+            self.file
+                .read_exact_at(&mut bytes, offset)
+                .context("cannot read the temporary file")?;
+            offset += length as u64;
+            health.watch_step(CheckpointUpload, store.write_object(&name, bytes)).await?;
+        }
+        let (name, bytes) =
+            (get_certificate_name(transfer_count), codec::encode(&self.certificate));
+        health.watch_step(CheckpointUpload, store.write_object(&name, bytes)).await?;
+        health.record_success(CheckpointUpload);
+        tracing::info!(transfer_count, "exported a checkpoint");
+        Ok(())
+    }
+}
+
+/// Exports each checkpoint that is at least `interval_s` newer than the last exported one. One whose
+/// upload fails stays in `pending`, so that the next call completes its directory.
 pub(crate) async fn export_checkpoints(
     source: &Source,
     store: &ObjectStore,
     interval_s: u64,
+    health: &Health,
+    pending: &mut Option<DownloadedCheckpoint>,
 ) -> Result<Infallible> {
-    let mut last = None;
-    for transfer_count in store.list_numbers(DIRECTORY).await?.into_iter().rev() {
-        // Damage in an old checkpoint must not stop the export.
-        last = read_certificate(store, &source.network, transfer_count).await?.and_then(Result::ok);
-        if last.is_some() {
-            break;
-        }
-    }
+    let mut last =
+        health.watch_step(CheckpointDownload, find_last_checkpoint(store, &source.network)).await?;
     loop {
-        if let Some(certificate) = source.fetch_newest_checkpoint().await?
-            && let checkpoint @ Checkpoint { transfer_count, time_s, .. } = certificate.checkpoint
+        if pending.is_none()
+            && let Some(certificate) = source.fetch_newest_checkpoint().await?
+            && let Checkpoint { transfer_count, time_s, .. } = certificate.checkpoint
             && last.is_none_or(|last| {
-                transfer_count > last.transfer_count && time_s >= last.time_s + interval_s
+                transfer_count > last.transfer_count && time_s.abs_diff(last.time_s) >= interval_s
             })
         {
-            for index in 0..checkpoint.get_chunk_count() {
-                let (chunk, _) = source.fetch_chunk(checkpoint, index).await?;
-                let name = get_chunk_name(transfer_count, index);
-                store.write_object(&name, codec::encode(&chunk)).await?;
-            }
-            let name = get_certificate_name(transfer_count);
-            store.write_object(&name, codec::encode(&certificate)).await?;
-            tracing::info!(transfer_count, "exported a checkpoint");
-            last = Some(checkpoint);
+            *pending = Some(DownloadedCheckpoint::download_chunks(source, certificate).await?);
+        }
+        health.record_success(CheckpointDownload);
+        if let Some(download) = pending {
+            download.upload_objects(store, health).await?;
+            last = pending.take().map(|download| download.certificate.checkpoint);
         }
         let time_s = last.map_or(0, |last| last.time_s);
         metrics::gauge!("quorumpay_exporter_checkpoint_time_seconds").set(time_s as f64);
         sleep(POLL_INTERVAL).await;
     }
+}
+
+async fn find_last_checkpoint(
+    store: &ObjectStore,
+    network: &Network,
+) -> Result<Option<Checkpoint>> {
+    for transfer_count in store.list_numbers(DIRECTORY).await?.into_iter().rev() {
+        // Damage in an old checkpoint must not stop the export.
+        if let Some(Ok(checkpoint)) = read_certificate(store, network, transfer_count).await? {
+            return Ok(Some(checkpoint));
+        }
+    }
+    Ok(None)
 }
 
 /// Verifies every chunk of each complete checkpoint, and returns their number.

@@ -8,6 +8,7 @@
 
 mod checkpoints;
 mod config;
+mod health;
 mod records;
 mod segment;
 mod server;
@@ -17,7 +18,7 @@ mod verify;
 
 pub use config::Config;
 pub use segment::{InvalidSegment, SegmentStore};
-pub use server::run;
+pub use server::{run, run_export};
 pub use source::Source;
 pub use store::{ObjectStore, StoreConfig};
 pub use verify::{Discontinuity, ExportSummary, verify_export};

@@ -4,101 +4,210 @@ use std::{convert::Infallible, mem, time::Duration};
 
 use anyhow::Result;
 use metrics::{counter, gauge};
-use quorumpay_protocol::recovery::ArchiveCursor;
-use quorumpay_service::Readiness;
+use quorumpay_protocol::{
+    ArchivePosition, CheckpointRank, EncodedRecord, RecordId,
+    message::{RecordIds, Rejection},
+    recovery::ArchiveCursor,
+};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep},
 };
 
-use crate::{SegmentStore, Source, segment::Segment};
+use crate::{
+    SegmentStore, Source,
+    health::{
+        Activity::{RecordDownload, SegmentUpload},
+        Health,
+    },
+    segment::Segment,
+};
 
 /// The pause at the end of the archive.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the validator's relay gets to repair an unreadable record from other validators.
+const REPAIR_TIMEOUT: Duration = Duration::from_mins(10);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Continues after the last stored segment. One segment is uploaded while the next is collected.
+/// Continues after the last readable segment. One segment is uploaded while the next is collected.
 pub(crate) async fn export_records(
     source: &Source,
     store: &SegmentStore,
     interval: Duration,
-    readiness: &Readiness,
+    health: &Health,
 ) -> Result<Infallible> {
-    let (mut number, start) = match store.find_last_segment().await? {
-        Some(last) => (last.saturating_add(1), store.read_header(last).await?.compute_end()),
-        None => Default::default(),
-    };
+    let (mut number, last) = health.watch_step(RecordDownload, store.find_end()).await?;
+    let (start, omitted) = last.map(|last| (last.compute_end(), last.omitted)).unwrap_or_default();
     // The position may have another meaning in a rebuilt archive.
-    if source.list_records(start.position).await?.start == start {
+    let list = source.list_records(start.position, 0).await?;
+    if list.start == start {
         source.acknowledge_records(start.position).await?;
+        if list.archive_end == start.position {
+            // An upload that was reported as failed has succeeded.
+            health.record_success(SegmentUpload);
+        }
     }
-    readiness.set_ready();
     let (sender, mut segments) = mpsc::channel::<Segment>(1);
     let upload_segments = async {
         loop {
-            let segment = segments.recv().await.expect("`sender` outlives this future");
+            let segment = segments.recv().await.expect("`collector` outlives this future");
             let (end, record_count) = (segment.header.compute_end(), segment.records.len());
-            store.create_segment(number, segment).await?;
+            health.watch_step(SegmentUpload, store.create_segment(number, segment)).await?;
+            health.record_success(SegmentUpload);
             counter!("quorumpay_exporter_records_total").increment(record_count as u64);
             source.acknowledge_records(end.position).await?;
             number += 1;
         }
     };
+    let segment = Segment::new(*source.network.get_id(), start);
+    let mut collector = Collector {
+        source,
+        health,
+        interval,
+        sender,
+        cursor: start,
+        omitted,
+        segment,
+        deadline: None,
+    };
     tokio::select! {
-        result = collect_segments(source, start, interval, &sender) => result,
+        result = collector.collect_segments() => result,
         result = upload_segments => result,
     }
 }
 
-async fn collect_segments(
-    source: &Source,
-    mut cursor: ArchiveCursor,
+struct Collector<'a> {
+    source: &'a Source,
+    health: &'a Health,
     interval: Duration,
-    segments: &mpsc::Sender<Segment>,
-) -> Result<Infallible> {
-    let network_id = *source.network.get_id();
-    let seal_segment = async |segment: &mut Segment, next_start| {
-        let sealed = mem::replace(segment, Segment::new(network_id, next_start));
-        if !sealed.records.is_empty() {
-            segments.send(sealed).await.ok();
-        }
-    };
-    let (mut segment, mut deadline) = (Segment::new(network_id, cursor), Instant::now());
-    loop {
-        let mut list = source.list_records(cursor.position).await?;
-        if list.start != cursor {
-            list = source.list_records(Default::default()).await?;
-            tracing::warn!(
-                exported_end = %cursor.position,
-                archive_start = %list.start.position,
-                "the validator has pruned or rebuilt its archive; this export may lack records"
-            );
-            counter!("quorumpay_exporter_discontinuities_total").increment(1);
-            cursor = list.start;
-            seal_segment(&mut segment, cursor).await;
-        }
-        let mut ids = &list.ids[..];
+    sender: mpsc::Sender<Segment>,
+    /// The end of `segment`.
+    cursor: ArchiveCursor,
+    /// The last omission that a segment states.
+    omitted: CheckpointRank,
+    segment: Segment,
+    /// When `segment` is sealed, if it has a record or states a new omission.
+    deadline: Option<Instant>,
+}
+
+impl Collector<'_> {
+    async fn collect_segments(&mut self) -> Result<Infallible> {
         loop {
-            let lag = list.archive_end.0.saturating_sub(cursor.position.0);
-            gauge!("quorumpay_exporter_lag_records").set(lag as f64);
-            if segment.is_full() || Instant::now() >= deadline {
-                seal_segment(&mut segment, cursor).await;
+            let list = self.health.watch_step(RecordDownload, self.list_records()).await?;
+            let mut ids = &list.ids[..];
+            loop {
+                let lag = list.archive_end.0.saturating_sub(self.cursor.position.0);
+                gauge!("quorumpay_exporter_lag_records").set(lag as f64);
+                if self.segment.is_full()
+                    || self.deadline.is_some_and(|time| Instant::now() >= time)
+                {
+                    self.seal_segment().await;
+                }
+                let Some(first_id) = ids.first() else { break };
+                let Some(records) = self.fetch_records(ids).await? else {
+                    self.report_discontinuity("cannot read a record");
+                    self.cursor.advance(first_id);
+                    self.seal_segment().await;
+                    self.start_deadline();
+                    ids = &ids[1..];
+                    continue;
+                };
+                self.health.record_success(RecordDownload);
+                self.start_deadline();
+                let fetched_ids;
+                (fetched_ids, ids) = ids.split_at(records.len());
+                fetched_ids.iter().for_each(|id| self.cursor.advance(id));
+                self.segment.header.ids.extend(fetched_ids);
+                self.segment.header.omitted = self.segment.header.omitted.max(list.checkpoint);
+                self.segment.records.extend(records);
             }
-            if ids.is_empty() {
-                break;
+            self.health.record_success(RecordDownload);
+            if list.ids.is_empty() || self.cursor.position >= list.archive_end {
+                sleep(POLL_INTERVAL).await;
             }
-            let records = source.fetch_records(cursor.position, ids).await?;
-            if segment.records.is_empty() {
-                deadline = Instant::now() + interval;
-            }
-            let fetched_ids;
-            (fetched_ids, ids) = ids.split_at(records.len());
-            fetched_ids.iter().for_each(|id| cursor.advance(id));
-            segment.header.ids.extend(fetched_ids);
-            segment.header.omitted = segment.header.omitted.max(list.checkpoint);
-            segment.records.extend(records);
         }
-        if list.ids.is_empty() || cursor.position >= list.archive_end {
-            sleep(POLL_INTERVAL).await;
+    }
+
+    /// Returns the next ids, up to the next discontinuity, and starts a new segment after one.
+    async fn list_records(&mut self) -> Result<RecordIds> {
+        let mut list = self.source.list_records(self.cursor.position, usize::MAX).await?;
+        let has_changed = list.start != self.cursor;
+        if has_changed {
+            list = self.source.list_records(ArchivePosition::ZERO, usize::MAX).await?;
         }
+        let has_omission = list.checkpoint != CheckpointRank::ZERO;
+        if has_changed || (has_omission && list.checkpoint != self.omitted) {
+            self.report_discontinuity("has pruned, skipped or rebuilt its archive");
+            self.cursor = list.start;
+            self.seal_segment().await;
+            (self.omitted, self.segment.header.omitted) = (list.checkpoint, list.checkpoint);
+            self.start_deadline();
+        }
+        if has_omission && !list.ids.is_empty() {
+            let count = self.count_records_before_omission(list.ids.len()).await?;
+            if count == 0 && !self.segment.records.is_empty() {
+                self.seal_segment().await;
+            }
+            list.ids.truncate(count.max(1));
+        }
+        Ok(list)
+    }
+
+    /// Returns how many of the next `length` records precede the validator's last installation of a
+    /// checkpoint. Exactly the lists that start at or before it name that checkpoint.
+    async fn count_records_before_omission(&self, length: usize) -> Result<usize> {
+        let (mut low, mut high) = (0, length);
+        while low < high {
+            let middle = high - (high - low) / 2;
+            match self
+                .source
+                .list_records(self.cursor.position + middle as u64, 0)
+                .await?
+                .checkpoint
+            {
+                CheckpointRank::ZERO => high = middle - 1,
+                _ => low = middle,
+            }
+        }
+        Ok(low)
+    }
+
+    /// Returns the records of a nonempty prefix of `ids`, or `None` if the first is beyond repair.
+    async fn fetch_records(&mut self, mut ids: &[RecordId]) -> Result<Option<Vec<EncodedRecord>>> {
+        let deadline = Instant::now() + REPAIR_TIMEOUT;
+        loop {
+            let fetch = self.source.fetch_records(self.cursor.position, ids);
+            match self.health.watch_step(RecordDownload, fetch).await {
+                Err(error) if error.downcast_ref() == Some(&Rejection::Unreadable) => {}
+                result => return result.map(Some),
+            }
+            if ids.len() > 1 {
+                ids = &ids[..ids.len() / 2];
+            } else if Instant::now() >= deadline {
+                return Ok(None);
+            } else {
+                self.seal_segment().await;
+                sleep(REPAIR_POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    fn start_deadline(&mut self) {
+        self.deadline.get_or_insert(Instant::now() + self.interval);
+    }
+
+    /// Queues the segment unless it states nothing, and starts the next one at the cursor.
+    async fn seal_segment(&mut self) {
+        let next = Segment::new(*self.source.network.get_id(), self.cursor);
+        let sealed = mem::replace(&mut self.segment, next);
+        if self.deadline.take().is_some() {
+            self.sender.send(sealed).await.ok();
+        }
+    }
+
+    fn report_discontinuity(&self, cause: &str) {
+        let exported_end = self.cursor.position;
+        tracing::warn!(%exported_end, "the validator {cause}; this export may lack records");
+        counter!("quorumpay_exporter_discontinuities_total").increment(1);
     }
 }

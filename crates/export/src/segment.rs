@@ -37,7 +37,7 @@ pub struct SegmentHeader {
     /// Differs from the end of the previous segment if the validator had pruned or rebuilt its archive.
     pub start: ArchiveCursor,
     pub ids: Vec<RecordId>,
-    /// Covers the transfers that the archive omitted before or after these records, or is 0.
+    /// Covers the transfers that the archive omitted before, among or after these records, or is 0.
     pub omitted: CheckpointRank,
 }
 
@@ -94,13 +94,23 @@ impl SegmentStore {
         Ok(Vec::new())
     }
 
-    pub async fn find_last_segment(&self) -> Result<Option<u64>> {
+    /// Returns the next free number, and the last header that is not damaged, whose segment is durable.
+    pub(crate) async fn find_end(&self) -> Result<(u64, Option<SegmentHeader>)> {
+        let mut next_number = 0;
         for group in self.objects.list_numbers(DIRECTORY).await?.into_iter().rev() {
-            if let Some(number) = self.objects.list_numbers(&get_group_name(group)).await?.pop() {
-                return Ok(Some(number));
+            for number in self.objects.list_numbers(&get_group_name(group)).await?.into_iter().rev()
+            {
+                next_number = next_number.max(number.saturating_add(1));
+                match self.read_header(number).await {
+                    Err(error) if error.is::<InvalidSegment>() => tracing::error!("{error:#}"),
+                    header => {
+                        self.objects.sync_object(&get_segment_name(number)).await?;
+                        return Ok((next_number, Some(header?)));
+                    }
+                }
             }
         }
-        Ok(None)
+        Ok((next_number, None))
     }
 
     /// Fails if the segment exists, so two exporters with one location overwrite nothing.

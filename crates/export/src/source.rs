@@ -17,7 +17,7 @@ use tokio::{
 
 use crate::segment::verify_records;
 
-/// The largest response takes this long at 1 Mbit/s.
+/// The wait for a response, or for its next bytes.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(50);
 /// The pause after a validator has shed a request in favor of payments.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
@@ -28,11 +28,15 @@ pub struct Source {
 }
 
 impl Source {
-    pub(crate) async fn list_records(&self, start: ArchivePosition) -> Result<RecordIds> {
+    pub(crate) async fn list_records(
+        &self,
+        start: ArchivePosition,
+        limit: usize,
+    ) -> Result<RecordIds> {
         match self
             .send_request(Request::ListRecords {
                 start,
-                limit: MAX_LIST_LENGTH as u16,
+                limit: limit.min(MAX_LIST_LENGTH) as u16,
                 checkpoint: CheckpointRank::ZERO,
             })
             .await?
@@ -105,7 +109,15 @@ impl Source {
                 }
             }
         };
-        let result = timeout(REQUEST_TIMEOUT, exchange).await;
-        result.with_context(|| format!("no response within {REQUEST_TIMEOUT:?}"))?
+        let mut exchange = std::pin::pin!(exchange);
+        loop {
+            if let Ok(result) = timeout(REQUEST_TIMEOUT, &mut exchange).await {
+                return result;
+            }
+            ensure!(
+                self.connection.take_response_progress(),
+                "no response within {REQUEST_TIMEOUT:?}"
+            );
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! A directory or an S3-compatible bucket.
 
 use std::{
-    fs::DirBuilder,
+    fs::{self, DirBuilder, File},
+    io,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -12,19 +13,22 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::{
     ClientOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
-    aws::{AmazonS3Builder, Checksum},
+    aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     local::LocalFileSystem,
     prefix::PrefixStore,
 };
 use quorumpay_service::{read_file, resolve_path};
 use quorumpay_storage::OsDisk;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 /// The largest object takes this long at 2 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_mins(5);
 /// Callers retry without limit, and report each failure. So the client's own retries stay short.
 const MAX_RETRY_COUNT: usize = 2;
 const MAX_SECRET_BYTES: usize = 4096;
+/// Query engines ignore a name that starts with an underscore.
+const STAGING_NAME: &str = "_staging";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -75,7 +79,15 @@ impl StoreConfig {
                 url.is_ok_and(|url| matches!(url.scheme(), "http" | "https")),
                 "`endpoint` is {endpoint:?}, expected an https:// or http:// URL"
             );
-            builder = builder.with_endpoint(endpoint);
+            // This key has precedence over `Endpoint`, and the environment may have set either.
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+        } else if let Some(endpoint) = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+            .iter()
+            .find_map(|key| builder.get_config_value(key))
+        {
+            bail!(
+                "an `AWS_ENDPOINT*` variable names {endpoint:?}; set `endpoint`, or unset the variable"
+            );
         }
         if let Some(region) = &self.region {
             builder = builder.with_region(region);
@@ -139,6 +151,48 @@ impl ObjectStore {
         self.put_object(name, bytes.into(), PutMode::Overwrite).await
     }
 
+    /// Like [`Self::write_object`], but no temporary file appears beside `name`. Calls must not overlap.
+    pub async fn publish_object(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        if self.get_directory().is_none() {
+            return self.write_object(name, bytes).await;
+        }
+        self.write_object(STAGING_NAME, bytes).await?;
+        let result = self.objects.rename(&STAGING_NAME.into(), &name.into()).await;
+        result.with_context(|| self.describe_failure("write", name))
+    }
+
+    /// Removes the files `NAME#NUMBER` that interrupted writes have left in `directory`.
+    pub async fn remove_staged_files(&self, directory: &str) -> Result<()> {
+        let path = self.get_directory().map(|root| root.join(directory));
+        let Some(path) = path.filter(|path| path.is_dir()) else { return Ok(()) };
+        let remove_files = move || {
+            for entry in fs::read_dir(path)? {
+                let path = entry?.path();
+                let suffix = path.file_name().and_then(|name| name.to_str()?.rsplit_once('#'));
+                if suffix.is_some_and(|(_, number)| number.parse::<u64>().is_ok()) {
+                    fs::remove_file(path)?;
+                }
+            }
+            io::Result::Ok(())
+        };
+        spawn_blocking(remove_files)
+            .await?
+            .with_context(|| self.describe_failure("clean", directory))
+    }
+
+    /// Makes the object `name` durable, which it is not if a kill has interrupted its write.
+    pub(crate) async fn sync_object(&self, name: &str) -> Result<()> {
+        let Some(directory) = self.get_directory() else { return Ok(()) };
+        let paths =
+            Vec::from_iter(Path::new(name).ancestors().skip(1).map(|path| directory.join(path)));
+        let sync = move || paths.iter().try_for_each(|path| File::open(path)?.sync_all());
+        spawn_blocking(sync).await?.with_context(|| self.describe_failure("sync", name))
+    }
+
+    fn get_directory(&self) -> Option<PathBuf> {
+        (!self.location.contains("://")).then(|| self.get_location().into())
+    }
+
     /// Creates the object `name` from consecutive `parts`, and fails if it exists.
     pub async fn create_object(&self, name: &str, parts: Vec<Vec<u8>>) -> Result<()> {
         self.put_object(name, parts.into_iter().map(Bytes::from).collect(), PutMode::Create).await
@@ -157,18 +211,32 @@ impl ObjectStore {
         }
     }
 
-    /// Returns up to `length` bytes from the start of the object `name`.
+    /// Returns up to `length` bytes from the start of the object `name`, and none if it does not exist.
     pub(crate) async fn read_prefix(&self, name: &str, length: u64) -> Result<Bytes> {
-        let result = self.objects.get_range(&name.into(), 0..length).await;
-        result.with_context(|| self.describe_failure("read", name))
+        let path = name.into();
+        match self.objects.get_range(&path, 0..length).await {
+            Ok(bytes) => Ok(bytes),
+            Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
+            // No range of an empty object is valid.
+            Err(_) if self.objects.head(&path).await.is_ok_and(|object| object.size == 0) => {
+                Ok(Bytes::new())
+            }
+            Err(error) => Err(error).context(self.describe_failure("read", name)),
+        }
+    }
+
+    /// Returns the names of the objects and subdirectories of `directory`.
+    pub async fn list_names(&self, directory: &str) -> Result<Vec<String>> {
+        let list = self.objects.list_with_delimiter(Some(&directory.into())).await;
+        let list = list.with_context(|| self.describe_failure("list", directory))?;
+        let paths = list.objects.iter().map(|object| &object.location).chain(&list.common_prefixes);
+        Ok(paths.filter_map(|path| path.filename().map(String::from)).collect())
     }
 
     /// Returns the sorted numbers that name the objects and subdirectories of `directory`.
     pub(crate) async fn list_numbers(&self, directory: &str) -> Result<Vec<u64>> {
-        let list = self.objects.list_with_delimiter(Some(&directory.into())).await;
-        let list = list.with_context(|| self.describe_failure("list", directory))?;
-        let paths = list.objects.iter().map(|object| &object.location).chain(&list.common_prefixes);
-        let mut numbers: Vec<_> = paths.filter_map(|path| path.filename()?.parse().ok()).collect();
+        let names = self.list_names(directory).await?;
+        let mut numbers: Vec<_> = names.iter().filter_map(|name| name.parse().ok()).collect();
         numbers.sort_unstable();
         Ok(numbers)
     }

@@ -16,14 +16,16 @@ pub struct ExportSummary {
     pub discontinuities: Vec<Discontinuity>,
 }
 
-/// A segment that does not continue the archive of the previous one, or the first after its validator
-/// has installed a checkpoint. Records may be missing there.
+/// A segment that does not continue the archive of the previous one, or that does not follow its
+/// validator's last installation of a checkpoint. Records may be missing from `previous_end` to `end`.
 #[derive(Debug, Serialize)]
 pub struct Discontinuity {
     pub segment_number: u64,
     /// The archive positions after the previous segment, and at the start of this one.
     pub previous_end: u64,
     pub start: u64,
+    /// The end of the segment if it may span an installation, and otherwise `start`.
+    pub end: u64,
 }
 
 /// Reads every object of `config.store`, and fails at the first invalid one.
@@ -32,17 +34,26 @@ pub fn verify_export(config: &Config) -> Result<ExportSummary> {
     let store = SegmentStore { objects, network: config.load_network()?.into() };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (mut summary, mut end) = (ExportSummary::default(), ArchiveCursor::default());
-        let (mut next_number, mut omitted) = (0, CheckpointRank::ZERO);
+        let (mut next_number, mut listed_omission) = (0, CheckpointRank::ZERO);
         while let numbers @ [.., last] = &store.list_segments(next_number).await?[..] {
             for &segment_number in numbers {
                 let (header, records) = store.read_segment(segment_number).await?;
-                let is_discontinuous = header.start != end || header.omitted > omitted;
-                omitted = omitted.max(header.omitted);
+                let has_omission = header.omitted != CheckpointRank::ZERO;
+                let is_discontinuous =
+                    header.start != end || (has_omission && header.omitted != listed_omission);
+                let start = header.start.position.0;
                 summary.discontinuities.extend(is_discontinuous.then_some(Discontinuity {
                     segment_number,
                     previous_end: end.position.0,
-                    start: header.start.position.0,
+                    start,
+                    end: start,
                 }));
+                if let Some(last) = summary.discontinuities.last_mut().filter(|_| has_omission) {
+                    last.end = header.compute_end().position.0;
+                }
+                // The segment after an empty one repeats its omission.
+                listed_omission =
+                    if records.is_empty() { header.omitted } else { CheckpointRank::ZERO };
                 end = header.compute_end();
                 summary.segment_count += 1;
                 summary.record_count += records.len() as u64;

@@ -76,7 +76,7 @@ impl HttpConfig {
     }
 
     /// Returns a pool of `max_connections` connections, or of `descriptor_count` if that is less.
-    pub(crate) fn create_pool(&self, descriptor_count: usize) -> Arc<ConnectionPool> {
+    pub fn create_pool(&self, descriptor_count: usize) -> Arc<ConnectionPool> {
         ConnectionPool::new(PoolLimits {
             max_connections: self.get_max_connections().min(descriptor_count),
             max_buffered_bytes: DEFAULT_MAX_BUFFERED_BYTES,

@@ -1,50 +1,129 @@
-//! Reads the records of an export that the store lacks.
+//! Reads the records of an export that the store lacks. Each export has its own task, so one that
+//! fails or hangs delays no other.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_export::{InvalidSegment, SegmentStore};
+use quorumpay_protocol::recovery::ArchiveCursor;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, timeout},
+};
 
-use crate::store::HistoryStore;
+use crate::{
+    number_set::{NumberSet, read_ranges, write_ranges},
+    store::{HistoryStore, StoreError},
+};
 
-/// Commits every segment from the export's saved cursor on, and returns whether one had an unknown
-/// record. A corrupt segment is skipped, and so becomes part of the stated gaps.
-pub async fn backfill_records(store: &Arc<HistoryStore>, export: &SegmentStore) -> Result<bool> {
-    let mut next_number = store.get_log().load_metadata(&build_cursor_key(export))?;
-    let mut has_committed = false;
-    while let numbers @ [_, ..] = &export.list_segments(next_number).await?[..] {
-        for &number in numbers {
-            match commit_segment(store, export, number).await {
-                Err(error) if error.is::<InvalidSegment>() => tracing::error!("{error:#}"),
-                result => has_committed |= result?,
+/// The pause between two passes over the unread segments.
+const PASS_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a caller waits for a pass that finishes no segment. The pass continues without it.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The segments of one export whose records the store has had.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct ReadSegments {
+    /// The end of the highest one, which differs if the export has been created anew.
+    last_end: ArchiveCursor,
+    #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
+    numbers: NumberSet,
+}
+
+pub struct ExportReader {
+    store: Arc<HistoryStore>,
+    export: SegmentStore,
+    pass_request: Notify,
+    /// When the last finished pass started. It is sent again after each segment that was read.
+    progress: watch::Sender<Option<Instant>>,
+}
+
+impl ExportReader {
+    pub fn new(store: Arc<HistoryStore>, export: SegmentStore) -> Self {
+        Self { store, export, pass_request: Notify::new(), progress: watch::Sender::new(None) }
+    }
+
+    /// Returns only when the store fails.
+    pub async fn run(self: Arc<Self>) -> StoreError {
+        loop {
+            let start_time = Instant::now();
+            if let Err(error) = self.backfill_records().await.or_else(report_error) {
+                return error;
             }
-            next_number = number + 1;
-            save_cursor(store, export, next_number)?;
+            self.progress.send_replace(Some(start_time));
+            timeout(PASS_INTERVAL, self.pass_request.notified()).await.ok();
         }
     }
-    Ok(has_committed)
-}
 
-/// Makes later backfills start at segment `next_number`.
-pub fn save_cursor(store: &HistoryStore, export: &SegmentStore, next_number: u64) -> Result<()> {
-    Ok(store.get_log().save_metadata(&build_cursor_key(export), &next_number)?)
-}
-
-async fn commit_segment(
-    store: &Arc<HistoryStore>,
-    export: &SegmentStore,
-    number: u64,
-) -> Result<bool> {
-    let ids = export.read_header(number).await?.ids;
-    if store.run_blocking(move |store| store.get_log().find_missing_records(&ids)).await?.is_empty()
-    {
-        return Ok(false);
+    /// Waits until a new pass has ended, with or without failures, or makes no progress.
+    pub async fn wait_for_pass(&self) {
+        let (request_time, mut progress) = (Instant::now(), self.progress.subscribe());
+        self.pass_request.notify_one();
+        while timeout(PROGRESS_TIMEOUT, progress.changed()).await.is_ok()
+            && *progress.borrow() < Some(request_time)
+        {}
     }
-    let (_, records) = export.read_segment(number).await?;
-    store.run_blocking(|store| store.commit_records(records)).await?;
-    Ok(true)
+
+    /// Commits every unread segment. One that fails stays unread, so the next pass tries it again.
+    async fn backfill_records(&self) -> Result<()> {
+        let key = format!("segments/{}", self.export.objects.get_location());
+        let mut read = self.load_read_segments(&key).await?;
+        for mut unread in Vec::from_iter(read.numbers.gaps(&(0..u64::MAX))) {
+            while !unread.is_empty()
+                && let numbers @ [.., last] = &self.export.list_segments(unread.start).await?[..]
+            {
+                for &number in numbers.iter().take_while(|number| **number < unread.end) {
+                    match self.commit_segment(number).await {
+                        Err(error) => report_error(error)?,
+                        Ok(end) => {
+                            read.numbers.insert(number..number + 1);
+                            if unread.end == u64::MAX {
+                                read.last_end = end;
+                            }
+                            self.store.get_log().save_metadata(&key, &read)?;
+                            self.progress.send_modify(|_| ());
+                        }
+                    }
+                }
+                unread.start = last + 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns no segments if those saved under `key` are of an earlier export at this location.
+    async fn load_read_segments(&self, key: &str) -> Result<ReadSegments> {
+        let read: ReadSegments = self.store.get_log().load_metadata(key)?;
+        let Some(last) = read.numbers.last() else { return Ok(read) };
+        match self.export.read_header(last.end - 1).await {
+            Ok(header) if header.compute_end() == read.last_end => Ok(read),
+            Err(error) if !error.is::<InvalidSegment>() => Err(error),
+            _ => Ok(ReadSegments::default()),
+        }
+    }
+
+    /// Commits the segment `number` if it has an unknown record, and returns its end.
+    async fn commit_segment(&self, number: u64) -> Result<ArchiveCursor> {
+        let header = self.export.read_header(number).await?;
+        let (end, ids) = (header.compute_end(), header.ids);
+        let id_count = ids.len();
+        let find_known = move |store: &HistoryStore| store.get_log().find_known_records(&ids);
+        if self.store.run_blocking(find_known).await?.len() < id_count {
+            let (_, records) = self.export.read_segment(number).await?;
+            self.store.run_blocking(|store| store.commit_records(records)).await?;
+        }
+        Ok(end)
+    }
 }
 
-fn build_cursor_key(export: &SegmentStore) -> String {
-    format!("export/{}", export.objects.get_location())
+/// Logs an error of the export, and returns one of the indexer's own store.
+fn report_error(error: anyhow::Error) -> Result<(), StoreError> {
+    match error.downcast() {
+        Ok(error) => Err(error),
+        Err(error) => {
+            tracing::error!("cannot read an export: {error:#}");
+            Ok(())
+        }
+    }
 }

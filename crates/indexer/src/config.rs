@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::AccountFilter;
 
-/// Five seconds of the peak rate. The buffer and its flushing predecessor take about 300 MB.
+/// Five seconds of the peak rate. The buffer and its flushing predecessor take about 430 MB.
 const DEFAULT_BUFFERED_PAYMENTS: usize = 1 << 20;
 /// Holds the Bloom filters of 600 million slots.
 const DEFAULT_CACHE_MIB: u32 = 1024;
@@ -45,7 +45,7 @@ pub struct Config {
     pub cache_mib: Option<u32>,
     /// The addresses whose transfers are kept: all.
     pub accounts: Option<Vec<String>>,
-    /// How long a payment is kept after it was indexed: for ever.
+    /// How long a payment is kept after it was indexed, in running time: for ever.
     pub retention_s: Option<NonZeroU32>,
     /// The exports that supply what the validators have pruned: none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -7,13 +7,14 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use metrics::{Counter, Gauge, counter, gauge};
+use parking_lot::Mutex;
 use quorumpay_client::{ConnectionError, ValidatorConnection};
 use quorumpay_follower::{
     ArchiveFollower, Chunk, Effect, FollowerConfig, ListOutcome, MAX_RESPONSE_DURATION, RecordForm,
     SourceFault,
 };
 use quorumpay_protocol::{
-    CheckpointRank, ValidatorIndex,
+    CheckpointRank, RecordId, ValidatorIndex,
     message::{Rejection, Request, Response},
     recovery::ArchiveCursor,
 };
@@ -22,11 +23,12 @@ use quorumpay_service::Clock;
 use rand::seq::SliceRandom;
 use tokio::{
     sync::Notify,
-    time::{sleep_until, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use crate::{
     ingest::{IngestJob, IngestResult},
+    resubmission::{Confirmations, ConnectionId},
     sources::Sources,
     store::StoreError,
 };
@@ -81,6 +83,11 @@ enum Attempt {
 
 struct Link {
     connection: Option<Arc<ValidatorConnection>>,
+    connection_id: Option<ConnectionId>,
+    /// When the last list was requested.
+    list_time: Instant,
+    /// The ids of this connection's last list whose numbers in the log are not known yet.
+    listed_ids: Vec<RecordId>,
     /// Notified when part of a response has arrived.
     progress: Arc<Notify>,
     backoff: BackoffTimer,
@@ -93,6 +100,7 @@ struct Link {
 
 pub struct Follower {
     sources: Arc<Sources>,
+    confirmations: Arc<Mutex<Confirmations>>,
     archives: ArchiveFollower,
     links: BTreeMap<ValidatorIndex, Link>,
     tasks: FuturesUnordered<BoxFuture<'static, Event>>,
@@ -108,12 +116,16 @@ impl Follower {
     pub fn new(
         sources: Arc<Sources>,
         mut validators: Vec<ValidatorIndex>,
+        confirmations: Arc<Mutex<Confirmations>>,
     ) -> Result<Self, StoreError> {
         let mut links = BTreeMap::new();
         for &source in &validators {
             let labels = [("source", source.to_string())];
             let link = Link {
                 connection: None,
+                connection_id: None,
+                list_time: Instant::now(),
+                listed_ids: Vec::new(),
                 progress: Arc::default(),
                 backoff: BackoffTimer::new(FAULT_BACKOFF),
                 attempt: Attempt::Ended,
@@ -140,6 +152,7 @@ impl Follower {
         Ok(Self {
             archives: ArchiveFollower::new(clock.now(), config, committee, cursors),
             sources,
+            confirmations,
             links,
             tasks: FuturesUnordered::new(),
             next_job: IngestJob::default(),
@@ -221,6 +234,7 @@ impl Follower {
             match effect {
                 Effect::List { source, request } => {
                     self.get_link(source).attempt = Attempt::Listing;
+                    self.get_link(source).list_time = Instant::now();
                     self.send_request(source, request, None);
                 }
                 Effect::Fetch { source, request, chunk } => {
@@ -238,6 +252,8 @@ impl Follower {
         match event {
             Event::Connected(source, Some(connection)) => {
                 self.get_link(source).connection = Some(connection.into());
+                let id = self.confirmations.lock().open_connection(source);
+                self.get_link(source).connection_id = Some(id);
                 self.archives.set_connected(source, true);
             }
             Event::Connected(source, None) => {
@@ -250,6 +266,7 @@ impl Follower {
                     (None, Some(Response::RecordIds(list))) => {
                         self.record_omission(source, list.checkpoint)?;
                         self.acknowledge_records(now, source, list.start);
+                        self.record_list(source, &list.ids);
                         self.next_job.lists.push((source, list))
                     }
                     (None, _) => self.archives.handle_list_failure(source),
@@ -260,6 +277,15 @@ impl Follower {
         }
         self.execute_effects();
         Ok(())
+    }
+
+    /// Keeps `ids` for their confirmation, unless an earlier connection has listed them.
+    fn record_list(&mut self, source: ValidatorIndex, ids: &[RecordId]) {
+        let link = self.get_link(source);
+        if let Link { attempt: Attempt::Listing, connection_id: Some(id), list_time, .. } = *link {
+            link.listed_ids = ids.into();
+            self.confirmations.lock().record_response(id, list_time);
+        }
     }
 
     /// Saves that `source` omits records which `checkpoint` covers, before its cursor can pass them.
@@ -303,9 +329,16 @@ impl Follower {
     fn finish_job(
         &mut self,
         now: Duration,
-        IngestResult { batches, lists, missing_ids }: IngestResult,
+        IngestResult { batches, lists, numbers }: IngestResult,
     ) {
         self.is_job_running = false;
+        for link in self.links.values_mut() {
+            let Some(connection_id) = link.connection_id else { continue };
+            let known_ids = link.listed_ids.extract_if(.., |id| numbers.contains_key(id));
+            self.confirmations
+                .lock()
+                .confirm_records(connection_id, known_ids.filter_map(|id| numbers[&id]));
+        }
         for (batch, results) in batches {
             for id in self.archives.handle_apply_results(now, batch, &results) {
                 self.archives.mark_stored(&id);
@@ -313,7 +346,7 @@ impl Follower {
         }
         for (source, list) in lists {
             let outcome =
-                self.archives.handle_list(now, source, &list, |id| !missing_ids.contains(id));
+                self.archives.handle_list(now, source, &list, |id| numbers.contains_key(id));
             if let ListOutcome::NeedsCheckpoint(_) = outcome {
                 self.archives.reset_cursor(source, list.start);
             }
@@ -337,6 +370,10 @@ impl Follower {
         link.attempt = Attempt::Ended;
         link.backoff.record_failure(now);
         let connect_time = link.backoff.get_end_time();
+        link.listed_ids.clear();
+        if let Some(id) = link.connection_id.take() {
+            self.confirmations.lock().close_connection(id);
+        }
         self.sources.update_readiness(source, false);
         self.archives.set_connected(source, false);
         self.archives.reset_cursor(source, self.archives.get_listing(source).get_covered_cursor());

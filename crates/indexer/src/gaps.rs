@@ -1,38 +1,36 @@
-//! The one task that changes the accounts' gaps. It expires old records. When the sources have omitted
-//! records, it backfills from the exports, and compares the store with a checkpoint.
+//! The task that opens the accounts' gaps, which commits then reduce. It expires old records. When the
+//! sources have omitted records, it waits for the exports, and compares the store with a checkpoint.
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail};
-use quorumpay_export::{SegmentStore, Source};
-use quorumpay_protocol::{CheckpointRank, ValidatorIndex, checkpoint::Row};
-use rand::seq::SliceRandom;
+use anyhow::Result;
+use futures::future::join_all;
+use quorumpay_protocol::{CheckpointRank, ValidatorIndex};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    backfill::{backfill_records, save_cursor},
+    backfill::ExportReader,
+    checkpoint_download::download_checkpoint,
     omissions::Omissions,
     retention::Retention,
     sources::Sources,
-    store::StoreError,
+    store::{HistoryStore, StoreError},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
-/// A backfill reads the headers of the segments since the last confirmation.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What becomes obsolete once a quorum of sources has been followed past `time` without an omission.
 struct Confirmation {
     time: Instant,
     omissions: Omissions,
-    last_segments: Vec<Option<u64>>,
 }
 
 pub struct GapTracker {
     pub sources: Arc<Sources>,
     pub validators: Vec<ValidatorIndex>,
-    pub exports: Vec<SegmentStore>,
+    pub exports: Vec<Arc<ExportReader>>,
     pub retention: Option<Retention>,
 }
 
@@ -45,28 +43,21 @@ impl GapTracker {
                 return Ok(());
             }
         }
-        while let Err(error) = self.read_exports().await {
-            self.handle_error(error).await?;
-        }
+        self.read_exports().await;
         Ok(())
     }
 
     /// Returns only when the store fails.
     pub async fn run(mut self) -> StoreError {
         let mut confirmation = None;
-        // The operator may have added an export that has the missing records.
-        let mut may_fill_gaps = self.sources.get_omissions().incomplete_account_count > 0;
         loop {
             let result = async {
-                if may_fill_gaps && self.read_exports().await? {
-                    self.sources
-                        .update_omissions(|old| old.compared_rank = CheckpointRank::ZERO)?;
-                }
-                may_fill_gaps = false;
-                if let Some(rank) = self.sources.find_uncompared_rank() {
+                let is_outdated = self.sources.store.get_log().load_comparison()?.is_outdated;
+                let outdated_rank = is_outdated.then(|| self.sources.get_omissions().compared_rank);
+                if let Some(rank) = self.sources.find_uncompared_rank().or(outdated_rank) {
                     return self.count_missing_payments(rank).await;
                 }
-                self.confirm_completeness(&mut confirmation).await?;
+                self.confirm_completeness(&mut confirmation)?;
                 if let Some(retention) = &mut self.retention
                     && retention.expire_records(&self.sources.store).await?
                 {
@@ -75,84 +66,42 @@ impl GapTracker {
                 sleep(POLL_INTERVAL).await;
                 Ok(())
             };
-            if let Err(error) = result.await
-                && let Err(error) = self.handle_error(error).await
-            {
-                return error;
+            match result.await.map_err(anyhow::Error::downcast) {
+                Ok(()) => continue,
+                Err(Ok(error)) => return error,
+                Err(Err(error)) => tracing::warn!("cannot recover pruned history: {error:#}"),
             }
+            sleep(RETRY_DELAY).await;
         }
     }
 
-    async fn handle_error(&self, error: anyhow::Error) -> Result<(), StoreError> {
-        match error.downcast() {
-            Ok(error) => return Err(error),
-            Err(error) => tracing::warn!("cannot recover pruned history: {error:#}"),
-        }
-        sleep(RETRY_DELAY).await;
-        Ok(())
-    }
-
-    async fn read_exports(&self) -> Result<bool> {
-        let mut has_committed = false;
-        for export in &self.exports {
-            has_committed |= backfill_records(&self.sources.store, export).await?;
-        }
-        Ok(has_committed)
+    async fn read_exports(&self) {
+        join_all(self.exports.iter().map(|export| export.wait_for_pass())).await;
     }
 
     /// Counts what the store lacks of a checkpoint, once it has all that the sources and exports have.
-    async fn count_missing_payments(&mut self, min_rank: CheckpointRank) -> Result<()> {
-        self.read_exports().await?;
-        let (rank, rows) = self.download_checkpoint(min_rank).await?;
-        let download_time = Instant::now();
+    async fn count_missing_payments(&self, min_rank: CheckpointRank) -> Result<()> {
+        let (checkpoint, rows) =
+            download_checkpoint(&self.sources, &self.validators, min_rank).await?;
+        let (download_time, rank) = (Instant::now(), checkpoint.get_rank());
         while !self.sources.has_followed_past(download_time, |_| true) {
             sleep(POLL_INTERVAL).await;
         }
-        self.read_exports().await?;
-        let store = &self.sources.store;
-        let count = store.run_blocking(|store| store.compare_with_checkpoint(rows)).await?;
+        self.read_exports().await;
+        let compare =
+            move |store: &HistoryStore| store.compare_with_checkpoint(checkpoint.time_s, rows);
+        let count = self.sources.store.run_blocking(compare).await?;
         tracing::info!(%rank, incomplete_account_count = count, "compared the history with a checkpoint");
-        Ok(self.sources.update_omissions(|omissions| {
-            (omissions.compared_rank, omissions.incomplete_account_count) = (rank, count);
-        })?)
+        Ok(self.sources.update_omissions(|omissions| omissions.compared_rank = rank)?)
     }
 
-    async fn download_checkpoint(
-        &mut self,
-        min_rank: CheckpointRank,
-    ) -> Result<(CheckpointRank, Vec<Row>)> {
-        self.validators.shuffle(&mut rand::rng());
-        for &validator in &self.validators {
-            let download = async {
-                let connection =
-                    self.sources.connect_source(validator).await.context("no connection")?;
-                let source = Source { network: self.sources.network.clone(), connection };
-                let newest =
-                    source.fetch_newest_checkpoint().await?.map(|signed| signed.checkpoint);
-                let checkpoint = newest.filter(|checkpoint| checkpoint.get_rank() >= min_rank);
-                let checkpoint = checkpoint.context("it has none that is new enough")?;
-                let mut rows = Vec::with_capacity(checkpoint.row_count as usize);
-                for index in 0..checkpoint.get_chunk_count() {
-                    rows.extend(source.fetch_chunk(checkpoint, index).await?.1);
-                }
-                anyhow::Ok((checkpoint.get_rank(), rows))
-            };
-            match download.await {
-                Err(error) => tracing::warn!(%validator, "cannot download a checkpoint: {error:#}"),
-                result => return result,
-            }
-        }
-        bail!("no source has sent a checkpoint of at least {min_rank} transfers")
-    }
-
-    /// Forgets omissions that other sources have made up for, so that they do not add up over years,
-    /// and moves the exports' cursors past what the sources have delivered.
-    async fn confirm_completeness(&self, pending: &mut Option<Confirmation>) -> Result<()> {
+    /// Forgets omissions that other sources have made up for, so that they do not add up over years.
+    fn confirm_completeness(&self, pending: &mut Option<Confirmation>) -> Result<()> {
         if pending.as_ref().is_some_and(|pending| pending.time.elapsed() < CONFIRMATION_INTERVAL) {
             return Ok(());
         }
         let is_whole = |source| !self.sources.get_omissions().has_omitted(source);
-        if let Some(Confirmation { time, omissions, last_segments }) = pending.take()
+        if let Some(Confirmation { time, omissions }) = pending.take()
             && self.sources.has_followed_past(time, is_whole)
         {
             self.sources.update_omissions(|current| {
@@ -160,17 +109,9 @@ impl GapTracker {
                     !omissions.has_omitted(*source) || omissions.ranks[source] < *rank
                 })
             })?;
-            for (export, last) in self.exports.iter().zip(last_segments) {
-                last.map(|last| save_cursor(&self.sources.store, export, last)).transpose()?;
-            }
         }
-        let mut last_segments = Vec::new();
-        for export in &self.exports {
-            // An unreachable export must not stop the retention.
-            last_segments.push(export.find_last_segment().await.unwrap_or_default());
-        }
-        let omissions = self.sources.get_omissions();
-        *pending = Some(Confirmation { time: Instant::now(), omissions, last_segments });
+        *pending =
+            Some(Confirmation { time: Instant::now(), omissions: self.sources.get_omissions() });
         Ok(())
     }
 }

@@ -1,6 +1,5 @@
 //! The blocking half of following archives: verifies and commits records, and looks up listed ids.
 
-use foldhash::HashSet;
 use quorumpay_follower::ApplyBatch;
 use quorumpay_protocol::{
     EncodedRecord, HashedRecord, Network, RecordId, ValidatorIndex,
@@ -9,7 +8,7 @@ use quorumpay_protocol::{
 };
 use rayon::prelude::*;
 
-use crate::store::{HistoryStore, StoreError};
+use crate::store::{HistoryStore, RecordNumbers, StoreError};
 
 /// The listed id and the unverified bytes of a record.
 type FetchedRecord = (RecordId, Vec<u8>);
@@ -25,8 +24,8 @@ pub struct IngestJob {
 pub struct IngestResult {
     pub batches: Vec<(ApplyBatch, Vec<ApplyResult>)>,
     pub lists: Vec<(ValidatorIndex, RecordIds)>,
-    /// The ids in `lists` that the store lacks after the commit.
-    pub missing_ids: HashSet<RecordId>,
+    /// The committed records, and those in `lists` that the store has.
+    pub numbers: RecordNumbers,
 }
 
 impl IngestJob {
@@ -48,18 +47,19 @@ impl IngestJob {
         let (batches, valid): (Vec<_>, Vec<_>) =
             self.batches.into_par_iter().map(verify_batch).unzip();
         let records: Vec<_> = valid.into_iter().flatten().flatten().collect();
-        if !records.is_empty() {
-            store.commit_records(records)?;
-        }
+        let mut numbers = if records.is_empty() {
+            RecordNumbers::default()
+        } else {
+            store.commit_records(records)?
+        };
         for (source, cursor) in self.cursors {
             store.get_log().save_source_cursor(source, cursor)?;
         }
-        let find_missing =
-            |(_, list): &(_, RecordIds)| store.get_log().find_missing_records(&list.ids);
-        let missing: Vec<_> =
-            self.lists.par_iter().map(find_missing).collect::<Result<_, StoreError>>()?;
-        let missing_ids = missing.into_iter().flatten().collect();
-        Ok(IngestResult { batches, lists: self.lists, missing_ids })
+        let find_known = |(_, list): &(_, RecordIds)| store.get_log().find_known_records(&list.ids);
+        let known: Vec<_> =
+            self.lists.par_iter().map(find_known).collect::<Result<_, StoreError>>()?;
+        numbers.extend(known.into_iter().flatten());
+        Ok(IngestResult { batches, lists: self.lists, numbers })
     }
 }
 

@@ -10,14 +10,17 @@
 //! in the order of arrival, and shows it only once it is durable. A cursor is such a position.
 
 mod backfill;
+mod checkpoint_download;
 mod client;
 mod config;
 mod follower;
 mod gaps;
 pub mod http;
 mod ingest;
+mod number_set;
 mod omissions;
 mod parquet;
+mod resubmission;
 mod retention;
 mod server;
 mod sources;

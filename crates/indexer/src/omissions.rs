@@ -12,7 +12,7 @@ pub struct Omissions {
     pub ranks: BTreeMap<ValidatorIndex, CheckpointRank>,
     /// The accounts' gaps state what the store lacks of this checkpoint.
     pub compared_rank: CheckpointRank,
-    /// The accounts that then missed something.
+    /// Nonzero only up to format version 3. The store keeps this count itself.
     pub incomplete_account_count: u64,
 }
 

@@ -1,4 +1,7 @@
 //! Expires the records that are older than the retention.
+//!
+//! Their age is the indexer's running time, summed over its starts. No wall clock is involved, since
+//! a wrong one would delete payments.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,13 +17,27 @@ pub struct Retention {
     duration: Duration,
     /// No later record expires, because it is not in a Parquet file yet.
     released_count: watch::Receiver<u64>,
+    /// When the clock was resumed, and its time in milliseconds then.
+    clock_start: (Instant, u64),
     mark_time: Instant,
     expired_count: u64,
 }
 
 impl Retention {
-    pub fn new(duration: Duration, released_count: watch::Receiver<u64>) -> Self {
-        Self { duration, released_count, mark_time: Instant::now(), expired_count: 0 }
+    pub fn new(
+        store: &HistoryStore,
+        duration: Duration,
+        released_count: watch::Receiver<u64>,
+    ) -> Result<Self, StoreError> {
+        let time_ms = store.get_log().resume_clock(read_unix_time().as_millis() as u64)?;
+        let now = Instant::now();
+        Ok(Self {
+            duration,
+            released_count,
+            clock_start: (now, time_ms),
+            mark_time: now,
+            expired_count: 0,
+        })
     }
 
     /// Does one step of bounded work, and returns whether more may be due.
@@ -28,15 +45,45 @@ impl Retention {
         if Instant::now() >= self.mark_time {
             self.mark_time = Instant::now() + MAX_MARK_INTERVAL.min(self.duration / 16);
             let duration_ms = self.duration.as_millis() as u64;
+            let (start_time, start_time_ms) = self.clock_start;
             let mark_arrival = move |store: &HistoryStore| {
                 let (record_count, log) = (store.get_record_numbers()?.end, store.get_log());
-                let now_ms = read_unix_time().as_millis() as u64;
+                let now_ms = start_time_ms + start_time.elapsed().as_millis() as u64;
                 log.mark_arrival(now_ms, record_count)?;
-                log.count_arrived_records(now_ms.saturating_sub(duration_ms))
+                let arrival_time_ms = now_ms.checked_sub(duration_ms);
+                arrival_time_ms.map_or(Ok(0), |time_ms| log.count_arrived_records(time_ms))
             };
             self.expired_count = store.run_blocking(mark_arrival).await?;
         }
         let end = self.expired_count.min(*self.released_count.borrow());
         store.run_blocking(move |store| store.get_log().expire_records(end)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::store::tests::open_store;
+
+    #[tokio::test(start_paused = true)]
+    async fn record_expires_after_the_running_time_whatever_the_wall_clock() {
+        const DAY: Duration = Duration::from_hours(24);
+        let keys = TestNetwork::new(4, &[1]);
+        let record = keys.certify_batch(&[keys.sign_transfer(0, 0, &[(1, 1)])]);
+        // Since the mark, the wall clock has stepped a year ahead, or a year back.
+        for mark_time in [read_unix_time() - 365 * DAY, read_unix_time() + 365 * DAY] {
+            let directory = tempfile::tempdir().unwrap();
+            let store = open_store(directory.path());
+            store.commit_records(vec![record.clone().verify(&keys.network).unwrap()]).unwrap();
+            store.get_log().mark_arrival(mark_time.as_millis() as u64, 1).unwrap();
+            for is_expired in [false, true] {
+                let mut retention =
+                    Retention::new(&store, 30 * DAY, watch::channel(u64::MAX).1).unwrap();
+                tokio::time::advance(20 * DAY).await;
+                assert_eq!(retention.expire_records(&store).await.unwrap(), is_expired);
+            }
+        }
     }
 }

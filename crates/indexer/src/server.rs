@@ -8,27 +8,29 @@ use quorumpay_export::{ObjectStore, SegmentStore};
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::{
-    AdminServer, Readiness, abort_on_panic, init_logging, raise_open_file_limit, wait_for_shutdown,
+    AdminServer, Readiness, abort_on_panic, count_client_descriptors, init_logging,
+    raise_open_file_limit, wait_for_shutdown,
 };
 use tokio::{sync::watch, task::JoinSet, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Config,
+    backfill::ExportReader,
     follower::Follower,
     gaps::GapTracker,
     http::{Api, access::AccessPolicy, build_router},
     parquet::ParquetWriter,
+    resubmission::Resubmitter,
     retention::Retention,
     sources::Sources,
-    store::{HistoryStore, StoreError},
+    store::{HistoryStore, StoreError, count_store_descriptors},
 };
 
 /// Verification and duplicate detection take under two cores at the peak rate. The other threads
 /// shorten each commit.
 const MAX_WORKER_THREADS: usize = 8;
-/// Each blocking thread runs one read of the store. Further requests wait in the runtime's queue,
-/// which the limit on connections bounds.
+/// Each blocking thread runs one operation on the store. Clients' queries take at most half of them.
 const MAX_BLOCKING_THREADS: usize = 64;
 /// The time that the answers to interrupted long polls get to leave.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
@@ -71,8 +73,6 @@ impl Indexer {
     ) -> anyhow::Result<Self> {
         let credential = DelegateCredential::load(&config.key, network.get_committee())
             .context("configuration key `key`")?;
-        metrics::gauge!("quorumpay_indexer_delegation_expiry_time_seconds")
-            .set(credential.delegation.body.expires_at as f64);
         let validators = config.list_sources(network.get_committee())?;
         let access = AccessPolicy::load(config, *network.get_id())?;
         let filter = config.parse_filter(&network)?;
@@ -84,13 +84,19 @@ impl Indexer {
             network.clone(),
             store.clone(),
             credential,
-            validators.len(),
+            &validators,
             readiness,
         )?);
         let api =
             Api { network, store, sources: sources.clone(), access, draining: draining.clone() };
         let (router, api) = (build_router(), Arc::new(api));
-        let listener = HttpListener::bind(&config.http, router, move || api.clone())?;
+        let mut listener = HttpListener::bind(&config.http, router, move || api.clone())?;
+        // Resubmissions and a checkpoint's download each have their own connections to the validators.
+        let open_file_limit = raise_open_file_limit()?;
+        let own_count = count_store_descriptors(open_file_limit)
+            + 2 * sources.network.get_committee().get_size() as u64;
+        let client_count = count_client_descriptors(open_file_limit.saturating_sub(own_count));
+        listener.share_pool(config.http.create_pool(client_count));
         let tasks = start_tasks(config, sources, validators)?;
         let address = listener.get_address();
         let http_task = AbortOnDropHandle::new(tokio::spawn(listener.run(draining.clone())));
@@ -135,16 +141,29 @@ fn start_tasks(
     }
     let open_export = |export| {
         let objects = ObjectStore::open(export).context("configuration table `exports`")?;
-        anyhow::Ok(SegmentStore { objects, network: sources.network.clone() })
+        let export = SegmentStore { objects, network: sources.network.clone() };
+        anyhow::Ok(Arc::new(ExportReader::new(sources.store.clone(), export)))
     };
-    let exports = config.exports.iter().map(open_export).collect::<Result<_, _>>()?;
-    let retention = config.get_retention().map(|duration| Retention::new(duration, released_count));
-    let follower = Follower::new(sources.clone(), validators.clone())?;
+    let exports: Vec<_> = config.exports.iter().map(open_export).collect::<Result<_, _>>()?;
+    for export in &exports {
+        tasks.spawn(export.clone().run());
+    }
+    tasks.spawn(sources.clone().monitor_readiness());
+    tasks.spawn(sources.clone().reload_credential(config.key.clone()));
+    let start_retention = |duration| Retention::new(&sources.store, duration, released_count);
+    let retention = config.get_retention().map(start_retention).transpose()?;
+    let resubmitter = Resubmitter::new(sources.network.clone(), sources.store.clone())?;
+    let follower =
+        Follower::new(sources.clone(), validators.clone(), resubmitter.confirmations.clone())?;
     let tracker = GapTracker { sources, validators, exports, retention };
     tasks.spawn(async move {
         match tracker.fill_new_store().await {
             Ok(()) => {
-                tokio::select! { error = follower.run() => error, error = tracker.run() => error }
+                tokio::select! {
+                    error = follower.run() => error,
+                    error = tracker.run() => error,
+                    error = resubmitter.run() => error,
+                }
             }
             Err(error) => error,
         }

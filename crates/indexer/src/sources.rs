@@ -1,6 +1,6 @@
 //! The follower's inputs, and how current the store is with the sources.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use metrics::gauge;
@@ -8,28 +8,33 @@ use parking_lot::Mutex;
 use quorumpay_client::{DelegateCredential, ValidatorConnection};
 use quorumpay_protocol::{CheckpointRank, Network, ValidatorIndex};
 use quorumpay_service::Readiness;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     omissions::Omissions,
-    store::{HistoryStore, StoreError},
+    store::{Comparison, HistoryStore, StoreError},
 };
 
 /// A source is current for this long after it listed only records that the store now holds.
 const CURRENT_DURATION: Duration = Duration::from_secs(10);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The transport's own limits for a name lookup and a handshake, and 5 s for `Authorize`.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(40);
+const READINESS_INTERVAL: Duration = Duration::from_millis(250);
+const CREDENTIAL_INTERVAL: Duration = Duration::from_secs(2);
 const OMISSIONS_KEY: &str = "omissions";
 
 pub struct Sources {
     pub network: Arc<Network>,
     pub store: Arc<HistoryStore>,
-    pub credential: DelegateCredential,
+    credential: Mutex<Arc<DelegateCredential>>,
     /// Among f + 1 validators one is honest.
     required_count: usize,
     /// A quorum of sources includes an honest member of every other quorum.
     complete_count: usize,
     list_times: Mutex<ListTimes>,
     omissions: Mutex<Omissions>,
+    /// Held while the omissions are saved, which a stalled disk must not make their readers wait for.
+    update_lock: Mutex<()>,
     readiness: Readiness,
 }
 
@@ -38,25 +43,42 @@ impl Sources {
         network: Arc<Network>,
         store: Arc<HistoryStore>,
         credential: DelegateCredential,
-        source_count: usize,
+        validators: &[ValidatorIndex],
         readiness: Readiness,
     ) -> Result<Self, StoreError> {
+        let source_count = validators.len();
         Ok(Self {
-            omissions: Mutex::new(store.get_log().load_metadata(OMISSIONS_KEY)?),
+            omissions: Mutex::new(load_omissions(&store, validators)?),
+            update_lock: Mutex::default(),
             required_count: source_count.min(network.get_committee().get_max_faulty() + 1),
             complete_count: source_count.min(network.get_committee().get_quorum()),
             network,
             store,
-            credential,
+            credential: Mutex::new(credential.into()),
             list_times: ListTimes::new(Instant::now()).into(),
             readiness,
         })
     }
 
     pub async fn connect_source(&self, source: ValidatorIndex) -> Option<ValidatorConnection> {
-        let connect =
-            ValidatorConnection::connect_as_delegate(&self.network, source, &self.credential);
+        let credential = self.credential.lock().clone();
+        let connect = ValidatorConnection::connect_as_delegate(&self.network, source, &credential);
         timeout(CONNECT_TIMEOUT, connect).await.ok()?.ok()
+    }
+
+    /// Adopts each renewed delegation of the key file `key_path`. It never returns.
+    pub async fn reload_credential(self: Arc<Self>, key_path: PathBuf) -> StoreError {
+        loop {
+            let expires_at = self.credential.lock().delegation.body.expires_at;
+            gauge!("quorumpay_indexer_delegation_expiry_time_seconds").set(expires_at as f64);
+            sleep(CREDENTIAL_INTERVAL).await;
+            let (network, key_path) = (self.network.clone(), key_path.clone());
+            let load = move || DelegateCredential::load(&key_path, network.get_committee());
+            // The previous one stays while the file is being replaced, or is invalid.
+            if let Ok(Ok(credential)) = tokio::task::spawn_blocking(load).await {
+                *self.credential.lock() = credential.into();
+            }
+        }
     }
 
     pub fn get_omissions(&self) -> Omissions {
@@ -64,13 +86,14 @@ impl Sources {
     }
 
     pub fn update_omissions(&self, update: impl FnOnce(&mut Omissions)) -> Result<(), StoreError> {
-        let mut omissions = self.omissions.lock();
-        let old = omissions.clone();
+        let (_guard, old) = (self.update_lock.lock(), self.get_omissions());
+        let mut omissions = old.clone();
         update(&mut omissions);
-        match *omissions == old {
-            true => Ok(()),
-            false => self.store.get_log().save_metadata(OMISSIONS_KEY, &*omissions),
+        if omissions == old {
+            return Ok(());
         }
+        self.omissions.lock().clone_from(&omissions);
+        self.store.get_log().save_metadata(OMISSIONS_KEY, &omissions)
     }
 
     /// Returns a checkpoint of which the store may lack transfers that no gap states.
@@ -99,12 +122,37 @@ impl Sources {
 
     /// Records the result of one attempt to reach the end of the archive of `source`.
     pub fn update_readiness(&self, source: ValidatorIndex, is_current: bool) {
-        let (mut times, now) = (self.list_times.lock(), Instant::now());
-        times.record_attempt(now, source, is_current);
-        let (count, required_count) = (times.count_current(now), self.required_count);
+        self.list_times.lock().record_attempt(Instant::now(), source, is_current);
+        self.publish_readiness();
+    }
+
+    /// Keeps the readiness true while no attempt ends, as on a stalled disk. Returns only when the
+    /// store fails.
+    pub async fn monitor_readiness(self: Arc<Self>) -> StoreError {
+        let publish_readiness = async {
+            loop {
+                sleep(READINESS_INTERVAL).await;
+                self.publish_readiness();
+            }
+        };
+        let publish_incomplete_count = async {
+            loop {
+                match self.store.run_blocking(|store| store.get_log().load_comparison()).await {
+                    Ok(Comparison { incomplete_account_count: count, .. }) => {
+                        gauge!("quorumpay_indexer_incomplete_accounts").set(count as f64)
+                    }
+                    Err(error) => return error,
+                }
+                sleep(READINESS_INTERVAL).await;
+            }
+        };
+        tokio::select! { error = publish_readiness => error, error = publish_incomplete_count => error }
+    }
+
+    fn publish_readiness(&self) {
+        let times = self.list_times.lock();
+        let (count, required_count) = (times.count_current(Instant::now()), self.required_count);
         gauge!("quorumpay_indexer_current_sources").set(count as f64);
-        let incomplete_count = self.omissions.lock().incomplete_account_count;
-        gauge!("quorumpay_indexer_incomplete_accounts").set(incomplete_count as f64);
         if self.find_uncompared_rank().is_some() {
             self.readiness.set_not_ready("recovering history that the validators have pruned");
         } else if count >= required_count {
@@ -114,6 +162,25 @@ impl Sources {
             self.readiness.set_not_ready(reason);
         }
     }
+}
+
+/// Returns the saved omissions of `validators`. The claim of a former source would count against fewer
+/// others, so it is removed. If that source returns, it is listed from its start, and repeats its claim.
+fn load_omissions(
+    store: &HistoryStore,
+    validators: &[ValidatorIndex],
+) -> Result<Omissions, StoreError> {
+    let log = store.get_log();
+    let mut omissions: Omissions = log.load_metadata(OMISSIONS_KEY)?;
+    for (source, _) in omissions.ranks.extract_if(.., |source, _| !validators.contains(source)) {
+        log.save_source_cursor(source, Default::default())?;
+    }
+    // Up to format version 3, commits did not reduce the gaps.
+    if let incomplete_account_count @ 1.. = std::mem::take(&mut omissions.incomplete_account_count)
+    {
+        log.save_comparison(Comparison { incomplete_account_count, time_s: 0, is_outdated: true })?;
+    }
+    log.save_metadata(OMISSIONS_KEY, &omissions).map(|()| omissions)
 }
 
 /// A lower bound of the time of each source's last complete list. Indexing the records of one list

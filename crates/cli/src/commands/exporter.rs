@@ -36,11 +36,11 @@ fn describe_summary(summary: &ExportSummary) -> String {
     let mut text = format!(
         "verified {transfer_count} transfers in {segment_count} segments, and {checkpoint_count} checkpoints"
     );
-    for Discontinuity { segment_number, previous_end, start } in &summary.discontinuities {
+    for Discontinuity { segment_number, previous_end, start, end } in &summary.discontinuities {
         write!(
             text,
-            "\nrecords may be missing before segment {segment_number}: it starts at archive position \
-             {start}, and does not continue position {previous_end}"
+            "\nrecords may be missing at segment {segment_number}: the previous one ends at archive \
+             position {previous_end}, and it starts at {start} and is continuous from {end}"
         )
         .expect("writing to a string cannot fail");
     }

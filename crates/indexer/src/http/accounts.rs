@@ -41,7 +41,8 @@ const MAX_WAIT_MS: u64 = 30_000;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct FeedParameters {
-    /// The `cursor` of the previous page. Without it, the feed starts at the account's first credit.
+    /// The `cursor` of the previous page. Without it, the feed starts at the account's first credit that has
+    /// not expired.
     cursor: Option<String>,
     /// The most payments to return: 100.
     #[param(minimum = 1, maximum = 1000)]
@@ -89,7 +90,7 @@ pub async fn read_feed(
     let read_page = || {
         let (network, cursor) = (api.network.clone(), cursor.clone());
         let is_current = api.sources.is_current();
-        api.store.run_blocking(move |store| {
+        api.store.run_query(move |store| {
             let feed = store.read_feed(&account, cursor.as_deref(), limit)?;
             let payments = feed.payments.into_iter().map(|item| Payment::new(&network, item));
             let (credit_count, cursor) = (Integer(feed.credit_count), feed.cursor);
@@ -103,18 +104,20 @@ pub async fn read_feed(
         })
     };
     let mut timer = std::pin::pin!(sleep(Duration::from_millis(wait_ms)));
+    let mut is_waiting = wait_ms > 0;
     loop {
         // Subscribing first means that a credit is either in the page or ends the wait.
         let credit = api.store.subscribe_to_credits(&account);
         let page = read_page().await?;
-        if page.payments.is_empty() && wait_ms > 0 {
-            tokio::select! {
-                () = credit => continue,
-                () = &mut timer => {}
-                () = api.draining.cancelled() => {}
-            }
+        if !page.payments.is_empty() || !is_waiting {
+            return Ok(Json(page));
         }
-        return Ok(Json(page));
+        // The page is read again in any case, because `is_current` and `gap` change meanwhile.
+        is_waiting = tokio::select! {
+            () = credit => true,
+            () = &mut timer => false,
+            () = api.draining.cancelled() => false,
+        };
     }
 }
 
@@ -138,7 +141,7 @@ pub async fn read_history(
     let (limit, account) = (charge_page(&client, limit)?, api.parse_address(&address?)?);
     api.access.authorize_request(&headers, Resource::Account(account))?;
     let (network, is_current) = (api.network.clone(), api.sources.is_current());
-    let page = api.store.run_blocking(move |store| {
+    let page = api.store.run_query(move |store| {
         // The page's charge counts toward its certificates, so the largest page allows any transfer.
         let (mut charged_count, mut output_total) =
             (limit.div_ceil(ENTRIES_PER_OPERATION), 0_usize);
@@ -173,8 +176,8 @@ pub async fn read_history(
 
 /// Count an account's transfers and credits
 ///
-/// The account's history is complete if neither count is below the validators'. The first request for
-/// millions of credits can get 429, and a repeated one continues the count.
+/// The account's history is complete if there is no `gap`, and neither count is below the validators'.
+/// The first request for millions of credits can get 429, and a repeated one continues the count.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{address}/counts",
@@ -190,13 +193,13 @@ pub async fn read_counts(
     client.charge_operations(OPERATIONS_PER_LOOKUP)?;
     api.access.authorize_request(&headers, Resource::Account(account))?;
     let credit_count = loop {
-        match api.store.run_blocking(move |store| store.advance_credit_count(&account)).await? {
+        match api.store.run_query(move |store| store.advance_credit_count(&account)).await? {
             Some(count) => break Integer(count),
             None => client.charge_operations(OPERATIONS_PER_LOOKUP)?,
         }
     };
     let (sequence, gap) =
-        api.store.run_blocking(move |store| store.find_next_sequence(&account)).await?;
+        api.store.run_query(move |store| store.find_next_sequence(&account)).await?;
     Ok(Json(AccountCounts { next_sequence: sequence.into(), credit_count, gap: Gap::new(gap) }))
 }
 

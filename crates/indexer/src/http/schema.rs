@@ -94,7 +94,7 @@ impl HistoryEntry {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HistoryPage {
-    /// Newest first.
+    /// Newest first, by `indexed_at`. Debits are in the order of their sequences.
     pub entries: Vec<HistoryEntry>,
     /// The cursor of the next page, or null on the last.
     pub cursor: Option<String>,
@@ -110,7 +110,7 @@ pub struct HistoryPage {
 pub struct AccountCounts {
     /// The sequence after the account's last transfer that is indexed or in `gap`.
     pub next_sequence: Integer,
-    /// The number of indexed outputs that pay the account.
+    /// The number of indexed outputs that pay the account, with those that have expired.
     pub credit_count: Integer,
     /// What this indexer lacks of the account's history, if anything.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -119,7 +119,7 @@ pub struct AccountCounts {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Gap {
-    /// The account's first transfers, which have passed the indexer's retention.
+    /// The account's transfers that have passed the indexer's retention.
     pub expired_transfer_count: Integer,
     /// Its first credits, which have passed the retention. `credit_count` includes them.
     pub expired_credit_count: Integer,
@@ -132,7 +132,7 @@ pub struct Gap {
 impl Gap {
     pub(crate) fn new(gap: store::AccountGap) -> Option<Self> {
         (gap != store::AccountGap::default()).then_some(Self {
-            expired_transfer_count: gap.expired_end.into(),
+            expired_transfer_count: Integer(gap.count_expired_transfers()),
             expired_credit_count: Integer(gap.expired_credit_count),
             missing_transfer_count: Integer(gap.missing_transfer_count),
             missing_credit_count: Integer(gap.missing_credit_count),

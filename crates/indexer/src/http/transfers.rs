@@ -43,8 +43,8 @@ pub struct CertificateParameters {
 
 /// Find a transfer by its id
 ///
-/// 404 means that the indexer has not seen the transfer, not that it will never be final. A transfer
-/// that `account` has neither sent nor received gets the same answer.
+/// 404 means that the indexer has not seen the transfer, or has deleted its id after the retention. It
+/// proves nothing. A transfer that `account` has neither sent nor received gets the same answer.
 #[utoipa::path(
     get,
     path = "/v1/transfers/{id}",
@@ -84,7 +84,7 @@ pub async fn find_by_slot(
     let slot = Slot { sender: api.parse_address(&address)?, sequence: sequence.into() };
     client.charge_operations(OPERATIONS_PER_LOOKUP)?;
     api.access.authorize_request(&headers, Resource::Slot(slot))?;
-    let view = api.store.run_blocking(move |store| store.find_transfer_by_slot(&slot)).await?;
+    let view = api.store.run_query(move |store| store.find_transfer_by_slot(&slot)).await?;
     describe_transfer(&client, encoding, charge_view(&client, view)?).await
 }
 
@@ -106,7 +106,7 @@ pub async fn download_certificate(
     let (Path(id), Query(CertificateParameters { account, output_index })) = (id?, parameters?);
     let view = find_view(&client, &headers, id, account).await?;
     check_output_index(&view, output_index)?;
-    let file = client.handle.store.run_blocking(move |store| {
+    let file = client.handle.store.run_query(move |store| {
         let certificate = store.read_certificate(&view)?;
         let Some(index) = output_index else {
             return Ok(CertificateFile::Transfer(certificate).encode());
@@ -147,7 +147,7 @@ async fn find_view(
     client.charge_operations(OPERATIONS_PER_LOOKUP)?;
     api.access
         .authorize_request(headers, account.map_or(Resource::AllAccounts, Resource::Account))?;
-    let view = api.store.run_blocking(move |store| store.find_transfer_by_id(&id, account)).await?;
+    let view = api.store.run_query(move |store| store.find_transfer_by_id(&id, account)).await?;
     charge_view(client, view)
 }
 
@@ -168,7 +168,7 @@ async fn describe_transfer(
     view: TransferView,
 ) -> Result<Json<FinalTransfer>, Problem> {
     let network = client.handle.network.clone();
-    let transfer = client.handle.store.run_blocking(move |store| {
+    let transfer = client.handle.store.run_query(move |store| {
         let (certificate, payments) = if view.is_whole() {
             let certificate = store.read_certificate(&view)?;
             (Some(schema::Certificate::with_encoding(&network, &certificate, encoding)), None)

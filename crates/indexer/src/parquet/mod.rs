@@ -5,7 +5,13 @@
 
 mod file;
 
-use std::{collections::BTreeMap, convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use jiff::tz::Offset;
@@ -19,6 +25,7 @@ use crate::store::{HistoryStore, StoreError};
 
 /// Query engines ignore a name that starts with an underscore.
 const PROGRESS_NAME: &str = "_progress";
+const PARTITION_PREFIX: &str = "date=";
 const PROGRESS_MAGIC: Magic = *b"QPPQ";
 /// The files of one range take about 60 MB.
 const TARGET_PAYMENT_COUNT: usize = 1 << 19;
@@ -54,11 +61,14 @@ impl ParquetWriter {
 
     async fn write_ranges(&self) -> Result<Infallible> {
         let (mut start, mut end) = self.load_progress().await?;
+        let file_starts = self.scan_partitions(start).await?;
         loop {
             self.written_count.send_replace(start);
             let log_end = self.store.run_blocking(HistoryStore::get_record_numbers).await?.end;
-            let (range_end, payment_limit) = match end.get_record_count() {
-                interrupted_end if interrupted_end > start => (interrupted_end, usize::MAX),
+            let next_start = file_starts.range(start + 1..).next().filter(|next| **next <= log_end);
+            let (range_end, payment_limit) = match (end.get_record_count(), next_start) {
+                (interrupted_end, _) if interrupted_end > start => (interrupted_end, usize::MAX),
+                (_, Some(next_start)) => (*next_start, usize::MAX),
                 _ => (log_end, TARGET_PAYMENT_COUNT),
             };
             if start < range_end {
@@ -70,7 +80,7 @@ impl ParquetWriter {
                 (end, files) = self.store.run_blocking(encode).await?;
                 self.save_progress((start, end)).await?;
                 for (name, bytes) in files {
-                    self.objects.write_object(&name, bytes).await?;
+                    self.objects.publish_object(&name, bytes).await?;
                 }
                 start = end.get_record_count();
                 self.save_progress((start, end)).await?;
@@ -85,7 +95,15 @@ impl ParquetWriter {
         let bytes = self.objects.read_object(PROGRESS_NAME).await?;
         let (log, location) = (self.store.get_log(), self.objects.get_location());
         let log_start = *log.lock_start();
-        let Some(bytes) = bytes else { return Ok((log_start.get_record_count(), log_start)) };
+        let Some(bytes) = bytes else {
+            for partition in &self.list_partitions().await? {
+                ensure!(
+                    self.objects.list_names(partition).await?.is_empty(),
+                    "{location} has files in {partition}, and no {PROGRESS_NAME}; choose an empty `location`"
+                );
+            }
+            return Ok((log_start.get_record_count(), log_start));
+        };
         let (start, end): Progress = decode_envelope(PROGRESS_MAGIC, PROGRESS_NAME, &bytes)?;
         ensure!(
             start >= log_start.get_record_count()
@@ -93,6 +111,27 @@ impl ParquetWriter {
             "{location} continues a history that `data_directory` does not have; choose an empty `location`"
         );
         Ok((start, end))
+    }
+
+    /// Removes staged files, and returns the first record of each file after record `start`. Such files
+    /// exist if a delayed write has replaced the progress with an older one.
+    async fn scan_partitions(&self, start: u64) -> Result<BTreeSet<u64>> {
+        self.objects.remove_staged_files("").await?;
+        let mut file_starts = BTreeSet::new();
+        for partition in self.list_partitions().await? {
+            self.objects.remove_staged_files(&partition).await?;
+            let names = self.objects.list_names(&partition).await?;
+            let numbers =
+                names.iter().filter_map(|name| name.strip_suffix(".parquet")?.parse::<u64>().ok());
+            file_starts.extend(numbers.filter(|number| *number > start));
+        }
+        Ok(file_starts)
+    }
+
+    async fn list_partitions(&self) -> Result<Vec<String>> {
+        let mut names = self.objects.list_names("").await?;
+        names.retain(|name| name.starts_with(PARTITION_PREFIX));
+        Ok(names)
     }
 
     async fn save_progress(&self, progress: Progress) -> Result<()> {
@@ -124,7 +163,7 @@ fn encode_range(
         }
     }
     let finish_file = |(date, file): (_, ParquetFile)| {
-        Ok((format!("date={date}/{start:020}.parquet"), file.finish()?))
+        Ok((format!("{PARTITION_PREFIX}{date}/{start:020}.parquet"), file.finish()?))
     };
     Ok((end, files.into_iter().map(finish_file).collect::<Result<_>>()?))
 }

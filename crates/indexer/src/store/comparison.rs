@@ -1,50 +1,101 @@
 //! Compares the log with a checkpoint, to count exactly what each account's history lacks.
 
+use std::ops::Range;
+
 use quorumpay_protocol::{Address, Sequence, checkpoint::Row};
 
-use super::{AccountGap, HistoryStore, Result};
+use super::{
+    AccountGap, Comparison, HistoryStore, Payment, Result, StoreError,
+    log::{GapFill, LogEntry},
+};
 
 impl HistoryStore {
-    /// Updates the gap of each account in `rows`, which are all rows of a checkpoint, and returns the
-    /// number of accounts that miss something. No record may expire meanwhile.
-    pub fn compare_with_checkpoint(&self, mut rows: Vec<Row>) -> Result<u64> {
+    /// Updates the gap of each account in `rows`, which are all rows of the checkpoint of `time_s`, and
+    /// returns the number of accounts that miss something. No record may expire meanwhile.
+    pub fn compare_with_checkpoint(&self, time_s: u64, mut rows: Vec<Row>) -> Result<u64> {
+        let (numbers, mut held_counts) = (self.get_record_numbers()?, vec![0_u64; rows.len()]);
+        self.count_held_payments(numbers.clone(), &mut rows, &mut held_counts)?;
+        // Each commit is either counted here, or finds the new gaps and reduces them.
+        let writer = self.writer.lock();
+        let end = writer.as_ref().ok_or(StoreError::Poisoned)?.end.get_record_count();
+        self.count_held_payments(numbers.end..end, &mut rows, &mut held_counts)?;
+        let mut incomplete_account_count = 0;
+        for (Row { address, state }, held_count) in rows.into_iter().zip(held_counts) {
+            if !self.filter.contains_account(&address) {
+                continue;
+            }
+            let old = self.log.read_gap(&address)?;
+            let missing_transfer_count =
+                state.next_sequence.0.saturating_sub(old.count_expired_transfers() + held_count);
+            let missing_credit_count = state.credit_count.saturating_sub(old.expired_credit_count);
+            let missing_end =
+                if missing_transfer_count > 0 { state.next_sequence } else { Sequence::ZERO };
+            let gap = AccountGap {
+                missing_end,
+                missing_transfer_count,
+                missing_credit_count,
+                ..old.clone()
+            };
+            if gap != old {
+                self.log.write_gap(&address, &gap)?;
+            }
+            incomplete_account_count += u64::from(gap.has_missing_payments());
+        }
+        let comparison = Comparison { incomplete_account_count, time_s, is_outdated: false };
+        self.log.save_comparison(comparison).map(|()| incomplete_account_count)
+    }
+
+    /// Adds the checkpoint's transfers in the records `numbers` to their senders' `held_counts`, and
+    /// subtracts their outputs from the credit counts in `rows`.
+    fn count_held_payments(
+        &self,
+        numbers: Range<u64>,
+        rows: &mut [Row],
+        held_counts: &mut [u64],
+    ) -> Result<()> {
         let find_row = |rows: &[Row], address: &Address| {
             rows.binary_search_by_key(address, |row| row.address).ok()
         };
-        let mut held_transfer_counts = vec![0_u64; rows.len()];
-        for number in self.get_record_numbers()? {
+        for number in numbers {
             for (.., transfer) in self.log.read_required_entry(number)?.iter_new_transfers() {
                 let slot = transfer.get_slot();
-                let sender = find_row(&rows, &slot.sender);
+                let sender = find_row(rows, &slot.sender);
                 let is_included = |index: &usize| slot.sequence < rows[*index].state.next_sequence;
                 let Some(sender) = sender.filter(is_included) else { continue };
-                held_transfer_counts[sender] += 1;
+                held_counts[sender] += 1;
                 for output in transfer.get_outputs() {
-                    if let Some(recipient) = find_row(&rows, &output.recipient) {
+                    if let Some(recipient) = find_row(rows, &output.recipient) {
                         let absent_count = &mut rows[recipient].state.credit_count;
                         *absent_count = absent_count.saturating_sub(1);
                     }
                 }
             }
         }
-        let mut incomplete_count = 0;
-        for (Row { address, state }, held_count) in rows.into_iter().zip(held_transfer_counts) {
-            if !self.filter.contains_account(&address) {
-                continue;
-            }
-            let old = self.log.read_gap(&address)?;
-            let missing_transfer_count =
-                state.next_sequence.0.saturating_sub(old.expired_end.0 + held_count);
-            let missing_credit_count = state.credit_count.saturating_sub(old.expired_credit_count);
-            let missing_end =
-                if missing_transfer_count > 0 { state.next_sequence } else { Sequence::ZERO };
-            let gap =
-                AccountGap { missing_end, missing_transfer_count, missing_credit_count, ..old };
-            if gap != old {
-                self.log.write_gap(&address, &gap)?;
-            }
-            incomplete_count += u64::from(missing_transfer_count > 0 || missing_credit_count > 0);
+        Ok(())
+    }
+
+    /// Returns which new transfers of `entries` count as missing.
+    pub(super) fn find_gap_fill<'a>(&self, entries: &'a [LogEntry]) -> Result<GapFill<'a>> {
+        let (mut fill, comparison) = (GapFill::default(), self.log.load_comparison()?);
+        if comparison.incomplete_account_count == 0 {
+            return Ok(fill);
         }
-        Ok(incomplete_count)
+        for (.., transfer) in entries.iter().flat_map(LogEntry::iter_new_transfers) {
+            let slot = transfer.get_slot();
+            if slot.sequence < self.log.read_gap(&slot.sender)?.missing_end {
+                fill.transfers.push(transfer);
+            }
+        }
+        if self.filter.0.is_some() {
+            // A sender outside the filter has no gap that tells whether the checkpoint has its transfer.
+            for Payment { slot, output, vote_time, .. } in
+                entries.iter().flat_map(LogEntry::iter_payments)
+            {
+                fill.needs_comparison |= !self.filter.contains_account(&slot.sender)
+                    && vote_time.as_second().cast_unsigned() <= comparison.time_s
+                    && self.log.read_gap(&output.recipient)?.missing_credit_count > 0;
+            }
+        }
+        Ok(fill)
     }
 }

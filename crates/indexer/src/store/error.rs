@@ -1,6 +1,6 @@
 //! The errors of the store.
 
-use std::{fmt::Display, io};
+use std::{fmt::Display, io, path::PathBuf};
 
 use quorumpay_protocol::{NetworkId, codec::DecodeError};
 use quorumpay_storage::StorageError;
@@ -25,6 +25,18 @@ pub enum StoreError {
     ForeignIndexes(u64),
     #[error("the store is corrupt: the log has no payment at {0:?}")]
     MissingPayment(Position),
+    #[error(
+        "the store is corrupt: {path} is damaged in the commit at byte {offset}; restore a copy of \
+         `data_directory`, or start with an empty one"
+    )]
+    DamagedJournal { path: PathBuf, offset: usize },
+    #[error(
+        "the store is corrupt: the log has lost the synced record {0}; restore a copy of \
+         `data_directory`, or start with an empty one"
+    )]
+    LostRecord(u64),
+    #[error("`indexes` has a format version before 4")]
+    OutdatedIndexes,
     #[error("the store is corrupt: {0}")]
     Corrupt(String),
     #[error(

@@ -1,33 +1,40 @@
-//! The three indexes over the log. A single payment adds one 32-byte entry to each.
+//! The four indexes over the log. A single payment adds one entry of 32 or 40 bytes to each.
 
 use std::path::Path;
 
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::FilterPolicy};
+use itertools::izip;
 use quorumpay_crypto::HashBatch;
 use quorumpay_protocol::{Address, Slot, codec, recovery::ArchiveCursor};
 
 use super::{
-    Position, Result,
+    Position, Result, StoreError,
     log::LogEntry,
     options::{ExpiryFilter, get_paged_options},
     read_value,
     table::{Key, Table},
 };
+use crate::vote_time::SortedVotes;
 
 const SALT_KEY: &str = "salt";
 const CHECKPOINT_KEY: &str = "checkpoint";
+const DATED_CREDITS: &str = "dated_credits";
 /// Two concurrent compactions for each table.
-const COMPACTION_THREADS: usize = 6;
+const COMPACTION_THREADS: usize = 8;
 
 /// Stands for an address in keys. It is salted with a secret, because anyone can choose a
 /// recipient, and so could search for one that shares a public hash with another account.
 pub type AccountHash = [u64; 2];
+
+/// A vote time in milliseconds, and a position. A history is in this order.
+pub type DatedPosition = (u64, Position);
 
 /// The entries of one record for each table.
 pub struct RecordEntries {
     pub ids: Vec<(Key, Position)>,
     pub debits: Vec<(Key, Position)>,
     pub credits: Vec<(Key, Position)>,
+    pub dated_credits: Vec<(Key<DatedPosition>, Position)>,
 }
 
 pub struct Indexes {
@@ -37,6 +44,8 @@ pub struct Indexes {
     pub debits: Table,
     /// Recipient and position to that position.
     pub credits: Table,
+    /// Recipient, vote time and position to that position.
+    pub dated_credits: Table<DatedPosition>,
     database: Database,
     metadata: Keyspace,
     salt: [u8; 16],
@@ -44,8 +53,12 @@ pub struct Indexes {
 
 impl Indexes {
     pub fn open(directory: &Path, cache_bytes: u64, expiry_filter: &ExpiryFilter) -> Result<Self> {
-        let builder = expiry_filter.configure_database(directory, &["ids", "debits", "credits"]);
+        let tables = &["ids", "debits", "credits", DATED_CREDITS];
+        let builder = expiry_filter.configure_database(directory, tables)?;
         let database = builder.cache_size(cache_bytes).worker_threads(COMPACTION_THREADS).open()?;
+        if database.keyspace_exists("credits") && !database.keyspace_exists(DATED_CREDITS) {
+            return Err(StoreError::OutdatedIndexes);
+        }
         let metadata = database.keyspace("metadata", KeyspaceCreateOptions::default)?;
         let salt = read_value(&metadata, SALT_KEY)?.unwrap_or_else(rand::random::<[u8; 16]>);
         metadata.insert(SALT_KEY, salt)?;
@@ -55,15 +68,17 @@ impl Indexes {
         Ok(Self {
             ids: Table::new(database.keyspace("ids", || unfiltered.clone())?),
             debits: Table::new(database.keyspace("debits", get_paged_options)?),
-            credits: Table::new(database.keyspace("credits", || unfiltered)?),
+            credits: Table::new(database.keyspace("credits", || unfiltered.clone())?),
+            dated_credits: Table::new(database.keyspace(DATED_CREDITS, || unfiltered)?),
             database,
             metadata,
             salt,
         })
     }
 
-    pub fn get_tables(&self) -> [&Table; 3] {
-        [&self.ids, &self.debits, &self.credits]
+    pub fn seal_buffers(&self) {
+        [&self.ids, &self.debits, &self.credits].into_iter().for_each(Table::seal_buffer);
+        self.dated_credits.seal_buffer();
     }
 
     /// Returns the end of the part of the log whose entries are all on disk.
@@ -74,7 +89,8 @@ impl Indexes {
     /// Flushes the sealed buffers, which reach up to `end`. After a crash in between, the replay
     /// from the previous checkpoint writes some entries again, with the same values.
     pub fn flush_buffers(&self, end: ArchiveCursor) -> Result<()> {
-        self.get_tables().into_iter().try_for_each(Table::flush_buffer)?;
+        [&self.ids, &self.debits, &self.credits].into_iter().try_for_each(Table::flush_buffer)?;
+        self.dated_credits.flush_buffer()?;
         self.metadata.insert(CHECKPOINT_KEY, codec::encode(&end))?;
         Ok(self.database.persist(PersistMode::SyncData)?)
     }
@@ -100,20 +116,29 @@ impl Indexes {
     /// Returns the index entries of the new transfers of the log entry `number`.
     pub fn build_entries(&self, number: u64, entry: &LogEntry) -> RecordEntries {
         let (mut ids, mut slots, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
-        let transfers = entry.record.record.transfers.iter().zip(&entry.record.ids).enumerate();
-        for (index, (transfer, id)) in transfers.filter(|(i, _)| entry.new_transfers.contains(*i)) {
+        let (record, mut times_ms) = (&entry.record.record, Vec::new());
+        let votes = SortedVotes::new(&record.votes);
+        let transfers = izip!(0.., record.indexes.iter(), &record.transfers, &entry.record.ids);
+        for (index, leaf_index, transfer, id) in
+            transfers.filter(|(i, ..)| entry.new_transfers.contains(*i))
+        {
             let last = Position::new(number, index, transfer.get_outputs().len() - 1);
             ids.push((Key::new(&id.0, 0), last));
             slots.push(transfer.get_slot());
             for (output_index, output) in transfer.get_outputs().iter().enumerate() {
                 outputs.push((&output.recipient, last.with_output(output_index).0));
             }
+            times_ms.resize(outputs.len(), votes.find_median_time_ms(leaf_index));
         }
         let debit_keys = self.build_slot_keys(slots.into_iter()).into_iter();
         let credit_keys = self.build_keys(outputs.into_iter()).into_iter();
+        let credits = Vec::from_iter(credit_keys.map(|key| (key, Position(key.number))));
+        let add_time =
+            |(&(Key { hash, .. }, at), time_ms)| (Key { hash, number: (time_ms, at) }, at);
         RecordEntries {
             debits: debit_keys.zip(ids.iter().map(|(_, position)| *position)).collect(),
-            credits: credit_keys.map(|key| (key, Position(key.number))).collect(),
+            dated_credits: credits.iter().zip(times_ms).map(add_time).collect(),
+            credits,
             ids,
         }
     }

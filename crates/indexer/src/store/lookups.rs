@@ -41,24 +41,32 @@ impl HistoryStore {
         &self,
         id: &TransferId,
         account: Option<Address>,
-    ) -> Result<Option<TransferView>> {
+    ) -> Result<Option<TransferView>, QueryError> {
         let view = self.find_transfer(&self.indexes.ids, Key::new(&id.0, 0))?;
         // The key holds only half of the id.
-        match (view.filter(|view| view.id == *id), account) {
+        let view = match (view.filter(|view| view.id == *id), account) {
             (Some(view), Some(account)) if account != view.sender => {
-                self.limit_view(view, &account)
+                self.limit_view(view, &account)?
             }
-            (view, _) => Ok(view),
+            (view, _) => view,
+        };
+        match view.is_none()
+            && account.is_some_and(|account| !self.filter.contains_account(&account))
+        {
+            true => Err(QueryError::FilteredAccount),
+            false => Ok(view),
         }
     }
 
     pub fn find_transfer_by_slot(&self, slot: &Slot) -> Result<Option<TransferView>, QueryError> {
         let key = Key { hash: self.indexes.hash_account(&slot.sender), number: slot.sequence.0 };
-        match self.find_transfer(&self.indexes.debits, key)? {
-            None if slot.sequence < self.read_gap(&slot.sender)?.get_end() => {
-                Err(QueryError::SlotInGap)
-            }
-            view => Ok(view),
+        if let Some(view) = self.find_transfer(&self.indexes.debits, key)? {
+            return Ok(Some(view));
+        }
+        let gap = self.read_gap(&slot.sender)?;
+        match gap.has_expired(slot.sequence) || slot.sequence < gap.missing_end {
+            true => Err(QueryError::SlotInGap),
+            false => Ok(None),
         }
     }
 

@@ -28,8 +28,9 @@ mod waiters;
 
 use std::{
     cmp::max_by_key,
-    fs,
+    fs::{self, DirBuilder, Permissions},
     ops::Range,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     panic::resume_unwind,
     path::Path,
     sync::Arc,
@@ -37,12 +38,15 @@ use std::{
     time::Instant,
 };
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use metrics::{counter, histogram};
 use parking_lot::{Mutex, RwLock};
-use quorumpay_protocol::{Address, HashedRecord, NetworkId, Transfer, recovery::ArchiveCursor};
+use quorumpay_protocol::{
+    Address, HashedRecord, NetworkId, RecordId, Transfer, recovery::ArchiveCursor,
+};
 use quorumpay_storage::{Disk, FileLock, OsDisk};
 use rayon::prelude::*;
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::{
@@ -59,14 +63,22 @@ use self::{
 pub use self::{
     error::{CursorError, QueryError, StoreError},
     filter::AccountFilter,
-    log::{AccountGap, Payment},
+    log::{AccountGap, Comparison, Payment},
     lookups::TransferView,
+    options::count_store_descriptors,
 };
 use crate::Config;
 
 /// Slots that one task looks up: enough to outweigh the cost of handing it to another thread.
 const MIN_LOOKUPS_PER_TASK: usize = 128;
 const FILTER_KEY: &str = "accounts";
+/// Each result takes at most 2 MiB until it is serialized, and then counts against the memory budget.
+const MAX_CONCURRENT_QUERIES: usize = 32;
+/// The databases create files that the umask alone restricts.
+const DIRECTORY_MODE: u32 = 0o700;
+
+/// Known record ids, each with its number in the log unless the record was redundant.
+pub type RecordNumbers = HashMap<RecordId, Option<u64>>;
 
 pub struct HistoryStore {
     network_id: NetworkId,
@@ -75,6 +87,7 @@ pub struct HistoryStore {
     indexes: Arc<Indexes>,
     waiters: Waiters,
     credit_counts: CountCache,
+    query_permits: Semaphore,
     /// Held while a commit updates the indexes in parallel. A lookup waits for it, and so finds
     /// every payment that a feed has shown.
     publication_lock: RwLock<()>,
@@ -108,8 +121,9 @@ impl HistoryStore {
     /// Opens or creates the store, and indexes the part of the log after the last checkpoint.
     pub fn open(config: &Config, network_id: NetworkId, filter: AccountFilter) -> Result<Self> {
         let directory = &config.data_directory;
+        DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(directory)?;
         let (disk, lock) = (OsDisk::open(directory)?, FileLock::acquire(directory)?);
-        // The indexes have three entries for each transfer, and the log one for each account.
+        // The indexes have four entries for each transfer, and the log one for each account.
         let (cache_bytes, expiry) = (config.get_cache_bytes() / 4, ExpiryFilter::default());
         let open_log = |path: &Path| RecordLog::open(path, network_id, cache_bytes, expiry.clone());
         let open_indexes = |path: &Path| Indexes::open(path, 3 * cache_bytes, &expiry);
@@ -120,6 +134,7 @@ impl HistoryStore {
             indexes: open_database(&disk, directory, "indexes", open_indexes)?.into(),
             waiters: Waiters::default(),
             credit_counts: CountCache::new(MAX_CACHED_COUNTS),
+            query_permits: Semaphore::new(MAX_CONCURRENT_QUERIES),
             publication_lock: RwLock::default(),
             max_buffered_payments: config.get_buffered_payments(),
             writer: Mutex::default(),
@@ -140,6 +155,7 @@ impl HistoryStore {
             end.advance(&entry.record.compute_id());
             store.index_entries(&mut writer, &[entry], end)?;
         }
+        store.log.confirm_end(writer.end)?;
         *store.writer.lock() = Some(writer);
         Ok(store)
     }
@@ -177,27 +193,49 @@ impl HistoryStore {
         }
     }
 
+    /// Like [`Self::run_blocking`], for a client. It limits the results that no handler has taken yet.
+    pub async fn run_query<T: Send + 'static>(
+        self: &Arc<Self>,
+        query: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let _permit = self.query_permits.acquire().await;
+        self.run_blocking(query).await
+    }
+
     /// Returns a future that completes once `account` has a credit that was not visible at this call.
     pub fn subscribe_to_credits(&self, account: &Address) -> impl Future<Output = ()> + use<> {
         self.waiters.subscribe(self.indexes.hash_account(account))
     }
 
-    /// Durably adds the transfers of verified `records` whose slots the store lacks.
-    pub fn commit_records(&self, records: Vec<HashedRecord>) -> Result<()> {
+    /// Durably adds the transfers of verified `records` whose slots the store lacks. Returns each record's
+    /// number in the log, unless it is redundant.
+    pub fn commit_records(&self, records: Vec<HashedRecord>) -> Result<RecordNumbers> {
         let (start_time, mut guard) = (Instant::now(), self.writer.lock());
         let mut writer = guard.take().ok_or(StoreError::Poisoned)?;
         let ids = Vec::from_iter(records.iter().map(HashedRecord::compute_id));
-        let select = |record| self.filter.select_transfers(&self.network_id, record);
-        let mut entries =
-            self.mark_new_transfers(records.into_par_iter().filter_map(select).collect())?;
-        entries.retain(|entry| !entry.new_transfers.is_empty());
-        let end = self.log.append_entries(writer.end, &ids, &entries)?;
+        let mut numbers = RecordNumbers::from_iter(self.log.find_known_records(&ids)?);
+        let select =
+            |(id, record)| Some((id, self.filter.select_transfers(&self.network_id, record)?));
+        let (selected_ids, selected): (Vec<&RecordId>, _) =
+            ids.par_iter().zip(records).filter_map(select).unzip();
+        let mut entries = Vec::new();
+        for (id, entry) in selected_ids.into_iter().zip(self.mark_new_transfers(selected)?) {
+            if !entry.new_transfers.is_empty() {
+                numbers.insert(*id, Some(writer.end.get_record_count() + entries.len() as u64));
+                entries.push(entry);
+            }
+        }
+        for id in ids {
+            numbers.entry(id).or_default();
+        }
+        let fill = self.find_gap_fill(&entries)?;
+        let end = self.log.append_entries(writer.end, &numbers, &entries, &fill)?;
         self.index_entries(&mut writer, &entries, end)?;
         *guard = Some(writer);
         let transfer_count: usize = entries.iter().map(|entry| entry.new_transfers.len()).sum();
         counter!("quorumpay_indexer_transfers_total").increment(transfer_count as u64);
         histogram!("quorumpay_indexer_commit_seconds").record(start_time.elapsed());
-        Ok(())
+        Ok(numbers)
     }
 
     /// Marks the first occurrence in `records` of each slot that is neither indexed nor expired.
@@ -206,7 +244,7 @@ impl HistoryStore {
         let is_new = |key, transfer: &Transfer| -> Result<bool> {
             let slot = transfer.get_slot();
             Ok(self.indexes.debits.find_position(key)?.is_none()
-                && slot.sequence >= self.log.read_gap(&slot.sender)?.expired_end)
+                && !self.log.read_gap(&slot.sender)?.has_expired(slot.sequence))
         };
         let find_new_keys = |hashed: &HashedRecord| -> Result<Vec<Option<Key>>> {
             let slots = hashed.record.transfers.iter().map(Transfer::get_slot);
@@ -244,6 +282,11 @@ impl HistoryStore {
             scope.spawn(|_| {
                 records.iter().for_each(|new| indexes.debits.insert_entries(&new.debits))
             });
+            scope.spawn(|_| {
+                records
+                    .iter()
+                    .for_each(|new| indexes.dated_credits.insert_entries(&new.dated_credits))
+            });
             records.iter().for_each(|new| indexes.credits.insert_entries(&new.credits));
         });
         drop(publication);
@@ -252,7 +295,7 @@ impl HistoryStore {
         writer.end = end;
         if indexes.credits.get_buffered_count() >= self.max_buffered_payments {
             writer.wait_for_flush()?;
-            indexes.get_tables().iter().for_each(|table| table.seal_buffer());
+            indexes.seal_buffers();
             let indexes = self.indexes.clone();
             writer.flush_thread = Some(thread::spawn(move || indexes.flush_buffers(end)));
         }
@@ -261,7 +304,8 @@ impl HistoryStore {
 }
 
 /// Opens the database `name` in `directory`, which is that of `disk`. A new one is created under
-/// another name first, because creation takes many steps and a crash can interrupt it.
+/// another name first, because creation takes many steps and a crash can interrupt it. Outdated
+/// indexes are replaced by empty ones.
 fn open_database<T>(
     disk: &OsDisk,
     directory: &Path,
@@ -273,15 +317,25 @@ fn open_database<T>(
         if temporary_path.try_exists()? {
             fs::remove_dir_all(&temporary_path)?;
         }
+        fs::create_dir(&temporary_path)?;
         drop(open(&temporary_path)?);
         fs::rename(&temporary_path, &path)?;
     }
+    fs::set_permissions(&path, Permissions::from_mode(DIRECTORY_MODE))?;
     disk.sync_directory()?;
-    open(&path)
+    match open(&path) {
+        Err(StoreError::OutdatedIndexes) => {
+            tracing::info!("rebuilding the indexes for format version 4");
+            fs::rename(&path, &temporary_path)?;
+            disk.sync_directory()?;
+            open_database(disk, directory, name, open)
+        }
+        result => result,
+    }
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::sync::mpsc;
 
     use futures::FutureExt;
@@ -290,13 +344,50 @@ mod tests {
 
     use super::*;
 
+    pub fn open_store(directory: &Path) -> Arc<HistoryStore> {
+        let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
+        let config = Config::new("".into(), "".into(), directory.into(), http);
+        HistoryStore::open(&config, NetworkId([0; 32]), AccountFilter(None)).unwrap().into()
+    }
+
+    #[test]
+    fn results_that_no_handler_has_taken_are_limited() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path());
+        let runtime = Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        let ((unblock, blocked), (run_sender, runs)) = (mpsc::channel::<()>(), mpsc::channel());
+        runtime.spawn_blocking(move || blocked.recv());
+        let _context = runtime.enter();
+        let start_query = |sender: mpsc::Sender<()>| {
+            let mut query = Box::pin(store.run_query(move |_| sender.send(())));
+            assert!(query.as_mut().now_or_never().is_none());
+            query
+        };
+        let _queries = Vec::from_iter(vec![run_sender; 1000].into_iter().map(start_query));
+        drop(unblock);
+        runtime.block_on(store.run_blocking(|_| ()));
+        assert_eq!(runs.try_iter().count(), MAX_CONCURRENT_QUERIES);
+    }
+
+    #[test]
+    fn retention_clock_ignores_the_wall_clock_and_future_marks_of_format_version_3() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path());
+        for (time_ms, record_count) in [(1000, 1_u64), (9000, 2), (2000, 3)] {
+            store.log.save_metadata(&format!("arrival/{time_ms:020}"), &record_count).unwrap();
+        }
+        assert_eq!(store.log.resume_clock(2500).unwrap(), 2000);
+        store.log.mark_arrival(2100, 4).unwrap();
+        for unix_time_ms in [0, u64::MAX] {
+            assert_eq!(store.log.resume_clock(unix_time_ms).unwrap(), 2100);
+        }
+        assert_eq!(store.log.count_arrived_records(9000).unwrap(), 4);
+    }
+
     #[test]
     fn queued_operation_of_a_dropped_request_never_runs() {
         let directory = tempfile::tempdir().unwrap();
-        let http = HttpConfig::new(([127, 0, 0, 1], 0).into());
-        let config = Config::new("".into(), "".into(), directory.path().into(), http);
-        let store =
-            Arc::new(HistoryStore::open(&config, NetworkId([0; 32]), AccountFilter(None)).unwrap());
+        let store = open_store(directory.path());
         let runtime = Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
         let ((unblock, blocked), (run_sender, runs)) = (mpsc::channel::<()>(), mpsc::channel());
         runtime.spawn_blocking(move || blocked.recv());

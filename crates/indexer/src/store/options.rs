@@ -1,6 +1,7 @@
 //! The options of both databases: bounded memory, and compactions that drop expired entries.
 
 use std::{
+    io,
     path::Path,
     sync::{
         Arc,
@@ -16,8 +17,20 @@ use fjall::{
     config::{PartitioningPolicy, PinningPolicy},
 };
 use quorumpay_protocol::codec;
+use quorumpay_service::raise_open_file_limit;
 
 use super::Position;
+
+/// Returns how many of its tables each database keeps open.
+fn count_cached_files(open_file_limit: u64) -> u64 {
+    (open_file_limit / 16).clamp(16, 900)
+}
+
+/// Returns the descriptors that the store needs: the two caches, and as many again for the journals
+/// and for the tables that compactions and queries have open.
+pub fn count_store_descriptors(open_file_limit: u64) -> u64 {
+    4 * count_cached_files(open_file_limit)
+}
 
 /// Pages every filter and block index through the cache. A table that is pinned at its creation stays
 /// pinned when a compaction moves it down unchanged, as happens to every table with ascending keys.
@@ -44,10 +57,12 @@ impl ExpiryFilter {
         &self,
         directory: &Path,
         keyspaces: &'static [&str],
-    ) -> DatabaseBuilder<Database> {
+    ) -> io::Result<DatabaseBuilder<Database>> {
         let factory: Arc<dyn Factory> = Arc::new(self.clone());
         let assign = move |name: &str| keyspaces.contains(&name).then(|| factory.clone());
-        Database::builder(directory).with_compaction_filter_factories(Arc::new(assign))
+        let builder =
+            Database::builder(directory).with_compaction_filter_factories(Arc::new(assign));
+        Ok(builder.max_cached_files(Some(count_cached_files(raise_open_file_limit()?) as usize)))
     }
 }
 
@@ -78,7 +93,8 @@ mod tests {
     #[test]
     fn compaction_drops_exactly_the_entries_of_deleted_records() {
         let (directory, filter) = (tempfile::tempdir().unwrap(), ExpiryFilter::default());
-        let database = filter.configure_database(directory.path(), &["ids"]).open().unwrap();
+        let database =
+            filter.configure_database(directory.path(), &["ids"]).unwrap().open().unwrap();
         let keyspace = database.keyspace("ids", get_paged_options).unwrap();
         keyspace.insert("expired", codec::encode(&Position::new(4, 4095, 4095))).unwrap();
         keyspace.insert("retained", codec::encode(&Position::new(5, 0, 0))).unwrap();

@@ -6,7 +6,7 @@ use quorumpay_protocol::Address;
 
 use super::{
     AccountGap, CursorError, HistoryStore, Payment, Position, QueryError, Result, cursor::Cursor,
-    table::Order,
+    indexes::DatedPosition, table::Order,
 };
 
 pub struct Feed {
@@ -34,12 +34,12 @@ struct FeedState {
 }
 
 /// The next entry of each index, or `None` at its end. Debits are ordered by sequence and credits
-/// by position, and a page merges the two.
+/// by vote time, and a page merges the two by vote time.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct HistoryState {
     /// A sequence and an output index.
     debit: Option<(u64, u16)>,
-    credit: Option<Position>,
+    credit: Option<DatedPosition>,
 }
 
 /// An entry of a history page. Only a debit has a sequence.
@@ -93,6 +93,7 @@ impl HistoryStore {
         limit: usize,
         admit_transfer: Option<impl FnMut(usize) -> bool>,
     ) -> Result<History, QueryError> {
+        drop(self.publication_lock.read());
         let (start, gap) = (self.log.lock_start(), self.read_gap(account)?);
         let read_chain = |cursor: &Cursor<HistoryState>| -> Result<_, QueryError> {
             match cursor.record_count > start.get_record_count() {
@@ -102,15 +103,14 @@ impl HistoryStore {
         };
         let state = match cursor {
             Some(text) => Cursor::decode(account, text, read_chain)?.state,
-            None => {
-                HistoryState { debit: Some((u64::MAX, u16::MAX)), credit: Some(Position(u64::MAX)) }
-            }
+            None => HistoryState {
+                debit: Some((u64::MAX, u16::MAX)),
+                credit: Some((u64::MAX, Position(u64::MAX))),
+            },
         };
-        let mut entries = self.list_history_entries(account, state, limit + 1)?;
-        // Expired entries stay in the indexes until a compaction.
-        let is_retained =
-            |(at, _): &&HistoryEntry| at.get_record_number() >= start.get_record_count();
-        entries.truncate(entries.iter().take_while(is_retained).count());
+        let first = Position::new(start.get_record_count(), 0, 0);
+        let (times_ms, mut entries): (Vec<_>, Vec<_>) =
+            self.list_history_entries(account, &gap, state, first, limit + 1)?.into_iter().unzip();
         let record_count = entries.iter().map(|entry| entry.0.get_record_number() + 1).max();
         let page = &entries[..limit.min(entries.len())];
         let files =
@@ -120,7 +120,9 @@ impl HistoryStore {
             debit: rest
                 .iter()
                 .find_map(|(at, sequence)| Some(((*sequence)?, at.get_output_index() as u16))),
-            credit: rest.iter().find(|(_, sequence)| sequence.is_none()).map(|(at, _)| *at),
+            credit: (rest.iter().zip(&times_ms[entries.len()..])).find_map(
+                |((at, sequence), time_ms)| sequence.is_none().then_some((*time_ms, *at)),
+            ),
         };
         let cursor = (record_count.filter(|_| !rest.is_empty()))
             .map(|record_count| Cursor::new(record_count, state))
@@ -136,30 +138,55 @@ impl HistoryStore {
         })
     }
 
-    /// Merges the next `limit` debits and the next `limit` credits.
+    /// Merges the next `limit` debits and the next `limit` credits that are not before `start`, and
+    /// returns each with its vote time in milliseconds.
     fn list_history_entries(
         &self,
         account: &Address,
+        gap: &AccountGap,
         HistoryState { debit, credit }: HistoryState,
+        start: Position,
         limit: usize,
-    ) -> Result<Vec<HistoryEntry>> {
+    ) -> Result<Vec<(u64, HistoryEntry)>> {
         let (indexes, hash) = (&self.indexes, self.indexes.hash_account(account));
         let (mut debits, mut credits) = (Vec::new(), Vec::new());
         if let Some((first_sequence, first_output)) = debit {
-            let transfers =
-                indexes.debits.list_entries(hash, 0..=first_sequence, Order::Descending, limit)?;
-            let outputs = transfers.into_iter().flat_map(|(sequence, last)| {
-                let bound = if sequence == first_sequence { first_output } else { u16::MAX };
-                let output_indexes = (0..=last.get_output_index().min(bound.into())).rev();
-                output_indexes.map(move |index| (last.with_output(index), Some(sequence)))
-            });
-            debits.extend(outputs.take(limit));
+            let earlier = gap.unexpired_sequences.iter().map(|range| (range.start, range.end - 1));
+            let ranges = earlier.chain([(gap.expired_end.0, u64::MAX)]).rev();
+            for (low, high) in ranges.filter(|(low, _)| *low <= first_sequence) {
+                let (sequences, count) = (low..=high.min(first_sequence), limit - debits.len());
+                if count == 0 {
+                    break;
+                }
+                let transfers = indexes.debits.list_retained_entries(
+                    hash,
+                    sequences,
+                    Order::Descending,
+                    count,
+                    start,
+                )?;
+                let outputs = transfers.into_iter().flat_map(|(sequence, last)| {
+                    let bound = if sequence == first_sequence { first_output } else { u16::MAX };
+                    let output_indexes = (0..=last.get_output_index().min(bound.into())).rev();
+                    output_indexes.map(move |index| (last.with_output(index), Some(sequence)))
+                });
+                debits.extend(outputs.take(count));
+            }
         }
         if let Some(first) = credit {
-            let found =
-                indexes.credits.list_entries(hash, 0..=first.0, Order::Descending, limit)?;
-            credits.extend(found.into_iter().map(|(_, position)| (position, None)));
+            let dates = DatedPosition::default()..=first;
+            let found = indexes.dated_credits.list_retained_entries(
+                hash,
+                dates,
+                Order::Descending,
+                limit,
+                start,
+            )?;
+            credits.extend(found.into_iter().map(|((time_ms, at), _)| (time_ms, (at, None))));
         }
-        Ok(credits.into_iter().merge_by(debits, |credit, debit| credit.0 >= debit.0).collect())
+        let times_ms = self.log.read_vote_times(&debits.iter().map(|(at, _)| *at).collect_vec())?;
+        let get_date = |(time_ms, (at, _)): &(u64, HistoryEntry)| (*time_ms, *at);
+        let debits = times_ms.into_iter().zip(debits);
+        Ok(credits.into_iter().merge_by(debits, |a, b| get_date(a) >= get_date(b)).collect())
     }
 }

@@ -5,18 +5,46 @@
 
 use std::{collections::BTreeMap, mem, ops::RangeInclusive, sync::Arc};
 
-use fjall::Keyspace;
+use fjall::{Keyspace, UserKey};
 use parking_lot::RwLock;
 use quorumpay_protocol::codec;
 
 use super::{Position, Result, StoreError, read_value};
 
+/// The part of a key that orders the entries of one hash.
+pub trait Number: Copy + Ord {
+    /// Byte order equals key order.
+    fn encode_key(self, hash: [u64; 2]) -> UserKey;
+    fn decode_key(key: &[u8]) -> Option<Self>;
+}
+
+impl Number for u64 {
+    fn encode_key(self, [high, low]: [u64; 2]) -> UserKey {
+        [high, low, self].map(u64::to_be_bytes).as_flattened().into()
+    }
+
+    fn decode_key(key: &[u8]) -> Option<Self> {
+        key.last_chunk().copied().map(u64::from_be_bytes)
+    }
+}
+
+impl Number for (u64, Position) {
+    fn encode_key(self, [high, low]: [u64; 2]) -> UserKey {
+        [high, low, self.0, self.1.0].map(u64::to_be_bytes).as_flattened().into()
+    }
+
+    fn decode_key(key: &[u8]) -> Option<Self> {
+        let (rest, position) = key.split_last_chunk()?;
+        Some((u64::decode_key(rest)?, Position(u64::from_be_bytes(*position))))
+    }
+}
+
 /// A 128-bit hash, and a number that orders the entries of that hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Key {
+pub struct Key<N = u64> {
     /// Two words instead of a `u128`, whose alignment would pad the key to 32 bytes.
     pub hash: [u64; 2],
-    pub number: u64,
+    pub number: N,
 }
 
 impl Key {
@@ -25,11 +53,11 @@ impl Key {
         let (words, _) = digest.as_chunks();
         Self { hash: [u64::from_be_bytes(words[0]), u64::from_be_bytes(words[1])], number }
     }
+}
 
-    /// Byte order equals key order.
-    fn encode(self) -> [u8; 24] {
-        let words = [self.hash[0], self.hash[1], self.number].map(u64::to_be_bytes);
-        words.as_flattened().try_into().expect("three words have 24 bytes")
+impl<N: Number> Key<N> {
+    fn encode(self) -> UserKey {
+        self.number.encode_key(self.hash)
     }
 }
 
@@ -39,27 +67,29 @@ pub enum Order {
     Descending,
 }
 
-type Buffer = BTreeMap<Key, Position>;
+type Buffer<N> = BTreeMap<Key<N>, Position>;
 
-#[derive(Default)]
-struct Buffers {
-    active: Buffer,
+struct Buffers<N> {
+    active: Buffer<N>,
     /// The previous buffer, until the keyspace has its entries.
-    sealed: Arc<Buffer>,
+    sealed: Arc<Buffer<N>>,
 }
 
 /// Entries move from the buffers to the keyspace, so a read that looks in that order misses none.
-pub struct Table {
-    buffers: RwLock<Buffers>,
+pub struct Table<N = u64> {
+    buffers: RwLock<Buffers<N>>,
     keyspace: Keyspace,
 }
 
-impl Table {
+impl<N: Number> Table<N> {
     pub fn new(keyspace: Keyspace) -> Self {
-        Self { buffers: RwLock::default(), keyspace }
+        Self {
+            buffers: RwLock::new(Buffers { active: Buffer::new(), sealed: Arc::default() }),
+            keyspace,
+        }
     }
 
-    pub fn insert_entries(&self, entries: &[(Key, Position)]) {
+    pub fn insert_entries(&self, entries: &[(Key<N>, Position)]) {
         self.buffers.write().active.extend(entries.iter().copied());
     }
 
@@ -86,7 +116,7 @@ impl Table {
         Ok(())
     }
 
-    pub fn find_position(&self, key: Key) -> Result<Option<Position>> {
+    pub fn find_position(&self, key: Key<N>) -> Result<Option<Position>> {
         let buffers = self.buffers.read();
         let position = buffers.active.get(&key).or_else(|| buffers.sealed.get(&key)).copied();
         drop(buffers);
@@ -97,22 +127,39 @@ impl Table {
     pub fn list_entries(
         &self,
         hash: [u64; 2],
-        numbers: RangeInclusive<u64>,
+        numbers: RangeInclusive<N>,
         order: Order,
         limit: usize,
-    ) -> Result<Vec<(u64, Position)>> {
+    ) -> Result<Vec<(N, Position)>> {
+        self.list_retained_entries(hash, numbers, order, limit, Position::default())
+    }
+
+    /// Like [`Self::list_entries`], without those before `start`, which stay until a compaction.
+    pub fn list_retained_entries(
+        &self,
+        hash: [u64; 2],
+        numbers: RangeInclusive<N>,
+        order: Order,
+        limit: usize,
+        start: Position,
+    ) -> Result<Vec<(N, Position)>> {
         let [first, last] = [*numbers.start(), *numbers.end()].map(|number| Key { hash, number });
         let (mut entries, buffers) = (BTreeMap::new(), self.buffers.read());
         for buffer in [&buffers.active, &buffers.sealed] {
-            let found = take_in_order(buffer.range(first..=last), order, limit);
+            let retained = buffer.range(first..=last).filter(|(_, position)| **position >= start);
+            let found = take_in_order(retained, order, limit);
             entries.extend(found.map(|(key, position)| (key.number, *position)));
         }
         drop(buffers);
-        let stored = self.keyspace.range(first.encode()..=last.encode());
-        for entry in take_in_order(stored, order, limit) {
+        let stored = self.keyspace.range(first.encode()..=last.encode()).map(|entry| {
             let (key, value) = entry.into_inner()?;
-            let number = key.last_chunk().ok_or(StoreError::from_corruption("a key is short"))?;
-            entries.insert(u64::from_be_bytes(*number), codec::decode(&value)?);
+            let number = N::decode_key(&key);
+            let number = number.ok_or_else(|| StoreError::from_corruption("a key is short"))?;
+            Result::<(N, Position)>::Ok((number, codec::decode(&value)?))
+        });
+        let retained = stored.filter(|entry| !matches!(entry, Ok((_, at)) if *at < start));
+        for entry in take_in_order(retained, order, limit) {
+            entries.extend([entry?]);
         }
         Ok(take_in_order(entries.into_iter(), order, limit).collect())
     }

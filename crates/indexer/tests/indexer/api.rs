@@ -12,7 +12,7 @@ use quorumpay_indexer::{
 use quorumpay_protocol::{CertificateFile, TransferId};
 use serde_json::Value;
 
-use crate::support::{Fixture, MERCHANT, TIMEOUT, wait_until};
+use crate::support::{Fixture, MERCHANT, TIMEOUT, wait_for_value, wait_until};
 
 async fn fetch_body(fixture: &Fixture, path: &str) -> (u16, Vec<u8>) {
     let response = reqwest::get(fixture.get_url(path)).await.unwrap();
@@ -215,4 +215,12 @@ async fn lookups_and_counts_are_charged_for_their_work() {
     assert_eq!((read_counts(&sender).await, read_counts(&merchant).await), ((3, 0), (0, 8193)));
     fixture.publish_entries(0, [fixture.certify_payments([2])]).await;
     assert_eq!(read_counts(&merchant).await, (0, 8194));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_poll_is_not_current_after_the_sources_have_failed_during_its_wait() {
+    let fixture = Fixture::start();
+    wait_for_value(true, async || fixture.read_feed(None).await.1.is_current).await;
+    fixture.archives.iter().for_each(|archive| archive.lock().is_rejecting = true);
+    assert_eq!(fixture.get_route(MERCHANT, "feed?wait_ms=10000").await.1["is_current"], false);
 }

@@ -2,7 +2,13 @@
 
 mod access;
 mod api;
+mod damage;
+mod exports;
+mod gaps;
+mod parquet;
+mod reference;
 mod restart;
+mod resubmission;
 mod retention;
 mod sources;
 mod support;

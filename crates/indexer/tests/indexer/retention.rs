@@ -4,32 +4,9 @@ use std::{fs, time::Duration};
 
 use quorumpay_indexer::ClientError;
 use quorumpay_protocol::CertificateFile;
-use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use serde_json::json;
 
-use crate::support::{Fixture, MERCHANT, TIMEOUT};
-
-async fn get_route(fixture: &Fixture, account: usize, route: &str) -> (u16, Value) {
-    let url = fixture.get_url(&format!("/v1/accounts/{}/{route}", fixture.format_address(account)));
-    let response = reqwest::get(url).await.unwrap();
-    (response.status().as_u16(), response.json().await.unwrap())
-}
-
-/// Lets every payment expire, and then restarts the indexer without a retention.
-async fn expire_payments(fixture: &mut Fixture) {
-    fixture.stop_indexer().await;
-    fixture.config.retention_s = 1.try_into().ok();
-    fixture.restart_indexer();
-    let expiry = async {
-        while get_route(fixture, MERCHANT, "history").await.1["entries"] != json!([]) {
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
-    timeout(TIMEOUT, expiry).await.unwrap();
-    fixture.stop_indexer().await;
-    fixture.config.retention_s = None;
-    fixture.restart_indexer();
-}
+use crate::support::{Fixture, MERCHANT};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cursor_expires_only_if_it_would_skip_a_payment() {
@@ -41,7 +18,7 @@ async fn cursor_expires_only_if_it_would_skip_a_payment() {
     }
     let unrelated = fixture.keys.sign_transfer(1, 1, &[(2, 1); 100]);
     fixture.publish_entries(0, [fixture.certify_batch(&[unrelated])]).await;
-    expire_payments(&mut fixture).await;
+    fixture.expire_payments().await;
     cursors.push(fixture.read_feed(None).await.1.cursor);
     fixture.publish_entries(0, [fixture.certify_payments(71..=80)]).await;
 
@@ -55,8 +32,8 @@ async fn cursor_expires_only_if_it_would_skip_a_payment() {
         assert_eq!((amounts, page.credit_count.0), ((71..=80).collect(), 80));
         assert_eq!(page.gap.unwrap().expired_credit_count.0, 70);
     }
-    assert_eq!(get_route(&fixture, MERCHANT, "counts").await.1["credit_count"], "80");
-    let history = get_route(&fixture, MERCHANT, "history").await.1;
+    assert_eq!(fixture.get_route(MERCHANT, "counts").await.1["credit_count"], "80");
+    let history = fixture.get_route(MERCHANT, "history").await.1;
     assert_eq!(
         (history["entries"].as_array().unwrap().len(), &history["cursor"]),
         (10, &json!(null))
@@ -67,8 +44,8 @@ async fn cursor_expires_only_if_it_would_skip_a_payment() {
 async fn expired_transfer_is_gone_and_is_never_indexed_again() {
     let mut fixture = Fixture::start();
     fixture.publish_entries(0, [fixture.certify_payments(1..=20)]).await;
-    expire_payments(&mut fixture).await;
-    assert_eq!(get_route(&fixture, 1, "transfers/0").await.0, 410);
+    fixture.expire_payments().await;
+    assert_eq!(fixture.get_route(1, "transfers/0").await.0, 410);
 
     // The new indexes lack the expired slots, as the old ones do after a compaction.
     fixture.stop_indexer().await;
@@ -77,10 +54,10 @@ async fn expired_transfer_is_gone_and_is_never_indexed_again() {
     fixture.publish_entries(1, [fixture.certify_payments(10..=22)]).await;
     let (amounts, page) = fixture.read_feed(None).await;
     assert_eq!((amounts, page.credit_count.0), (vec![21, 22], 22));
-    let counts = get_route(&fixture, 10, "counts").await.1;
+    let counts = fixture.get_route(10, "counts").await.1;
     assert_eq!([&counts["next_sequence"], &counts["gap"]["expired_transfer_count"]], ["1", "1"]);
-    assert_eq!(get_route(&fixture, 10, "transfers/0").await.1["code"], "not_retained");
-    assert_eq!(get_route(&fixture, 10, "transfers/1").await.0, 404);
+    assert_eq!(fixture.get_route(10, "transfers/0").await.1["code"], "not_retained");
+    assert_eq!(fixture.get_route(10, "transfers/1").await.0, 404);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -109,8 +86,13 @@ async fn filter_keeps_the_certificates_of_its_accounts_and_cannot_be_widened() {
             (sender != 8).then_some(id)
         );
     }
+    let id = batches[0][7].transfer.compute_id(network.get_id());
+    for (account, expected_status) in [(8, 410), (7, 404)] {
+        let path = format!("/v1/transfers/{id}?account={}", fixture.format_address(account));
+        assert_eq!(reqwest::get(fixture.get_url(&path)).await.unwrap().status(), expected_status);
+    }
     for route in ["feed", "history", "counts", "transfers/0"] {
-        assert_eq!(get_route(&fixture, 8, route).await.0, 410, "{route}");
+        assert_eq!(fixture.get_route(8, route).await.0, 410, "{route}");
     }
 
     fixture.stop_indexer().await;
@@ -119,4 +101,26 @@ async fn filter_keeps_the_certificates_of_its_accounts_and_cannot_be_widened() {
         let message = format!("{:#}", fixture.open_indexer().err().unwrap());
         assert!(message.contains("empty `data_directory`"), "{message}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transfer_is_indexed_after_a_later_one_of_its_sender_has_expired() {
+    let mut fixture = Fixture::start();
+    let entries = [0, 1, 2, 3].map(|sequence| {
+        fixture.certify_batch(&[fixture.keys.sign_transfer(
+            1,
+            sequence,
+            &[(MERCHANT, sequence + 1)],
+        )])
+    });
+    fixture.publish_entries(0, [entries[2].clone()]).await;
+    fixture.expire_payments().await;
+    assert_eq!(fixture.get_route(1, "transfers/1").await.0, 404);
+    fixture.publish_entries(1, entries).await;
+    let (amounts, page) = fixture.read_feed(None).await;
+    assert_eq!((amounts, page.credit_count.0), (vec![1, 2, 4], 4));
+    let page =
+        fixture.create_client().read_history(&fixture.format_address(1), None, 9).await.unwrap();
+    itertools::assert_equal(page.entries.iter().map(|entry| entry.payment.sequence.0), [3, 1, 0]);
+    assert_eq!(page.gap.unwrap().expired_transfer_count.0, 1);
 }

@@ -1,9 +1,11 @@
 //! Sources that overlap, omit, stall, lie, or lose their archive.
 
+use quorumpay_client::{get_delegation_path, sign_delegation, write_delegation_file};
 use quorumpay_protocol::{EncodedRecord, Network, Record};
+use quorumpay_service::load_key_file;
 use quorumpay_testkit::SlowLink;
 
-use crate::support::{Fixture, MERCHANT, wait_until};
+use crate::support::{Fixture, MERCHANT, TIMEOUT, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn slot_in_several_records_and_sources_is_indexed_once() {
@@ -96,4 +98,37 @@ async fn record_that_outlasts_the_request_timeout_is_fetched_once() {
     fixture.restart_indexer();
     fixture.publish_entries(0, [entry]).await;
     assert_eq!(fixture.archives[0].lock().fetched_count, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn renewed_delegation_is_used_without_a_restart() {
+    let fixture = Fixture::start();
+    let (keys, key_path) = (&fixture.keys, &fixture.config.key);
+    let public_key = load_key_file(key_path).unwrap().get_public_key();
+    let renewed = sign_delegation(
+        keys.network.get_committee(),
+        &keys.validator_keys[0],
+        public_key,
+        100 * TIMEOUT,
+    )
+    .unwrap();
+    write_delegation_file(&get_delegation_path(key_path), &renewed).unwrap();
+    fixture.archives[0].lock().is_rejecting = true;
+    wait_until(|| fixture.archives[0].lock().delegation_expiry == renewed.body.expires_at).await;
+}
+
+#[test]
+fn indexer_whose_store_operations_hang_is_not_ready() {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(2).max_blocking_threads(1).enable_all().build().unwrap().block_on(
+        async {
+            let fixture = Fixture::start();
+            wait_until(|| fixture.readiness.get_not_ready_reason().is_none()).await;
+            let (unblock, blocked) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || blocked.recv());
+            wait_until(|| fixture.readiness.get_not_ready_reason().is_some()).await;
+            drop(unblock);
+            wait_until(|| fixture.readiness.get_not_ready_reason().is_none()).await;
+        },
+    );
 }

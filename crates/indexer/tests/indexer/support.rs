@@ -1,19 +1,23 @@
 //! Four validators with scripted archives, and an indexer that follows them. The tests need histories
 //! that no ledger would produce: forged, overlapping and rebuilt ones.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quorumpay_client::{get_delegation_path, sign_delegation, write_delegation_file};
+use quorumpay_export::StoreConfig;
 use quorumpay_http::HttpConfig;
 use quorumpay_indexer::{Config, Indexer, IndexerClient, http::schema::FeedPage};
 use quorumpay_protocol::{
-    EncodedRecord, RecordId, SignedTransfer,
-    message::{Request, Response},
+    AccountState, Address, ArchivePosition, CheckpointRank, EncodedRecord, RecordId,
+    SignedTransfer, ValidatorIndex, VoteBody,
+    checkpoint::{CheckpointCertificate, Chunk, EncodedRows, Row},
+    message::{ApplyResult, Rejection, Request, Response},
     testing::TestNetwork,
 };
 use quorumpay_service::{Readiness, generate_key_file, load_key_file};
 use quorumpay_testkit::{Role, ServedCluster, byzantine::serve_archive};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::{
     task::JoinSet,
@@ -34,16 +38,69 @@ pub struct Archive {
     pub fetched_count: usize,
     /// The position of the last list request, before which the indexer holds every record.
     pub list_start: u64,
+    /// The number of pruned entries, and the checkpoint that covers them.
+    pub pruned: (u64, CheckpointRank),
+    /// The position and the checkpoint of the last installation.
+    pub installation: (u64, CheckpointRank),
+    pub checkpoint: Option<(CheckpointCertificate, Chunk)>,
+    pub is_withholding_chunks: bool,
+    pub is_rejecting: bool,
+    pub unreadable_position: Option<u64>,
+    pub acknowledged_count: u64,
+    pub delegation_expiry: u64,
+    /// The records of all `Apply` requests.
+    pub submitted: Vec<EncodedRecord>,
+    pub is_deferring: bool,
 }
 
 impl Archive {
     fn intercept_response(&mut self, request: &Request, response: Response) -> Option<Response> {
-        match request {
-            Request::ListRecords { start, .. } => self.list_start = start.0,
-            Request::FetchRecords(positions) => self.fetched_count += positions.len(),
-            Request::Authorize(_) | Request::AcknowledgeRecords(_) => {}
-            request => panic!("an indexer does not send {request:?}"),
-        }
+        let (certificate, chunk) = self.checkpoint.clone().unzip();
+        Some(match *request {
+            Request::Authorize(ref delegation) => {
+                self.delegation_expiry = delegation.body.expires_at;
+                response
+            }
+            _ if self.is_rejecting => Response::Rejected(Rejection::NotActive),
+            Request::ListRecords { start: ArchivePosition(requested), limit, checkpoint } => {
+                self.list_start = requested;
+                let start = ArchivePosition(requested.max(self.pruned.0));
+                let mut response = self
+                    .serve_records(&Request::ListRecords { start, limit, checkpoint }, response)?;
+                if let Response::RecordIds(list) = &mut response {
+                    let pruned = (requested < self.pruned.0).then_some(self.pruned.1);
+                    let installed =
+                        (requested <= self.installation.0).then_some(self.installation.1);
+                    list.checkpoint = pruned.max(installed).unwrap_or_default();
+                }
+                response
+            }
+            Request::FetchRecords(ref positions) => {
+                self.fetched_count += positions.len();
+                if positions.iter().any(|position| Some(position.0) == self.unreadable_position) {
+                    return Some(Response::Rejected(Rejection::Unreadable));
+                }
+                self.serve_records(request, response)?
+            }
+            Request::ListCheckpoints => Response::Checkpoints(Vec::from_iter(certificate)),
+            Request::FetchChunk { .. } if self.is_withholding_chunks => return None,
+            Request::FetchChunk { .. } => Response::Chunk(chunk),
+            Request::AcknowledgeRecords(end) => {
+                self.acknowledged_count = end.0;
+                response
+            }
+            Request::Apply(ref records) => {
+                self.submitted.extend_from_slice(records);
+                let build_result =
+                    if self.is_deferring { ApplyResult::Deferred } else { ApplyResult::Applied };
+                Response::Applied(vec![build_result(RecordId([0; 32])); records.len()])
+            }
+            Request::GetStatus => response,
+            _ => panic!("an indexer does not send {request:?}"),
+        })
+    }
+
+    fn serve_records(&self, request: &Request, response: Response) -> Option<Response> {
         let entries =
             Vec::from_iter(self.entries.iter().map(|(id, record)| (*id, record.0.clone())));
         let mut archive =
@@ -66,7 +123,7 @@ pub struct Fixture {
     pub readiness: Readiness,
     indexer: Option<Indexer>,
     _servers: Vec<JoinSet<()>>,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 impl Fixture {
@@ -93,15 +150,8 @@ impl Fixture {
         config.buffered_payments = 16.try_into().ok();
         config.public = true;
         let readiness = Readiness::new();
-        let mut fixture = Self {
-            keys,
-            archives,
-            config,
-            readiness,
-            indexer: None,
-            _servers: servers,
-            _directory: directory,
-        };
+        let mut fixture =
+            Self { keys, archives, config, readiness, indexer: None, _servers: servers, directory };
         fixture.indexer = Some(fixture.open_indexer().unwrap());
         fixture
     }
@@ -145,6 +195,129 @@ impl Fixture {
         (record.clone().verify(&self.keys.network).unwrap().compute_id(), record.encode())
     }
 
+    /// Like [`Self::certify_batch`], with votes of the time `timestamp_ms`.
+    pub fn certify_at(&self, timestamp_ms: u64, transfers: &[SignedTransfer]) -> ArchiveEntry {
+        let hashed = self.keys.certify_batch(transfers).verify(&self.keys.network).unwrap();
+        let (batch_id, mut record) = (hashed.tree.get_batch_id(), hashed.record);
+        let body = VoteBody { timestamp_ms, ..VoteBody::default() };
+        record.votes =
+            (0..3).map(|signer| self.keys.sign_vote(signer, &batch_id, body.clone())).collect();
+        (record.clone().verify(&self.keys.network).unwrap().compute_id(), record.encode())
+    }
+
+    /// Appends `entries` to every archive, and gives each the checkpoint of all entries of archive 0.
+    pub fn append_everywhere(&self, entries: &[ArchiveEntry]) {
+        let mut states = BTreeMap::<Address, AccountState>::new();
+        for (_, record) in self.archives[0].lock().entries.iter().chain(entries) {
+            for transfer in record.decode().unwrap().transfers {
+                let slot = transfer.get_slot();
+                states.entry(slot.sender).or_default().next_sequence = slot.sequence + 1;
+                for output in transfer.get_outputs() {
+                    states.entry(output.recipient).or_default().credit_count += 1;
+                }
+            }
+        }
+        let rows =
+            Vec::from_iter(states.into_iter().map(|(address, state)| Row { address, state }));
+        let chunk = Chunk { index: 0, rows: EncodedRows::new(&rows), path: Vec::new() };
+        let checkpoint = (self.keys.certify_rows(&rows), chunk);
+        for archive in &self.archives {
+            archive.lock().checkpoint = Some(checkpoint.clone());
+            archive.lock().entries.extend_from_slice(entries);
+        }
+    }
+
+    /// Appends a record for each of `sequences`, in which account 1 pays the merchant the sequence plus 1.
+    pub fn append_payments(&self, sequences: std::ops::Range<u64>) {
+        let sign = |sequence| self.keys.sign_transfer(1, sequence, &[(MERCHANT, sequence + 1)]);
+        self.append_everywhere(&Vec::from_iter(
+            sequences.map(|sequence| self.certify_at(sequence, &[sign(sequence)])),
+        ));
+    }
+
+    pub fn prune_archive(&self, source: usize, record_count: u64) {
+        let mut archive = self.archives[source].lock();
+        archive.pruned =
+            (record_count, archive.checkpoint.as_ref().unwrap().0.checkpoint.get_rank());
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn build_store_config(&self, name: &str) -> StoreConfig {
+        StoreConfig {
+            location: self.get_path(name).display().to_string(),
+            ..StoreConfig::default()
+        }
+    }
+
+    /// Returns the configuration of an exporter of archive 0 to the directory `export`.
+    pub fn build_exporter_config(&self) -> quorumpay_export::Config {
+        std::fs::write(self.get_path("network.toml"), self.keys.network.get_file().to_toml())
+            .unwrap();
+        quorumpay_export::Config {
+            network: self.get_path("network.toml"),
+            key: self.config.key.clone(),
+            validator: ValidatorIndex(0),
+            validator_endpoint: None,
+            segment_interval_s: Some(0),
+            checkpoint_interval_s: Some(0),
+            store: self.build_store_config("export"),
+            log: Default::default(),
+            admin: Default::default(),
+        }
+    }
+
+    /// Runs that exporter until `wait`, which gets its readiness, returns.
+    pub async fn run_exporter(&self, wait: impl AsyncFnOnce(Readiness)) {
+        let (config, readiness) = (self.build_exporter_config(), Readiness::new());
+        self.archives[0].lock().acknowledged_count = 0;
+        tokio::select! {
+            Err(error) = quorumpay_export::run_export(&config, readiness.clone()) => panic!("{error:#}"),
+            () = wait(readiness) => {}
+        }
+    }
+
+    /// Exports what archive 0 retains. The indexer must be stopped, because it acknowledges records too.
+    pub async fn export_archive(&self) {
+        let length = self.archives[0].lock().entries.len() as u64;
+        self.run_exporter(async |_| {
+            wait_until(|| self.archives[0].lock().acknowledged_count == length).await
+        })
+        .await;
+    }
+
+    pub async fn get_route(&self, account: usize, route: &str) -> (u16, Value) {
+        let url = self.get_url(&format!("/v1/accounts/{}/{route}", self.format_address(account)));
+        let response = reqwest::get(url).await.unwrap();
+        (response.status().as_u16(), response.json().await.unwrap())
+    }
+
+    /// Waits until the merchant's counts have these numbers of indexed and of missing credits.
+    pub async fn wait_for_credits(&self, credit_count: u64, missing_count: u64) {
+        let (client, address) = (self.create_client(), self.format_address(MERCHANT));
+        wait_for_value((credit_count, missing_count), async || {
+            let counts = client.read_counts(&address).await.unwrap();
+            (counts.credit_count.0, counts.gap.map_or(0, |gap| gap.missing_credit_count.0))
+        })
+        .await;
+    }
+
+    /// Lets every payment of the merchant expire, and then restarts the indexer without a retention.
+    pub async fn expire_payments(&mut self) {
+        self.stop_indexer().await;
+        self.config.retention_s = 1.try_into().ok();
+        self.restart_indexer();
+        wait_for_value(json!([]), async || {
+            self.get_route(MERCHANT, "history").await.1["entries"].take()
+        })
+        .await;
+        self.stop_indexer().await;
+        self.config.retention_s = None;
+        self.restart_indexer();
+    }
+
     /// Returns one record in which each of `senders` pays the merchant its own index.
     pub fn certify_payments(&self, senders: impl IntoIterator<Item = usize>) -> ArchiveEntry {
         let sign = |sender| self.keys.sign_transfer(sender, 0, &[(MERCHANT, sender as u64)]);
@@ -186,4 +359,17 @@ pub async fn wait_until(mut condition: impl FnMut() -> bool) {
         }
     };
     timeout(TIMEOUT, polling).await.expect("the condition holds within the timeout");
+}
+
+pub async fn wait_for_value<T: PartialEq + std::fmt::Debug>(
+    expected: T,
+    mut read_value: impl AsyncFnMut() -> T,
+) {
+    let deadline = tokio::time::Instant::now() + TIMEOUT;
+    while let actual = read_value().await
+        && actual != expected
+    {
+        assert!(tokio::time::Instant::now() < deadline, "got {actual:?}, expected {expected:?}");
+        sleep(Duration::from_millis(20)).await;
+    }
 }

@@ -127,6 +127,9 @@ async fn idle_connections_leave_an_indexer_and_a_relay_their_descriptors() {
         settle_payroll(&test, Route::Gateways, 0).await;
         assert_feed_has_full_page(&test).await;
         assert_has_free_descriptors(indexer).await;
+        // This store is small. A large one fills two caches of 64 tables, and opens as many other files.
+        let process = procfs::process::Process::new(indexer.get_pid().unwrap() as i32).unwrap();
+        assert!(process.fd_count().unwrap() + 200 + 4 * 64 <= OPEN_FILE_LIMIT);
         assert_has_free_descriptors(relay).await;
     })
     .await;

@@ -8,6 +8,8 @@ mod s3_server;
 use std::{fs, ops::Range};
 
 use quorumpay_client::Route;
+use quorumpay_harness::cluster::Ports;
+use quorumpay_protocol::testing::TestNetwork;
 use serde_json::json;
 
 use self::{
@@ -106,6 +108,33 @@ fn unusable_store_is_refused_before_any_request() {
         let config = format!("network = 'n'\nkey = 'k'\nvalidator = 0\n[store]\n{store}");
         shell.write_file("exporter.toml", config);
         let message = shell.expect_error(1, VERIFY_COMMAND);
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn environment_does_not_choose_the_s3_server() {
+    let (shell, mut ports) = (Exporter::new().shell, Ports::new(None));
+    let [configured, other] =
+        [(); 2].map(|()| format!("http://{}", ports.reserve_address().unwrap()));
+    shell.write_file("network.toml", TestNetwork::new(4, &[1]).network.get_file().to_toml());
+    for (setting, expected) in
+        [(format!("endpoint = '{configured}'"), &*configured), (String::new(), "set `endpoint`")]
+    {
+        let store =
+            format!("location = 's3://history'\nuse_environment_credentials = true\n{setting}");
+        shell.write_file(
+            "exporter.toml",
+            format!("network = 'network.toml'\nkey = 'k'\nvalidator = 0\n[store]\n{store}"),
+        );
+        let mut command = shell.build_command(VERIFY_COMMAND);
+        command.envs([
+            ("AWS_ACCESS_KEY_ID", "dummy"),
+            ("AWS_SECRET_ACCESS_KEY", "dummy"),
+            ("AWS_ENDPOINT_URL_S3", &other),
+        ]);
+        let output = command.output().unwrap();
+        let message = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(message.contains(expected), "{message}");
     }
 }

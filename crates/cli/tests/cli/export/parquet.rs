@@ -108,3 +108,18 @@ async fn duckdb_statement_has_each_payment_once_after_a_failed_write_and_expiry(
     assert_eq!(query_statement(&shell, &address), expected);
     test.cluster.stop().await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn location_with_files_and_without_progress_is_refused() {
+    let add_indexer = |options| ClusterOptions { indexer_count: 1, ..options };
+    let (test, shell) = (TestCluster::start_with_options(4, &[9], add_indexer).await, Shell::new());
+    apply_transfer(&test, (0, 0), &[(MERCHANT, 1)], LAST_MS_OF_DAY).await;
+    fs::create_dir_all(shell.get_path("payments/date=2027-01-01")).unwrap();
+    shell.write_file("payments/date=2027-01-01/7.parquet", "rows");
+    let store = toml::toml! { location = (shell.get_path("payments").display().to_string()) };
+    let indexer = test.cluster.get_process(ProcessId::indexer(0));
+    restart_indexer(indexer, |config| config.parquet = Some(store.try_into().unwrap())).await;
+    let name = "quorumpay_indexer_parquet_errors_total";
+    wait_until(async || (indexer.fetch_metric(name).await.ok()? > 0.0).then_some(())).await;
+    assert!(!shell.get_path("payments/_progress").exists());
+}

@@ -36,7 +36,7 @@ pub struct StoredTransfer {
     /// The id and the output count of a transfer that was cut.
     whole: Option<(TransferId, u16)>,
     #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
-    vote_time_ms: u64,
+    pub vote_time_ms: u64,
 }
 
 impl StoredTransfer {

@@ -1,13 +1,14 @@
-//! Deletes the oldest records. Their age counts from their arrival, which periodic marks record: a
-//! source could otherwise make a sender's later transfer expire before an earlier one has arrived.
+//! Deletes the oldest records. Their age counts from their arrival, which periodic marks record.
 
 use quorumpay_protocol::{Address, ChainHash, Sequence, codec};
 use rayon::prelude::*;
 
-use super::{Position, RecordLog, Result, START_KEY};
+use super::{Position, RecordLog, Result, START_KEY, StoreError};
 
 /// One step then needs 70 MB, and writes a run of up to 40 MB.
 const STEP_PAYMENTS: usize = 1 << 18;
+const MARK_PREFIX: &str = "arrival/";
+const CLOCK_KEY: &str = "retention_clock";
 const DELETED_COUNT_KEY: &str = "deleted";
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -18,8 +19,29 @@ enum ExpiredEntry {
 }
 
 impl RecordLog {
+    /// Returns the time of the last mark, from which the retention's clock continues.
+    ///
+    /// Up to format version 3, marks have the wall clock's time. Those after `unix_time_ms` are
+    /// removed, because a wrong clock has written them or reads them.
+    pub fn resume_clock(&self, unix_time_ms: u64) -> Result<u64> {
+        if let Some(time_ms) = self.load_metadata(CLOCK_KEY)? {
+            return Ok(time_ms);
+        }
+        let mut last_time_ms = 0;
+        for mark in self.metadata.prefix(MARK_PREFIX) {
+            let key = mark.key()?;
+            let text = String::from_utf8_lossy(&key[MARK_PREFIX.len()..]);
+            match text.parse().map_err(StoreError::from_corruption)? {
+                time_ms if time_ms <= unix_time_ms => last_time_ms = time_ms,
+                _ => self.metadata.remove(key)?,
+            }
+        }
+        Ok(last_time_ms)
+    }
+
     /// Records that the first `record_count` records had arrived at `time_ms`.
     pub fn mark_arrival(&self, time_ms: u64, record_count: u64) -> Result<()> {
+        self.save_metadata(CLOCK_KEY, &Some(time_ms))?;
         self.save_metadata(&build_mark_key(time_ms), &record_count)
     }
 
@@ -34,8 +56,7 @@ impl RecordLog {
         Ok(record_count)
     }
 
-    /// Expires some records before record `end`, and returns whether there were any. Only one thread
-    /// changes gaps.
+    /// Expires some records before record `end`, and returns whether there were any.
     ///
     /// The new gaps and the new start form one sorted run, which is atomic and durable. Commits and
     /// queries wait only for its final sync.
@@ -60,6 +81,7 @@ impl RecordLog {
             return Ok(false);
         }
         entries.par_sort_unstable();
+        let gap_lock = self.gap_lock.lock();
         let gaps = entries.par_chunk_by(|a, b| a.0 == b.0).map(|own| self.extend_gap(own, &chains));
         let gaps = gaps.collect::<Result<Vec<_>>>()?;
         let mut ingestion = self.gaps.start_ingestion()?;
@@ -68,7 +90,7 @@ impl RecordLog {
         let mut visible_start = self.start.write();
         ingestion.finish()?;
         *visible_start = start;
-        drop(visible_start);
+        drop((visible_start, gap_lock));
         self.delete_expired_records().map(|()| true)
     }
 
@@ -81,9 +103,7 @@ impl RecordLog {
         let mut gap = self.read_gap(&entries[0].0)?;
         for (_, entry) in entries {
             match *entry {
-                ExpiredEntry::Debit(sequence) => {
-                    gap.expired_end = gap.expired_end.max(sequence + 1)
-                }
+                ExpiredEntry::Debit(sequence) => gap.expire_transfer(sequence),
                 ExpiredEntry::Credit(index) => {
                     gap.expired_credit_count += 1;
                     gap.expired_chain = chains[index];
@@ -113,5 +133,5 @@ impl RecordLog {
 }
 
 fn build_mark_key(time_ms: u64) -> String {
-    format!("arrival/{time_ms:020}")
+    format!("{MARK_PREFIX}{time_ms:020}")
 }

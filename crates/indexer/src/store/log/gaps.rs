@@ -1,13 +1,19 @@
 //! What the log lacks of each account's history.
 
+use std::collections::{BTreeMap, btree_map::Entry};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_protocol::{Address, ChainHash, Sequence, codec};
+use fjall::OwnedWriteBatch;
+use quorumpay_protocol::{Address, ChainHash, Sequence, Transfer, codec};
 
 use super::{RecordLog, Result, read_value};
+use crate::number_set::{NumberSet, read_ranges, write_ranges};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+const COMPARISON_KEY: &str = "comparison";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountGap {
-    /// The transfers below this sequence have expired, and are never indexed again.
+    /// The sequence after the highest expired transfer. An expired one is never indexed again.
     pub expired_end: Sequence,
     pub expired_credit_count: u64,
     /// The log's chain hash after the last expired credit, which validates a cursor that has seen it.
@@ -17,6 +23,9 @@ pub struct AccountGap {
     /// What a checkpoint includes, and the log has never had.
     pub missing_transfer_count: u64,
     pub missing_credit_count: u64,
+    /// The sequences below `expired_end` that have not expired: they arrived later, or not yet.
+    #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
+    pub unexpired_sequences: NumberSet,
 }
 
 impl AccountGap {
@@ -24,6 +33,48 @@ impl AccountGap {
     pub fn get_end(&self) -> Sequence {
         self.expired_end.max(self.missing_end)
     }
+
+    pub fn has_expired(&self, sequence: Sequence) -> bool {
+        sequence < self.expired_end && !self.unexpired_sequences.contains(&sequence.0)
+    }
+
+    pub fn count_expired_transfers(&self) -> u64 {
+        let lengths = self.unexpired_sequences.iter().map(|range| range.end - range.start);
+        self.expired_end.0 - lengths.sum::<u64>()
+    }
+
+    pub fn has_missing_payments(&self) -> bool {
+        self.missing_transfer_count > 0 || self.missing_credit_count > 0
+    }
+
+    pub(super) fn expire_transfer(&mut self, sequence: Sequence) {
+        if sequence < self.expired_end {
+            self.unexpired_sequences.remove(sequence.0..sequence.0 + 1);
+        } else if sequence > self.expired_end {
+            self.unexpired_sequences.insert(self.expired_end.0..sequence.0);
+        }
+        self.expired_end = self.expired_end.max(sequence + 1);
+    }
+}
+
+/// The result of the last comparison with a checkpoint, which each commit keeps up to date.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Comparison {
+    /// The accounts that have missing payments.
+    pub incomplete_account_count: u64,
+    /// The Unix time of the checkpoint.
+    pub time_s: u64,
+    /// Whether the log may have gained payments that still count as missing.
+    pub is_outdated: bool,
+}
+
+/// What one commit changes in the missing counts.
+#[derive(Default)]
+pub struct GapFill<'a> {
+    /// New transfers that count as missing.
+    pub transfers: Vec<&'a Transfer>,
+    /// Whether only another comparison can tell that of a new transfer.
+    pub needs_comparison: bool,
 }
 
 impl RecordLog {
@@ -33,5 +84,46 @@ impl RecordLog {
 
     pub fn write_gap(&self, account: &Address, gap: &AccountGap) -> Result<()> {
         Ok(self.gaps.insert(account.0, codec::encode(gap))?)
+    }
+
+    pub fn load_comparison(&self) -> Result<Comparison> {
+        self.load_metadata(COMPARISON_KEY)
+    }
+
+    pub fn save_comparison(&self, comparison: Comparison) -> Result<()> {
+        self.save_metadata(COMPARISON_KEY, &comparison)
+    }
+
+    /// Adds the reduced gaps to `batch`. The caller holds `gap_lock` until it has committed that.
+    pub(super) fn fill_gaps(&self, batch: &mut OwnedWriteBatch, fill: &GapFill) -> Result<()> {
+        let (mut gaps, mut comparison) = (BTreeMap::new(), self.load_comparison()?);
+        let mut reduce_gap = |account: Address, get_count: fn(&mut AccountGap) -> &mut u64| {
+            let gap = match gaps.entry(account) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => match self.read_gap(&account)? {
+                    gap if gap.has_missing_payments() => entry.insert(gap),
+                    _ => return Result::<()>::Ok(()),
+                },
+            };
+            *get_count(gap) = get_count(gap).saturating_sub(1);
+            Ok(())
+        };
+        for transfer in &fill.transfers {
+            reduce_gap(transfer.get_slot().sender, |gap| &mut gap.missing_transfer_count)?;
+            for output in transfer.get_outputs() {
+                reduce_gap(output.recipient, |gap| &mut gap.missing_credit_count)?;
+            }
+        }
+        for (account, mut gap) in gaps {
+            if gap.missing_transfer_count == 0 {
+                gap.missing_end = Sequence::ZERO;
+            }
+            let count = &mut comparison.incomplete_account_count;
+            *count = count.saturating_sub(u64::from(!gap.has_missing_payments()));
+            batch.insert(&self.gaps, account.0, codec::encode(&gap));
+        }
+        comparison.is_outdated |= fill.needs_comparison;
+        batch.insert(&self.metadata, COMPARISON_KEY, codec::encode(&comparison));
+        Ok(())
     }
 }

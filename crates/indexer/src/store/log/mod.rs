@@ -5,6 +5,7 @@
 mod chunk;
 mod expiry;
 mod gaps;
+mod journal;
 mod migration;
 mod reads;
 
@@ -14,25 +15,31 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode};
 use itertools::izip;
 use jiff::Timestamp;
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use quorumpay_protocol::{
     ChainHash, HashedRecord, IndexSet, NetworkId, Output, Record, RecordId, Slot, Transfer,
     TransferId, ValidatorIndex, VoteList, codec, recovery::ArchiveCursor,
 };
 
-use self::chunk::{CHUNK_LENGTH, build_chunks, iter_segments};
-pub use self::gaps::AccountGap;
+pub use self::gaps::{AccountGap, Comparison, GapFill};
+use self::{
+    chunk::{CHUNK_LENGTH, build_chunks, iter_segments},
+    journal::{SyncedEnd, check_journals},
+};
 use super::{
-    Position, Result, StoreError,
+    Position, RecordNumbers, Result, StoreError,
     options::{ExpiryFilter, get_paged_options},
     read_required, read_value,
 };
 use crate::vote_time::{SortedVotes, to_timestamp};
 
 /// Covers the keys and values of the log and of the indexes. Version 3 adds transfers of kind 1,
-/// shared refused sets and expiry, and its decoders read the values of version 2.
-const FORMAT_VERSION: u8 = 3;
+/// shared refused sets and expiry, and its decoders read the values of version 2. Version 4 adds the
+/// unexpired sequences, the synced end and the index of credits by date.
+const FORMAT_VERSION: u8 = 4;
 const IDENTITY_KEY: &str = "identity";
+/// Distinguishes the position of a stored record in [`RecordLog::record_ids`].
+const STORED_OUTPUT: usize = 1;
 /// Sorts before every address.
 const START_KEY: [u8; 1] = [0];
 
@@ -108,8 +115,8 @@ pub struct RecordLog {
     chunks: Keyspace,
     /// The position of a segment's first output to its outputs.
     segments: Keyspace,
-    /// The id of every record whose transfers are all in the log, stored or redundant, to the end of
-    /// the log at its arrival.
+    /// The id of every record whose transfers are all in the log. A stored one has its number and
+    /// [`STORED_OUTPUT`] as its position, and a redundant one the end of the log at its arrival.
     record_ids: Keyspace,
     /// The start, and each address to its [`AccountGap`].
     gaps: Keyspace,
@@ -117,6 +124,11 @@ pub struct RecordLog {
     metadata: Keyspace,
     /// The first record that has not expired.
     start: RwLock<ArchiveCursor>,
+    /// Held from reading a gap until writing it, because both commits and expiry change gaps.
+    gap_lock: Mutex<()>,
+    synced_end: SyncedEnd,
+    /// The number of records that were durable before this start.
+    expected_count: u64,
     expiry_filter: ExpiryFilter,
 }
 
@@ -127,7 +139,9 @@ impl RecordLog {
         cache_bytes: u64,
         expiry_filter: ExpiryFilter,
     ) -> Result<Self> {
-        let builder = expiry_filter.configure_database(directory, &["record_ids"]);
+        let expected_end = SyncedEnd::read_end(directory)?;
+        check_journals(directory, expected_end)?;
+        let builder = expiry_filter.configure_database(directory, &["record_ids"])?;
         let database = builder.cache_size(cache_bytes).open()?;
         let open_keyspace = |name| database.keyspace(name, get_paged_options);
         let metadata = open_keyspace("metadata")?;
@@ -155,6 +169,9 @@ impl RecordLog {
             gaps,
             metadata,
             start,
+            gap_lock: Mutex::default(),
+            synced_end: SyncedEnd::open(directory)?,
+            expected_count: expected_end.get_record_count(),
             expiry_filter,
         };
         if version == 1 {
@@ -168,22 +185,36 @@ impl RecordLog {
         Ok(log)
     }
 
+    /// Fails if the log once had records after `end`, where its replay has ended.
+    pub fn confirm_end(&self, end: ArchiveCursor) -> Result<()> {
+        let actual = end.get_record_count();
+        let has_later_record = self.headers.range(actual.to_be_bytes()..).next().is_some();
+        if actual < self.expected_count || has_later_record {
+            return Err(StoreError::LostRecord(actual));
+        }
+        self.synced_end.write_end(end)
+    }
+
     /// Returns the first record that has not expired. None expires while the result lives.
     pub fn lock_start(&self) -> RwLockReadGuard<'_, ArchiveCursor> {
         self.start.read()
     }
 
     /// Durably and atomically appends `entries` after `end`, and returns the new end. `ids` are those of
-    /// the records from which the entries were selected.
+    /// the records from which the entries were selected, each with the number of its entry.
     pub fn append_entries(
         &self,
         mut end: ArchiveCursor,
-        ids: &[RecordId],
+        ids: &RecordNumbers,
         entries: &[LogEntry],
+        fill: &GapFill,
     ) -> Result<ArchiveCursor> {
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        let arrival = codec::encode(&Position::new(end.get_record_count(), 0, 0));
-        ids.iter().for_each(|id| batch.insert(&self.record_ids, id.0, &arrival[..]));
+        let arrival = Position::new(end.get_record_count(), 0, 0);
+        for (id, number) in ids {
+            let position = number.map_or(arrival, |number| Position::new(number, 0, STORED_OUTPUT));
+            batch.insert(&self.record_ids, id.0, codec::encode(&position));
+        }
         for LogEntry { record: hashed, new_transfers } in entries {
             let (id, number, record) =
                 (hashed.compute_id(), end.get_record_count(), &hashed.record);
@@ -199,7 +230,15 @@ impl RecordLog {
             batch.insert(&self.headers, number.to_be_bytes(), codec::encode(&header));
             self.insert_transfers(&mut batch, number, hashed);
         }
+        let changes_gaps = !fill.transfers.is_empty() || fill.needs_comparison;
+        let _gap_lock = changes_gaps.then(|| self.gap_lock.lock());
+        if changes_gaps {
+            self.fill_gaps(&mut batch, fill)?;
+        }
         batch.commit()?;
+        if !entries.is_empty() {
+            self.synced_end.write_end(end)?;
+        }
         Ok(end)
     }
 
@@ -216,12 +255,17 @@ impl RecordLog {
         }
     }
 
-    pub fn find_missing_records(&self, ids: &[RecordId]) -> Result<Vec<RecordId>> {
-        let mut missing = Vec::new();
+    /// Returns those of `ids` whose transfers are in the log, each with its number unless it was redundant.
+    pub fn find_known_records(&self, ids: &[RecordId]) -> Result<Vec<(RecordId, Option<u64>)>> {
+        let mut known = Vec::new();
         for id in ids {
-            missing.extend((!self.record_ids.contains_key(id.0)?).then_some(*id));
+            let Some(value) = self.record_ids.get(id.0)? else { continue };
+            // The value is empty up to format version 2.
+            let position = codec::decode::<Position>(&value).unwrap_or_default();
+            let is_stored = position.get_output_index() == STORED_OUTPUT;
+            known.push((*id, is_stored.then(|| position.get_record_number())));
         }
-        Ok(missing)
+        Ok(known)
     }
 
     /// Returns the chain hash of the first `record_count` records, unless that is outside the log.

@@ -107,6 +107,18 @@ impl RecordLog {
         Ok(payments)
     }
 
+    /// Returns the vote time, in milliseconds, of the payment at each of `positions`.
+    pub fn read_vote_times(&self, positions: &[Position]) -> Result<Vec<u64>> {
+        let mut times_ms = Vec::with_capacity(positions.len());
+        for in_chunk in positions.chunk_by(is_same_chunk) {
+            let chunk = self.read_chunk(in_chunk[0])?;
+            for position in in_chunk {
+                times_ms.push(find_transfer(&chunk, *position)?.vote_time_ms);
+            }
+        }
+        Ok(times_ms)
+    }
+
     fn read_transfer(&self, position: Position, stored: &StoredTransfer) -> Result<Transfer> {
         let mut outputs = stored.head.get_outputs().to_vec();
         for start in stored.iter_segment_starts() {

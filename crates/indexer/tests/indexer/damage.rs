@@ -1,0 +1,80 @@
+//! Damage in the log's journals, and the permissions of the store.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
+
+use itertools::Itertools;
+
+use crate::support::Fixture;
+
+/// Commits three records, and stops the indexer. Returns the journal, its contents, and the offset
+/// after each of those commits.
+async fn write_journal(fixture: &mut Fixture) -> (PathBuf, Vec<u8>, Vec<usize>) {
+    let entries = [1, 2, 3].map(|sender| fixture.certify_payments([sender]));
+    for entry in entries.clone() {
+        fixture.publish_entries(0, [entry]).await;
+    }
+    fixture.stop_indexer().await;
+    fixture.archives[0].lock().is_rejecting = true;
+    let path = fixture.config.data_directory.join("log/0.jnl");
+    let bytes = fs::read(&path).unwrap();
+    let find_end = |start: usize, part: &[u8]| {
+        start
+            + bytes[start..].windows(part.len()).position(|bytes| bytes == part).unwrap()
+            + part.len()
+    };
+    let ends = entries.iter().map(|(id, _)| find_end(find_end(0, &id.0), b"FJL\x03")).collect_vec();
+    (path, bytes, ends)
+}
+
+fn assert_is_refused(fixture: &Fixture, expected: &str) {
+    let message = format!("{:#}", fixture.open_indexer().err().expect("the store is refused"));
+    assert!(message.contains(expected), "{message}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_framing_of_a_synced_commit_is_refused_and_nothing_is_cut() {
+    let mut fixture = Fixture::start();
+    let (path, intact, ends) = write_journal(&mut fixture).await;
+    // Trailers, an end tag, a start tag, an item's tag, and the high byte of a key's length.
+    for offset in [ends[0] - 1, ends[2] - 1, ends[2] - 13, ends[1], ends[1] + 13, ends[1] + 25] {
+        let mut damaged = intact.clone();
+        damaged[offset] ^= 0x40;
+        fs::write(&path, &damaged).unwrap();
+        assert_is_refused(&fixture, "0.jnl is damaged");
+        assert!(fs::read(&path).unwrap() == damaged, "offset {offset}");
+    }
+    fs::write(&path, &intact[..ends[1]]).unwrap();
+    assert_is_refused(&fixture, "lost the synced record 2");
+
+    // A write that a power loss has torn follows the last synced commit.
+    fs::write(&path, [&intact[..ends[2]], &intact[..40], &[0; 512]].concat()).unwrap();
+    fixture.restart_indexer();
+    assert_eq!(fixture.read_feed(None).await.0, [1, 2, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_sealed_journal_is_refused_without_a_synced_end() {
+    let mut fixture = Fixture::start();
+    let (path, mut bytes, ends) = write_journal(&mut fixture).await;
+    bytes[ends[0] - 1] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    for name in ["1.jnl", "synced_end"] {
+        fs::write(path.with_file_name(name), []).unwrap();
+    }
+    assert_is_refused(&fixture, "0.jnl is damaged");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_and_existing_stores_are_private() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fs::set_permissions(fixture.get_path("data/log"), fs::Permissions::from_mode(0o755)).unwrap();
+    fixture.restart_indexer();
+    for name in ["data", "data/log", "data/indexes"] {
+        assert_eq!(
+            fixture.get_path(name).metadata().unwrap().permissions().mode() & 0o777,
+            0o700,
+            "{name}"
+        );
+    }
+}

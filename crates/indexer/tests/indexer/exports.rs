@@ -1,0 +1,187 @@
+//! An in-process exporter, and an indexer that reads its export.
+
+use std::{fs, net::TcpListener, path::PathBuf};
+
+use quorumpay_export::{ExportSummary, StoreConfig, verify_export};
+use quorumpay_protocol::CheckpointRank;
+use quorumpay_service::Readiness;
+use tokio::task::spawn_blocking;
+
+use crate::support::{Fixture, wait_until};
+
+/// Returns a stopped indexer, and an export of nine payments in three segments.
+async fn export_payments() -> Fixture {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.append_payments(0..9);
+    fixture.export_archive().await;
+    fixture.config.exports = vec![fixture.build_store_config("export")];
+    fixture
+}
+
+fn get_segment_path(fixture: &Fixture, number: u64) -> PathBuf {
+    fixture.get_path(&format!("export/records/00000000/{number:012}"))
+}
+
+async fn read_summary(fixture: &Fixture) -> ExportSummary {
+    let config = fixture.build_exporter_config();
+    spawn_blocking(move || verify_export(&config)).await.unwrap().unwrap()
+}
+
+async fn wait_for_failure(readiness: &Readiness, expected: &str) {
+    wait_until(|| readiness.get_not_ready_reason().is_some_and(|reason| reason.contains(expected)))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_or_absent_segment_is_skipped_and_read_after_its_repair() {
+    let mut fixture = export_payments().await;
+    (0..4).for_each(|source| fixture.prune_archive(source, 9));
+    let paths = [0, 1].map(|number| get_segment_path(&fixture, number));
+    paths.iter().for_each(|path| fs::rename(path, path.with_extension("saved")).unwrap());
+    fs::write(&paths[0], []).unwrap();
+    fixture.restart_indexer();
+    fixture.wait_for_credits(3, 6).await;
+    fixture.stop_indexer().await;
+    paths.iter().for_each(|path| fs::rename(path.with_extension("saved"), path).unwrap());
+    fixture.restart_indexer();
+    fixture.wait_for_credits(9, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_that_is_created_anew_is_read_from_its_start() {
+    let mut fixture = export_payments().await;
+    (0..4).for_each(|source| fixture.prune_archive(source, 9));
+    fixture.restart_indexer();
+    fixture.publish_entries(1, []).await;
+    fixture.stop_indexer().await;
+    fs::remove_dir_all(fixture.get_path("export/records")).unwrap();
+    fixture.append_payments(9..21);
+    fixture.export_archive().await;
+    (0..4).for_each(|source| fixture.prune_archive(source, 21));
+    fixture.restart_indexer();
+    fixture.wait_for_credits(21, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn silent_export_blocks_neither_another_nor_the_sources() {
+    let mut fixture = export_payments().await;
+    fixture.append_payments(9..10);
+    (0..4).for_each(|source| fixture.prune_archive(source, 9));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    fs::write(fixture.get_path("secret"), "dummy").unwrap();
+    let silent = StoreConfig {
+        location: "s3://history".into(),
+        endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
+        access_key_id: Some("dummy".into()),
+        secret_access_key_file: Some(fixture.get_path("secret")),
+        ..StoreConfig::default()
+    };
+    fixture.config.exports.insert(0, silent);
+    fixture.restart_indexer();
+    fixture.wait_for_credits(10, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exporter_repeats_the_records_of_a_damaged_last_segment() {
+    let mut fixture = export_payments().await;
+    let path = get_segment_path(&fixture, 2);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[60] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    fixture.append_payments(9..10);
+    fixture.export_archive().await;
+    assert_eq!(fs::read(&path).unwrap(), bytes);
+    (0..4).for_each(|source| fixture.prune_archive(source, 10));
+    fixture.restart_indexer();
+    fixture.wait_for_credits(10, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_checkpoint_stops_no_record_and_is_completed_after_its_validator_drops_it() {
+    let fixture = export_payments().await;
+    fixture.append_payments(9..10);
+    let path = fixture.get_path(&format!("export/checkpoints/{:020}", 10));
+    fs::create_dir_all(path.join("000000/obstacle")).unwrap();
+    fixture
+        .run_exporter(async |readiness| {
+            wait_for_failure(&readiness, "cannot write").await;
+            fixture.append_payments(10..20);
+            wait_until(|| fixture.archives[0].lock().acknowledged_count == 20).await;
+            assert!(readiness.get_not_ready_reason().is_some());
+            fs::remove_dir_all(path.join("000000")).unwrap();
+            wait_until(|| readiness.get_not_ready_reason().is_none()).await;
+            assert!(path.join("certificate").exists());
+        })
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exporter_is_not_ready_from_a_failed_upload_until_it_stores_a_segment() {
+    let fixture = export_payments().await;
+    fixture
+        .run_exporter(async |readiness| {
+            wait_until(|| readiness.get_not_ready_reason().is_none()).await;
+            // A listing omits a dangling link, and its name cannot be created.
+            std::os::unix::fs::symlink("absent", get_segment_path(&fixture, 3)).unwrap();
+            let fetched_count = fixture.archives[0].lock().fetched_count;
+            fixture.append_payments(9..10);
+            wait_for_failure(&readiness, "cannot write").await;
+            wait_until(|| {
+                assert!(readiness.get_not_ready_reason().is_some());
+                fixture.archives[0].lock().fetched_count >= fetched_count + 4
+            })
+            .await;
+            fs::remove_file(get_segment_path(&fixture, 3)).unwrap();
+            wait_until(|| readiness.get_not_ready_reason().is_none()).await;
+        })
+        .await;
+    assert_eq!(read_summary(&fixture).await.transfer_count, 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verification_lists_the_range_of_installations_and_one_at_the_end() {
+    let fixture = export_payments().await;
+    fixture.append_payments(9..16);
+    // An earlier installation may lie anywhere from position 9 on.
+    fixture.archives[0].lock().installation = (11, CheckpointRank(100));
+    fixture.export_archive().await;
+    let path = get_segment_path(&fixture, read_summary(&fixture).await.segment_count);
+    fixture.archives[0].lock().installation = (16, CheckpointRank(200));
+    fixture.run_exporter(async |_| wait_until(|| path.exists()).await).await;
+    let discontinuities = read_summary(&fixture).await.discontinuities;
+    let ranges = discontinuities.iter().map(|item| (item.previous_end, item.end));
+    assert_eq!(Vec::from_iter(ranges), [(9, 11), (11, 12), (16, 16)]);
+}
+
+#[tokio::test]
+async fn record_beyond_repair_becomes_a_discontinuity() {
+    let fixture = export_payments().await;
+    fixture.append_payments(9..20);
+    fixture.archives[0].lock().unreadable_position = Some(13);
+    fixture
+        .run_exporter(async |readiness| {
+            wait_until(|| fixture.archives[0].lock().acknowledged_count == 13).await;
+            wait_for_failure(&readiness, "cannot read the requested data").await;
+            // Each step ends one pause between two fetches, and is too short for any timeout.
+            while readiness.get_not_ready_reason().is_some() {
+                let fetched_count = fixture.archives[0].lock().fetched_count;
+                tokio::time::pause();
+                tokio::time::advance(std::time::Duration::from_secs(2)).await;
+                tokio::time::resume();
+                wait_until(|| {
+                    fixture.archives[0].lock().fetched_count > fetched_count
+                        || readiness.get_not_ready_reason().is_none()
+                })
+                .await;
+                tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            }
+            wait_until(|| fixture.archives[0].lock().acknowledged_count == 20).await;
+        })
+        .await;
+    let ExportSummary { transfer_count, discontinuities, .. } = read_summary(&fixture).await;
+    assert_eq!(
+        (transfer_count, discontinuities[0].previous_end, discontinuities[0].start),
+        (19, 13, 14)
+    );
+}

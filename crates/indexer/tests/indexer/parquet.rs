@@ -1,0 +1,66 @@
+//! Parquet locations with files of interrupted writes, or of another indexer.
+
+use std::{fs, path::Path};
+
+use parquet::{file::reader::SerializedFileReader, record::RowAccessor};
+
+use crate::support::{Fixture, wait_for_value};
+
+/// Returns the sorted amounts in every file of every partition in `directory`.
+pub fn read_amounts(directory: &Path) -> Vec<u64> {
+    let list_paths = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let mut amounts = Vec::new();
+    for path in
+        list_paths(directory).filter(|path| path.is_dir()).flat_map(|path| list_paths(&path))
+    {
+        // The indexer may just have removed a staged file.
+        let Ok(file) = fs::File::open(path) else { continue };
+        for row in SerializedFileReader::new(file).unwrap() {
+            amounts.push(u64::from_be_bytes(
+                *row.unwrap().get_decimal(3).unwrap().data().last_chunk().unwrap(),
+            ));
+        }
+    }
+    amounts.sort_unstable();
+    amounts
+}
+
+/// Returns a stopped indexer that writes to the directory `parquet`.
+pub async fn configure_parquet() -> Fixture {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    fixture.config.parquet = Some(fixture.build_store_config("parquet"));
+    fixture.config.parquet_interval_s = 1.try_into().ok();
+    fixture
+}
+
+/// Runs the indexer until the files have each of the payments before `sequences.end` once.
+async fn write_payments(fixture: &mut Fixture, sequences: std::ops::Range<u64>) {
+    fixture.append_payments(sequences.clone());
+    fixture.restart_indexer();
+    wait_for_value(Vec::from_iter(1..=sequences.end), async || {
+        read_amounts(&fixture.get_path("parquet"))
+    })
+    .await;
+    fixture.stop_indexer().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn staged_file_of_an_interrupted_write_is_removed() {
+    let mut fixture = configure_parquet().await;
+    write_payments(&mut fixture, 0..1).await;
+    let path = fixture.get_path(&format!("parquet/date=1970-01-01/{:020}.parquet", 0));
+    fs::copy(&path, path.with_extension("parquet#1")).unwrap();
+    write_payments(&mut fixture, 1..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delayed_write_of_an_old_progress_repeats_no_row() {
+    let mut fixture = configure_parquet().await;
+    write_payments(&mut fixture, 0..1).await;
+    let progress = fs::read(fixture.get_path("parquet/_progress")).unwrap();
+    write_payments(&mut fixture, 1..2).await;
+    write_payments(&mut fixture, 2..3).await;
+    fs::write(fixture.get_path("parquet/_progress"), progress).unwrap();
+    write_payments(&mut fixture, 3..4).await;
+}

@@ -1,0 +1,37 @@
+//! Records that the indexer has, and a quorum of validators may lack.
+
+use crate::support::{ArchiveEntry, Fixture, wait_until};
+
+fn count_submissions(fixture: &Fixture, validator: usize, (_, record): &ArchiveEntry) -> usize {
+    fixture.archives[validator].lock().submitted.iter().filter(|other| *other == record).count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn record_of_one_source_is_submitted_across_a_restart_and_to_its_rebuilt_archive() {
+    let mut fixture = Fixture::start();
+    fixture.archives.iter().for_each(|archive| archive.lock().is_deferring = true);
+    let entry = fixture.certify_payments([1]);
+    fixture.publish_entries(0, [entry.clone()]).await;
+    // `Deferred` is no confirmation.
+    wait_until(|| (1..4).all(|validator| count_submissions(&fixture, validator, &entry) >= 2))
+        .await;
+    fixture.stop_indexer().await;
+    fixture.archives.iter().for_each(|archive| archive.lock().submitted.clear());
+    fixture.archives[0].lock().entries.clear();
+    fixture.restart_indexer();
+    wait_until(|| (0..4).all(|validator| count_submissions(&fixture, validator, &entry) >= 2))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn record_that_a_quorum_has_listed_is_not_submitted() {
+    let fixture = Fixture::start();
+    fixture.archives.iter().for_each(|archive| archive.lock().is_deferring = true);
+    let [listed, unlisted] = [1, 2].map(|sender| fixture.certify_payments([sender]));
+    for source in 0..3 {
+        fixture.publish_entries(source, [listed.clone()]).await;
+    }
+    fixture.publish_entries(0, [unlisted.clone()]).await;
+    let expected = vec![unlisted.1; 3];
+    wait_until(|| fixture.archives[3].lock().submitted.ends_with(&expected)).await;
+}
