@@ -17,7 +17,7 @@ use serde_json::Value;
 
 use crate::{
     indexer::restart_indexer,
-    network::{TIMEOUT, TestCluster},
+    network::{TIMEOUT, TestCluster, wait_until},
     shell::{Shell, expect_exit_code},
 };
 
@@ -224,4 +224,92 @@ async fn wallet_signs_queries_for_a_private_indexer() {
     let query = run_with_passphrase("wallet sign-query --wallet payee");
     client.set_credential(query["authorization"].as_str().unwrap().parse().unwrap());
     assert_eq!(client.read_counts(&address).await.unwrap().credit_count.0, 1);
+}
+
+/// Returns the URL of a proxy of `indexer_url` that omits the history entries with `amount`.
+fn start_omitting_indexer(indexer_url: &str, amount: &'static str) -> String {
+    start_lying_indexer(indexer_url.into(), move |path, body| {
+        if path.contains("/history") {
+            let mut page: Value = serde_json::from_slice(body).unwrap();
+            page["entries"].as_array_mut().unwrap().retain(|entry| entry["amount"] != amount);
+            *body = page.to_string().into();
+        }
+    })
+}
+
+fn get_history_exit_code(shell: &Shell, arguments: &str, url: &str) -> Option<i32> {
+    let mut command = shell.build_command(&format!("wallet history {arguments} --indexer {url}"));
+    command.output().unwrap().status.code()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn omission_of_the_newest_entry_is_reported_for_a_history_beyond_the_limit() {
+    let (test, shell) = start_cluster(None).await;
+    for sequence in 0..5 {
+        test.settle_transfer(test.keys.sign_transfer(0, sequence, &[(1, sequence + 1)])).await;
+    }
+    test.assert_converges(5).await;
+    let url = &test.get_network().get_file().indexers[0];
+    let proxy_url = start_omitting_indexer(url, "0.000005");
+    for (wallet, expected) in [("payer", "4 of the 5 transfers"), ("payee", "4 of the 5 credits")] {
+        let command = format!("wallet history --wallet {wallet} --limit 2 --indexer");
+        let history = shell.run_command(&format!("{command} {url}"));
+        let amounts = history["entries"].as_array().unwrap().iter().map(|entry| &entry["amount"]);
+        assert_eq!(Vec::from_iter(amounts), ["0.000005", "0.000004"]);
+        let message = shell.expect_error(7, &format!("{command} {proxy_url}"));
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an omission in part of a very long history")]
+async fn known_issue_omitted_credit_in_part_of_a_very_long_history() {
+    let add_indexer = |options| ClusterOptions { indexer_count: 1, ..options };
+    let test = TestCluster::start_with_options(4, &[99_999], add_indexer).await;
+    for sequence in 0..5 {
+        test.settle_transfer(test.keys.sign_transfer(0, sequence, &[(1, 1); 4000])).await;
+    }
+    test.settle_transfer(test.keys.sign_transfer(0, 5, &[(1, 2)])).await;
+    test.assert_converges(6).await;
+    let url = &test.get_network().get_file().indexers[0];
+    wait_for_credit_count(&test, 20_001).await;
+    let (shell, proxy_url) = (create_wallets(&test, None), start_omitting_indexer(url, "0.000002"));
+    let code = get_history_exit_code(&shell, "--wallet payee", &proxy_url);
+    assert!(matches!(code, Some(0 | 7)));
+    assert_eq!(code, Some(7), "known issue: an omission in part of a very long history");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a new credit makes up for an omitted one")]
+async fn known_issue_new_credit_makes_up_for_an_omitted_one() {
+    let (test, shell) = start_cluster(None).await;
+    test.settle_transfer(test.keys.sign_transfer(0, 0, &[(1, 1)])).await;
+    test.assert_converges(1).await;
+    let (request_sender, mut requests) = tokio::sync::mpsc::unbounded_channel();
+    let (unblock, blocked) = std::sync::mpsc::channel::<()>();
+    let url = start_omitting_indexer(&test.get_network().get_file().indexers[0], "0.000001");
+    let url = start_lying_indexer(url, move |_, _| {
+        request_sender.send(()).unwrap();
+        blocked.recv().ok();
+    });
+    let command =
+        tokio::task::spawn_blocking(move || get_history_exit_code(&shell, "--wallet payee", &url));
+    // The command has read the validators' count before its first request.
+    requests.recv().await;
+    test.settle_transfer(test.keys.sign_transfer(0, 1, &[(1, 2)])).await;
+    wait_for_credit_count(&test, 2).await;
+    drop(unblock);
+    let code = command.await.unwrap();
+    assert!(matches!(code, Some(0 | 7)));
+    assert_eq!(code, Some(7), "known issue: a new credit makes up for an omitted one");
+}
+
+/// Waits until the first indexer has `expected` credits of the payee.
+async fn wait_for_credit_count(test: &TestCluster, expected: u64) {
+    let client = IndexerClient::new(&test.get_network().get_file().indexers[0], TIMEOUT).unwrap();
+    let address = test.get_network().format_address(&TestNetwork::derive_address(1));
+    wait_until(async || {
+        client.read_counts(&address).await.ok().filter(|counts| counts.credit_count.0 == expected)
+    })
+    .await;
 }

@@ -28,6 +28,10 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval at which an indexer polls its sources.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Only a whole history can be compared with the validators' counts, so up to this many entries are
+/// read for a smaller limit too. An indexer's default rate allows them in about a second.
+const MAX_UNLISTED_LENGTH: usize = 20_000;
+
 enum ReadError {
     /// Another indexer may succeed.
     Indexer(anyhow::Error),
@@ -112,9 +116,11 @@ impl<'a> HistoryReader<'a> {
     ) -> Result<(), ReadError> {
         let (session, mut client) = (self.session, IndexerClient::new(url, REQUEST_TIMEOUT)?);
         self.wait_for_counts(&mut client)?;
-        let (mut cursor, mut remaining_count) = (None::<String>, self.limit);
+        let can_read_all = self.expected.credit_count < MAX_UNLISTED_LENGTH as u64;
+        let read_limit = self.limit.max(if can_read_all { MAX_UNLISTED_LENGTH } else { 0 });
+        let (mut cursor, mut remaining_count, mut rows) = (None::<String>, read_limit, Vec::new());
         let mut verifier = HistoryVerifier::default();
-        verifier.allows_gaps = self.accepts_gap && self.gap.is_some();
+        verifier.expected_count = self.expected.next_sequence.0;
         while remaining_count > 0 {
             let limit = remaining_count.min(MAX_PAGE_LENGTH);
             let page = self.send_request(&mut client, async |client, address| {
@@ -127,19 +133,46 @@ impl<'a> HistoryReader<'a> {
                 )));
             }
             remaining_count -= length;
+            self.gap = page.gap;
+            verifier.allows_gaps = self.allows_gap(rows.len());
             for entry in &page.entries {
                 verifier.verify_entry(&session.network, entry).map_err(ReadError::Indexer)?;
                 let row = Row::new(&session.network, &session.directory.get_address(), entry);
-                add_row(row.map_err(ReadError::Indexer)?)?;
+                let row = row.map_err(ReadError::Indexer)?;
+                if read_limit > self.limit {
+                    rows.push(row)
+                } else {
+                    add_row(row)?
+                }
+                verifier.allows_gaps = self.allows_gap(rows.len());
             }
             cursor = page.cursor;
-            if cursor.is_none() && verifier.allows_gaps {
+            if cursor.is_none() {
+                self.check_whole_history(&verifier)?;
                 break;
-            } else if cursor.is_none() {
-                return self.check_counts(verifier.count_transfers(), verifier.count_credits());
             }
         }
-        Ok(())
+        if let Some(sequence) = verifier.highest_sequence.filter(|_| !self.allows_gap(0)) {
+            self.check_counts(sequence + 1, self.expected.credit_count)?;
+        }
+        // The indexer's order is not trusted. The text of a date sorts as the date does.
+        rows.sort_by(|a, b| b.indexed_at.cmp(&a.indexed_at));
+        Ok(rows.into_iter().take(self.limit).try_for_each(add_row)?)
+    }
+
+    /// Returns whether a stated gap is accepted after `row_count` rows. A retention deletes the oldest
+    /// entries, which is harmless beyond the limit.
+    fn allows_gap(&self, row_count: usize) -> bool {
+        self.gap.is_some() && (self.accepts_gap || row_count >= self.limit)
+    }
+
+    fn check_whole_history(&self, verifier: &HistoryVerifier) -> Result<(), ReadError> {
+        let gap = self.gap.filter(|_| verifier.allows_gaps);
+        let (transfer_count, credit_count) = gap.map(count_absent_payments).unwrap_or_default();
+        self.check_counts(
+            verifier.count_transfers().saturating_add(transfer_count),
+            verifier.count_credits().saturating_add(credit_count),
+        )
     }
 
     /// Waits until the indexer claims the expected counts.
@@ -195,4 +228,12 @@ impl<'a> HistoryReader<'a> {
             }
         }
     }
+}
+
+/// Returns the numbers of transfers and of credits that a history with `gap` does not list.
+pub fn count_absent_payments(gap: Gap) -> (u64, u64) {
+    (
+        gap.expired_transfer_count.0.saturating_add(gap.missing_transfer_count.0),
+        gap.expired_credit_count.0.saturating_add(gap.missing_credit_count.0),
+    )
 }

@@ -37,12 +37,16 @@ struct VerifiedBatch {
 pub(super) struct HistoryVerifier {
     /// Whether the listing may skip whole transfers.
     pub allows_gaps: bool,
+    /// The validators' count of transfers. A later one makes up for no omitted one.
+    pub expected_count: u64,
     /// The last one in the listing.
     certificate: Option<VerifiedCertificate>,
     /// The sequence and the output index of the previous debit.
     previous_debit: Option<(u64, usize)>,
     /// The sequence of the newest debit.
-    highest_sequence: u64,
+    pub highest_sequence: Option<u64>,
+    /// The transfers whose debits were all listed.
+    transfer_count: u64,
     /// The slot and the output index of each credit.
     credits: HashSet<(Slot, usize)>,
 }
@@ -123,13 +127,14 @@ impl HistoryVerifier {
             is_consecutive,
             "it omits or repeats a debit after sequence {sequence}, output {index}"
         );
-        self.highest_sequence = self.highest_sequence.max(sequence);
+        self.highest_sequence.get_or_insert(sequence);
+        self.transfer_count += u64::from(index == 0 && sequence < self.expected_count);
         Ok(())
     }
 
-    /// Returns the number of the account's transfers that were listed whole, from sequence 0 on.
+    /// Returns the number of the expected transfers that were listed whole.
     pub fn count_transfers(&self) -> u64 {
-        if self.previous_debit == Some((0, 0)) { self.highest_sequence + 1 } else { 0 }
+        self.transfer_count
     }
 
     pub fn count_credits(&self) -> u64 {
