@@ -4,6 +4,7 @@
 mod admin;
 mod clock;
 mod key_file;
+mod log_writer;
 mod logging;
 mod process;
 

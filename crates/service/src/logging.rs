@@ -18,7 +18,7 @@ use tracing_subscriber::{
     util::SubscriberInitExt,
 };
 
-use crate::escape_controls;
+use crate::{escape_controls, log_writer::LogWriter};
 
 /// The `[log]` table of a configuration file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,13 +45,15 @@ pub enum LogFormat {
     Json,
 }
 
-/// A log filter that cannot be parsed.
+/// Why logging cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum LogError {
     #[error("`log.level` is {0:?}, expected off, error, warn, info, debug or trace")]
     InvalidLevel(String),
     #[error("invalid RUST_LOG environment variable: {0}")]
     InvalidEnvironment(tracing_subscriber::filter::FromEnvError),
+    #[error("cannot start the log thread: {0}")]
+    Thread(io::Error),
 }
 
 /// Installs the process's log subscriber. If one is already installed, it stays.
@@ -60,7 +62,8 @@ pub fn init_logging(config: &LogConfig) -> Result<(), LogError> {
         config.level.parse().map_err(|_| LogError::InvalidLevel(config.level.clone()))?;
     let filter = EnvFilter::builder().with_default_directive(level.into()).from_env();
     let filter = filter.map_err(LogError::InvalidEnvironment)?;
-    build_subscriber(config.format, filter, stderr).try_init().ok();
+    let writer = LogWriter::start(stderr()).map_err(LogError::Thread)?;
+    build_subscriber(config.format, filter, move || writer.clone()).try_init().ok();
     Ok(())
 }
 

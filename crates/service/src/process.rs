@@ -10,12 +10,19 @@ use tokio::{
 /// Descriptors that clients cannot take: a link to each of 256 validators (or a validator's files, since
 /// it has no links), 16 connections to the admin port, and 48 for other files and the runtimes.
 const RESERVED_DESCRIPTORS: u64 = 256 + 16 + 48;
+/// Enough for resolving a backtrace.
+const PANIC_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Makes a panic in any thread or task abort the process, after the usual message. A server that
 /// continued without that thread would pass its health checks, with state that may violate an invariant.
 pub fn abort_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // Printing blocks while the reader of standard error is stalled.
+        _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(PANIC_MESSAGE_TIMEOUT);
+            std::process::abort()
+        });
         print_panic(panic);
         std::process::abort()
     }));

@@ -58,3 +58,20 @@ async fn panic_in_a_thread_or_a_task_aborts_the_process() {
         assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("panic in a {site}")));
     }
 }
+
+#[test]
+fn stalled_log_reader_does_not_block_the_process() {
+    const CHILD_VARIABLE: &str = "QUORUMPAY_TEST_LOGGING_CHILD";
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        std::thread::spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(60));
+            std::process::abort();
+        });
+        quorumpay_service::init_logging(&Default::default()).unwrap();
+        return (0..5000).for_each(|index| tracing::error!("{index:999}"));
+    }
+    let (_reader, writer) = std::io::pipe().unwrap();
+    let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+    child.args(["--exact", "stalled_log_reader_does_not_block_the_process"]);
+    assert!(child.env(CHILD_VARIABLE, "1").stderr(writer).output().unwrap().status.success());
+}

@@ -25,6 +25,8 @@ use crate::{
 
 /// How long one address of a name is tried alone, as RFC 8305 recommends.
 const ADDRESS_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// By default, glibc waits 5 s for each silent one of three name servers, and tries them twice.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Connects to `endpoint` (`host:port`), which must prove `server_key`. With an `identity`, the
 /// server learns the client's key. Returns once the server has admitted the client.
@@ -43,22 +45,35 @@ pub(crate) async fn connect_with_config(
     config: Arc<ClientConfig>,
     options: ConnectionOptions,
 ) -> Result<(FrameReceiver, FrameSender), TransportError> {
+    connect_after_lookup(endpoint, lookup_host(endpoint), config, options).await
+}
+
+async fn connect_after_lookup(
+    endpoint: &str,
+    lookup: impl Future<Output = io::Result<impl Iterator<Item = SocketAddr>>>,
+    config: Arc<ClientConfig>,
+    options: ConnectionOptions,
+) -> Result<(FrameReceiver, FrameSender), TransportError> {
+    let build_error =
+        |error| TransportError::Connect { endpoint: endpoint.to_owned(), error: Arc::new(error) };
+    let addresses = (timeout(LOOKUP_TIMEOUT, lookup).await)
+        .unwrap_or_else(|_| Err(io::Error::new(ErrorKind::TimedOut, "the name lookup timed out")))
+        .map_err(build_error)?;
     // Boxed so that the caller's task does not keep the handshake's kilobytes of state for life.
-    let handshake = Box::pin(perform_handshake(endpoint, config, options));
+    let handshake = Box::pin(async {
+        let socket = connect_any_address(addresses, TcpStream::connect).await;
+        perform_handshake(socket.map_err(build_error)?, config, options).await
+    });
     timeout(options.handshake_timeout, handshake)
         .await
         .map_err(|_| TransportError::HandshakeTimeout(options.handshake_timeout))?
 }
 
 async fn perform_handshake(
-    endpoint: &str,
+    socket: TcpStream,
     config: Arc<ClientConfig>,
     options: ConnectionOptions,
 ) -> Result<(FrameReceiver, FrameSender), TransportError> {
-    let socket = connect_socket(endpoint).await.map_err(|error| TransportError::Connect {
-        endpoint: endpoint.to_owned(),
-        error: Arc::new(error),
-    })?;
     socket.set_nodelay(true)?;
     limit_unsent_bytes(&socket)?;
     // The server name is neither sent nor verified: the key identifies the server.
@@ -78,10 +93,6 @@ async fn perform_handshake(
     }
     let (socket, tls) = stream.into_inner();
     Ok(start_connection(socket, tls.into(), Admission::Outgoing, options))
-}
-
-async fn connect_socket(endpoint: &str) -> io::Result<TcpStream> {
-    connect_any_address(lookup_host(endpoint).await?, TcpStream::connect).await
 }
 
 /// Returns the first connection, or the last error. The attempts overlap, because an address that
@@ -106,6 +117,24 @@ async fn connect_any_address<T, F: Future<Output = io::Result<T>>>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Listener, ListenerOptions};
+
+    #[tokio::test]
+    async fn name_lookup_does_not_count_against_the_handshake_timeout() {
+        let (key, options) = (SigningKey::from_seed(&[1; 32]), ConnectionOptions::new("test/1", 1));
+        let address = (Ipv4Addr::LOCALHOST, 0).into();
+        let mut listener = Listener::bind(address, &key, ListenerOptions::new(options)).unwrap();
+        let address = listener.local_address();
+        let _server = tokio::spawn(async move { (listener.accept().await, listener) });
+        let lookup = async {
+            tokio::time::pause();
+            tokio::time::sleep(2 * options.handshake_timeout).await;
+            tokio::time::resume();
+            Ok([address].into_iter())
+        };
+        let config = tls::build_client_config(key.get_public_key(), None, options.protocol);
+        connect_after_lookup("validator.example:1", lookup, config, options).await.unwrap();
+    }
 
     #[tokio::test]
     async fn silent_and_refusing_addresses_do_not_hide_a_working_one() {

@@ -15,7 +15,7 @@ pub struct ConnectionOptions {
     pub max_frame_length: usize,
     /// The send queue admits a frame of any length while it holds fewer bytes than this.
     pub max_queued_bytes: usize,
-    /// Covers name resolution, the TCP and TLS handshakes, and admission.
+    /// Covers the TCP and TLS handshakes and admission, but not name resolution.
     pub handshake_timeout: Duration,
     /// A keepalive is sent when nothing else was sent for this long. It must be well below the
     /// peer's `receive_timeout`.
