@@ -28,14 +28,14 @@ use tokio_util::{
     io::{InspectReader, InspectWriter},
     sync::CancellationToken,
 };
-use tower::Layer;
+use tower::{Layer, ServiceExt};
 use tower_http::cors::CorsLayer;
 
 use crate::{
     HttpConfig, TlsConfig,
     clients::{ClientContext, Clients, REFILL_TIME},
     metering::serve_metered_request,
-    router::{build_cors_layer, route_request},
+    router::{add_version_header, build_cors_layer, route_request},
 };
 
 /// A connection's read buffer, and so the limit on a request's headers.
@@ -171,7 +171,9 @@ impl Server {
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(client.clone());
             let route = async |request| Ok(route_request(&self.router, request).await);
-            serve_metered_request(self.cors.layer(tower::service_fn(route)), request, meter.clone())
+            let service =
+                self.cors.layer(tower::service_fn(route)).map_response(add_version_header);
+            serve_metered_request(service, request, meter.clone())
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).header_read_timeout(self.timeout);

@@ -60,7 +60,7 @@ pub fn complete_router(routes: OpenApiRouter) -> Router {
         })
 }
 
-/// Routes `request` if it has this server's version, and adds that to the escaped response.
+/// Routes `request` if it has this server's version, and escapes the response.
 ///
 /// These steps and CORS are no layers of `router`, because each request would clone and box every layer.
 pub(crate) async fn route_request(router: &Router, mut request: Request) -> Response {
@@ -72,7 +72,10 @@ pub(crate) async fn route_request(router: &Router, mut request: Request) -> Resp
         }
         Err(problem) => problem.into_response(),
     };
-    let mut response = escape_json_body(response).await.unwrap_or_else(IntoResponse::into_response);
+    escape_json_body(response).await.unwrap_or_else(IntoResponse::into_response)
+}
+
+pub(crate) fn add_version_header(mut response: Response) -> Response {
     response.headers_mut().insert(PROTOCOL_HEADER, HeaderValue::from_static(PROTOCOL_VERSION));
     response
 }

@@ -6,6 +6,7 @@
 
 mod api;
 mod client;
+mod parameters;
 mod reads;
 mod routes;
 mod transfers;

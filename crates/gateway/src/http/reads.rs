@@ -28,6 +28,7 @@ use utoipa::IntoParams;
 use super::{
     api::Api,
     client::{GatewayContext, execute_operation},
+    parameters::EmptyQuery,
     schema::{
         Account, FieldError, Integer, NetworkDescription, SignedAccount, SignedAccounts,
         SignedReadRequest, SignedReads, SignedTransfer, SlotReport,
@@ -152,9 +153,11 @@ pub async fn read_signed_account(
 pub async fn read_signed_batch(
     State(api): State<Arc<Api>>,
     Extension(client): Extension<Arc<GatewayContext>>,
+    query: EmptyQuery,
     request: Request,
 ) -> Result<Json<SignedReads>, Problem> {
     client.charge_operations(1)?;
+    query?;
     let request: SignedReadRequest = api.bodies.read_json(request).await?;
     let request = request.parse(client.handle.get_network())?;
     client.charge_operations(request.addresses.len() / ADDRESSES_PER_OPERATION)?;
@@ -213,8 +216,10 @@ pub async fn query_slot(
 )]
 pub async fn describe_network(
     Extension(client): Extension<Arc<GatewayContext>>,
+    query: EmptyQuery,
 ) -> Result<Json<NetworkDescription>, Problem> {
     client.charge_operations(1)?;
+    query?;
     Ok(Json(NetworkDescription::new(client.handle.get_network())))
 }
 

@@ -26,6 +26,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{
     api::Api,
     client::{GatewayContext, execute_operation},
+    parameters::EmptyQuery,
     schema::{
         BulkRequest, BulkResponse, Bytes32, Certificate, PaymentCertificate, PendingCode,
         RefusalCode, SignedTransfer, TransferResult, VoteEncoding, VotesResponse,
@@ -131,9 +132,11 @@ pub async fn submit_transfers(
 pub async fn submit_certificate(
     State(api): State<Arc<Api>>,
     Extension(client): Extension<Arc<GatewayContext>>,
+    query: EmptyQuery,
     request: Request,
 ) -> Result<StatusCode, Problem> {
     client.charge_operations(1)?;
+    query?;
     let certificate: Certificate = api.bodies.read_json(request).await?;
     let operation =
         Operation::SubmitCertificate(certificate.parse(client.handle.get_network())?.into());
@@ -153,9 +156,11 @@ pub async fn submit_certificate(
 pub async fn submit_payment_certificate(
     State(api): State<Arc<Api>>,
     Extension(client): Extension<Arc<GatewayContext>>,
+    query: EmptyQuery,
     request: Request,
 ) -> Result<StatusCode, Problem> {
     client.charge_operations(1)?;
+    query?;
     let payment: PaymentCertificate = api.bodies.read_json(request).await?;
     execute_delivery(&client, Operation::SubmitPayment(payment.parse()?.into())).await
 }
@@ -181,9 +186,11 @@ async fn execute_delivery(
 pub async fn get_votes(
     State(api): State<Arc<Api>>,
     Extension(client): Extension<Arc<GatewayContext>>,
+    query: EmptyQuery,
     id: Result<Path<Bytes32>, PathRejection>,
 ) -> Result<impl IntoResponse, Problem> {
     client.charge_operations(1)?;
+    query?;
     let Path(id) = id?;
     let votes = api.votes.find_votes(&id).ok_or_else(|| {
         let detail = format!("this gateway does not hold the votes {}", hex::encode(id.0));

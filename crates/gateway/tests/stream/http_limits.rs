@@ -56,6 +56,11 @@ async fn bad_request_gets_a_problem_that_names_the_cause() {
         (change("\"\"", &format!("\"{:0130}\"", 0)), 422, "memo has 65 bytes"),
         (post("transfers?votes=none").json(&transfer), 400, "unknown variant `none`"),
         (post("transfers/bulk").json(&json!({ "transfers": vec![&transfer; 257] })), 413, "257"),
+        (get("network?extra=1"), 400, "unknown field `extra`"),
+        (get(&format!("votes/{:064}?extra=1", 0)), 400, "unknown field `extra`"),
+        (post("certificates?extra=1"), 400, "unknown field `extra`"),
+        (post("certificates/payment?extra=1"), 400, "unknown field `extra`"),
+        (post("signed-reads?extra=1"), 400, "unknown field `extra`"),
         (get("accounts/qpt1typo"), 400, "checksum"),
         (get(&format!("{account}?min_sequence=-1")), 400, "min_sequence"),
         (get(&format!("{account}/signed?sequence=0")), 400, "nonce"),
@@ -66,6 +71,8 @@ async fn bad_request_gets_a_problem_that_names_the_cause() {
         assert_eq!(status, expected_status, "{problem}");
         assert!(problem["detail"].as_str().unwrap().contains(cause), "{problem} lacks {cause:?}");
     }
+    let preflight = api.client.request(Method::OPTIONS, api.build_url("transfers"));
+    assert_eq!(preflight.send().await.unwrap().headers()["quorumpay-protocol"], "3");
 }
 
 #[tokio::test]
