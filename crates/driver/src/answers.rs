@@ -5,6 +5,7 @@
 
 use quorumpay_protocol::{
     Network, Sequence, Signed, Slot, SlotEvidence, Statement, ValidatorIndex,
+    codec::get_encoded_length,
     message::{ReadReply, ReadRequest, Response, SlotState},
 };
 
@@ -112,6 +113,12 @@ impl Answers {
             }
             Self::Slot { states, .. } => states.response_count == committee.get_size(),
         }
+    }
+
+    /// Returns the encoded size of the transfers that the responses held.
+    pub fn count_fetched_bytes(&self) -> usize {
+        let Self::Slot { evidence, .. } = self else { return 0 };
+        evidence.transfers.iter().map(|known| get_encoded_length(&known.signed)).sum()
     }
 
     pub fn into_reply(self, network: &Network) -> Reply {

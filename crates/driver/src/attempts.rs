@@ -4,18 +4,20 @@
 use std::{collections::hash_map::Entry, time::Duration};
 
 use foldhash::{HashMap, HashSet};
-use quorumpay_protocol::TransferId;
+use quorumpay_protocol::{TransferId, codec::get_encoded_length};
 use smallvec::SmallVec;
 
 use crate::{
-    CertifiedTransfer, Outcome, PendingReason, Reply, candidate::Candidate, context::Context,
-    peers::REQUEST_LIFETIME,
+    CertifiedTransfer, Outcome, PendingReason, Refusal, Reply, candidate::Candidate,
+    context::Context, peers::REQUEST_LIFETIME,
 };
 
 /// The shortest time between two scans for expired submitters: 1% of a gateway's timeout.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(20);
 /// Eight times the largest default window, in 16 MB.
 const MAX_OVERDUE_TRANSFERS: usize = 1 << 19;
+/// The copies of one conflicting transfer, which may be 3,000 times as long as each submission.
+const MAX_COPIED_BYTES: usize = 1 << 20;
 
 /// One submission of a transfer.
 pub struct Submitter<T> {
@@ -136,8 +138,16 @@ impl<T: Clone> Attempts<T> {
         outcome: Outcome<CertifiedTransfer>,
     ) {
         self.overdue.remove(id);
-        for submitter in self.take_submitters(id) {
-            context.send_reply(submitter.tag, Reply::Outcome(outcome.clone()));
+        let max_copy_count = match &outcome {
+            Outcome::Refused(Refusal::Equivocation(other)) => {
+                MAX_COPIED_BYTES / get_encoded_length(other)
+            }
+            _ => usize::MAX,
+        };
+        for (index, submitter) in self.take_submitters(id).into_iter().enumerate() {
+            let outcome =
+                if index < max_copy_count { outcome.clone() } else { Outcome::Overloaded };
+            context.send_reply(submitter.tag, Reply::Outcome(outcome));
         }
     }
 

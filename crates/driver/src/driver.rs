@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Network, Transfer, ValidatorIndex, codec,
-    message::{Envelope, Request, Response},
+    message::{Envelope, Rejection, Request, Response},
 };
 use quorumpay_sansio::Timer;
 
@@ -82,13 +82,14 @@ impl<T: Clone> Driver<T> {
             }
             Verified::ReadSigned { request, sequence } => {
                 let answers = Answers::for_read(&request, sequence);
-                self.queries.start_query(context, tag, Request::Read(request), answers);
+                self.queries.start_query(context, tag, class, Request::Read(request), answers);
             }
             Verified::QuerySlot { query, nonce } => {
                 let answers = Answers::for_slot(query.slot, nonce);
                 self.queries.start_query(
                     context,
                     tag,
+                    class,
                     Request::QuerySignedSlot { query, nonce },
                     answers,
                 );
@@ -115,12 +116,14 @@ impl<T: Clone> Driver<T> {
         context.timer.now = now;
         let component = Component::from_request_id(id);
         let is_obsolete = component == Component::Voting && !transfers.voting.is_awaiting(id);
-        context.peers.record_response(
-            now,
-            validator,
-            id,
-            ResponseKind::classify_response(&body, is_obsolete),
-        );
+        let kind = match (component, &body) {
+            // A validator sheds a long reply and still sends short ones. Each query has its own backoff.
+            (Component::Queries, Response::Rejected(Rejection::Overloaded)) => {
+                ResponseKind::Unserved
+            }
+            _ => ResponseKind::classify_response(&body, is_obsolete),
+        };
+        context.peers.record_response(now, validator, id, kind);
         match component {
             Component::Voting => transfers.voting.handle_response(context, validator, id, body),
             Component::Delivery => {

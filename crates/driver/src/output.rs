@@ -77,6 +77,8 @@ pub struct DriverOutput<T> {
     /// Submissions that turned out to be no new payment: duplicates, and transfers that more than f
     /// validators have refused, or one with evidence. Each still gets its reply, now or later.
     pub unproductive: Vec<T>,
+    /// Failed slot queries, each with the size of the transfers that validators sent for it.
+    pub discarded_bytes: Vec<(T, usize)>,
     pub batches: Vec<BatchStatistics>,
     pub records: Vec<RecordStatistics>,
     /// For each record that a quorum has now stored, the time since it was certified.
@@ -90,6 +92,7 @@ impl<T> Default for DriverOutput<T> {
             completions: Vec::new(),
             new_transfer_count: 0,
             unproductive: Vec::new(),
+            discarded_bytes: Vec::new(),
             batches: Vec::new(),
             records: Vec::new(),
             delivery_latencies: Vec::new(),

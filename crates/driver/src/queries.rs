@@ -8,7 +8,7 @@ use quorumpay_protocol::{
 };
 
 use crate::{
-    Failure, Reply, ValidatorSet,
+    Failure, Reply, TransferClass, ValidatorSet,
     answers::Answers,
     context::Context,
     request::{Component, EncodedRequest},
@@ -22,9 +22,12 @@ const SLOW_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Each reply about a slot may hold three of the largest transfers, which the request does not show. A
 /// wallet has one query open, on each of a few devices.
 const MAX_QUERIES_PER_SLOT: usize = 4;
+/// For the same reason, restricted clients together have this many slot queries open.
+const MAX_RESTRICTED_SLOT_QUERIES: usize = 4;
 
 struct Query<T> {
     tag: T,
+    class: TransferClass,
     request: EncodedRequest,
     round: Round,
     answers: Answers,
@@ -56,7 +59,7 @@ pub struct Queries<T> {
     queries: BTreeMap<u64, Query<T>>,
 }
 
-impl<T> Queries<T> {
+impl<T: Clone> Queries<T> {
     pub fn new(timeout: Duration) -> Self {
         Self { timeout, queries: BTreeMap::new() }
     }
@@ -65,18 +68,26 @@ impl<T> Queries<T> {
         &mut self,
         context: &mut Context<T>,
         tag: T,
+        class: TransferClass,
         request: Request,
         answers: Answers,
     ) {
         if let Answers::Slot { evidence, .. } = &answers
-            && self.count_slot_queries(&evidence.slot) == MAX_QUERIES_PER_SLOT
+            && !self.can_query_slot(&evidence.slot, class)
         {
             return context.send_reply(tag, Reply::Failed(Failure::Overloaded));
         }
         let request = context.encode_request(Component::Queries, request);
         let (round, start_time) = (Round::new(request.class), context.get_time());
-        let query =
-            Query { tag, request, round, answers, answered: ValidatorSet::default(), start_time };
+        let query = Query {
+            tag,
+            class,
+            request,
+            round,
+            answers,
+            answered: ValidatorSet::default(),
+            start_time,
+        };
         self.queries.insert(query.request.id, query);
     }
 
@@ -104,13 +115,22 @@ impl<T> Queries<T> {
     pub fn poll(&mut self, context: &mut Context<T>) {
         let ended = self.queries.extract_if(.., |_, query| query.poll(context, self.timeout));
         for (_, query) in ended.collect::<Vec<_>>() {
+            let fetched_bytes = query.answers.count_fetched_bytes();
             let reply = query.answers.into_reply(&context.network);
+            if matches!(reply, Reply::Failed(_)) {
+                context.output.discarded_bytes.push((query.tag.clone(), fetched_bytes));
+            }
             context.send_reply(query.tag, reply);
         }
     }
 
-    fn count_slot_queries(&self, slot: &Slot) -> usize {
-        let is_about_slot = |query: &&Query<T>| matches!(&query.answers, Answers::Slot { evidence, .. } if evidence.slot == *slot);
-        self.queries.values().filter(is_about_slot).count()
+    fn can_query_slot(&self, slot: &Slot, class: TransferClass) -> bool {
+        let open = self.queries.values().filter_map(|query| match &query.answers {
+            Answers::Slot { evidence, .. } => Some((evidence.slot, query.class)),
+            Answers::SignedRead { .. } => None,
+        });
+        open.clone().filter(|(each, _)| each == slot).count() < MAX_QUERIES_PER_SLOT
+            && (class == TransferClass::Regular
+                || open.filter(|(_, each)| *each == class).count() < MAX_RESTRICTED_SLOT_QUERIES)
     }
 }

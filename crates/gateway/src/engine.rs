@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use quorumpay_client::{ValidatorLinks, driver::TransferClass, stream::TaggedOperation};
 use quorumpay_protocol::Network;
 use quorumpay_service::{Readiness, read_unix_time};
+use quorumpay_transport::FramePermit;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -13,14 +14,14 @@ use crate::{
     telemetry::Telemetry,
 };
 
-/// Frames of clients between two polls, so that a flood cannot delay the votes: at most 4 MiB.
+/// Frames of clients between two polls, so that a flood cannot delay the votes. Their permits bound their bytes.
 const MAX_SUBMISSIONS_PER_POLL: usize = 64;
 /// How often the gauges and the readiness are updated.
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
 pub enum Submission {
     /// The operations of one frame or call.
-    Operations(Arc<Session>, Vec<TaggedOperation>),
+    Operations(Arc<Session>, Vec<TaggedOperation>, FramePermit),
     /// Sheds all later operations. The engine drops the sender once it has answered the earlier ones.
     Drain(oneshot::Sender<()>),
 }
@@ -49,7 +50,7 @@ impl Engine {
             let now = self.links.handle_queued_events(self.machine.get_driver_mut());
             for submission in submissions.drain(..) {
                 match submission {
-                    Submission::Operations(session, operations) => {
+                    Submission::Operations(session, operations, _permit) => {
                         let address = |(tag, operation)| {
                             (ReplyAddress { session: session.clone(), tag }, operation)
                         };

@@ -8,6 +8,7 @@ use std::sync::{
 use parking_lot::Mutex;
 use quorumpay_client::{Failure, Operation, Reply, stream::TaggedOperation};
 use quorumpay_protocol::Network;
+use quorumpay_transport::FramePermit;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -38,14 +39,20 @@ impl GatewayHandle {
     /// Returns a handle with its own fair share. Clones of a handle have one share.
     #[must_use]
     pub fn create_client(&self) -> Self {
-        Self { client: ClientId(self.client_count.fetch_add(1, Ordering::Relaxed)), ..self.clone() }
+        self.create_source_client(rand::random())
+    }
+
+    /// Returns a handle that divides one share with the other clients of `source_hash`.
+    pub(crate) fn create_source_client(&self, source_hash: u64) -> Self {
+        let index = self.client_count.fetch_add(1, Ordering::Relaxed);
+        Self { client: ClientId::new(source_hash, index), ..self.clone() }
     }
 
     /// Returns the first reply to `operation`. Dropping the future does not cancel the operation.
     pub async fn execute(&self, operation: Operation) -> Reply {
         let (caller, reply) = oneshot::channel();
         let session = self.open_session(Sink::Call(Mutex::new(Some(caller))));
-        self.submit_operations(session, vec![(0, operation)]).await;
+        self.submit_operations(session, vec![(0, operation)], FramePermit::default()).await;
         // The sender is dropped without a reply only when the gateway has stopped.
         reply.await.unwrap_or(Reply::Failed(Failure::Unreachable))
     }
@@ -59,8 +66,9 @@ impl GatewayHandle {
         &self,
         session: Arc<Session>,
         operations: Vec<TaggedOperation>,
+        permit: FramePermit,
     ) {
-        self.submissions.send(Submission::Operations(session, operations)).await.ok();
+        self.submissions.send(Submission::Operations(session, operations, permit)).await.ok();
     }
 
     /// Sheds all later operations, and waits until the earlier ones are answered.

@@ -1,6 +1,11 @@
 //! Start-up, the binary interface, and shutdown.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    hash::{BuildHasher, RandomState},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
 use quorumpay_client::{
@@ -13,7 +18,9 @@ use quorumpay_service::{
     AdminServer, Readiness, abort_on_panic, count_client_descriptors, init_logging, load_key_file,
     raise_open_file_limit, start_runtime, wait_for_shutdown,
 };
-use quorumpay_transport::{AcceptedConnection, ConnectionPool, Listener, ListenerOptions};
+use quorumpay_transport::{
+    AcceptedConnection, ConnectionPool, FrameBudget, Listener, ListenerOptions, identify_source,
+};
 use tokio::{
     runtime::Handle,
     sync::mpsc,
@@ -50,7 +57,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let http_runtime =
         config.http.as_ref().map(|_| start_runtime("http", config.get_http_threads()));
     let http_runtime = http_runtime.transpose()?;
-    start_runtime("worker", config.get_worker_threads())?.block_on(async {
+    let runtime = start_runtime("worker", config.get_worker_threads())?;
+    let result = runtime.block_on(async {
         let (shutdown, readiness) = (wait_for_shutdown(), Readiness::new());
         let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
         let http_runtime =
@@ -63,7 +71,10 @@ pub fn run(config: Config) -> anyhow::Result<()> {
             result = &mut gateway.engine_task => result.context("the engine task failed")?,
         }
         Ok(())
-    })
+    });
+    // Dropping the runtime would wait for name lookups.
+    runtime.shutdown_background();
+    result
 }
 
 /// A running gateway. Dropping it stops it at once, as a crash would.
@@ -199,12 +210,15 @@ async fn accept_connections(
     handle: GatewayHandle,
     draining: CancellationToken,
 ) {
-    let mut connections = JoinSet::new();
+    let (mut connections, budget, hasher) =
+        (JoinSet::new(), FrameBudget::default(), RandomState::new());
     let connection_count = metrics::gauge!("quorumpay_gateway_connections");
     loop {
         tokio::select! {
             connection = listener.accept() => {
-                connections.spawn(serve_connection(connection, handle.create_client()));
+                let source_hash = hasher.hash_one(identify_source(connection.peer_address.ip()));
+                let client = handle.create_source_client(source_hash);
+                connections.spawn(serve_connection(connection, client, budget.clone()));
             }
             Some(_) = connections.join_next() => {}
             () = draining.cancelled() => break,
@@ -215,28 +229,35 @@ async fn accept_connections(
     while connections.join_next().await.is_some() {}
 }
 
-async fn serve_connection(connection: AcceptedConnection, handle: GatewayHandle) {
+async fn serve_connection(
+    connection: AcceptedConnection,
+    handle: GatewayHandle,
+    budget: FrameBudget,
+) {
     let AcceptedConnection { mut receiver, sender, peer_address, .. } = connection;
     let session = handle.open_session(Sink::Stream(sender.clone()));
     let error = loop {
-        let frame = receiver.receive().await;
-        if frame.as_ref().is_ok_and(|frame| frame == PROBE_FRAME) {
+        let frame = match receiver.receive().await {
+            Ok(frame) => frame,
+            Err(error) => break error.to_string(),
+        };
+        if frame == PROBE_FRAME {
             match sender.try_send(PROBE_FRAME.into()) {
                 Ok(()) => continue,
                 Err(error) => break error.to_string(),
             }
         }
-        match frame.map(|frame| decode_frame(&frame)) {
-            Ok(Ok(operations)) if sender.get_queued_bytes() <= MAX_UNREAD_BYTES => {
-                handle.submit_operations(session.clone(), operations).await;
+        let permit = budget.acquire_permit(&frame).await;
+        match decode_frame(&frame) {
+            Ok(operations) if sender.get_queued_bytes() <= MAX_UNREAD_BYTES => {
+                handle.submit_operations(session.clone(), operations, permit).await;
             }
-            Ok(Ok(operations)) => {
+            Ok(operations) => {
                 let shed = operations
                     .iter()
                     .map(|(tag, operation)| (*tag, operation.to_overloaded_reply()));
                 session.send_replies(shed);
             }
-            Ok(Err(error)) => break error.to_string(),
             Err(error) => break error.to_string(),
         }
     };

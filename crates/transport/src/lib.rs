@@ -19,6 +19,7 @@ mod client;
 mod connection;
 mod error;
 mod frame;
+mod frame_budget;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
 mod links;
@@ -35,6 +36,7 @@ mod writer;
 
 pub use client::connect;
 pub use error::{SendError, TransportError};
+pub use frame_budget::{FrameBudget, FramePermit};
 pub use links::{LinkEvent, LinkEvents, Links, Peer};
 pub use listener::{AcceptedConnection, Listener};
 pub use options::{ConnectionOptions, ListenerOptions, PoolSelector};

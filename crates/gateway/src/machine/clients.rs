@@ -17,9 +17,21 @@ const MAX_UNPRODUCTIVE_RATIO: f64 = 1.0 / 3.0;
 /// Unproductive bytes that never restrict a client: 30 payments, more than a wallet resends.
 const FREE_BYTES: f64 = 5000.0;
 
-/// One connection.
+/// One connection. The upper bits are equal for all connections from one source address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ClientId(pub u64);
+
+impl ClientId {
+    const INDEX_MASK: u64 = (1 << 36) - 1;
+
+    pub const fn new(source_hash: u64, index: u64) -> Self {
+        Self(source_hash << Self::INDEX_MASK.count_ones() | index & Self::INDEX_MASK)
+    }
+
+    pub(super) fn get_source(self) -> u64 {
+        self.0 & !Self::INDEX_MASK
+    }
+}
 
 struct ClientRecord {
     admitted: DecayingSum,

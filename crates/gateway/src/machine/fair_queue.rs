@@ -1,107 +1,91 @@
-//! Operations that wait for admission, served by deficit round robin among their clients.
+//! Operations that wait for admission. Source addresses take turns, and so do the connections of each.
 
 use std::collections::VecDeque;
 
-use foldhash::HashMap;
+use super::{clients::ClientId, round_robin::RoundRobin};
 
-use super::clients::ClientId;
-
-/// The bytes that a client may take in one turn: a dozen payments.
-const QUANTUM: isize = 2 << 10;
-
-struct ClientQueue<I> {
-    /// Oldest first, each with its cost.
-    items: VecDeque<(I, usize)>,
-    total_cost: usize,
-    /// What remains of its turn. An item that costs more leaves a debt.
-    deficit: isize,
-}
+/// Oldest first, each with its cost.
+type ClientQueue<I> = VecDeque<(I, usize)>;
 
 pub struct FairQueue<I> {
-    /// Only clients with items. Never iterated, so its order cannot affect the output.
-    clients: HashMap<ClientId, ClientQueue<I>>,
-    turns: VecDeque<ClientId>,
+    sources: RoundRobin<RoundRobin<ClientQueue<I>>>,
     total_cost: usize,
     capacity: usize,
 }
 
 impl<I> FairQueue<I> {
     pub fn new(capacity: usize) -> Self {
-        Self { clients: HashMap::default(), turns: VecDeque::new(), total_cost: 0, capacity }
+        Self { sources: RoundRobin::default(), total_cost: 0, capacity }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.turns.is_empty()
+        self.total_cost == 0
     }
 
-    /// Returns `item` if there is no room. Anyone may fill half of the capacity. The rest is for clients
-    /// below an equal share of that half, so a flood cannot exclude a modest client.
+    /// Returns `item` if there is no room.
     pub fn push_item(&mut self, client: ClientId, item: I, cost: usize) -> Option<I> {
-        if self.total_cost >= self.capacity / 2 {
-            let own_cost = self.clients.get(&client).map_or(0, |queue| queue.total_cost);
-            if self.total_cost >= self.capacity || own_cost * self.turns.len() >= self.capacity / 2
-            {
-                return Some(item);
-            }
+        if !self.has_room(client) {
+            return Some(item);
         }
-        let queue = self.clients.entry(client).or_insert_with(|| {
-            self.turns.push_back(client);
-            ClientQueue { items: VecDeque::new(), total_cost: 0, deficit: QUANTUM }
-        });
-        queue.items.push_back((item, cost));
-        queue.total_cost += cost;
+        let clients = self.sources.add_cost(client.get_source(), cost);
+        clients.add_cost(client.0, cost).push_back((item, cost));
         self.total_cost += cost;
         None
     }
 
     /// Removes items in fair order until their cost reaches `limit`, and returns them with that cost.
     pub fn take_items(&mut self, limit: usize) -> (Vec<I>, usize) {
-        let (mut items, mut taken_cost) = (Vec::new(), 0);
+        let mut items = Vec::new();
         // If everything fits, each client's items stay together, and so do their leaves in the batch.
-        let is_contended = self.total_cost > limit;
-        while taken_cost < limit
-            && let Some(&client) = self.turns.front()
-        {
-            let queue = self.clients.get_mut(&client).expect("a client with a turn has a queue");
-            while (queue.deficit > 0 || !is_contended)
-                && taken_cost < limit
-                && let Some((item, cost)) = queue.items.pop_front()
-            {
-                items.push(item);
-                taken_cost += cost;
-                queue.total_cost -= cost;
-                queue.deficit -= cost as isize;
-            }
-            if queue.items.is_empty() {
-                self.clients.remove(&client);
-                self.turns.pop_front();
-            } else if queue.deficit <= 0 {
-                queue.deficit += QUANTUM;
-                self.turns.rotate_left(1);
-            }
-        }
-        self.total_cost -= taken_cost;
-        (items, taken_cost)
+        let limit = if self.total_cost > limit { limit } else { usize::MAX };
+        let cost = self.sources.serve_flows(limit, |clients, limit| {
+            clients.serve_flows(limit, |queue, limit| {
+                move_items(queue, &mut items, |_, moved_cost| moved_cost < limit)
+            })
+        });
+        self.total_cost -= cost;
+        (items, cost)
     }
 
     /// Removes each client's oldest items, while `is_expired` holds.
     pub fn take_expired(&mut self, is_expired: impl Fn(&I) -> bool) -> Vec<I> {
         let mut items = Vec::new();
-        self.turns.retain(|client| {
-            let queue = self.clients.get_mut(client).expect("a client with a turn has a queue");
-            while let Some((item, cost)) = queue.items.pop_front_if(|(item, _)| is_expired(item)) {
-                items.push(item);
-                queue.total_cost -= cost;
-                self.total_cost -= cost;
-            }
-            let is_empty = queue.items.is_empty();
-            if is_empty {
-                self.clients.remove(client);
-            }
-            !is_empty
+        self.total_cost -= self.sources.remove_from_flows(|clients| {
+            clients.remove_from_flows(|queue| {
+                move_items(queue, &mut items, |item, _| is_expired(item))
+            })
         });
         items
     }
+
+    /// Anyone may fill half of the capacity. The rest is for clients below an equal share of that half, so
+    /// a flood cannot exclude a modest client. New connections add at most three quarters to their source's share.
+    fn has_room(&self, client: ClientId) -> bool {
+        let is_within_share = || {
+            self.sources.get_flow(client.get_source()).is_none_or(|source| {
+                let source_share = self.capacity / 2 / self.sources.get_flow_count();
+                let client_cost = source.queue.get_flow(client.0).map_or(0, |flow| flow.cost);
+                source.cost < source_share * 7 / 4
+                    && client_cost * source.queue.get_flow_count() < source_share
+            })
+        };
+        self.total_cost < self.capacity / 2
+            || (self.total_cost < self.capacity && is_within_share())
+    }
+}
+
+/// Moves the oldest items while `is_moved` holds for the next one and the cost so far. Returns that cost.
+fn move_items<I>(
+    queue: &mut ClientQueue<I>,
+    items: &mut Vec<I>,
+    is_moved: impl Fn(&I, usize) -> bool,
+) -> usize {
+    let mut moved_cost = 0;
+    while let Some((item, cost)) = queue.pop_front_if(|(item, _)| is_moved(item, moved_cost)) {
+        items.push(item);
+        moved_cost += cost;
+    }
+    moved_cost
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@
 mod admission;
 mod clients;
 mod fair_queue;
+mod round_robin;
 mod verification;
 
 use std::{sync::Arc, time::Duration};
@@ -26,7 +27,7 @@ use quorumpay_client::{
     driver::{Driver, DriverConfig, DriverOutput, FrameKind, RequestFrame},
 };
 use quorumpay_protocol::{Network, codec::get_encoded_length};
-use quorumpay_sansio::Timer;
+use quorumpay_sansio::{Budget, Timer};
 use rayon::ThreadPool;
 use verification::verify_in_parallel;
 
@@ -39,6 +40,10 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(50);
 const QUEUE_CAPACITY: usize = 16 << 20;
 /// Finding a forgery in a batch costs about this many valid signatures.
 const FORGERY_WEIGHT: usize = 4;
+/// A reply is large if other transfers make it this much longer than its request.
+const LARGE_REPLY_BYTES: usize = 4 << 10;
+/// The large replies to all restricted clients: ten of the largest transfers at once, and per second.
+const LARGE_REPLY_BUDGET: Budget = Budget::new(4 << 20, 4 << 20);
 
 /// An operation from its arrival to its last reply.
 #[derive(Clone, Debug)]
@@ -59,6 +64,7 @@ pub struct GatewayMachine<T> {
     queues: [FairQueue<(OpenOperation<T>, Operation)>; Class::ALL.len()],
     admission: Admission,
     clients: Clients,
+    large_reply_budget: Budget,
     verifier_threads: Option<ThreadPool>,
     /// Replies that did not come from the driver.
     completions: Vec<Completion<OpenOperation<T>>>,
@@ -89,6 +95,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
             queues: Class::ALL.map(|_| FairQueue::new(QUEUE_CAPACITY)),
             admission: Admission::new(max_in_flight.saturating_mul(PAYMENT_BYTES)),
             clients: Clients::default(),
+            large_reply_budget: LARGE_REPLY_BUDGET,
             verifier_threads,
             completions: Vec::new(),
             deferred_frames: Vec::new(),
@@ -139,7 +146,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
         self.shed_expired_operations(now);
         let mut output = self.driver.poll(now);
         output.completions.append(&mut self.completions);
-        self.account_for_output(now, &output);
+        self.account_for_output(now, &mut output);
         self.defer_frames(&mut output.frames);
         let admission_times = Class::ALL.map(|class| self.get_admission_time(class));
         let times = admission_times.into_iter().chain([self.driver.get_next_timeout()]).flatten();
@@ -273,12 +280,16 @@ impl<T: Clone + Send> GatewayMachine<T> {
         }
     }
 
-    fn account_for_output(&mut self, now: Duration, output: &DriverOutput<OpenOperation<T>>) {
+    fn account_for_output(&mut self, now: Duration, output: &mut DriverOutput<OpenOperation<T>>) {
         output.records.iter().for_each(|record| self.admission.record_certified(now, record));
         for open in output.unproductive.iter().filter(|open| open.class != Class::Resubmission) {
             self.charge_unproductive(now, open, open.cost as usize);
         }
-        for Completion { tag: open, reply } in &output.completions {
+        for (open, byte_count) in &output.discarded_bytes {
+            self.charge_unproductive(now, open, byte_count.saturating_sub(open.cost as usize));
+        }
+        for Completion { tag: open, reply } in &mut output.completions {
+            self.shed_large_reply(now, open, reply);
             if let cost @ 1.. = measure_unproductive_cost(open, reply) {
                 self.charge_unproductive(now, open, cost);
             }
@@ -289,6 +300,20 @@ impl<T: Clone + Send> GatewayMachine<T> {
                     self.admission.deposit_restricted(open.cost as usize);
                 }
             }
+        }
+    }
+
+    /// Bounds the memory of replies before they are encoded. A client's first large replies restrict it.
+    fn shed_large_reply(&mut self, now: Duration, open: &OpenOperation<T>, reply: &mut Reply) {
+        let byte_count = count_fetched_bytes(open, reply);
+        if byte_count >= LARGE_REPLY_BYTES
+            && self.clients.is_restricted(now, open.client)
+            && !self.large_reply_budget.try_withdraw_cost(now, byte_count)
+        {
+            *reply = match reply {
+                Reply::Outcome(_) => Reply::Outcome(Outcome::Overloaded),
+                _ => Reply::Failed(Failure::Overloaded),
+            };
         }
     }
 
@@ -311,13 +336,20 @@ fn shed_operation<T>(
 /// that it had validators send.
 fn measure_unproductive_cost<T>(open: &OpenOperation<T>, reply: &Reply) -> usize {
     let cost = open.cost as usize;
+    match reply {
+        Reply::Outcome(Outcome::Invalid) => FORGERY_WEIGHT * cost,
+        Reply::Failed(Failure::SequenceNotReached | Failure::InvalidProof(_)) => cost,
+        _ => count_fetched_bytes(open, reply),
+    }
+}
+
+/// Returns by how much the transfers in `reply` exceed its request.
+fn count_fetched_bytes<T>(open: &OpenOperation<T>, reply: &Reply) -> usize {
     let fetched_bytes = match reply {
-        Reply::Outcome(Outcome::Invalid) => return FORGERY_WEIGHT * cost,
-        Reply::Failed(Failure::SequenceNotReached | Failure::InvalidProof(_)) => return cost,
         Reply::Outcome(Outcome::Superseded(other)) => get_encoded_length(other.get_transfer()),
         Reply::Outcome(Outcome::Refused(Refusal::Equivocation(other))) => get_encoded_length(other),
         Reply::Slot(report) => get_encoded_length(&report.transfers),
         _ => 0,
     };
-    fetched_bytes.saturating_sub(cost)
+    fetched_bytes.saturating_sub(open.cost as usize)
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use quorumpay_client::{Operation, Outcome, Reply};
 use quorumpay_gateway::ClientId;
 use quorumpay_protocol::{
-    Sequence, access::SlotProof, limits::MAX_OUTPUTS, message::Request, testing::TestNetwork,
+    Sequence, access::SlotProof, codec::get_encoded_length, limits::MAX_OUTPUTS, message::Request,
+    testing::TestNetwork,
 };
 
 use crate::simulation::{ACCOUNT_COUNT, HONEST_CLIENT, Simulation, build_submission};
@@ -187,4 +188,86 @@ fn maximum_transfers_with_future_sequences_stay_within_the_restricted_share() {
     // A payment may share its batch with one of them.
     assert!(simulation.get_max_final_latency(&tags[50..]) <= 2 * MAX_LATENCY);
     assert!(refused_count <= 40, "{refused_count} votes on future sequences");
+}
+
+#[test]
+fn query_flood_excludes_no_wallet_from_any_number_of_addresses() {
+    // Each offers 5,000 queries per second, of which 2,000 are admitted.
+    for (source_count, connection_count) in [(1, 1000), (1, 5000), (1000, 1000)] {
+        let (mut simulation, mut tags) = (Simulation::new(), Vec::new());
+        let (address, sequence) = (TestNetwork::derive_address(4), Sequence::ZERO);
+        let read = Operation::ReadSigned { address, sequence, nonce: [7; 16] };
+        for time_ms in (0..3000).step_by(10) {
+            for index in (5 * time_ms..5 * (time_ms + 10)).map(|index| index % connection_count) {
+                let client = ClientId::new(1 + index % source_count, index);
+                simulation.submit_operation(client, read.clone());
+            }
+            if time_ms >= 1000 && time_ms % 330 == 0 {
+                tags.push(simulation.submit_operation(HONEST_CLIENT, read.clone()));
+            }
+            simulation.run_for(10);
+        }
+        simulation.run_until_idle();
+        let is_served =
+            |tag: &&usize| matches!(simulation.replies[tag].1, Reply::SignedAccounts(_));
+        let served_count = tags.iter().filter(is_served).count();
+        // Among 1,000 addresses with similar rates, the wallet can expect only its share.
+        let min_count = if source_count == 1 { tags.len() } else { 1 };
+        assert!(served_count >= min_count, "{source_count} sources: {served_count} reads");
+    }
+}
+
+#[test]
+fn replies_with_a_large_conflicting_transfer_are_bounded_by_bytes() {
+    for (is_applied, distinct_count) in [(true, 1), (false, 1), (true, 100), (false, 100)] {
+        let mut simulation = Simulation::new();
+        let large = [simulation.cluster.test.sign_transfer(0, 0, &[(1, 1); MAX_OUTPUTS])];
+        if is_applied {
+            simulation
+                .cluster
+                .apply_records(0..4, &[simulation.cluster.test.certify_batch(&large)]);
+        } else {
+            simulation.cluster.lock_transfers(0..4, &large);
+        }
+        let submit_conflict = |simulation: &mut Simulation, client, amount| {
+            let transfer = simulation.cluster.test.sign_transfer(0, 0, &[(1, amount)]);
+            simulation.submit_operation(client, build_submission(transfer))
+        };
+        for index in 0..100 {
+            submit_conflict(&mut simulation, FLOODING_CLIENT, 1 + index % distinct_count);
+        }
+        simulation.run_for(1000);
+        let byte_count: usize =
+            simulation.replies.values().map(|(_, reply)| get_encoded_length(reply)).sum();
+        assert!(byte_count < 9 << 20, "{byte_count} bytes of replies in one second");
+        let tag = submit_conflict(&mut simulation, HONEST_CLIENT, 999);
+        simulation.run_until_idle();
+        assert!(matches!(
+            simulation.replies[&tag].1,
+            Reply::Outcome(Outcome::Superseded(_) | Outcome::Refused(_))
+        ));
+    }
+}
+
+#[test]
+fn failed_queries_for_large_slots_restrict_their_client_to_a_few_at_once() {
+    let mut simulation = Simulation::new();
+    let test = &simulation.cluster.test;
+    let transfers =
+        Vec::from_iter((0..20).map(|sender| test.sign_transfer(sender, 0, &[(1, 1); 500])));
+    simulation.cluster.lock_transfers(0..4, &transfers);
+    simulation.queueing_delays_ms = [0, 0, 2500, 2500];
+    for transfers in [&transfers[..1], &transfers] {
+        for signed in transfers {
+            let (slot, proof) = (*signed.transfer.get_slot(), SlotProof::Transfer(signed.into()));
+            simulation.submit_operation(
+                FLOODING_CLIENT,
+                Operation::QuerySlot { slot, proof, nonce: [7; 16] },
+            );
+        }
+        simulation.run_for(2100);
+    }
+    let query_count = simulation
+        .sum_requests(0, |request| matches!(request, Request::QuerySignedSlot { .. }).into());
+    assert_eq!(query_count, 1 + 4);
 }

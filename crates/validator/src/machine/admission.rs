@@ -20,6 +20,9 @@ use super::{
 const RESERVED_QUERY_COST: usize = 4 * BASE_REQUEST_COST;
 /// 4,000 single transfers: about 100 ms of one worker.
 const PUBLIC_BUDGET: usize = 8 << 20;
+/// A client's last request may exceed its share by a whole frame, so a few clients can take the budget. Up
+/// to this total, a request that fits its client's share is still admitted.
+const MAX_PUBLIC_COST: usize = 3 * PUBLIC_BUDGET;
 /// A pipeline of 36 full record lists for one connection, or of two for each of 40 validators.
 const RELAY_BUDGET: usize = 96 << 20;
 /// The full windows that the connections of one gateway key may hold together. A gateway that
@@ -200,15 +203,20 @@ impl Admission {
         let total = self.budgets.get_usage(&budget);
         let client = self.clients.get_usage(&(budget, source.client));
         let connection = self.connections.get_usage(&(budget, source.client, source.connection));
+        let get_client_share = |limit: usize| limit / (total.count_members_with(client) + 1);
         let is_within_share = |limit: usize| {
             // The clients leave one share for a new client, and its connections a quarter for a new one.
-            let client_share = limit / (total.count_members_with(client) + 1);
+            let client_share = get_client_share(limit);
             let connection_share = client_share / 4 * 3 / client.count_members_with(connection);
             // Shares apply once all together hold what a single connection may.
             total.cost < limit / 8 * 3
                 || (client.cost < client_share && connection.cost < connection_share)
         };
-        let has_public_capacity = || total.cost < PUBLIC_BUDGET && is_within_share(PUBLIC_BUDGET);
+        let has_public_capacity = || {
+            let fits_share = client.cost + cost <= get_client_share(PUBLIC_BUDGET);
+            total.cost < if fits_share { MAX_PUBLIC_COST } else { PUBLIC_BUDGET }
+                && is_within_share(PUBLIC_BUDGET)
+        };
         match budget {
             Budget::GatewayWindow(class) => {
                 let window = class.get_gateway_window();

@@ -5,12 +5,13 @@ use std::{sync::Arc, time::Instant};
 use anyhow::{Context, Result};
 use quorumpay_protocol::{
     Network, SigningKey, codec,
+    cost::{BASE_REQUEST_COST, RequestClass},
     limits::MAX_FRAME_BYTES,
-    message::{Envelope, Request, Response, VALIDATOR_PROTOCOL},
+    message::{Envelope, Rejection, Request, Response, VALIDATOR_PROTOCOL},
 };
 use quorumpay_service::{count_client_descriptors, raise_open_file_limit, read_unix_time};
 use quorumpay_transport::{
-    AcceptedConnection, ConnectionOptions, FrameReceiver, Listener, ListenerOptions,
+    AcceptedConnection, ConnectionOptions, FrameBudget, FrameReceiver, Listener, ListenerOptions,
     identify_source,
 };
 use tokio::runtime::Handle;
@@ -31,6 +32,9 @@ use crate::{
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
 const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
+/// A gateway's window cannot foresee the transfers in a reply about a slot. Shorter replies than this take
+/// at most a quarter of its send queue, and longer ones count against the window until they are sent.
+const LONG_REPLY_BYTES: usize = 2 * BASE_REQUEST_COST;
 
 pub struct Connections {
     network: Arc<Network>,
@@ -39,6 +43,8 @@ pub struct Connections {
     /// The position of each of `history_keys`. A standby has none.
     pub consumers: Vec<(PublicKey, ConsumerPosition)>,
     senders: Senders,
+    /// Each listed connection has its own.
+    public_frame_budget: FrameBudget,
     coalescer: Arc<WakeUpCoalescer>,
 }
 
@@ -53,6 +59,7 @@ impl Connections {
             account_finder,
             consumers: Vec::new(),
             senders: Senders::default(),
+            public_frame_budget: FrameBudget::default(),
             coalescer,
         }
     }
@@ -143,9 +150,14 @@ impl Connections {
         let received_bytes = metrics::counter!("quorumpay_validator_received_bytes_total");
         let RequestSource { connection, role, .. } = session.get_configured_source();
         let requested_transfers = monitoring::get_requested_transfer_counter(role);
+        let budget = match role {
+            Role::Public => self.public_frame_budget.clone(),
+            _ => FrameBudget::default(),
+        };
         loop {
             let frame = receiver.receive().await?;
             let received_at = Instant::now();
+            let permit = budget.acquire_permit(&frame).await;
             received_bytes.increment(frame.len() as u64);
             let request: Envelope<Request> = codec::decode(&frame)?;
             if let Some(batch) = request.body.get_batch() {
@@ -174,7 +186,7 @@ impl Connections {
                 request.resolve_accounts(finder);
             }
             inbox
-                .send(Input::Request(request, timer))
+                .send(Input::Request(request, timer, permit))
                 .await
                 .ok()
                 .context("the validator has stopped")?;
@@ -183,14 +195,34 @@ impl Connections {
 
     /// Sends `replies` without blocking, those of one connection together. Any thread may call it.
     pub fn send_replies(&self, mut replies: Vec<RoutedResponse>) {
-        let encode_reply = |reply: &RoutedResponse| {
-            let frame = codec::encode(&reply.response);
-            monitoring::record_reply(&reply.response.body, frame.len());
-            frame.into()
-        };
         replies.sort_by_key(|reply| reply.connection);
         for group in replies.chunk_by(|left, right| left.connection == right.connection) {
-            self.senders.send_frames(group[0].connection, group.iter().map(encode_reply));
+            self.senders.send_frames(
+                group[0].connection,
+                group.iter().map(|reply| self.encode_reply(reply).into()),
+            );
         }
+    }
+
+    /// Sheds a long reply about a slot, rather than overflow the queue that also holds a gateway's votes.
+    fn encode_reply(
+        &self,
+        &RoutedResponse { connection, ref response }: &RoutedResponse,
+    ) -> Vec<u8> {
+        let frame = codec::encode(response);
+        if frame.len() >= LONG_REPLY_BYTES
+            && matches!(
+                response.body,
+                Response::SignedSlot { .. } | Response::Slots(_) | Response::Certificate(_)
+            )
+            && self.senders.get_gateway_backlog(connection)
+                >= Some(RequestClass::Query.get_gateway_window())
+        {
+            let response =
+                Envelope { id: response.id, body: Response::Rejected(Rejection::Overloaded) };
+            return self.encode_reply(&RoutedResponse { connection, response });
+        }
+        monitoring::record_reply(&response.body, frame.len());
+        frame
     }
 }

@@ -45,7 +45,7 @@ async fn serve_requests(
         let queued = std::iter::from_fn(|| receiver.try_recv().ok()).take(MAX_INPUTS_PER_STEP);
         let mut inputs: Vec<_> = [first_input].into_iter().chain(queued).collect();
         let requests = inputs.iter_mut().filter_map(|input| match input {
-            Input::Request(request, _) => Some(request),
+            Input::Request(request, ..) => Some(request),
             _ => None,
         });
         IncomingRequest::verify_certificates(&network, requests);

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use metrics::Histogram;
+use quorumpay_transport::FramePermit;
 use tokio::sync::mpsc;
 
 use crate::{Event, IncomingRequest};
@@ -16,7 +17,7 @@ pub const MAX_INPUTS_PER_STEP: usize = 256;
 const MAX_UNLISTED_INPUTS_PER_STEP: usize = 16;
 
 pub enum Input {
-    Request(IncomingRequest, Option<ReceiptTimer>),
+    Request(IncomingRequest, Option<ReceiptTimer>, FramePermit),
     Event(Event),
     /// Asks for the next chunk of the snapshot in progress.
     ContinueSnapshot {

@@ -26,6 +26,13 @@ impl Senders {
         }
     }
 
+    /// Returns the bytes in the send queue of `connection`, if that is a listed gateway's.
+    pub fn get_gateway_backlog(&self, connection: ConnectionId) -> Option<usize> {
+        let senders = self.senders.read();
+        let (role, sender) = senders.get(&connection)?;
+        (*role == Role::Gateway).then(|| sender.get_queued_bytes())
+    }
+
     /// Sends `frames` without blocking, or disconnects a client whose queue is full. A listed gateway's
     /// thread may be verifying a batch, so the caller writes to its socket.
     pub fn send_frames(&self, connection: ConnectionId, mut frames: impl Iterator<Item = Bytes>) {

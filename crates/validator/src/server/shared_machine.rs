@@ -50,7 +50,7 @@ impl SharedMachine {
         for input in inputs {
             match input {
                 Input::Request(..) if stop_deadline.is_some() => {}
-                Input::Request(request, timer) => {
+                Input::Request(request, timer, _permit) => {
                     if let Some(ReceiptTimer { received_at, histogram }) = timer {
                         histogram.record(received_at.elapsed());
                     }

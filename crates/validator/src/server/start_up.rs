@@ -120,7 +120,7 @@ impl StartUp {
         let answer_requests = async {
             while needs_operator || !standby.has_quorum() {
                 // `inboxes` outlives this loop, so the queues stay open.
-                let Some(Input::Request(request, _)) = inputs.receive_input().await else {
+                let Some(Input::Request(request, ..)) = inputs.receive_input().await else {
                     continue;
                 };
                 connections.send_replies(vec![standby.handle_request(Clock::new().now(), request)]);

@@ -62,3 +62,16 @@ fn many_connections_of_one_client_leave_another_client_its_share() {
         assert!(!shed.contains(&honest.connection), "{role:?}");
     }
 }
+
+#[test]
+fn large_requests_of_six_clients_leave_a_seventh_its_share() {
+    let mut cluster = Cluster::start(4, 1);
+    let payroll = cluster.test.sign_transfer(0, 5, &[(0, 1); 4096]);
+    let record = cluster.test.certify_batch(std::slice::from_ref(&payroll));
+    let large = Request::Apply(vec![record.encode(); 11]);
+    assert!(6 * get_encoded_length(&large) > 8 << 20);
+    let flood = (1..=6).map(|client| (RequestSource::new(client, Role::Public), large.clone()));
+    let honest = [cluster.sign_transfer(0, 1), payroll]
+        .map(|signed| (RequestSource::new(7, Role::Public), build_vote_request(vec![signed])));
+    assert_eq!(list_overloaded(&mut cluster, flood.chain(honest)), [0; 0]);
+}

@@ -3,6 +3,7 @@
 mod clients;
 mod descriptors;
 mod memory;
+mod queues;
 
 use std::{net::SocketAddr, time::Duration};
 

@@ -1,0 +1,104 @@
+//! Deficit round robin among flows, in which new flows get every other turn.
+//!
+//! Under overload a round outlasts the time after which an operation is shed, so a flow that joined its
+//! end would never be served.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+
+/// The bytes that a flow may take in one turn: a dozen payments.
+const QUANTUM: isize = 2 << 10;
+
+pub struct Flow<Q> {
+    pub queue: Q,
+    /// The cost of the items in `queue`. It is never 0 between calls.
+    pub cost: usize,
+    /// What remains of its turn. An item that costs more leaves a debt.
+    deficit: isize,
+}
+
+#[derive(Default)]
+pub struct RoundRobin<Q> {
+    /// Never iterated, so its order cannot affect the output.
+    flows: HashMap<u64, Flow<Q>>,
+    /// The keys of the flows that have had a turn.
+    turns: VecDeque<u64>,
+    first_turns: VecDeque<u64>,
+    is_first_turn: bool,
+}
+
+impl<Q: Default> RoundRobin<Q> {
+    pub fn get_flow(&self, key: u64) -> Option<&Flow<Q>> {
+        self.flows.get(&key)
+    }
+
+    pub fn get_flow_count(&self) -> usize {
+        self.flows.len()
+    }
+
+    /// Returns the queue of `key`, to which the caller adds an item of a positive `cost`.
+    pub fn add_cost(&mut self, key: u64, cost: usize) -> &mut Q {
+        let flow = self.flows.entry(key).or_insert_with(|| {
+            self.first_turns.push_back(key);
+            Flow { queue: Q::default(), cost: 0, deficit: QUANTUM }
+        });
+        flow.cost += cost;
+        &mut flow.queue
+    }
+
+    /// Serves flows until their cost reaches `limit`, and returns that cost. `serve_queue` does the same for
+    /// one queue. If everything fits, pass `usize::MAX`, which keeps each flow's items together.
+    pub fn serve_flows(
+        &mut self,
+        limit: usize,
+        mut serve_queue: impl FnMut(&mut Q, usize) -> usize,
+    ) -> usize {
+        let mut served_cost = 0;
+        while served_cost < limit && !self.flows.is_empty() {
+            self.is_first_turn =
+                self.turns.is_empty() || (self.is_first_turn && !self.first_turns.is_empty());
+            let turns = if self.is_first_turn { &mut self.first_turns } else { &mut self.turns };
+            let key = turns[0];
+            let flow = self.flows.get_mut(&key).expect("a key with a turn has a flow");
+            let turn_limit = match limit {
+                usize::MAX => limit,
+                _ => (limit - served_cost).min(flow.deficit.max(0) as usize),
+            };
+            let cost = serve_queue(&mut flow.queue, turn_limit);
+            served_cost += cost;
+            flow.cost -= cost;
+            flow.deficit -= cost as isize;
+            if flow.cost == 0 || flow.deficit <= 0 {
+                turns.pop_front();
+                self.is_first_turn = !self.is_first_turn;
+                if flow.cost == 0 {
+                    self.flows.remove(&key);
+                } else {
+                    flow.deficit += QUANTUM;
+                    self.turns.push_back(key);
+                }
+            }
+        }
+        served_cost
+    }
+
+    /// Calls `remove_items` on each queue, and returns the sum of the costs that it has removed.
+    pub fn remove_from_flows(&mut self, mut remove_items: impl FnMut(&mut Q) -> usize) -> usize {
+        let mut removed_cost = 0;
+        for turns in [&mut self.turns, &mut self.first_turns] {
+            turns.retain(|key| {
+                let flow = self.flows.get_mut(key).expect("a key with a turn has a flow");
+                let cost = remove_items(&mut flow.queue);
+                removed_cost += cost;
+                flow.cost -= cost;
+                let is_empty = flow.cost == 0;
+                if is_empty {
+                    self.flows.remove(key);
+                }
+                !is_empty
+            });
+        }
+        removed_cost
+    }
+}

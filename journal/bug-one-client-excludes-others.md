@@ -1,0 +1,24 @@
+# One client excluded the others from a gateway or a validator
+
+**Found by** a model that stressed the gateway, in three forms.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| With 1,000 connections from one address reading at 5,000/s, all 20 signed reads of another address got 429, and no SDK wallet could pay | A new connection joined the end of a round that outlasted the 300 ms after which it was shed, and then lost its position | Source addresses take turns first. New flows get every other turn | `query_flood_excludes_no_wallet_from_any_number_of_addresses` |
+| Queries for 150 slots with large transfers made validators disconnect the gateway about 150 times in 20 s | A query's cost assumed a reply of 256 bytes, so the window asked for over 100 MB, and the send queue overflowed. A failed query cost its client nothing | A validator sheds long replies about slots while 2 MiB are unsent. The gateway charges a failed query for what it fetched, and restricted clients share four open slot queries | `long_replies_within_its_window_do_not_disconnect_a_gateway`, `failed_queries_for_large_slots_restrict_their_client_to_a_few_at_once` |
+| Six requests of 1.5 MB closed a validator's public port, and made every relay unready | The total budget was tested before any share, and a client's first request was admitted at any size | A request that fits its client's share is admitted up to three times the budget | `large_requests_of_six_clients_leave_a_seventh_its_share` |
+
+## Wrong guesses and rejected fixes
+
+- Turns for new flows alone do not protect a wallet from 1,000 addresses with similar rates, since those keep becoming new too. It then gets its
+  share of successes, instead of none. Strict priority for new flows would starve a busy backend.
+- Pausing a gateway's queries at the validator, instead of shedding long replies, would put every wallet's short query behind 11 s of long ones.
+- The first shed reply paused all of the gateway's queries, as any `overloaded` did. It now affects only its own query.
+
+## Elsewhere
+
+Delegates and the own relay have shares without a total. A public client that overflows its send queue loses only its own connection.
+
+## Cost
+
+A listed gateway can get `overloaded` for a long reply within its window, where it was disconnected before. A validator's public queue can reach 24 MiB instead of 14.
