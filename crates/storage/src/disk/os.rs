@@ -1,28 +1,33 @@
 //! The operating system's files.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, AtFlags, Mode, OFlags, access};
 
 use super::{Disk, File, OpenMode};
 use crate::{Result, StorageError};
 
 /// Files can hold keys and payment history, so only the owner may access them.
-const FILE_PERMISSIONS: u32 = 0o600;
+const FILE_PERMISSIONS: Mode = Mode::RUSR.union(Mode::WUSR);
 
 /// A directory of the operating system. Its errors name the operation and the path.
+///
+/// It resolves its path once, so a volume that is mounted there later is never touched.
 #[derive(Clone, Debug)]
 pub struct OsDisk {
     directory: PathBuf,
+    /// Set by the first operation that finds the directory.
+    handle: Arc<OnceLock<fs::File>>,
 }
 
 impl OsDisk {
     /// Refers to `directory` without creating it. While it is absent, each of its files is too.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into() }
+        Self { directory: directory.into(), handle: Arc::default() }
     }
 
     /// Opens `directory`, durably creating it and its ancestors if necessary.
@@ -35,24 +40,46 @@ impl OsDisk {
         let parents = directory.ancestors().skip(1);
         let is_writable = |path: &&Path| access(*path, Access::READ_OK | Access::WRITE_OK).is_ok();
         parents.take_while(is_writable).try_for_each(sync_directory)?;
-        Ok(Self { directory })
+        let disk = Self::new(directory);
+        disk.get_handle().add_context("open", &disk.directory)?;
+        Ok(disk)
+    }
+
+    fn get_handle(&self) -> io::Result<&fs::File> {
+        if let Some(handle) = self.handle.get() {
+            return Ok(handle);
+        }
+        // The dot makes an empty path the working directory, and a regular file an error.
+        let handle = fs::File::open(self.directory.join("."))?;
+        Ok(self.handle.get_or_init(|| handle))
+    }
+
+    /// Passes the directory to `call`, which performs `operation` on the file `name`.
+    fn run_operation<T>(
+        &self,
+        operation: &str,
+        name: Option<&str>,
+        call: impl FnOnce(&fs::File) -> rustix::io::Result<T>,
+    ) -> io::Result<T> {
+        let path = name.map_or_else(|| self.directory.clone(), |name| self.directory.join(name));
+        self.get_handle().and_then(|handle| Ok(call(handle)?)).add_context(operation, &path)
     }
 }
 
 impl Disk for OsDisk {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn File>> {
         let path = self.directory.join(name);
-        let file = OpenOptions::new()
-            .read(true)
-            .write(mode != OpenMode::Read)
-            .create(mode == OpenMode::Create)
-            .truncate(mode == OpenMode::Create)
-            .mode(FILE_PERMISSIONS)
-            .open(&path)
-            .add_context("open", &path)?;
+        let flags = match mode {
+            OpenMode::Read => OFlags::RDONLY,
+            OpenMode::Write | OpenMode::Direct => OFlags::RDWR,
+            OpenMode::Create => OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC,
+        };
+        let file = fs::File::from(self.run_operation("open", Some(name), |directory| {
+            rustix::fs::openat(directory, name, flags | OFlags::CLOEXEC, FILE_PERMISSIONS)
+        })?);
         #[cfg(target_os = "linux")]
         if mode == OpenMode::Direct {
-            match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
+            match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
                 // EINVAL: the file system lacks O_DIRECT. Buffered writes are equally durable.
                 Ok(()) | Err(rustix::io::Errno::INVAL) => {}
                 Err(errno) => return Err(errno).add_context("set O_DIRECT on", &path),
@@ -62,36 +89,39 @@ impl Disk for OsDisk {
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        let old_path = self.directory.join(old_name);
-        fs::rename(&old_path, self.directory.join(new_name)).add_context("rename", &old_path)
+        self.run_operation("rename", Some(old_name), |directory| {
+            rustix::fs::renameat(directory, old_name, directory, new_name)
+        })
     }
 
     fn link_file(&self, name: &str, link_name: &str) -> io::Result<()> {
-        let path = self.directory.join(name);
-        fs::hard_link(&path, self.directory.join(link_name)).add_context("hard-link", &path)
+        self.run_operation("hard-link", Some(name), |directory| {
+            rustix::fs::linkat(directory, name, directory, link_name, AtFlags::empty())
+        })
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        let path = self.directory.join(name);
-        fs::remove_file(&path).add_context("remove", &path)
+        self.run_operation("remove", Some(name), |directory| {
+            rustix::fs::unlinkat(directory, name, AtFlags::empty())
+        })
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
-        let mut names: Vec<String> = fs::read_dir(&self.directory)
-            .and_then(|entries| {
-                entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
-            })
-            .add_context("list", &self.directory)?;
+        let mut names: Vec<String> = self.run_operation("list", None, |directory| {
+            let entries = rustix::fs::Dir::read_from(directory)?;
+            entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        })?;
+        names.retain(|name| name != "." && name != "..");
         names.sort_unstable();
         Ok(names)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        sync_directory(&self.directory)
+        self.get_handle().and_then(fs::File::sync_all).add_context("fsync", &self.directory)
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
-        let usage = rustix::fs::statvfs(&self.directory).add_context("statvfs", &self.directory)?;
+        let usage = self.run_operation("statvfs", None, |file| rustix::fs::fstatvfs(file))?;
         Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
     }
 }

@@ -28,6 +28,23 @@ fn os_errors_name_the_path() {
 }
 
 #[test]
+fn disk_keeps_its_directory_when_another_one_takes_the_path() {
+    let root = tempfile::tempdir().unwrap();
+    let [path, hidden] = ["data", "hidden"].map(|name| root.path().join(name));
+    let disk = OsDisk::open(&path).unwrap();
+    replace_file(&disk, "file", b"own").unwrap();
+    std::fs::rename(&path, &hidden).unwrap();
+    let other = OsDisk::open(&path).unwrap();
+    replace_file(&other, "file", b"other").unwrap();
+
+    replace_file(&disk, "file", b"new").unwrap();
+    disk.link_file("file", "link").unwrap();
+    disk.remove_file("file").unwrap();
+    assert_eq!(read_file(&other, "file").unwrap(), Some(b"other".into()));
+    assert_eq!([&disk, &other].map(|disk| disk.list_files().unwrap()), [["link"], ["file"]]);
+}
+
+#[test]
 fn replace_file_is_atomic_and_durable() {
     let (old, new) = (vec![1; 2000], vec![2; 1500]);
     for seed in 0..300 {
