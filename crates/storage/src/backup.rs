@@ -24,14 +24,13 @@ use crate::disk::{
     copy_prefix, discard_files, open_if_present, open_required, read_required, replace_file,
     visit_contents,
 };
-use crate::format::{Magic, compute_checksum, decode_envelope, encode_envelope};
+use crate::format::{MANIFEST_MAGIC, compute_checksum, decode_envelope, encode_envelope};
 use crate::log::{
     FILE_PREFIXES, FrameReader, HEADER_NAME, RESTORED_MARKER_NAME, get_segment_name, open_start,
 };
 use crate::{CommitPosition, Disk, File, LogDisks, OpenMode, Result, SnapshotReader, StorageError};
 
 const MANIFEST_NAME: &str = "backup.manifest";
-const MAGIC: Magic = *b"QPBK";
 /// An attempt starts again just after a snapshot, when the log is short, so the second nearly
 /// always succeeds.
 const MAX_ATTEMPT_COUNT: u32 = 8;
@@ -100,7 +99,7 @@ pub fn create_backup(
     let files =
         names.iter().map(|name| compute_digest(destination, name)).collect::<Result<_>>()?;
     let manifest = Manifest { commit_count: end.get_commit_count(), files };
-    replace_file(destination, MANIFEST_NAME, &encode_envelope(MAGIC, &manifest))?;
+    replace_file(destination, MANIFEST_NAME, &encode_envelope(MANIFEST_MAGIC, &manifest))?;
     Ok(manifest.get_summary())
 }
 
@@ -136,7 +135,7 @@ pub fn restore_backup(
 
 fn verify_backup(backup: &dyn Disk) -> Result<Manifest> {
     let manifest: Manifest =
-        decode_envelope(MAGIC, MANIFEST_NAME, &read_required(backup, MANIFEST_NAME)?)?;
+        decode_envelope(MANIFEST_MAGIC, MANIFEST_NAME, &read_required(backup, MANIFEST_NAME)?)?;
     let names = backup.list_files()?;
     for expected in &manifest.files {
         // Also rejects a name that is a path out of the directory.

@@ -11,10 +11,23 @@ use crate::{Result, StorageError};
 /// the largest group commit. It limits the allocation that a corrupt length field can cause.
 pub const MAX_PAYLOAD_SIZE: usize = 512 << 20;
 
-const FORMAT_VERSION: u32 = 1;
+pub(crate) const LOG_HEADER_MAGIC: Magic = *b"QPLH";
+pub(crate) const WATERMARK_MAGIC: Magic = *b"QPWM";
+pub(crate) const MANIFEST_MAGIC: Magic = *b"QPBK";
 
 /// Identifies the type of an envelope's body.
 pub type Magic = [u8; 4];
+
+/// Returns the version that is written, and the highest that is read.
+///
+/// Every release reads the log's header and the watermark, or a backup's manifest, before it writes.
+/// Their version thus stands for all of a validator's files, and rises with any change to those.
+fn get_format_version(magic: Magic) -> u32 {
+    match magic {
+        LOG_HEADER_MAGIC | WATERMARK_MAGIC | MANIFEST_MAGIC => 2,
+        _ => 1,
+    }
+}
 
 /// Returns the XXH3-64 hash of `bytes`. Passing the previous checksum as `seed` forms a chain.
 pub(crate) fn compute_checksum(seed: u64, bytes: &[u8]) -> u64 {
@@ -38,7 +51,7 @@ pub(crate) fn append_encoded(output: &mut Vec<u8>, value: &impl BorshSerialize) 
 pub fn encode_envelope(magic: Magic, body: &impl BorshSerialize) -> Vec<u8> {
     let (mut body_bytes, mut bytes) = (Vec::new(), Vec::new());
     append_encoded(&mut body_bytes, body);
-    append_encoded(&mut bytes, &(magic, FORMAT_VERSION, body_bytes));
+    append_encoded(&mut bytes, &(magic, get_format_version(magic), body_bytes));
     bytes.extend(compute_checksum(0, &bytes).to_le_bytes());
     bytes
 }
@@ -54,9 +67,9 @@ pub fn decode_envelope<T: BorshDeserialize>(magic: Magic, file: &str, bytes: &[u
     if actual_magic != magic || !rest.starts_with(&checksum.to_le_bytes()) {
         return Err(new_corrupt());
     }
-    if version != FORMAT_VERSION {
+    let expected = get_format_version(magic);
+    if !(1..=expected).contains(&version) {
         let file = file.to_owned();
-        let expected = FORMAT_VERSION;
         return Err(StorageError::UnsupportedVersion { file, expected, actual: version });
     }
     borsh::from_slice(body).map_err(|_| new_corrupt())

@@ -87,6 +87,10 @@ impl File for CorrectedFile {
         self.file.get_length()
     }
 
+    fn get_link_count(&self) -> io::Result<u64> {
+        self.file.get_link_count()
+    }
+
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.file.set_length(length)
     }

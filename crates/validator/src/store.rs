@@ -161,8 +161,9 @@ impl LedgerStore {
             loader.check_snapshot()?;
             tracing::info!("loaded the snapshot");
         }
-        // Opening an archive is the first modification, so both are checked before it.
         let ends = disks.check_archives(loader.get_log())?;
+        // This is the first modification, so both archives are checked before it.
+        Log::upgrade_format(&disks.get_log_disks())?;
         if disks.has_retained_archives()? {
             // This also syncs entries of an abandoned recovery on which a returning log now depends.
             for (name, length) in ends {
@@ -201,6 +202,7 @@ impl LedgerStore {
         settings: &Settings,
         nonce: u64,
     ) -> Result<Loaded, OpenError> {
+        Log::upgrade_format(&disks.get_log_disks())?;
         let log = Log::reset(&disks.get_log_disks(), settings.log, nonce)?;
         let records = Archive::reset(disks.archive.clone(), RECORD_ARCHIVE)?;
         let locks = Archive::reset(disks.archive.clone(), LOCK_ARCHIVE)?;

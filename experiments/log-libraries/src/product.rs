@@ -157,6 +157,10 @@ impl File for SynchronousFile {
         Ok(self.0.metadata()?.len())
     }
 
+    fn get_link_count(&self) -> io::Result<u64> {
+        Ok(std::os::unix::fs::MetadataExt::nlink(&self.0.metadata()?))
+    }
+
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.0.set_len(length)
     }

@@ -369,6 +369,12 @@ impl File for MemoryFile {
         Ok(self.inode.lock().get_contents().len() as u64)
     }
 
+    fn get_link_count(&self) -> io::Result<u64> {
+        let state = self.start_operation(Access::Read)?;
+        let inodes = state.directories[self.disk.index].cached.values();
+        Ok(inodes.filter(|inode| Arc::ptr_eq(inode, &self.inode)).count() as u64)
+    }
+
     fn set_length(&self, length: u64) -> io::Result<()> {
         let _state = self.start_write(length)?;
         self.inode.lock().set_length(length as usize);

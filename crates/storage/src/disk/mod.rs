@@ -74,6 +74,8 @@ pub trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Returns the length in bytes.
     fn get_length(&self) -> io::Result<u64>;
+    /// Returns the number of names that the file has.
+    fn get_link_count(&self) -> io::Result<u64>;
     /// Truncates the file, or extends it with zeros.
     fn set_length(&self, length: u64) -> io::Result<()>;
 }
@@ -94,6 +96,29 @@ pub fn replace_file(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<
     file.sync()?;
     disk.rename_file(&temporary_name, name)?;
     disk.sync_directory()
+}
+
+/// [`replace_file`] for an existing file, which is overwritten if the disk has no room for a copy.
+/// That is atomic for each sector, so each value in `contents` must lie within one.
+pub(crate) fn replace_or_overwrite_file(
+    disk: &dyn Disk,
+    name: &str,
+    contents: &[u8],
+) -> Result<()> {
+    match replace_file(disk, name, contents).map_err(StorageError::from) {
+        Err(error) if error.is_disk_full() => {
+            let file = disk.open_file(name, OpenMode::Write)?;
+            // A retained file must keep its contents.
+            if file.get_link_count()? > 1 {
+                return Err(error);
+            }
+            file.write_all_at(contents, 0)?;
+            file.sync()?;
+            disk.sync_directory()?;
+            Ok(file.set_length(contents.len() as u64)?)
+        }
+        result => result,
+    }
 }
 
 /// Durably removes the file `name`, if it exists.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
@@ -150,6 +150,10 @@ impl File for OsFile {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata().add_context("stat", &self.path)?.len())
+    }
+
+    fn get_link_count(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().add_context("stat", &self.path)?.nlink())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

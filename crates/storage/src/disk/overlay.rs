@@ -88,6 +88,10 @@ impl File for OverlayFile {
         self.file.get_length()
     }
 
+    fn get_link_count(&self) -> io::Result<u64> {
+        self.file.get_link_count()
+    }
+
     fn set_length(&self, _: u64) -> io::Result<()> {
         refuse_write()
     }

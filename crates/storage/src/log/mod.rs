@@ -23,19 +23,19 @@ pub use segments::SegmentAllocator;
 pub(crate) use segments::get_segment_name;
 pub use watermark::WATERMARK_NAME;
 
-use watermark::{StoredWatermark, Watermark, WatermarkWriter, read_watermark};
+use watermark::{StoredWatermark, Watermark, WatermarkWriter, read_watermark, upgrade_watermark};
 
 use crate::disk::{
     AlignedBuffer, discard_files, open_if_present, open_required, read_required, remove_if_present,
-    replace_file,
+    replace_file, replace_or_overwrite_file,
 };
-use crate::format::{Magic, decode_envelope, encode_envelope};
+use crate::error::ignore_data_loss;
+use crate::format::{LOG_HEADER_MAGIC, decode_envelope, encode_envelope};
 use crate::snapshot::SNAPSHOT_PREFIX;
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, SnapshotReader, StorageError};
 
 /// The file that holds the log id. The other files of a log count only while it exists.
 pub(crate) const HEADER_NAME: &str = "log.header";
-const HEADER_MAGIC: Magic = *b"QPLH";
 /// An empty file that marks a log as restored from a backup, until [`Log::mark_complete`].
 pub const RESTORED_MARKER_NAME: &str = "log.restored";
 /// The prefixes of all files of a log and its snapshots.
@@ -77,6 +77,15 @@ impl Log {
         Ok(log)
     }
 
+    /// Makes earlier releases refuse `disks`. It precedes any write that they could misread.
+    pub fn upgrade_format(disks: &LogDisks) -> Result<()> {
+        upgrade_watermark(&*disks.watermark)?;
+        if let Some(log_id) = ignore_data_loss(read_log_id(&*disks.data))? {
+            update_header(&*disks.data, log_id)?;
+        }
+        Ok(())
+    }
+
     /// Checks that `disk` holds an intact log header. It modifies nothing.
     pub fn check_header(disk: &dyn Disk) -> Result<()> {
         read_log_id(disk).map(drop)
@@ -99,7 +108,7 @@ impl Log {
     pub fn reset(disks: &LogDisks, config: LogConfig, nonce: u64) -> Result<Self> {
         let watermark = read_watermark(&*disks.watermark)?;
         discard_files(&*disks.data, &FILE_PREFIXES)?;
-        replace_file(&*disks.data, HEADER_NAME, &encode_envelope(HEADER_MAGIC, &nonce))?;
+        replace_file(&*disks.data, HEADER_NAME, &encode_envelope(LOG_HEADER_MAGIC, &nonce))?;
         Self::resume(disks, config, nonce, watermark, 0, CommitPosition::new_initial(nonce), false)
     }
 
@@ -223,5 +232,15 @@ pub(crate) fn open_start(disk: &Arc<dyn Disk>) -> Result<(Option<SnapshotReader>
 }
 
 fn read_log_id(disk: &dyn Disk) -> Result<u64> {
-    decode_envelope(HEADER_MAGIC, HEADER_NAME, &read_required(disk, HEADER_NAME)?)
+    decode_envelope(LOG_HEADER_MAGIC, HEADER_NAME, &read_required(disk, HEADER_NAME)?)
+}
+
+/// Durably rewrites the existing header if it differs from that of `log_id`, and returns whether it did.
+fn update_header(disk: &dyn Disk, log_id: u64) -> Result<bool> {
+    let expected = encode_envelope(LOG_HEADER_MAGIC, &log_id);
+    let is_different = read_required(disk, HEADER_NAME)? != expected;
+    if is_different {
+        replace_or_overwrite_file(disk, HEADER_NAME, &expected)?;
+    }
+    Ok(is_different)
 }

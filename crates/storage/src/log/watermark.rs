@@ -9,13 +9,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::CommitPosition;
-use crate::disk::{AlignedBuffer, read_file, replace_file};
-use crate::format::{Magic, decode_envelope, encode_envelope};
+use crate::disk::{AlignedBuffer, read_file, replace_file, replace_or_overwrite_file};
+use crate::format::{WATERMARK_MAGIC, decode_envelope, encode_envelope};
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result};
 
 /// The name of the watermark's file, in the directory of the key.
 pub const WATERMARK_NAME: &str = "watermark";
-const MAGIC: Magic = *b"QPWM";
 const COPY_COUNT: usize = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,10 +54,25 @@ pub(super) fn read_watermark(disk: &dyn Disk) -> Result<Option<StoredWatermark>>
 /// Releases before 0.3.0 wrote no incarnation. If 0 is too low, the owner's next recovery sees a
 /// higher announcement of its own, and proceeds as it does without a watermark.
 fn decode_copy(block: &[u8]) -> Result<(u64, Watermark)> {
-    decode_envelope(MAGIC, WATERMARK_NAME, block).or_else(|_| {
-        let (generation, position) = decode_envelope(MAGIC, WATERMARK_NAME, block)?;
+    decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block).or_else(|_| {
+        let (generation, position) = decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block)?;
         Ok((generation, Watermark { position, incarnation: Some(0) }))
     })
+}
+
+/// Durably rewrites each intact copy in the present format, unless it has that.
+pub(super) fn upgrade_watermark(disk: &dyn Disk) -> Result<()> {
+    let old = read_file(disk, WATERMARK_NAME)?.unwrap_or_default();
+    let mut contents = old.clone();
+    for block in contents.chunks_exact_mut(BLOCK_SIZE) {
+        if let Ok((generation, value)) = decode_copy(block) {
+            encode_copy(block, generation, value);
+        }
+    }
+    if contents != old {
+        replace_or_overwrite_file(disk, WATERMARK_NAME, &contents)?;
+    }
+    Ok(())
 }
 
 pub(super) struct WatermarkWriter {
@@ -114,6 +128,6 @@ impl WatermarkWriter {
 }
 
 fn encode_copy(block: &mut [u8], generation: u64, value: Watermark) {
-    let envelope = encode_envelope(MAGIC, &(generation, value));
+    let envelope = encode_envelope(WATERMARK_MAGIC, &(generation, value));
     block[..envelope.len()].copy_from_slice(&envelope);
 }

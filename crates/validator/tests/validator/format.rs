@@ -90,13 +90,37 @@ fn directories_of_every_release_open_with_their_whole_state() {
     ["0.1.0", "0.2.0", "0.3.0"].into_iter().for_each(assert_whole_state);
 }
 
-fn assert_whole_state(release: &str) {
-    let mut cluster = Cluster::start(4, ACCOUNT_COUNT);
-    let rounds = [0, 1].map(|index| Round::new(&cluster.test, release, index));
+/// Releases up to 0.3.0 read both files before they write, and refuse any version but 1.
+#[test]
+fn first_start_raises_the_versions_that_earlier_releases_refuse() {
+    for release in ["0.1.0", "0.2.0", "0.3.0"] {
+        for lost_disk in [None, Some(0), Some(1), Some(2)] {
+            let mut cluster = load_fixture(release);
+            lost_disk.inspect(|&index| list_disks(&cluster, release)[index].0.wipe());
+            cluster.restart_node(0);
+            cluster.nodes[0].machine.power_cycle_deterministically();
+
+            let [data, _, keys] = cluster.save_images(0);
+            let copies = keys.get("watermark").into_iter().flat_map(|bytes| bytes.chunks(4096));
+            for envelope in copies.chain([&data["log.header"][..]]) {
+                assert_eq!(envelope[4..8], 2u32.to_le_bytes(), "{release}, {lost_disk:?}");
+            }
+        }
+    }
+}
+
+fn load_fixture(release: &str) -> Cluster {
+    let cluster = Cluster::start(4, ACCOUNT_COUNT);
     for (disk, directory) in list_disks(&cluster, release) {
         disk.wipe();
         copy_files(&OsDisk::open(directory).unwrap(), disk);
     }
+    cluster
+}
+
+fn assert_whole_state(release: &str) {
+    let mut cluster = load_fixture(release);
+    let rounds = [0, 1].map(|index| Round::new(&cluster.test, release, index));
     assert!(cluster.nodes[0].data.list_files().unwrap().iter().any(|n| n.starts_with("snapshot.")));
     cluster.restart_node(0);
     let expected_status = Status {
