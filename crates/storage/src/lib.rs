@@ -53,7 +53,7 @@ pub use error::{Result, StorageError};
 pub use format::{MAX_PAYLOAD_SIZE, Magic, decode_envelope, encode_envelope};
 pub use log::{
     CommitPosition, Durable, Inspection, Integrity, Log, LogConfig, LogDisks, LossReason,
-    RESTORED_MARKER_NAME, Replay, SegmentAllocator, Uncommitted, WATERMARK_NAME,
+    RESTORED_MARKER_NAME, Replay, SegmentAllocator, Uncommitted, WATERMARK_NAME, get_frame_size,
 };
 pub use retained::RetainedFiles;
 pub use snapshot::{SnapshotReader, SnapshotWriter, repair_snapshot};

@@ -12,7 +12,9 @@ pub fn run_until_idle(
 ) -> Result<Vec<RoutedResponse>, StorageError> {
     let ValidatorComponents { validator, store, maintenance, .. } = components;
     let mut replies = Vec::new();
-    validator.handle_event(now, Event::DiskFull(maintenance.is_disk_full()?));
+    for event in maintenance.check_free_space()? {
+        validator.handle_event(now, event);
+    }
     loop {
         let actions = match validator.poll_effect(now) {
             Some(Effect::Action(action)) => vec![action],

@@ -1,16 +1,25 @@
 //! Disk work that must stay off the commit path: snapshots, log segments, archive write-back and pruning.
 
-use std::{io, sync::Arc};
+use std::{
+    io, mem,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use quorumpay_ledger::count_base_rows;
 use quorumpay_storage::{
-    ArchiveReader, CommitPosition, Disk, SegmentAllocator, SnapshotWriter, StorageError,
+    ArchiveReader, BLOCK_SIZE, CommitPosition, SegmentAllocator, SnapshotWriter, StorageError,
 };
 
 use crate::{
-    Event, Retention, Settings,
+    Disks, Event, Retention, Settings,
     machine::{Archives, DamageSet},
+    store::StoreStatus,
 };
+
+/// The commit that starts a snapshot, and the smallest snapshot.
+const MIN_SNAPSHOT_BYTES: u64 = 3 * BLOCK_SIZE as u64;
+/// More than one step of a snapshot writes.
+const MAX_SNAPSHOT_STEP_BYTES: u64 = 4 << 20;
 
 /// The ledger has started a snapshot of the state with this log position and these archive lengths.
 pub struct SnapshotRequest {
@@ -23,31 +32,44 @@ pub struct SnapshotRequest {
 pub struct Maintenance {
     allocator: SegmentAllocator,
     archives: [ArchiveReader; 2],
-    archive_disk: Arc<dyn Disk>,
+    disks: Disks,
+    store_status: Arc<StoreStatus>,
     retention: Arc<Retention>,
     damage: Arc<DamageSet>,
     min_free_bytes: u64,
     snapshot: Option<(SnapshotWriter, SnapshotRequest)>,
     is_installing: bool,
+    /// From the request for a snapshot to its last chunk, even if it is abandoned before that.
+    is_snapshot_pending: bool,
+    /// The free bytes of both disks when a full disk last caused a snapshot, unless one has succeeded since.
+    attempted_free_bytes: u64,
+    was_full: bool,
+    reported_free_bytes: u64,
 }
 
 impl Maintenance {
     pub(crate) fn new(
         allocator: SegmentAllocator,
         archives: &Archives,
-        archive_disk: Arc<dyn Disk>,
+        disks: Disks,
+        store_status: Arc<StoreStatus>,
         retention: Arc<Retention>,
         settings: &Settings,
     ) -> Self {
         Self {
             allocator,
             archives: [archives.records.clone(), archives.locks.clone()],
-            archive_disk,
+            disks,
+            store_status,
             retention,
             damage: archives.damage.clone(),
             min_free_bytes: settings.min_free_bytes,
             snapshot: None,
             is_installing: false,
+            is_snapshot_pending: false,
+            attempted_free_bytes: 0,
+            was_full: false,
+            reported_free_bytes: u64::MAX,
         }
     }
 
@@ -56,13 +78,46 @@ impl Maintenance {
     }
 
     /// Returns the bytes that can still be written to the fuller disk.
-    pub fn get_headroom(&self) -> Result<u64, StorageError> {
-        Ok(self.allocator.get_headroom()?.min(self.archive_disk.get_free_bytes()?))
+    fn get_headroom(&self) -> Result<u64, StorageError> {
+        Ok(self.allocator.get_headroom()?.min(self.disks.archive.get_free_bytes()?))
     }
 
-    /// Returns the value for [`crate::Event::DiskFull`].
-    pub fn is_disk_full(&self) -> Result<bool, StorageError> {
-        Ok(self.get_headroom()? < self.min_free_bytes)
+    /// Checks the free space, and returns the events for the validator.
+    pub fn check_free_space(&mut self) -> Result<Vec<Event>, StorageError> {
+        while self.get_headroom()? < self.min_free_bytes
+            && self.allocator.remove_covered_segment()?
+        {}
+        let (headroom_bytes, free_bytes) =
+            (self.get_headroom()?, self.disks.data.get_free_bytes()?);
+        metrics::gauge!("quorumpay_validator_disk_headroom_bytes").set(headroom_bytes as f64);
+        let is_full = headroom_bytes < self.min_free_bytes
+            || self.store_status.has_unwritten_entries.load(SeqCst);
+        let mut events = Vec::new();
+        if is_full != mem::replace(&mut self.was_full, is_full) {
+            match is_full {
+                true => tracing::error!(
+                    headroom_bytes,
+                    "a disk has less than `min_free_bytes` free; not voting until it has more"
+                ),
+                false => tracing::info!(headroom_bytes, "the disks have free space again"),
+            }
+            self.attempted_free_bytes = 0;
+            events.push(Event::DiskFull(is_full));
+        }
+        if free_bytes != mem::replace(&mut self.reported_free_bytes, free_bytes) {
+            events.push(Event::FreeBytes(free_bytes));
+        }
+        if is_full
+            && !self.is_snapshot_pending
+            && free_bytes >= MIN_SNAPSHOT_BYTES
+            && (self.allocator.has_releasable_segment() || self.retention.needs_snapshot())
+            && let total_bytes = free_bytes + self.disks.archive.get_free_bytes()?
+            && total_bytes > self.attempted_free_bytes
+        {
+            (self.is_snapshot_pending, self.attempted_free_bytes) = (true, total_bytes);
+            events.push(Event::SnapshotDue);
+        }
+        Ok(events)
     }
 
     /// Prepares part of a log segment, syncs recent archive entries and prunes old ones. Returns
@@ -76,7 +131,10 @@ impl Maintenance {
             Err(error) if error.is_data_loss() => false,
             result => result?.unwrap_or(false),
         };
-        Ok(ignore_full_disk(self.allocator.prepare())?.unwrap_or(false) || has_pruned)
+        // The snapshot that releases the log cannot use prepared segments.
+        let has_prepared =
+            ignore_full_disk(self.allocator.prepare_with_reserve(self.min_free_bytes))?;
+        Ok(has_prepared.unwrap_or(false) || has_pruned)
     }
 
     /// Prepares one whole segment, unless there is one or the disk is full. Without it, the first
@@ -92,7 +150,7 @@ impl Maintenance {
     /// [`crate::Validator::continue_snapshot`], up to and including `None`.
     pub fn start_snapshot(&mut self, request: SnapshotRequest) -> Result<(), StorageError> {
         let writer = ignore_full_disk(SnapshotWriter::create(&self.allocator, request.position))?;
-        self.is_installing = request.is_installation;
+        (self.is_snapshot_pending, self.is_installing) = (true, request.is_installation);
         self.snapshot = writer.map(|writer| (writer, request));
         if let Some((writer, _)) = &mut self.snapshot
             && self.damage.set_snapshot_damaged(false)
@@ -102,10 +160,16 @@ impl Maintenance {
         Ok(())
     }
 
-    /// Returns whether the validator waits for the snapshot in progress. That snapshot needs no pacing, and
-    /// should pause while a disk is full, because abandoning it is an error.
+    /// Returns whether the validator waits for the snapshot in progress, which then needs no pacing.
     pub fn is_installing(&self) -> bool {
         self.is_installing
+    }
+
+    /// Returns whether another program has taken the space of an installation's snapshot. That snapshot
+    /// then waits, because abandoning it is an error.
+    pub fn is_snapshot_paused(&self) -> bool {
+        self.is_installing
+            && self.reported_free_bytes < self.min_free_bytes.min(MAX_SNAPSHOT_STEP_BYTES)
     }
 
     /// Returns the argument of [`crate::Validator::continue_snapshot`].
@@ -113,10 +177,15 @@ impl Maintenance {
         self.snapshot.as_ref().map_or(0, |(writer, _)| writer.get_base_row_count())
     }
 
-    /// Appends a chunk, or completes the snapshot. A snapshot that fills the disk is abandoned, and
-    /// the log keeps its segments until a later one succeeds. The caller passes any event to the validator.
+    /// Appends a chunk, or completes the snapshot. It may use the reserve of `min_free_bytes`. If it fills
+    /// the disk, it is abandoned, and the log keeps its segments until a later one succeeds. The caller
+    /// passes any event to the validator.
     pub fn write_snapshot(&mut self, chunk: Option<&[u8]>) -> Result<Option<Event>, StorageError> {
         let is_durable = self.write_chunk(chunk)?;
+        self.is_snapshot_pending = chunk.is_some();
+        if chunk.is_none() && !is_durable {
+            tracing::warn!("abandoned a snapshot because a disk is full");
+        }
         if !self.is_installing || self.snapshot.is_some() {
             return Ok(None);
         }
@@ -133,9 +202,7 @@ impl Maintenance {
     /// Returns whether the snapshot is complete and durable.
     fn write_chunk(&mut self, chunk: Option<&[u8]>) -> Result<bool, StorageError> {
         let Some((mut writer, request)) = self.snapshot.take() else { return Ok(false) };
-        if !self.is_installing && self.is_disk_full()? {
-            tracing::warn!("abandoned a snapshot because the disk is full");
-        } else if let Some(chunk) = chunk {
+        if let Some(chunk) = chunk {
             let result = match count_base_rows(chunk) {
                 Some(row_count) => writer.append_to_base(chunk, row_count),
                 None => writer.append(chunk),
@@ -144,6 +211,7 @@ impl Maintenance {
         } else if request.archives.iter().all(|(archive, length)| archive.get_length() >= *length) {
             request.archives.iter().try_for_each(|(archive, _)| archive.sync())?;
             if ignore_full_disk(writer.finish())?.is_some() {
+                self.attempted_free_bytes = 0;
                 let [(_, record_count), _] = request.archives;
                 self.retention.set_snapshot_record_count(record_count);
                 tracing::info!(
@@ -158,7 +226,9 @@ impl Maintenance {
     }
 }
 
-fn ignore_full_disk<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+pub(crate) fn ignore_full_disk<T>(
+    result: Result<T, StorageError>,
+) -> Result<Option<T>, StorageError> {
     match result {
         Err(error) if error.is_disk_full() => Ok(None),
         result => result.map(Some),

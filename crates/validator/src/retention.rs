@@ -14,7 +14,7 @@ use std::sync::{
 use parking_lot::Mutex;
 use quorumpay_ledger::CoveredPrefix;
 use quorumpay_protocol::ArchivePosition;
-use quorumpay_storage::{ArchiveReader, Disk, StorageError};
+use quorumpay_storage::{Archive, ArchiveReader, Disk, StorageError};
 
 use crate::Settings;
 
@@ -22,6 +22,8 @@ use crate::Settings;
 const SEGMENTS_PER_LIMIT: u64 = 32;
 /// About a minute of the peak. Freeing the blocks of a larger file would delay a commit's sync.
 const MAX_SEGMENT_BYTES: u64 = 256 << 20;
+/// The default limit follows the free space, which may be 0 for a while.
+const MIN_DEFAULT_SEGMENT_BYTES: u64 = 1 << 20;
 /// A disk is nearly full below this multiple of `min_free_bytes`. The default gives 4 GiB, which holds
 /// a checkpoint and a snapshot of 40 million accounts.
 const NEARLY_FULL_FACTOR: u64 = 16;
@@ -55,23 +57,28 @@ pub struct Retention {
     disk: Arc<dyn Disk>,
     limit_bytes: Option<u64>,
     min_free_bytes: u64,
+    segment_bytes: AtomicU64,
     bounds: Mutex<Bounds>,
 }
 
 impl Retention {
     pub(crate) fn new(
-        [records, locks]: [ArchiveReader; 2],
+        archives: [&Archive; 2],
         disk: Arc<dyn Disk>,
         settings: &Settings,
-    ) -> Self {
-        Self {
+    ) -> Result<Self, StorageError> {
+        let [records, locks] = archives.map(Archive::get_reader);
+        let retention = Self {
             records,
             locks,
             disk,
             limit_bytes: settings.archive_limit_bytes,
             min_free_bytes: settings.min_free_bytes,
+            segment_bytes: AtomicU64::default(),
             bounds: Mutex::default(),
-        }
+        };
+        retention.update_limit(retention.disk.get_free_bytes()?);
+        Ok(retention)
     }
 
     /// Keeps every record from the returned position, which starts at 0.
@@ -91,15 +98,20 @@ impl Retention {
         self.bounds.lock().snapshot_record_count = record_count;
     }
 
-    pub(crate) fn choose_segment_bytes(&self) -> Result<u64, StorageError> {
-        let limit_bytes = self.compute_limit_bytes(self.disk.get_free_bytes()?);
-        Ok((limit_bytes / SEGMENTS_PER_LIMIT).min(MAX_SEGMENT_BYTES))
+    /// Returns whether a new snapshot would let pruning advance.
+    pub(crate) fn needs_snapshot(&self) -> bool {
+        let bounds = self.bounds.lock();
+        bounds.covered.end.0 > bounds.snapshot_record_count
+    }
+
+    pub(crate) fn get_segment_bytes(&self) -> u64 {
+        self.segment_bytes.load(SeqCst)
     }
 
     /// Deletes the oldest segment if that is necessary and allowed, and returns whether it did.
     pub fn prune_segment(&self) -> Result<bool, StorageError> {
         let (used_bytes, free_bytes) = (self.get_used_bytes(), self.disk.get_free_bytes()?);
-        let limit_bytes = self.compute_limit_bytes(free_bytes);
+        let limit_bytes = self.update_limit(free_bytes);
         let mut bounds = self.bounds.lock();
         let reserved_bytes = RESERVED_CHECKPOINT_COUNT * bounds.checkpoint_bytes;
         let nearly_full_bytes = (self.min_free_bytes.saturating_mul(NEARLY_FULL_FACTOR))
@@ -155,8 +167,15 @@ impl Retention {
         self.records.get_byte_count() + self.locks.get_byte_count()
     }
 
-    /// The default is half of the space that no other file uses.
-    fn compute_limit_bytes(&self, free_bytes: u64) -> u64 {
-        self.limit_bytes.unwrap_or_else(|| free_bytes.midpoint(self.get_used_bytes()))
+    /// Returns the limit, and derives the segment size from it. The default is half of the space that no
+    /// other file uses.
+    fn update_limit(&self, free_bytes: u64) -> u64 {
+        let (limit_bytes, min_segment_bytes) = match self.limit_bytes {
+            Some(limit_bytes) => (limit_bytes, 0),
+            None => (free_bytes.midpoint(self.get_used_bytes()), MIN_DEFAULT_SEGMENT_BYTES),
+        };
+        let segment_bytes = limit_bytes / SEGMENTS_PER_LIMIT;
+        self.segment_bytes.store(segment_bytes.clamp(min_segment_bytes, MAX_SEGMENT_BYTES), SeqCst);
+        limit_bytes
     }
 }

@@ -1,11 +1,18 @@
 //! Connects the ledger to the disks: rebuilds it at start-up, and makes each commit durable.
 
-use std::{io, sync::Arc, thread};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    thread,
+};
 
 use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{Changes, Ledger, LedgerLoader, get_loader_count};
 use quorumpay_protocol::{Incarnation, Network};
-use quorumpay_storage::{Archive, Integrity, Log, LogConfig, StorageError};
+use quorumpay_storage::{Archive, Integrity, Log, LogConfig, StorageError, get_frame_size};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -14,6 +21,7 @@ use crate::{
     Validator,
     disks::{LOCK_ARCHIVE, RECORD_ARCHIVE},
     machine::{Archives, DuplicateMarker, EvidenceStore, StoredComponents, WatermarkUpdate},
+    maintenance::ignore_full_disk,
 };
 
 /// What [`LedgerStore::open`] does if a file is missing, outdated or unusable.
@@ -40,6 +48,14 @@ pub struct LedgerStore {
     records: Archive,
     locks: Archive,
     retention: Arc<Retention>,
+    status: Arc<StoreStatus>,
+}
+
+/// What the store's thread tells the others.
+#[derive(Default)]
+pub(crate) struct StoreStatus {
+    /// Whether archive entries wait in memory for free space.
+    pub has_unwritten_entries: AtomicBool,
 }
 
 /// What a durable commit releases.
@@ -123,7 +139,8 @@ impl LedgerStore {
         let maintenance = Maintenance::new(
             store.log.get_allocator(),
             &archives,
-            disks.archive.clone(),
+            disks.clone(),
+            store.status.clone(),
             store.retention.clone(),
             &settings,
         );
@@ -173,9 +190,11 @@ impl LedgerStore {
         let [records, locks] =
             ends.map(|(name, length)| Archive::open(disks.archive.clone(), name, length));
         let (mut records, mut locks) = (records?, locks?);
+        let retention = Retention::new([&records, &locks], disks.archive.clone(), settings)?;
+        records.set_data_file_size(retention.get_segment_bytes());
         let mut log_bytes = 0;
         while let Some(payload) = replay.read_payload()? {
-            log_bytes += payload.len() as u64;
+            log_bytes += get_frame_size(payload.len()) as u64;
             append_entries(&mut records, &mut locks, &loader.replay_payload(payload)?)?;
         }
         let mut ledger = loader.finish_replay()?;
@@ -190,7 +209,7 @@ impl LedgerStore {
         } else {
             disks.remove_retained_files()?;
         }
-        let store = Self::new(disks, settings, log, records, locks)?;
+        let store = Self::new(disks, retention, log, records, locks);
         let [(_, snapshot_record_count), _] = ends;
         store.retention.set_snapshot_record_count(snapshot_record_count);
         Ok((ledger, store, log_bytes))
@@ -208,20 +227,19 @@ impl LedgerStore {
         let locks = Archive::reset(disks.archive.clone(), LOCK_ARCHIVE)?;
         ledger.record_network_id();
         ledger.set_recovering(true);
-        Ok((ledger, Self::new(disks, settings, log, records, locks)?, 0))
+        let retention = Retention::new([&records, &locks], disks.archive.clone(), settings)?;
+        Ok((ledger, Self::new(disks, retention, log, records, locks), 0))
     }
 
     fn new(
         disks: &Disks,
-        settings: &Settings,
+        retention: Retention,
         log: Log,
-        mut records: Archive,
+        records: Archive,
         locks: Archive,
-    ) -> Result<Self, StorageError> {
-        let readers = [records.get_reader(), locks.get_reader()];
-        let retention = Arc::new(Retention::new(readers, disks.archive.clone(), settings));
-        records.set_data_file_size(retention.choose_segment_bytes()?);
-        Ok(Self { disks: disks.clone(), log, records, locks, retention })
+    ) -> Self {
+        let retention = Arc::new(retention);
+        Self { disks: disks.clone(), log, records, locks, retention, status: Arc::default() }
     }
 
     /// Syncs the log, appends to the archives, and releases the actions. An error is fatal.
@@ -236,7 +254,9 @@ impl LedgerStore {
         if completes_recovery {
             self.disks.remove_retained_files()?;
         }
-        append_entries(&mut self.records, &mut self.locks, &commit.changes)?;
+        self.records.set_data_file_size(self.retention.get_segment_bytes());
+        let is_written = append_entries(&mut self.records, &mut self.locks, &commit.changes)?;
+        self.status.has_unwritten_entries.store(!is_written, SeqCst);
         self.retention.record_commit(commit.prunable_prefix, commit.checkpoint_bytes);
         let snapshot = commit.starts_snapshot.then(|| SnapshotRequest {
             position: durable.get_position(),
@@ -247,17 +267,18 @@ impl LedgerStore {
     }
 }
 
+/// Returns false if entries stay buffered because the disk is full. The next call tries again.
 fn append_entries(
     records: &mut Archive,
     locks: &mut Archive,
     changes: &Changes,
-) -> Result<(), StorageError> {
+) -> Result<bool, StorageError> {
+    let mut is_written = true;
     for (archive, entries) in [(records, &changes.records), (locks, &changes.locks)] {
         for entry in entries {
             archive.append(entry.id, entry.chain, &entry.payload)?;
         }
-        // On a full disk the entries stay buffered, and the next commit tries again.
-        archive.flush().or_else(|error| if error.is_disk_full() { Ok(()) } else { Err(error) })?;
+        is_written &= ignore_full_disk(archive.flush())?.is_some();
     }
-    Ok(())
+    Ok(is_written)
 }

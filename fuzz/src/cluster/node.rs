@@ -18,7 +18,7 @@ impl CheckedNode {
     pub fn start(index: usize) -> Self {
         let mut inner = Node::create(&TEST, index);
         // Short inputs then reach snapshots and new log segments.
-        inner.settings.snapshot_interval_bytes = 16 << 10;
+        inner.settings.snapshot_interval_bytes = 128 << 10;
         inner.settings.log.segment_size = 32 << 10;
         inner.start();
         inner.submit_attestations(&TEST);

@@ -15,6 +15,7 @@ use quorumpay_testkit::{
     Role,
     byzantine::{ChunkMutation, PruningMutation},
 };
+use quorumpay_validator::{LedgerStore, LossPolicy, OpenError};
 
 use crate::cluster::{ACCOUNT_COUNT, Cluster};
 
@@ -152,6 +153,63 @@ fn records_that_a_consumer_lacks_stay_until_the_disk_is_nearly_full() {
     assert!((3..=6).contains(&get_archive_start(&mut cluster, 0)));
 }
 
+/// Fills the archive disk of validator 0, which then has the default limit.
+fn fill_disk_with_history(snapshot_interval_bytes: u64) -> Cluster {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    let settings = &mut cluster.nodes[0].settings;
+    (settings.archive_limit_bytes, settings.snapshot_interval_bytes) =
+        (Some(1 << 15), snapshot_interval_bytes);
+    settings.min_free_bytes = 4000;
+    restart_validator(&mut cluster, 0);
+    // Only an explicit limit gives segments this small.
+    add_records(&mut cluster, 0..4, 40);
+    add_checkpoints(&mut cluster, 0..4, 2);
+    cluster.nodes[0].settings.archive_limit_bytes = None;
+    let disk = &cluster.nodes[0].archive;
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    restart_validator(&mut cluster, 0);
+    cluster
+}
+
+fn restart_validator(cluster: &mut Cluster, index: usize) {
+    cluster.stop_validator(index);
+    cluster.start_validator(index);
+    wait_until_active(cluster, index);
+}
+
+/// Returns whether validator 0 has pruned a record, and whether its disk is full.
+fn prune_and_check_disk(cluster: &mut Cluster) -> (bool, bool) {
+    prune_archive(cluster, 0);
+    (get_archive_start(cluster, 0) > 0, cluster.get_status(0).is_disk_full)
+}
+
+#[test]
+fn by_default_a_full_disk_keeps_all_records_until_a_consumer_acknowledges_them() {
+    let mut cluster = fill_disk_with_history(1);
+    assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
+    let consumer =
+        cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+    assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
+
+    consumer.set(ArchivePosition(20));
+    assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
+    assert!(get_archive_start(&mut cluster, 0) <= 20);
+}
+
+#[test]
+fn explicit_limit_frees_a_disk_that_unacknowledged_records_have_filled() {
+    for has_consumer in [false, true] {
+        // Pruning also needs a snapshot, and none is due.
+        let mut cluster = fill_disk_with_history(1 << 30);
+        cluster.nodes[0].settings.archive_limit_bytes = Some(10_000);
+        restart_validator(&mut cluster, 0);
+        if has_consumer {
+            cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
+        }
+        assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
+    }
+}
+
 #[test]
 fn pruning_on_a_nearly_full_disk_leaves_room_for_the_next_checkpoint() {
     let mut cluster = start_cluster(4, 200);
@@ -258,21 +316,52 @@ fn installation_keeps_open_locks_and_the_transfers_that_only_this_validator_has(
 }
 
 #[test]
+fn installation_waits_for_room_for_its_snapshot_and_the_validator_answers_meanwhile() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    cluster.stop_validator(3);
+    let outputs = Vec::from_iter((1000..3000).map(|recipient| (recipient, 1)));
+    let record = cluster.test.certify_batch(&[cluster.test.sign_transfer(1, 0, &outputs)]);
+    cluster.apply_records(0..3, &[record]);
+    add_checkpoints(&mut cluster, 0..3, 3);
+    let node = &mut cluster.nodes[3];
+    (node.settings.min_free_bytes, node.settings.snapshot_interval_bytes) = (1000, 1 << 30);
+    cluster.start_validator(3);
+    let node = &mut cluster.nodes[3];
+    while node.get_components().maintenance.prepare_files().unwrap() {}
+    node.data.set_capacity(Some(node.data.get_used_bytes() + 50_000));
+
+    cluster.wait_until(TIMEOUT, |cluster| cluster.get_status(3).is_disk_full);
+    let response = cluster.send_request(3, Role::Public, Request::GetStatus);
+    assert!(matches!(response, Response::Status(status) if status.applied_count == 0));
+    cluster.nodes[3].data.set_capacity(None);
+    assert_convergence(&mut cluster, 10);
+}
+
+#[test]
 fn log_without_the_snapshot_of_its_installation_starts_a_recovery() {
     let mut cluster = start_cluster(4, ACCOUNT_COUNT);
     add_checkpoints(&mut cluster, 0..4, 2);
     cluster.nodes[3].settings.snapshot_interval_bytes = 1 << 30;
     wipe_validator(&mut cluster, 3);
     wait_until_active(&mut cluster, 3);
+    add_records(&mut cluster, 0..4, 1);
     cluster.run_for(Duration::from_millis(100));
     cluster.stop_validator(3);
     let disk = &cluster.nodes[3].data;
     for name in disk.list_files().unwrap().iter().filter(|name| name.starts_with("snapshot.")) {
         disk.remove_file(name).unwrap();
     }
+    let (node, test) = (&cluster.nodes[3], &cluster.test);
+    let expected = node.archive.save_image();
+    let (network, settings) = (test.network.clone(), node.settings.clone());
+    let (open_genesis, disks) = (|| Ok(&test.genesis[..]), node.get_disks());
+    let result =
+        LedgerStore::open(network, open_genesis, &disks, settings, LossPolicy::Refuse, [0; 32]);
+    assert!(matches!(result, Err(OpenError::Incomplete { .. })));
+    assert!(node.archive.save_image() == expected, "the standby has modified the archives");
     cluster.start_validator(3);
     assert_eq!(cluster.get_status(3).phase, Phase::Recovering);
-    assert_convergence(&mut cluster, 6);
+    assert_convergence(&mut cluster, 7);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::index::{ArchiveNames, MAGIC, RECORD_SIZE, get_record_offset};
-use crate::disk::{list_numbered_files, open_required};
+use crate::disk::{list_numbered_files, open_required, replace_or_overwrite_file};
 use crate::format::{Magic, decode_envelope, encode_envelope};
 use crate::{Disk, OpenMode, Result, StorageError};
 
@@ -38,7 +38,7 @@ impl ArchiveStart {
     }
 
     pub(super) fn write(&self, disk: &dyn Disk, names: &ArchiveNames) -> Result<()> {
-        Ok(crate::replace_file(disk, &names.head, &encode_envelope(START_MAGIC, self))?)
+        replace_or_overwrite_file(disk, &names.head, &encode_envelope(START_MAGIC, self))
     }
 }
 

@@ -27,6 +27,8 @@ use crate::{Disk, OpenMode, Result};
 
 /// A year at 10 MB/s is 73,000 files, and a file is far below any file system's size limit.
 const DEFAULT_DATA_FILE_SIZE: u64 = 4 << 30;
+/// Each keeps two descriptors. With segments of 1 MiB or more, write-back syncs them long before.
+const MAX_UNSYNCED_SEGMENTS: usize = 32;
 /// The file that [`Archive::detach`] is writing.
 const COPY_NAME: &str = "archive-copy.tmp";
 
@@ -186,7 +188,7 @@ impl Archive {
         Ok(number)
     }
 
-    /// Makes the buffered entries visible to readers, with one write per file and no sync. After
+    /// Makes the buffered entries visible to readers, with one write per file, and rarely a sync. After
     /// an error, such as a full disk, they stay buffered and the call may be repeated.
     pub fn flush(&mut self) -> Result<()> {
         let shared = &*self.reader.0;
@@ -195,7 +197,12 @@ impl Archive {
         {
             let files = match &mut self.files {
                 Some(files) if files.file_number == start.file_number => files,
-                files => files.insert(shared.create_segment(*first_entry, start.file_number)?),
+                files => {
+                    if shared.written_files.lock().len() >= MAX_UNSYNCED_SEGMENTS {
+                        self.reader.sync()?;
+                    }
+                    files.insert(shared.create_segment(*first_entry, start.file_number)?)
+                }
             };
             files.data.write_all_at(payloads, start.offset)?;
             files

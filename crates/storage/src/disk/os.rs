@@ -122,7 +122,9 @@ impl Disk for OsDisk {
 
     fn get_free_bytes(&self) -> io::Result<u64> {
         let usage = self.run_operation("statvfs", None, |file| rustix::fs::fstatvfs(file))?;
-        Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
+        // A file system without a fixed number of inodes reports 0 of them.
+        let has_inodes = usage.f_files == 0 || usage.f_favail > 0;
+        Ok(if has_inodes { usage.f_bavail.saturating_mul(usage.f_frsize) } else { 0 })
     }
 }
 

@@ -30,7 +30,8 @@ struct FrameHeader {
     nonce: u64,
 }
 
-fn get_frame_size(payload_length: usize) -> usize {
+/// Returns the bytes that a commit with `payload_length` bytes takes in the log.
+pub fn get_frame_size(payload_length: usize) -> usize {
     (HEADER_SIZE + payload_length).next_multiple_of(BLOCK_SIZE)
 }
 

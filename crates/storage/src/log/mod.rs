@@ -17,6 +17,7 @@ use std::sync::Arc;
 pub use config::{LogConfig, LogDisks};
 pub use durable::{Durable, Uncommitted};
 pub(crate) use frame::FrameReader;
+pub use frame::get_frame_size;
 pub use position::CommitPosition;
 pub use replay::{Inspection, Integrity, LossReason, Replay};
 pub use segments::SegmentAllocator;
@@ -50,6 +51,8 @@ pub struct Log {
     watermark: WatermarkWriter,
     /// The segment that holds `position`, if it exists.
     segment: Option<Box<dyn File>>,
+    /// Its length when it was opened.
+    allocated_length: u64,
     segment_size: u64,
     position: CommitPosition,
     nonce: u64,
@@ -126,8 +129,10 @@ impl Log {
         let segment_size = config.segment_size.max(1).next_multiple_of(BLOCK_SIZE as u64);
         let config = LogConfig { segment_size, ..config };
         let (disk, active) = (disks.data.clone(), position.segment);
+        let segment = open_if_present(&*disk, &get_segment_name(active), OpenMode::Direct)?;
         Ok(Self {
-            segment: open_if_present(&*disk, &get_segment_name(active), OpenMode::Direct)?,
+            allocated_length: segment.as_ref().map_or(Ok(0), |file| file.get_length())?,
+            segment,
             allocator: SegmentAllocator::open(disk, config, first_required_segment, active)?,
             watermark: WatermarkWriter::open(disks.watermark.clone(), watermark)?,
             segment_size,
@@ -196,15 +201,18 @@ impl Log {
     fn write_frame(&mut self, payload: &[u8]) -> Result<CommitPosition> {
         let mut start = self.position;
         let (frame, checksum) = frame::encode_frame(&mut self.buffer, start, self.nonce, payload)?;
+        // A segment that grows with each commit can fail on a full disk, and a prepared one cannot.
+        let capacity = match self.allocator.get_prepared_count() {
+            0 => self.segment_size,
+            _ => self.segment_size.min(self.allocated_length),
+        };
         let segment = match &mut self.segment {
-            Some(segment)
-                if frame.len() as u64 <= self.segment_size.saturating_sub(start.offset) =>
-            {
-                segment
-            }
+            Some(segment) if frame.len() as u64 <= capacity.saturating_sub(start.offset) => segment,
             segment => {
                 start = start.move_to_next_segment();
-                segment.insert(self.allocator.activate_segment(start.segment)?)
+                let next = self.allocator.activate_segment(start.segment)?;
+                self.allocated_length = next.get_length()?;
+                segment.insert(next)
             }
         };
         segment.write_all_at(frame, start.offset)?;

@@ -6,6 +6,7 @@
 //! growing beyond its earlier size.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use super::LogConfig;
 use crate::disk::{AlignedBuffer, SYNC_STEP_SIZE, list_numbered_files, open_if_present};
 use crate::format::format_numbered_name;
-use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result};
+use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, StorageError};
 
 const SEGMENT_PREFIX: &str = "log.segment.";
 /// The segment under preparation.
@@ -22,6 +23,10 @@ const SPARE_NAME: &str = "log.spare";
 
 pub(crate) fn get_segment_name(number: u64) -> String {
     format_numbered_name(SEGMENT_PREFIX, number)
+}
+
+fn new_full_error() -> StorageError {
+    io::Error::new(io::ErrorKind::StorageFull, "the disk has no room for a log segment").into()
 }
 
 struct AllocatorState {
@@ -76,8 +81,13 @@ impl SegmentAllocator {
     /// was nothing to do. The caller throttles the steps. An error leaves the log usable, and the
     /// call may be repeated.
     pub fn prepare(&self) -> Result<bool> {
+        self.prepare_with_reserve(0)
+    }
+
+    /// [`Self::prepare`], which leaves `reserved_bytes` free unless no segment is prepared.
+    pub fn prepare_with_reserve(&self, reserved_bytes: u64) -> Result<bool> {
         if self.get_prepared_count() < self.0.config.prepared_segment_count {
-            self.fill_spare()?;
+            self.fill_spare(if self.get_prepared_count() > 0 { reserved_bytes } else { 0 })?;
             return Ok(true);
         }
         self.remove_surplus_segment()
@@ -95,14 +105,19 @@ impl SegmentAllocator {
     }
 
     /// Extends the spare by one step, and makes it the next segment once it has the full length.
-    fn fill_spare(&self) -> Result<()> {
+    fn fill_spare(&self, reserved_bytes: u64) -> Result<()> {
         let AllocatorState { disk, config, .. } = &*self.0;
         let _spare_guard = self.0.spare_lock.lock();
         let spare = match open_if_present(&**disk, SPARE_NAME, OpenMode::Direct)? {
             Some(spare) => spare,
-            None => self.create_spare()?,
+            None => self.create_spare(reserved_bytes)?,
         };
         let length = spare.get_length()? / BLOCK_SIZE as u64 * BLOCK_SIZE as u64;
+        if config.segment_size.saturating_sub(length) > disk.get_free_bytes()? {
+            // No commit can use a partial spare, and a snapshot may need its space.
+            disk.remove_file(SPARE_NAME)?;
+            return Err(new_full_error());
+        }
         let step_size = config.segment_size.saturating_sub(length).min(SYNC_STEP_SIZE as u64);
         if step_size > 0 {
             spare.write_all_at(AlignedBuffer::default().get_slice(step_size as usize), length)?;
@@ -117,10 +132,15 @@ impl SegmentAllocator {
         Ok(())
     }
 
-    fn create_spare(&self) -> Result<Box<dyn File>> {
+    fn create_spare(&self, reserved_bytes: u64) -> Result<Box<dyn File>> {
         let disk = &self.0.disk;
         match self.take_covered_segment() {
             Some(name) => disk.rename_file(&name, SPARE_NAME)?,
+            None if disk.get_free_bytes()?.saturating_sub(reserved_bytes)
+                < self.0.config.segment_size =>
+            {
+                return Err(new_full_error());
+            }
             None => drop(disk.open_file(SPARE_NAME, OpenMode::Create)?),
         }
         // The old name must be gone for good before the file can receive new frames.
@@ -147,11 +167,23 @@ impl SegmentAllocator {
         let first_required = self.0.first_required.load(SeqCst);
         let covered_count = self.0.numbers.lock().range(..first_required).count() as u64;
         let limit = config.recycled_segment_limit.min(disk.get_free_bytes()? / config.segment_size);
-        let surplus = (covered_count > limit).then(|| self.take_covered_segment()).flatten();
-        if let Some(name) = &surplus {
-            disk.remove_file(name)?;
-        }
-        Ok(surplus.is_some())
+        Ok(covered_count > limit && self.remove_covered_segment()?)
+    }
+
+    /// Deletes one of the segments that are kept for reuse, and returns false if there is none.
+    pub fn remove_covered_segment(&self) -> Result<bool> {
+        let Some(name) = self.take_covered_segment() else { return Ok(false) };
+        self.0.disk.remove_file(&name)?;
+        Ok(true)
+    }
+
+    /// Returns whether a new snapshot would cover a segment that the last one does not.
+    pub fn has_releasable_segment(&self) -> bool {
+        let (first_required, numbers) = (self.0.first_required.load(SeqCst), self.0.numbers.lock());
+        numbers
+            .range(first_required..)
+            .next()
+            .is_some_and(|&first| first < self.0.active.load(SeqCst))
     }
 
     /// Opens the segment `number`, which follows the active one. If it is not prepared, it starts

@@ -81,3 +81,55 @@ fn snapshot_cannot_finish_after_a_failed_append() {
     assert!(matches!(expect_error(writer.finish()), StorageError::Poisoned(_)));
     assert_eq!(fixture.restart(), (make_payloads(0..1), Integrity::Intact));
 }
+
+/// A restore leaves such a segment.
+#[test]
+fn short_segment_is_left_for_a_prepared_one() {
+    let fixture = Fixture::new(1);
+    let mut log = fixture.create_log(1);
+    prepare_segments(&log);
+    fixture.data.set_capacity(Some(fixture.data.get_used_bytes()));
+    commit_payloads(&mut log, 1..9);
+    assert_eq!(fixture.restart(), (make_payloads(0..9), Integrity::Intact));
+}
+
+#[test]
+fn archive_is_pruned_without_any_free_space() {
+    let fixture = Fixture::new(1);
+    let mut archive = Archive::open(fixture.disks.data.clone(), "a", 0).unwrap();
+    archive.set_data_file_size(1);
+    append_payloads(&mut archive, &make_payloads(0..3)).unwrap();
+    let reader = archive.get_reader();
+    reader.sync().unwrap();
+    for _ in 0..2 {
+        fixture.data.set_capacity(Some(fixture.data.get_used_bytes()));
+        assert!(reader.prune(2, 7).unwrap());
+    }
+    fixture.machine.power_cycle();
+    let reopened = Archive::open(fixture.disks.data.clone(), "a", 3).unwrap().get_reader();
+    assert_eq!(reopened.get_start(), ArchiveStart { number: 2, chain: [!2; 32], tag: 7 });
+}
+
+#[test]
+fn creation_that_cannot_write_the_watermark_can_be_repeated() {
+    let fixture = Fixture::new(1);
+    fixture.key.set_capacity(Some(0));
+    assert!(expect_error(Log::create(&fixture.disks, CONFIG, 1)).is_disk_full());
+    fixture.key.set_capacity(None);
+    fixture.create_log(1);
+    assert_eq!(fixture.restart(), (make_payloads(0..1), Integrity::Intact));
+}
+
+#[test]
+fn small_archive_segments_do_not_stay_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().canonicalize().unwrap();
+    let mut archive = Archive::open(std::sync::Arc::new(OsDisk::new(&path)), "a", 0).unwrap();
+    archive.set_data_file_size(1);
+    append_payloads(&mut archive, &make_payloads(0..70)).unwrap();
+
+    let descriptors = std::fs::read_dir("/dev/fd").unwrap();
+    let targets = descriptors.filter_map(|entry| entry.ok()?.path().read_link().ok());
+    let open_count = targets.filter(|target| target.starts_with(&path)).count();
+    assert!((1..70).contains(&open_count), "{open_count} files are open");
+}

@@ -27,6 +27,10 @@ pub enum Event {
     DiskFull(bool),
     /// A restart would fail, so a new snapshot is due.
     SnapshotDamaged,
+    /// A snapshot would free space on a full disk.
+    SnapshotDue,
+    /// The free bytes of the data disk, which bound the snapshot of an installation.
+    FreeBytes(u64),
 }
 
 pub enum Effect {

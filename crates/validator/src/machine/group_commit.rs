@@ -8,7 +8,7 @@
 use std::{mem, time::Duration};
 
 use quorumpay_ledger::{InstallationPlan, Ledger};
-use quorumpay_storage::Uncommitted;
+use quorumpay_storage::{Uncommitted, get_frame_size};
 use rand::Rng;
 
 use super::{
@@ -34,7 +34,7 @@ pub(crate) struct GroupCommit {
     first_vote_time: Option<Duration>,
     last_sync_time: Option<Duration>,
     snapshot_interval: SnapshotInterval,
-    /// Log bytes since the start of the last snapshot, plus its jitter.
+    /// Log bytes, with their padding, since the start of the last snapshot, plus its jitter.
     log_bytes: u64,
     /// Stays true until the host has taken the end of the snapshot.
     pub is_snapshot_running: bool,
@@ -107,8 +107,8 @@ impl GroupCommit {
         Some(last_sync_time.map_or(Duration::ZERO, |time| time + MAX_COMMIT_INTERVAL))
     }
 
-    pub fn can_start_snapshot(&self, ledger: &Ledger, is_disk_full: bool) -> bool {
-        !ledger.get_log().get_changes().log.is_empty() && !self.is_snapshot_running && !is_disk_full
+    pub fn can_start_snapshot(&self, ledger: &Ledger) -> bool {
+        !ledger.get_log().get_changes().log.is_empty() && !self.is_snapshot_running
     }
 
     /// An `installation` needs [`Self::can_start_snapshot`], and follows the commit's changes.
@@ -116,7 +116,6 @@ impl GroupCommit {
         &mut self,
         now: Duration,
         ledger: &mut Ledger,
-        is_disk_full: bool,
         watermark: WatermarkUpdate,
         installation: Option<InstallationPlan>,
         rng: &mut impl Rng,
@@ -124,13 +123,14 @@ impl GroupCommit {
         self.commits.start_commit();
         self.first_vote_time = None;
         self.withheld_cost = 0;
-        let can_start_snapshot = self.can_start_snapshot(ledger, is_disk_full);
+        let can_start_snapshot = self.can_start_snapshot(ledger);
         let prunable_prefix = ledger.get_checkpoints().get_prunable_prefix();
         let changes = ledger.take_changes();
         let needs_sync = !changes.log.is_empty();
         if needs_sync {
             self.last_sync_time = Some(now);
-            self.log_bytes = self.log_bytes.saturating_add(changes.log.len() as u64);
+            self.log_bytes =
+                self.log_bytes.saturating_add(get_frame_size(changes.log.len()) as u64);
         }
         let interval_bytes = self.snapshot_interval.get_bytes(ledger.get_counts().accounts);
         self.is_installing = installation.is_some();

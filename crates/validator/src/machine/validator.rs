@@ -73,6 +73,7 @@ pub struct Validator {
     checkpoint_receiver: CheckpointReceiver,
     double_signing: Arc<DoubleSigningDetector>,
     is_disk_full: bool,
+    free_bytes: u64,
     housekeeping_time: Duration,
 }
 
@@ -109,6 +110,7 @@ impl Validator {
             archive_server: ArchiveServer::new(archives),
             double_signing: Arc::new(double_signing),
             is_disk_full: false,
+            free_bytes: u64::MAX,
             housekeeping_time: Duration::ZERO,
         }
     }
@@ -126,11 +128,12 @@ impl Validator {
                 self.archive_server.release_committed_queries(group_commit);
             }
             Event::Installed => self.context.outbox.group_commit.is_installing = false,
-            Event::SnapshotDamaged => {
+            Event::SnapshotDamaged | Event::SnapshotDue => {
                 self.context.outbox.group_commit.expedite_snapshot();
                 self.context.ledger.record_network_id();
             }
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
+            Event::FreeBytes(free_bytes) => self.free_bytes = free_bytes,
         }
     }
 
@@ -178,14 +181,7 @@ impl Validator {
         let Context { ledger, rng, outbox, .. } = &mut self.context;
         outbox.stage_times.start_commit();
         let watermark = self.recovery.get_watermark_update();
-        let commit = outbox.group_commit.start_commit(
-            now,
-            ledger,
-            self.is_disk_full,
-            watermark,
-            installation,
-            rng,
-        );
+        let commit = outbox.group_commit.start_commit(now, ledger, watermark, installation, rng);
         Some(Effect::Commit(commit))
     }
 
@@ -232,7 +228,7 @@ impl Validator {
         Status {
             phase: self.recovery.get_phase(ledger),
             incarnation: ledger.get_incarnations().get_incarnation(signer.index),
-            is_disk_full: self.is_disk_full,
+            is_disk_full: self.lacks_disk_space(),
             is_catching_up: self.get_availability().is_catching_up,
             account_count: counts.accounts,
             record_count: ledger.get_log().get_archive_cursor().get_record_count(),
@@ -248,18 +244,24 @@ impl Validator {
         self.context.outbox.is_idle()
     }
 
+    /// A received checkpoint waits until its snapshot fits, because no reply leaves during that.
+    fn lacks_disk_space(&self) -> bool {
+        let required_bytes = self.checkpoint_receiver.estimate_snapshot_bytes(&self.context.ledger);
+        self.is_disk_full || required_bytes > self.free_bytes
+    }
+
     fn get_availability(&self) -> Availability {
         Availability {
             phase: self.recovery.get_phase(&self.context.ledger),
             is_catching_up: self.certificate_pipeline.sync_state.is_catching_up(self.context.now),
-            is_disk_full: self.is_disk_full,
+            is_disk_full: self.lacks_disk_space(),
         }
     }
 
     /// Returns the plan for a received checkpoint, if the commit that is due can install it.
     fn prepare_installation(&mut self) -> Option<InstallationPlan> {
-        let context = &mut self.context;
-        if !context.outbox.group_commit.can_start_snapshot(&context.ledger, self.is_disk_full) {
+        let (is_disk_full, context) = (self.lacks_disk_space(), &mut self.context);
+        if is_disk_full || !context.outbox.group_commit.can_start_snapshot(&context.ledger) {
             return None;
         }
         let plan = self.checkpoint_receiver.take_plan(&context.ledger)?;
@@ -352,6 +354,7 @@ impl Validator {
     }
 
     fn serve_request(&mut self, permit: AdmissionPermit, request: Request) {
+        let is_disk_full = self.lacks_disk_space();
         let Self { context, scheduler, recovery, archive_server: server, .. } = self;
         let votes = &mut self.vote_pipelines[permit.class as usize];
         match request {
@@ -458,6 +461,13 @@ impl Validator {
                 server.queue_query_after_commit(context, permit, move |archives| {
                     Ok(Response::Chunk(archives.read_chunk(&root, index)?))
                 })
+            }
+            // A poll after a complete download writes to the log.
+            Request::Sync(_)
+                if is_disk_full
+                    && self.checkpoint_receiver.estimate_snapshot_bytes(&context.ledger) > 0 =>
+            {
+                context.outbox.reject_request(context.now, permit, Rejection::DiskFull)
             }
             Request::Sync(input) => self.checkpoint_receiver.handle_input(context, permit, input),
             Request::GetCheckpointProgress => {

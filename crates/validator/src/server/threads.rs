@@ -182,23 +182,13 @@ fn run_maintenance(
     chunks: &Receiver<Option<Vec<u8>>>,
     inbox: &Inbox,
 ) -> Result<()> {
-    let (mut is_snapshot_running, mut was_full) = (false, false);
+    let mut is_snapshot_running = false;
     loop {
-        let is_full = maintenance.is_disk_full()?;
-        let headroom_bytes = maintenance.get_headroom()?;
-        metrics::gauge!("quorumpay_validator_disk_headroom_bytes").set(headroom_bytes as f64);
-        if is_full != std::mem::replace(&mut was_full, is_full) {
-            match is_full {
-                true => tracing::error!(
-                    headroom_bytes,
-                    "a disk has less than `min_free_bytes` free; not voting until it has more"
-                ),
-                false => tracing::info!(headroom_bytes, "the disks have free space again"),
-            }
-            inbox.blocking_send(Input::Event(Event::DiskFull(is_full))).ok();
+        for event in maintenance.check_free_space()? {
+            inbox.blocking_send(Input::Event(event)).ok();
         }
         let has_segment_work = maintenance.prepare_files()?;
-        if is_snapshot_running && !(is_full && maintenance.is_installing()) {
+        if is_snapshot_running && !maintenance.is_snapshot_paused() {
             let input =
                 Input::ContinueSnapshot { base_row_count: maintenance.get_base_row_count() };
             // Either call fails only once the state machine has stopped.

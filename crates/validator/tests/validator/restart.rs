@@ -165,20 +165,22 @@ fn validator_whose_key_signed_the_highest_incarnation_keeps_recovering() {
 #[test]
 fn opened_accounts_lengthen_a_scaled_snapshot_interval() {
     let has_new_snapshot = [false, true].map(|is_scaled| {
-        let mut cluster = Cluster::start(4, 2);
+        let mut cluster = Cluster::start(4, 6);
         let settings = &mut cluster.nodes[0].settings;
         (settings.snapshot_interval_bytes, settings.scales_snapshot_interval) = (1, is_scaled);
         cluster.restart_node(0);
-        let openings: Vec<_> = (2..90).map(|recipient| (recipient, 1)).collect();
-        let [before, after] = [(0, &openings[..]), (1, &openings[..1])].map(|(sender, outputs)| {
-            let record =
-                cluster.test.certify_batch(&[cluster.test.sign_transfer(sender, 0, outputs)]);
+        // The interval must exceed one frame.
+        let openings: Vec<_> = (6..506).map(|recipient| (recipient, 1)).collect();
+        let [before, after] = [(0, &openings[..]), (5, &openings[..1])].map(|(first, outputs)| {
+            let sign = |(sender, outputs)| cluster.test.sign_transfer(sender, 0, outputs);
+            let transfers = Vec::from_iter((first..).zip(outputs.chunks(100)).map(sign));
+            let record = cluster.test.certify_batch(&transfers);
             cluster.send_request(0, Request::Apply(vec![record.encode()]));
             let names = cluster.nodes[0].data.save_image().into_keys();
             names.filter(|name| name.starts_with("snapshot.")).collect::<Vec<_>>()
         });
         cluster.restart_node(0);
-        assert_eq!((before.len(), cluster.get_status(0).account_count), (2, 90));
+        assert_eq!((before.len(), cluster.get_status(0).account_count), (2, 506));
         before != after
     });
     assert_eq!(has_new_snapshot, [true, false]);

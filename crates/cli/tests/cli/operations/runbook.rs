@@ -22,7 +22,7 @@ use crate::{network::wait_until, shell::Background};
 
 const STATE_DIRECTORY: &str = "host0/var/lib/quorumpay-validator";
 /// A snapshot after about every 30 payments.
-const SNAPSHOT_INTERVAL_BYTES: i64 = 16 << 10;
+const SNAPSHOT_INTERVAL_BYTES: i64 = 256 << 10;
 
 async fn start_payments(deployment: Deployment) -> (Deployment, Payments) {
     let deployment = deployment.start().await;

@@ -201,7 +201,7 @@ impl Host {
         let random = &mut scheduler.random;
         let settings = Settings {
             worker_count: random.random_range(1..=4),
-            snapshot_interval_bytes: random.draw_item(&[200, 2000, 20_000]),
+            snapshot_interval_bytes: random.draw_item(&[2000, 20_000, 200_000]),
             checkpoint_interval: scenario.checkpoint_interval,
             min_free_bytes: MIN_FREE_BYTES,
             opening_allowance: scenario.build_opening_allowance(self.index),
@@ -481,10 +481,9 @@ impl Process {
     /// Does one iteration of the maintenance thread. Returns its events, and the pause.
     fn run_maintenance_step(&mut self) -> Result<(Vec<validator::Event>, Duration), StorageError> {
         let ValidatorComponents { validator, maintenance, .. } = &mut self.parts;
-        let is_disk_full = maintenance.is_disk_full()?;
+        let mut events = maintenance.check_free_space()?;
         let has_segment_work = maintenance.prepare_files()?;
-        let mut events = vec![validator::Event::DiskFull(is_disk_full)];
-        if is_disk_full && maintenance.is_installing() {
+        if maintenance.is_snapshot_paused() {
             return Ok((events, MAINTENANCE_INTERVAL));
         }
         if self.is_snapshot_running {

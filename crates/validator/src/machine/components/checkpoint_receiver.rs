@@ -27,6 +27,10 @@ use crate::machine::{
 
 /// Frees the rows of a download that the relay has given up. One chunk may take a minute.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(120);
+/// Over twice the usual size of an account's state in a snapshot.
+const SNAPSHOT_ROW_BYTES: u64 = 32;
+/// The address and the first balance of an account that the genesis lacks.
+const BASE_ROW_BYTES: u64 = 40;
 
 struct Download {
     file: Arc<DownloadFile>,
@@ -140,6 +144,16 @@ impl CheckpointReceiver {
             (DownloadStep::Chunk(..) | DownloadStep::Stored, None) => {}
         }
         self.send_status(context, permit);
+    }
+
+    /// Returns the disk space that the installation of a complete download needs, or 0 without one.
+    pub fn estimate_snapshot_bytes(&self, ledger: &Ledger) -> u64 {
+        let download = self.download.as_ref().filter(|download| download.is_stored);
+        let row_count =
+            download.map_or(0, |download| u64::from(download.get_checkpoint().row_count));
+        let opened_count =
+            row_count.saturating_sub(ledger.get_network().get_file().genesis.account_count);
+        row_count * SNAPSHOT_ROW_BYTES + opened_count * BASE_ROW_BYTES
     }
 
     /// Ends a complete download, and returns the plan for installing it into `ledger`.
