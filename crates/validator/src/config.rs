@@ -59,7 +59,7 @@ pub struct Config {
     #[serde(default)]
     pub gateway_keys: Vec<PublicKey>,
     /// The keys of the operator's exporters and indexers. They read the archives without a delegation,
-    /// and the validator prunes only the records that all of them have, unless its disk would fill.
+    /// and the validator prunes only the records that all of them have. See `archive_limit_bytes`.
     #[serde(default)]
     pub history_keys: Vec<PublicKey>,
     /// How many verifications of listed gateways' batches run at once. With 0, the thread of the connections
@@ -73,7 +73,8 @@ pub struct Config {
     /// The validator stops voting and applying while a disk has less free space than this.
     pub min_free_bytes: Option<u64>,
     /// Records that checkpoints cover are deleted while the archives are larger than this. The default
-    /// is half of the space on their volume that no other file uses.
+    /// is half of the space on their volume that no other file uses. Only with an explicit value are records
+    /// deleted that `history_keys` lack: if it is empty, or if the disk is nearly full.
     pub archive_limit_bytes: Option<NonZero<u64>>,
     /// The pause between two passes of the scrub. The default is an hour.
     pub scrub_interval_s: Option<NonZero<u64>>,

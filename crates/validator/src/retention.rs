@@ -4,7 +4,9 @@
 //! | --- | --- |
 //! | the second-newest checkpoint does not cover it | a peer can obtain its transfers in no other way |
 //! | it holds the last record of the durable snapshot, or a later one | a restart verifies that record, and appends from there |
-//! | a consumer lacks it, unless the disk is nearly full | history would be lost |
+//! | a consumer lacks it, or there is no consumer | history would be lost |
+//!
+//! An explicit limit permits that loss: always without consumers, and otherwise on a nearly full disk.
 
 use std::sync::{
     Arc,
@@ -30,6 +32,9 @@ const NEARLY_FULL_FACTOR: u64 = 16;
 /// It is also nearly full without room for one signed checkpoint and one in progress. A validator that
 /// cannot store a checkpoint could never prune its later records.
 const RESERVED_CHECKPOINT_COUNT: u64 = 2;
+
+pub(crate) const HISTORY_ADVICE: &str = "records are deleted only after an exporter or indexer in \
+    `history_keys` has stored them, or if `archive_limit_bytes` is set";
 
 /// The end of the prefix of the record archive that an export or an indexer has stored.
 #[derive(Clone, Debug, Default)]
@@ -122,11 +127,15 @@ impl Retention {
         let CoveredPrefix { checkpoint, end } = bounds.covered;
         let safe_end = end.0.min(bounds.snapshot_record_count.saturating_sub(1));
         let positions =
-            bounds.consumers.iter().map(|(name, position)| (position.0.load(SeqCst), name));
-        let (end, blocker) =
-            positions.min().filter(|(position, _)| *position < safe_end).map_or_else(
+            bounds.consumers.iter().map(|(name, position)| (position.0.load(SeqCst), &**name));
+        let absent_consumer = self.limit_bytes.is_none().then_some((0, "a key in `history_keys`"));
+        let (end, blocker) = positions
+            .min()
+            .or(absent_consumer)
+            .filter(|(position, _)| *position < safe_end)
+            .map_or_else(
                 || (safe_end, "checkpoints".to_owned()),
-                |(position, name)| (position, name.clone()),
+                |(position, name)| (position, name.to_owned()),
             );
         let segments = self.records.list_segments();
         let prunable = segments.iter().take_while(|segment| segment.entries.end <= end);
@@ -145,14 +154,19 @@ impl Retention {
                 required_bytes,
                 limit_bytes,
                 waiting_for = blocker,
-                "over half of `archive_limit_bytes` cannot be pruned yet"
+                "over half of `archive_limit_bytes` cannot be pruned yet; {HISTORY_ADVICE}"
             );
         }
 
+        // A history that is small beside `min_free_bytes` must not keep the validator from voting either.
+        let is_dispensable = self.limit_bytes.is_none_or(|limit_bytes| used_bytes > limit_bytes);
+        let is_nearly_full = is_nearly_full || (is_dispensable && free_bytes < self.min_free_bytes);
         if (used_bytes > limit_bytes || is_nearly_full) && self.records.prune(end, checkpoint.0)? {
             return Ok(true);
         }
-        let is_lost = is_nearly_full && self.records.prune(safe_end, checkpoint.0)?;
+        let is_lost = self.limit_bytes.is_some()
+            && is_nearly_full
+            && self.records.prune(safe_end, checkpoint.0)?;
         if is_lost {
             tracing::error!(
                 free_bytes,

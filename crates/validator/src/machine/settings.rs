@@ -33,7 +33,7 @@ pub struct Settings {
     /// Above zero.
     pub checkpoint_interval: Duration,
     pub min_free_bytes: u64,
-    /// `None` is half of the space that no other file uses.
+    /// `None` is half of the space that no other file uses, and keeps every unacknowledged record.
     pub archive_limit_bytes: Option<u64>,
     pub opening_allowance: OpeningAllowance,
     /// The most accounts in one page of a recovery report: 1 to [`MAX_LIST_LENGTH`].

@@ -13,7 +13,11 @@ use quorumpay_service::Readiness;
 use crate::{
     Role,
     machine::{DUPLICATE_MESSAGE, Stage},
+    retention::HISTORY_ADVICE,
 };
+
+const DISK_FULL_MESSAGE: &str =
+    "a disk has less than `min_free_bytes` free, or too little to install a checkpoint";
 
 /// Exports the counters of rare events as 0. Prometheus computes no increase from a series' first
 /// sample, so an alert would otherwise miss the first event.
@@ -104,8 +108,11 @@ pub fn record_reply(response: &Response, frame_bytes: usize) {
 pub fn record_status(status: &Status, readiness: &Readiness) {
     match status.phase {
         Phase::Duplicate => readiness.set_not_ready(DUPLICATE_MESSAGE),
+        Phase::Recovering if status.is_disk_full => readiness.set_not_ready(format!(
+            "{DISK_FULL_MESSAGE}; delete `retained.*` only if the lost log cannot return"
+        )),
         _ if status.is_disk_full => {
-            readiness.set_not_ready("a disk has less than `min_free_bytes` free")
+            readiness.set_not_ready(format!("{DISK_FULL_MESSAGE}; {HISTORY_ADVICE}"))
         }
         Phase::Checking => readiness.set_not_ready("waiting for its relay to fetch attestations"),
         Phase::Recovering => readiness.set_not_ready("recovering from an old or empty disk"),
