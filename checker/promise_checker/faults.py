@@ -1,7 +1,6 @@
 """Rounds of faults. Each ends with every validator voting, so faults of two rounds never add up."""
 
 import asyncio
-import functools
 import shutil
 import signal
 from collections.abc import Iterator, Sequence
@@ -132,17 +131,10 @@ class FaultInjector:
             for fault, index in faults
         ]
 
-    async def create_backup(self, name: str) -> bool:
-        """Returns False if the validator pruned beyond the copied snapshot meanwhile."""
+    async def create_backup(self, name: str) -> None:
         path, config = self.cluster.directory / name / "backup", self.cluster.get_config_path(name)
         shutil.rmtree(path, ignore_errors=True)
-        try:
-            await self.cluster.run_command("validator", "backup", "--config", config, path)
-        except RuntimeError as error:
-            if "has pruned" not in str(error):
-                raise
-            return False
-        return True
+        await self.cluster.run_command("validator", "backup", "--config", config, path)
 
     async def damage_files(self, kind: str, name: str) -> None:
         directory, config = self.cluster.directory / name, self.cluster.get_config_path(name)
@@ -264,7 +256,7 @@ class FaultInjector:
         background = [await self.inject_fault(*lie) for lie in lies]
         await wait_until(lambda: self.read_account(list_validators(lies), self.record.merchant))
         for name in (name for fault, name in others if fault in ("rollback", "restore")):
-            await wait_until(functools.partial(self.create_backup, name))
+            await self.create_backup(name)
             await asyncio.sleep(hold_s / 2)
         if kind == "lie_and_lose_disk":
             # Otherwise relays would restore, before the recovery ends, what the targets forget.

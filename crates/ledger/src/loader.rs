@@ -17,6 +17,7 @@ use crate::{
     ledger::Ledger,
     local::{
         change_log::{ChangeLog, Changes},
+        checkpoints::CheckpointTable,
         locks::RecentLock,
     },
     replicated::ResolvedTransfer,
@@ -78,6 +79,31 @@ impl LedgerLoader {
             SnapshotItem::Header(header) => Ok(ChangeLog::from_end_positions(header.end_positions)),
             _ => Err(std::io::Error::other("the snapshot does not start with its header").into()),
         }
+    }
+
+    /// Returns the last checkpoint table in a log payload. Only its replay reports a malformed one.
+    pub fn find_checkpoint_table(payload: &[u8]) -> Option<CheckpointTable> {
+        let (mut bytes, mut last_table) = (strip_version(payload).ok()?, None);
+        while !bytes.is_empty() {
+            if let LogEntry::Checkpoints(table) = LogEntry::deserialize(&mut bytes).ok()? {
+                last_table = Some(table);
+            }
+        }
+        last_table
+    }
+
+    /// Fails as the replay of `logged_table` would after the snapshot that starts with `first_chunk`.
+    pub fn check_installation(
+        first_chunk: Option<&[u8]>,
+        logged_table: &CheckpointTable,
+    ) -> Result<(), LoadError> {
+        let mut bytes = first_chunk.map(strip_version).transpose()?.unwrap_or_default();
+        while !bytes.is_empty() {
+            if let SnapshotItem::Checkpoints(table) = SnapshotItem::deserialize(&mut bytes)? {
+                return compare_installations(&table, logged_table);
+            }
+        }
+        compare_installations(&CheckpointTable::default(), logged_table)
     }
 
     /// Loads the next chunk of a snapshot. [`Self::check_snapshot`] follows the last one.
@@ -206,9 +232,7 @@ impl LedgerLoader {
             LogEntry::Recovering(is_recovering) => self.ledger.set_recovering(is_recovering),
             LogEntry::Network(id) => self.check_network_id(id)?,
             LogEntry::Checkpoints(table) => {
-                if table.installation != self.ledger.local.checkpoints.installation {
-                    return Err(LoadError::MissingSnapshot(table.installation.checkpoint));
-                }
+                compare_installations(&self.ledger.local.checkpoints, &table)?;
                 self.ledger.local.checkpoints = table;
             }
         }
@@ -318,5 +342,16 @@ impl LedgerLoader {
             .deferred
             .insert_record(accounts, hashed.map_err(Inconsistency::InvalidDeferredRecord)?);
         Ok(())
+    }
+}
+
+/// Only a snapshot records an installation, so no replay can reach another one.
+fn compare_installations(
+    loaded: &CheckpointTable,
+    logged: &CheckpointTable,
+) -> Result<(), LoadError> {
+    match loaded.installation == logged.installation {
+        true => Ok(()),
+        false => Err(LoadError::MissingSnapshot(logged.installation.checkpoint)),
     }
 }

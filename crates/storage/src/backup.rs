@@ -2,31 +2,30 @@
 //!
 //! A backup needs no lock and no cooperation from the process that owns the files:
 //!
-//! 1. It opens the newest snapshot. The handle survives the removal of the file.
-//! 2. It copies the intact frames after the snapshot. Their segments are recycled only after a
-//!    newer snapshot exists, so the copy is complete unless one has appeared; then it starts again.
+//! 1. It opens the newest snapshot, and the last archive segments that it counts. The handles survive
+//!    the removal of the files.
+//! 2. It copies the intact frames after the snapshot, which must reach the watermark. Their segments are
+//!    recycled only after a newer snapshot exists; then it starts again.
 //! 3. It verifies and copies the snapshot and its base.
 //! 4. It copies the archives. The entries that the snapshot counts were written before step 1 and
-//!    never change. A partial tail beyond them is truncated when the archive is opened. Each
-//!    archive's start is copied last, so it covers the segments that were pruned meanwhile. The caller
-//!    checks that it has not passed the snapshot.
+//!    never change. A partial tail beyond them is truncated when the archive is opened.
 //! 5. It writes a manifest with each file's checksum. A backup without one is incomplete.
 //!
 //! The watermark is never copied, and a restore marks its log, so that log is always `Lost`.
 
-use std::io::ErrorKind;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::archive::ArchiveNames;
+use crate::archive::{ArchiveNames, PinnedArchive};
 use crate::disk::{
-    copy_prefix, discard_files, open_if_present, open_required, read_required, replace_file,
+    choose_discard_prefix, copy_file, discard_files, open_required, read_required, replace_file,
     visit_contents,
 };
 use crate::format::{MANIFEST_MAGIC, compute_checksum, decode_envelope, encode_envelope};
 use crate::log::{
     FILE_PREFIXES, FrameReader, HEADER_NAME, RESTORED_MARKER_NAME, get_segment_name, open_start,
+    read_header,
 };
 use crate::{CommitPosition, Disk, File, LogDisks, OpenMode, Result, SnapshotReader, StorageError};
 
@@ -64,35 +63,38 @@ impl Manifest {
     }
 }
 
-/// Copies the log and the snapshot in `data`, and each archive in `archives` (its disk and its
-/// name), into the empty directory `destination`. The image contains every commit that was
-/// complete when the call began. The owner of the files may be running.
+/// Returns the number of entries of each archive that a snapshot counts, given its position and first chunk.
+pub type EntryCounter = fn(CommitPosition, &[u8]) -> Result<Vec<u64>>;
+
+/// The files that [`create_backup`] copies. Their owner may be running.
+pub struct BackupSource<'a> {
+    /// Holds the log and the snapshot.
+    pub data: &'a Arc<dyn Disk>,
+    /// The commits that the log is known to have. Otherwise a damaged frame would pass for its end.
+    pub commit_count: Option<u64>,
+    /// The disk and the name of each archive.
+    pub archives: Vec<(&'a Arc<dyn Disk>, &'a str)>,
+    pub count_entries: EntryCounter,
+}
+
+/// Copies `source` into the empty directory `destination`. The image contains every commit that was
+/// complete when the call began.
 ///
-/// `verify_archives` checks the copies before the backup counts as complete. Only the caller can read the
-/// snapshot's entry counts.
+/// `verify_archives` checks the copies before the backup counts as complete.
 pub fn create_backup(
-    data: &Arc<dyn Disk>,
-    archives: &[(&dyn Disk, &str)],
+    source: &BackupSource,
     destination: &dyn Disk,
     verify_archives: impl FnOnce() -> Result<()>,
 ) -> Result<BackupSummary> {
     if let Some(name) = destination.list_files()?.pop() {
         return Err(StorageError::AlreadyExists(name));
     }
-    let (snapshot, end) = copy_log(data, destination)?;
-    copy_file(&*open_required(&**data, HEADER_NAME, OpenMode::Read)?, destination, HEADER_NAME)?;
+    let (snapshot, archives, end) = copy_log(source, destination)?;
+    replace_file(destination, HEADER_NAME, &read_header(&**source.data)?)?;
     if let Some(snapshot) = snapshot {
         snapshot.visit_files(|file, name| copy_file(file, destination, name))?;
     }
-    for &(disk, archive_name) in archives {
-        let ArchiveNames { prefix, head, .. } = ArchiveNames::new(archive_name);
-        for name in disk.list_files()?.iter().filter(|&n| n.starts_with(&prefix) && *n != head) {
-            if let Some(file) = open_if_present(disk, name, OpenMode::Read)? {
-                copy_file(&*file, destination, name)?;
-            }
-        }
-        copy_file(&*open_required(disk, &head, OpenMode::Read)?, destination, &head)?;
-    }
+    archives.into_iter().try_for_each(|archive| archive.copy_files(destination))?;
     destination.sync_directory()?;
     verify_archives()?;
     let names = destination.list_files()?;
@@ -120,15 +122,22 @@ pub fn restore_backup(
         }
         Ok(disk.sync_directory()?)
     };
-    // The log header is restored last, so an interrupted restore leaves no partial log in use.
-    discard_files(&*disks.data, &FILE_PREFIXES)?;
-    for &(disk, archive_name) in archives {
-        let prefix = ArchiveNames::new(archive_name).prefix;
-        discard_files(disk, &[&prefix])?;
-        restore_files(disk, &[&prefix])?;
+    let archive_disks = archives.iter().map(|(disk, _)| *disk);
+    let new_prefix =
+        choose_discard_prefix(&Vec::from_iter(archive_disks.chain([&*disks.data])), &[""])?;
+    // The marker exists exactly while no original file has its name, which an operator needs to know
+    // to undo an interrupted restore.
+    discard_files(&*disks.data, &[HEADER_NAME], &new_prefix)?;
+    discard_files(&*disks.data, &FILE_PREFIXES, &new_prefix)?;
+    for &(disk, name) in archives {
+        discard_files(disk, &[&ArchiveNames::new(name).prefix], &new_prefix)?;
+    }
+    replace_file(&*disks.data, RESTORED_MARKER_NAME, &[])?;
+    for &(disk, name) in archives {
+        restore_files(disk, &[&ArchiveNames::new(name).prefix])?;
     }
     restore_files(&*disks.data, &FILE_PREFIXES)?;
-    replace_file(&*disks.data, RESTORED_MARKER_NAME, &[])?;
+    // The log header is restored last, so an interrupted restore leaves no partial log in use.
     replace_file(&*disks.data, HEADER_NAME, &read_required(backup, HEADER_NAME)?)?;
     Ok(manifest.get_summary())
 }
@@ -149,54 +158,71 @@ fn verify_backup(backup: &dyn Disk) -> Result<Manifest> {
     Ok(manifest)
 }
 
-/// Returns the newest snapshot, and the end of the frames after it that are now in `destination`.
+/// Returns the newest snapshot, its archives, and the end of the frames after it that are now in
+/// `destination`.
 fn copy_log(
-    data: &Arc<dyn Disk>,
+    source: &BackupSource,
     destination: &dyn Disk,
-) -> Result<(Option<SnapshotReader>, CommitPosition)> {
+) -> Result<(Option<SnapshotReader>, Vec<PinnedArchive>, CommitPosition)> {
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let attempt = open_start(data).and_then(|(snapshot, start)| {
-            let end = copy_frames(data, start, destination)?;
-            Ok((open_start(data)?.1 == start).then_some((snapshot, end)))
+        let (mut snapshot, start) = open_start(source.data)?;
+        let mut segments = Vec::new();
+        let attempt = pin_archives(source, snapshot.as_mut()).and_then(|archives| {
+            Ok((archives, copy_frames(source, start, destination, &mut segments)?))
         });
-        match attempt {
-            Ok(Some(result)) => return Ok(result),
-            Ok(None) => {}
-            // The snapshot was removed between the listing and the opening.
-            Err(StorageError::Io(error)) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => return Err(error),
+        let is_complete = attempt.is_ok() && source.commit_count.is_some();
+        let is_conclusive = is_complete || open_start(source.data)?.1 == start;
+        if !is_conclusive || attempt.is_err() {
+            destination.list_files()?.iter().try_for_each(|name| destination.remove_file(name))?;
         }
-        destination.list_files()?.iter().try_for_each(|name| destination.remove_file(name))?;
+        if is_conclusive {
+            let (archives, end) = attempt?;
+            // A sync between two segments would give the log's writer time to recycle the second.
+            segments.iter().try_for_each(|segment| segment.sync())?;
+            return Ok((snapshot, archives, end));
+        }
     }
     Err(StorageError::BackupSuperseded { attempt_count: MAX_ATTEMPT_COUNT })
 }
 
-fn copy_frames(
-    data: &Arc<dyn Disk>,
-    start: CommitPosition,
-    destination: &dyn Disk,
-) -> Result<CommitPosition> {
-    let mut frames = FrameReader::open(data.clone(), start)?;
-    let mut end = start;
-    let mut segment: Option<Box<dyn File>> = None;
-    while let Some(frame) = frames.read_frame()? {
-        if let Some(complete) = segment.take_if(|_| frame.end.segment != end.segment) {
-            complete.sync()?;
+fn pin_archives(
+    source: &BackupSource,
+    snapshot: Option<&mut SnapshotReader>,
+) -> Result<Vec<PinnedArchive>> {
+    let counts = match snapshot {
+        Some(snapshot) => {
+            (source.count_entries)(snapshot.get_position(), snapshot.read_first_chunk()?)?
         }
-        end = frame.end;
-        let file = match &mut segment {
-            Some(file) => file,
-            None => segment
-                .insert(destination.open_file(&get_segment_name(end.segment), OpenMode::Create)?),
-        };
-        file.write_all_at(frame.bytes, frame.offset)?;
-    }
-    segment.map(|last| last.sync()).transpose()?;
-    Ok(end)
+        None => vec![0; source.archives.len()],
+    };
+    let archives = source.archives.iter().zip(counts);
+    archives.map(|((disk, name), count)| PinnedArchive::open(disk, name, count)).collect()
 }
 
-fn copy_file(source: &dyn File, destination: &dyn Disk, name: &str) -> Result<()> {
-    Ok(copy_prefix(source, source.get_length()?, destination, name)?)
+/// Adds each file that it creates to `segments`, unsynced.
+fn copy_frames(
+    source: &BackupSource,
+    start: CommitPosition,
+    destination: &dyn Disk,
+    segments: &mut Vec<Box<dyn File>>,
+) -> Result<CommitPosition> {
+    let mut frames = FrameReader::open(source.data.clone(), start)?;
+    let mut end = start;
+    while let Some(frame) = frames.read_frame()? {
+        if segments.is_empty() || frame.end.segment != end.segment {
+            segments.push(
+                destination.open_file(&get_segment_name(frame.end.segment), OpenMode::Create)?,
+            );
+        }
+        end = frame.end;
+        segments[segments.len() - 1].write_all_at(frame.bytes, frame.offset)?;
+    }
+    match (source.commit_count, end.get_commit_count()) {
+        (Some(expected_count), actual_count) if actual_count < expected_count => {
+            Err(StorageError::LogTooShort { expected_count, actual_count })
+        }
+        _ => Ok(end),
+    }
 }
 
 fn compute_digest(disk: &dyn Disk, name: &str) -> Result<FileDigest> {

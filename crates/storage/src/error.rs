@@ -27,6 +27,11 @@ pub enum StorageError {
     /// An intact file has a format version that this release cannot read.
     #[error("file {file} has format version {actual}, expected {expected}")]
     UnsupportedVersion { file: String, expected: u32, actual: u32 },
+    /// A log lacks commits that are known to have been durable.
+    #[error(
+        "the log is damaged or outdated: it has {actual_count} intact commits, expected at least {expected_count}"
+    )]
+    LogTooShort { expected_count: u64, actual_count: u64 },
     /// An archive lacks entries that a snapshot recorded as durable.
     #[error("archive {name} has {actual_count} entries, expected at least {expected_count}")]
     ArchiveTooShort { name: String, expected_count: u64, actual_count: u64 },
@@ -60,6 +65,7 @@ impl StorageError {
             self,
             Self::Missing(_)
                 | Self::Corrupt { .. }
+                | Self::LogTooShort { .. }
                 | Self::ArchiveTooShort { .. }
                 | Self::ArchiveTooNew { .. }
         )

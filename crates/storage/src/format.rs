@@ -11,6 +11,12 @@ use crate::{Result, StorageError};
 /// the largest group commit. It limits the allocation that a corrupt length field can cause.
 pub const MAX_PAYLOAD_SIZE: usize = 512 << 20;
 
+/// The search for a flipped bit hashes the bytes once for each bit: about 2 s for a full batch of
+/// 80 KB, and a minute at this size.
+const MAX_SEARCHED_BYTES: usize = 512 << 10;
+/// One sector.
+const MAX_HEADER_SIZE: usize = 512;
+
 pub(crate) const LOG_HEADER_MAGIC: Magic = *b"QPLH";
 pub(crate) const WATERMARK_MAGIC: Magic = *b"QPWM";
 pub(crate) const MANIFEST_MAGIC: Magic = *b"QPBK";
@@ -73,6 +79,34 @@ pub fn decode_envelope<T: BorshDeserialize>(magic: Magic, file: &str, bytes: &[u
         return Err(StorageError::UnsupportedVersion { file, expected, actual: version });
     }
     borsh::from_slice(body).map_err(|_| new_corrupt())
+}
+
+/// Flips the one bit of `bytes` after which `is_intact` holds, and returns the index of its byte.
+/// With a 64-bit checksum, the chance of a false match is below 2^-42.
+pub(crate) fn correct_flipped_bit(
+    bytes: &mut [u8],
+    mut is_intact: impl FnMut(&[u8]) -> bool,
+) -> Option<usize> {
+    let bit_count = if bytes.len() <= MAX_SEARCHED_BYTES { 8 * bytes.len() } else { 0 };
+    for bit in 0..bit_count {
+        let (index, mask) = (bit / 8, 1 << (bit % 8));
+        bytes[index] ^= mask;
+        if is_intact(bytes) {
+            return Some(index);
+        }
+        bytes[index] ^= mask;
+    }
+    None
+}
+
+/// Applies `decode` to the envelope at the start of `bytes`, and tolerates one flipped bit.
+pub(crate) fn decode_header<T>(bytes: &[u8], decode: impl Fn(&[u8]) -> Result<T>) -> Result<T> {
+    let mut header = bytes[..bytes.len().min(MAX_HEADER_SIZE)].to_vec();
+    let is_intact = |bytes: &[u8]| !decode(bytes).is_err_and(|error| error.is_data_loss());
+    if !is_intact(&header) {
+        correct_flipped_bit(&mut header, is_intact);
+    }
+    decode(&header)
 }
 
 /// Returns the file name `prefix` + `number`, padded so that names sort numerically.

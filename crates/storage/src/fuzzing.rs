@@ -51,7 +51,13 @@ fn write_files(disks: &LogDisks, backup: &dyn Disk) -> Result<()> {
         archive.append([0; 32], [0; 32], payload)?;
     }
     archive.flush()?;
-    create_backup(&disks.data, &[(&*disks.data, ARCHIVE_NAME)], backup, || Ok(())).map(drop)
+    let source = crate::BackupSource {
+        data: &disks.data,
+        commit_count: Some(PAYLOADS.len() as u64),
+        archives: vec![(&disks.data, ARCHIVE_NAME)],
+        count_entries: |position, _| Ok(vec![position.get_commit_count()]),
+    };
+    create_backup(&source, backup, || Ok(())).map(drop)
 }
 
 fn mutate_files(disks: [&MemoryDisk; 2], input: &[u8]) {

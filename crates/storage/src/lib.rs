@@ -42,7 +42,7 @@ mod retained;
 mod snapshot;
 
 pub use archive::{Archive, ArchiveEntry, ArchiveReader, ArchiveStart, EntryState, Segment};
-pub use backup::{BackupSummary, create_backup, restore_backup};
+pub use backup::{BackupSource, BackupSummary, EntryCounter, create_backup, restore_backup};
 pub use disk::{
     BLOCK_SIZE, Disk, File, FileLock, OpenMode, OsDisk, OverlayDisk, read_file, remove_if_present,
     replace_file,
@@ -52,8 +52,9 @@ pub use disk::{DiskImage, MemoryDisk, MemoryMachine};
 pub use error::{Result, StorageError};
 pub use format::{MAX_PAYLOAD_SIZE, Magic, decode_envelope, encode_envelope};
 pub use log::{
-    CommitPosition, Durable, Inspection, Integrity, Log, LogConfig, LogDisks, LossReason,
-    RESTORED_MARKER_NAME, Replay, SegmentAllocator, Uncommitted, WATERMARK_NAME, get_frame_size,
+    CommitPosition, Durable, Inspection, Integrity, Log, LogConfig, LogDisks, LogScan, LogScrubber,
+    LossReason, RESTORED_MARKER_NAME, Replay, SegmentAllocator, Uncommitted, WATERMARK_NAME,
+    get_frame_size, repair_log,
 };
 pub use retained::RetainedFiles;
 pub use snapshot::{SnapshotReader, SnapshotWriter, repair_snapshot};

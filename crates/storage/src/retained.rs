@@ -8,7 +8,9 @@
 use std::io;
 use std::sync::Arc;
 
-use crate::disk::{discard_files, read_file, refuse_write, replace_file};
+use crate::disk::{
+    choose_discard_prefix, discard_files, open_if_present, read_file, refuse_write, replace_file,
+};
 use crate::format::{Magic, encode_envelope};
 use crate::log::FILE_PREFIXES;
 use crate::{CommitPosition, Disk, File, OpenMode};
@@ -36,25 +38,28 @@ impl RetainedFiles {
     }
 
     /// Returns a read-only directory with the files that were retained for `watermark`, if any.
-    pub fn open_view(&self, watermark: CommitPosition) -> io::Result<Option<Arc<dyn Disk>>> {
+    pub fn open_view(
+        &self,
+        watermark: Option<CommitPosition>,
+    ) -> io::Result<Option<Arc<dyn Disk>>> {
         let marker = read_file(&*self.disk, self.marker_name)?;
-        let is_retained = marker == Some(encode_envelope(MAGIC, &watermark));
+        let is_retained = marker == Some(encode_marker(watermark));
         Ok(is_retained.then(|| Arc::new(RetainedView(self.disk.clone())) as Arc<dyn Disk>))
     }
 
     /// Durably retains the present files for `watermark`, instead of any earlier ones.
-    pub fn link_files(&self, watermark: CommitPosition) -> io::Result<()> {
+    pub fn link_files(&self, watermark: Option<CommitPosition>) -> io::Result<()> {
         self.remove_links()?;
         for name in self.list_names("")? {
             self.disk.link_file(&name, &get_link_name(&name))?;
         }
         self.disk.sync_directory()?;
-        replace_file(&*self.disk, self.marker_name, &encode_envelope(MAGIC, &watermark))
+        replace_file(&*self.disk, self.marker_name, &encode_marker(watermark))
     }
 
     /// Renames the present files to `discarded.N.*`, and gives the retained ones their names back.
     pub fn reinstate_files(&self) -> io::Result<()> {
-        discard_files(&*self.disk, self.prefixes)?;
+        discard_unretained_files(&*self.disk, self.prefixes)?;
         for name in self.list_names(LINK_PREFIX)? {
             self.disk.link_file(&get_link_name(&name), &name)?;
         }
@@ -62,11 +67,20 @@ impl RetainedFiles {
         self.remove_links()
     }
 
-    /// Removes the marker and the links, if there are any.
+    /// Removes the marker and the links, if there are any. A file that has no other name becomes
+    /// `discarded.N.*`, because it may hold the only copy of some entries.
     pub fn remove_links(&self) -> io::Result<()> {
-        crate::remove_if_present(&*self.disk, self.marker_name)?;
-        let names = self.list_names(LINK_PREFIX)?;
-        names.iter().try_for_each(|name| self.disk.remove_file(&get_link_name(name)))
+        let disk = &*self.disk;
+        crate::remove_if_present(disk, self.marker_name)?;
+        let new_prefix = choose_discard_prefix(&[disk], self.prefixes)?;
+        for name in self.list_names(LINK_PREFIX)? {
+            let link_name = get_link_name(&name);
+            match has_other_name(disk, &link_name)? {
+                true => disk.remove_file(&link_name)?,
+                false => disk.rename_file(&link_name, &format!("{new_prefix}{name}"))?,
+            }
+        }
+        Ok(())
     }
 
     /// Returns each name with one of `prefixes` for which the file `outer_prefix` + name exists.
@@ -75,6 +89,29 @@ impl RetainedFiles {
         names.retain(|name| self.prefixes.iter().any(|prefix| name.starts_with(prefix)));
         Ok(names)
     }
+}
+
+fn encode_marker(watermark: Option<CommitPosition>) -> Vec<u8> {
+    watermark
+        .map_or_else(|| encode_envelope(MAGIC, &()), |position| encode_envelope(MAGIC, &position))
+}
+
+/// [`discard_files`], except that a retained file keeps only that name, so that deleting it frees its space.
+pub(crate) fn discard_unretained_files(disk: &dyn Disk, prefixes: &[&str]) -> io::Result<()> {
+    for name in list_stripped_names(disk, LINK_PREFIX)? {
+        if prefixes.iter().any(|prefix| name.starts_with(prefix))
+            && has_other_name(disk, &name)?
+            && has_other_name(disk, &get_link_name(&name))?
+        {
+            disk.remove_file(&name)?;
+        }
+    }
+    discard_files(disk, prefixes, &choose_discard_prefix(&[disk], prefixes)?)
+}
+
+fn has_other_name(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    let Some(file) = open_if_present(disk, name, OpenMode::Read)? else { return Ok(false) };
+    Ok(file.get_link_count()? > 1)
 }
 
 fn get_link_name(name: &str) -> String {

@@ -169,7 +169,13 @@ fn open_newest_file(disk: &dyn Disk) -> Result<Option<(ChunkFileReader, CommitPo
         return Ok(None);
     };
     let name = get_snapshot_name(count);
-    let file = disk.open_file(&name, OpenMode::Read)?;
+    let file = match disk.open_file(&name, OpenMode::Read) {
+        // A newer snapshot has replaced it since the listing.
+        Err(_) if !list_numbered_files(disk, SNAPSHOT_PREFIX)?.contains(&count) => {
+            return open_newest_file(disk);
+        }
+        result => result?,
+    };
     let (reader, position) = ChunkFileReader::open::<CommitPosition>(name, file, MAGIC)?;
     if position.get_commit_count() != count {
         return Err(StorageError::new_corrupt(&reader.name, 0));
@@ -244,6 +250,11 @@ impl SnapshotReader {
             }
         }
         Ok(Some(&self.get_current_file().chunk))
+    }
+
+    /// The first call of [`Self::read_chunk`], after which [`Self::visit_files`] still visits every file.
+    pub(crate) fn read_first_chunk(&mut self) -> Result<&[u8]> {
+        Ok(if self.file.read_chunk()? { &self.file.chunk } else { &[] })
     }
 
     /// Verifies each file of the snapshot, and then passes it to `visit` with its name.

@@ -5,8 +5,9 @@ use std::{io, sync::Arc};
 use quorumpay_ledger::{ChangeLog, LedgerLoader, LoadError};
 use quorumpay_protocol::ChainHash;
 use quorumpay_storage::{
-    Archive, BackupSummary, CommitPosition, Disk, EntryState, Inspection, Integrity, Log, LogDisks,
-    OverlayDisk, RetainedFiles, SnapshotReader, StorageError, repair_snapshot,
+    Archive, BackupSource, BackupSummary, CommitPosition, Disk, EntryState, Inspection, Integrity,
+    Log, LogDisks, OverlayDisk, RetainedFiles, SnapshotReader, StorageError, repair_log,
+    repair_snapshot,
 };
 
 pub(crate) const RECORD_ARCHIVE: &str = "records";
@@ -38,17 +39,25 @@ impl Disks {
     }
 
     /// Copies the files of a validator, which may be running, into the empty directory `destination`.
-    pub(crate) fn create_backup(
-        &self,
-        destination: Arc<dyn Disk>,
-    ) -> anyhow::Result<BackupSummary> {
+    pub fn create_backup(&self, destination: Arc<dyn Disk>) -> anyhow::Result<BackupSummary> {
         let [data, archive, watermark] = [(); 3].map(|()| destination.clone());
         let copy = Self { data, archive, watermark };
         let verify_copy = || {
             copy.scrub_archives(u64::MAX)?;
             copy.check_snapshot_archives(Log::inspect(&copy.get_log_disks())?.first_chunk)
         };
-        quorumpay_storage::create_backup(&self.data, &self.get_archives(), &*destination, || {
+        // During a recovery, the watermark names another log.
+        let (is_recovering, watermark) = (self.has_retained_archives()?, self.read_watermark()?);
+        let source = BackupSource {
+            data: &self.data,
+            commit_count: watermark.filter(|_| !is_recovering).map(|end| end.get_commit_count()),
+            archives: self.get_archives().map(|(_, name)| (&self.archive, name)).into(),
+            count_entries: |_, first_chunk| {
+                let log = LedgerLoader::read_snapshot_log(first_chunk).map_err(io::Error::other)?;
+                Ok(list_archive_ends(&log).map(|(_, length, _)| length).into())
+            },
+        };
+        quorumpay_storage::create_backup(&source, &*destination, || {
             let Err(error) = verify_copy() else { return Ok(()) };
             destination.list_files()?.iter().try_for_each(|name| destination.remove_file(name))?;
             let advice = "repeat the backup once the validator has repaired or pruned that";
@@ -64,7 +73,8 @@ impl Disks {
             return self.check_files().map(|()| Vec::new());
         };
         let [log, archives] = self.get_retained_files();
-        let (data, archive) = (log.open_view(watermark)?, archives.open_view(watermark)?);
+        let (data, archive) =
+            (log.open_view(Some(watermark))?, archives.open_view(Some(watermark))?);
         let mut candidates = Vec::new();
         if let Some((data, archive)) = data.clone().zip(archive.clone()) {
             let directories = vec![Directory::Data, Directory::Archive];
@@ -90,8 +100,9 @@ impl Disks {
         // After a failed repair, as in an absent directory, `error` describes the cause.
         let try_repair = |disks: &Self| {
             let is_snapshot_repaired = repair_snapshot(&*disks.data).unwrap_or(false);
+            let is_log_repaired = repair_log(&disks.get_log_disks()).unwrap_or(false);
             // A start verifies only the last entry of each archive.
-            disks.scrub_archives(1).unwrap_or(false) || is_snapshot_repaired
+            disks.scrub_archives(1).unwrap_or(false) || is_snapshot_repaired || is_log_repaired
         };
         let create_overlay = |disk: &Arc<dyn Disk>| Arc::new(OverlayDisk::new(disk.clone()));
         let (data, archive) = (create_overlay(&self.data), create_overlay(&self.archive));
@@ -147,12 +158,15 @@ impl Disks {
         Ok(())
     }
 
-    /// Keeps what the watermark's log needs if the loss in `directory` proves to be a wrong path.
+    /// Keeps what the watermark's log needs if the loss in `directory` proves to be a wrong path, and
+    /// in any case the archive entries that the log may have lost.
     pub(crate) fn retain_files(&self, directory: Directory) -> Result<(), StorageError> {
         self.sync_directories()?;
-        let Some(watermark) = self.read_watermark()? else { return Ok(()) };
-        // The markers would no longer match a watermark that a power loss has reverted.
-        Log::sync_watermark(&*self.watermark)?;
+        let watermark = self.read_watermark()?;
+        if watermark.is_some() {
+            // The markers would no longer match a watermark that a power loss has reverted.
+            Log::sync_watermark(&*self.watermark)?;
+        }
         let [log, archives] = self.get_retained_files();
         if directory == Directory::Archive {
             log.link_files(watermark)?;
@@ -165,7 +179,7 @@ impl Disks {
     }
 
     pub(crate) fn has_retained_archives(&self) -> Result<bool, StorageError> {
-        let Some(watermark) = self.read_watermark()? else { return Ok(false) };
+        let watermark = self.read_watermark()?;
         let [_, archives] = self.get_retained_files();
         Ok(archives.open_view(watermark)?.is_some())
     }
@@ -195,12 +209,18 @@ impl Disks {
 
     /// An error names [`Directory::Archive`] only if the log is intact.
     fn check_files(&self) -> Result<(), OpenError> {
-        let Inspection { integrity, first_chunk } = Log::inspect(&self.get_log_disks())?;
+        let (Inspection { integrity, first_chunk }, logged_table) =
+            Log::inspect_payloads(&self.get_log_disks(), |table, payload| {
+                *table = LedgerLoader::find_checkpoint_table(payload).or(*table);
+            })?;
         let watermark = Log::read_watermark(&*self.watermark)
             .map_err(|error| OpenError::from_storage(Directory::Watermark, error))?;
         if let Integrity::Lost(reason) = integrity {
             let reason = reason.to_string();
             return Err(OpenError::Incomplete { directory: Directory::Data, reason });
+        }
+        if let Some(table) = logged_table {
+            LedgerLoader::check_installation(first_chunk.as_deref(), &table)?;
         }
         // The first start creates the archives, before its first commit.
         if watermark.get_commit_count() > 0 {

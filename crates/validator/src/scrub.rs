@@ -3,19 +3,24 @@
 //! | data | local repair | otherwise |
 //! | --- | --- | --- |
 //! | snapshot | one block of each file | a new snapshot |
+//! | header of the log or of an archive | from memory | |
+//! | log frame | none | a new snapshot |
 //! | record | one bit | another validator's copy |
 //! | archived lock | one bit | none |
 //! | checkpoint chunk | none | another validator's copy |
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use metrics::{counter, gauge};
 use quorumpay_protocol::{ArchivePosition, RecordId, limits::MAX_LIST_LENGTH, repair::Damage};
 use quorumpay_storage::{
-    ArchiveReader, Disk, EntryState, SnapshotReader, StorageError, repair_snapshot,
+    ArchiveReader, Disk, EntryState, LogScrubber, SnapshotReader, StorageError, repair_snapshot,
 };
 
-use crate::machine::Archives;
+use crate::{machine::Archives, store::StoreStatus};
 
 /// A pass checks for failed reads after this many entries: about a second of full batches.
 const CHECK_INTERVAL_ENTRIES: u64 = 256;
@@ -39,18 +44,27 @@ enum ArchiveKind {
 
 pub struct Scrubber {
     data: Arc<dyn Disk>,
+    log: LogScrubber,
+    store_status: Arc<StoreStatus>,
     archives: Archives,
     damaged_locks: BTreeSet<u64>,
 }
 
 impl Scrubber {
-    pub(crate) fn new(data: Arc<dyn Disk>, archives: Archives) -> Self {
-        Self { data, archives, damaged_locks: BTreeSet::new() }
+    pub(crate) fn new(
+        data: Arc<dyn Disk>,
+        store_status: Arc<StoreStatus>,
+        archives: Archives,
+    ) -> Result<Self, StorageError> {
+        let log = LogScrubber::open(data.clone())?;
+        Ok(Self { data, log, store_status, archives, damaged_locks: BTreeSet::new() })
     }
 
     /// Verifies everything once: first what a restart needs, then the history from new to old.
     pub fn run_pass(&mut self, host: &mut impl ScrubHost) -> Result<(), Stopped> {
+        self.scrub_headers();
         self.scrub_snapshot(host)?;
+        self.scrub_log(host)?;
         self.scrub_archive(ArchiveKind::Locks, host)?;
         self.scrub_checkpoints(host)?;
         self.scrub_archive(ArchiveKind::Records, host)
@@ -68,6 +82,41 @@ impl Scrubber {
         }
         let count = self.archives.list_damage().len() + self.damaged_locks.len();
         gauge!("quorumpay_validator_damaged_items").set(count as f64);
+        Ok(())
+    }
+
+    fn scrub_headers(&self) {
+        for (owner, result) in [
+            ("log", self.log.scrub_header()),
+            ("record archive", self.archives.records.scrub_header()),
+            ("lock archive", self.archives.locks.scrub_header()),
+        ] {
+            match result {
+                Ok(false) => continue,
+                Ok(true) => tracing::warn!(owner, "rewrote a damaged header; check the disk"),
+                Err(error) => {
+                    tracing::error!(owner, %error, "cannot repair a header; check the disk")
+                }
+            }
+            counter!("quorumpay_validator_repairs_total").increment(1);
+        }
+    }
+
+    fn scrub_log(&self, host: &mut impl ScrubHost) -> Result<(), Stopped> {
+        // The earlier steps have reported a damaged header or snapshot.
+        let Ok(mut scan) = self.log.start_scan(self.store_status.commit_count.load(SeqCst)) else {
+            return Ok(());
+        };
+        let error = loop {
+            match scan.verify_frame() {
+                Ok(None) => return Ok(()),
+                Ok(Some(byte_count)) => host.pace_read(byte_count)?,
+                Err(error) => break error,
+            }
+        };
+        tracing::error!(%error, "the log is damaged, and a snapshot will replace it; check the disk");
+        counter!("quorumpay_validator_repairs_total").increment(1);
+        host.request_snapshot();
         Ok(())
     }
 

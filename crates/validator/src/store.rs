@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     thread,
 };
@@ -56,6 +56,8 @@ pub struct LedgerStore {
 pub(crate) struct StoreStatus {
     /// Whether archive entries wait in memory for free space.
     pub has_unwritten_entries: AtomicBool,
+    /// The number of durable commits.
+    pub commit_count: AtomicU64,
 }
 
 /// What a durable commit releases.
@@ -135,7 +137,7 @@ impl LedgerStore {
                 .into(),
             damage: Arc::default(),
         };
-        let scrubber = Scrubber::new(disks.data.clone(), archives.clone());
+        let scrubber = Scrubber::new(disks.data.clone(), store.status.clone(), archives.clone())?;
         let maintenance = Maintenance::new(
             store.log.get_allocator(),
             &archives,
@@ -239,7 +241,9 @@ impl LedgerStore {
         locks: Archive,
     ) -> Self {
         let retention = Arc::new(retention);
-        Self { disks: disks.clone(), log, records, locks, retention, status: Arc::default() }
+        let commit_count = log.get_position().get_commit_count().into();
+        let status = Arc::new(StoreStatus { commit_count, ..StoreStatus::default() });
+        Self { disks: disks.clone(), log, records, locks, retention, status }
     }
 
     /// Syncs the log, appends to the archives, and releases the actions. An error is fatal.
@@ -251,6 +255,7 @@ impl LedgerStore {
         }
         self.log.set_incarnation(recorded_incarnation.map(|incarnation| incarnation.0));
         let durable = self.log.commit(&commit.changes.log, commit.actions)?;
+        self.status.commit_count.store(durable.get_position().get_commit_count(), SeqCst);
         if completes_recovery {
             self.disks.remove_retained_files()?;
         }

@@ -153,8 +153,8 @@ fn records_that_a_consumer_lacks_stay_until_the_disk_is_nearly_full() {
     assert!((3..=6).contains(&get_archive_start(&mut cluster, 0)));
 }
 
-/// Fills the archive disk of validator 0, which then has the default limit.
-fn fill_disk_with_history(snapshot_interval_bytes: u64) -> Cluster {
+/// Fills the archive disk of validator 0, and restarts it with `limit_bytes`.
+fn fill_disk_with_history(snapshot_interval_bytes: u64, limit_bytes: Option<u64>) -> Cluster {
     let mut cluster = start_cluster(4, ACCOUNT_COUNT);
     let settings = &mut cluster.nodes[0].settings;
     (settings.archive_limit_bytes, settings.snapshot_interval_bytes) =
@@ -164,7 +164,7 @@ fn fill_disk_with_history(snapshot_interval_bytes: u64) -> Cluster {
     // Only an explicit limit gives segments this small.
     add_records(&mut cluster, 0..4, 40);
     add_checkpoints(&mut cluster, 0..4, 2);
-    cluster.nodes[0].settings.archive_limit_bytes = None;
+    cluster.nodes[0].settings.archive_limit_bytes = limit_bytes;
     let disk = &cluster.nodes[0].archive;
     disk.set_capacity(Some(disk.get_used_bytes()));
     restart_validator(&mut cluster, 0);
@@ -185,7 +185,7 @@ fn prune_and_check_disk(cluster: &mut Cluster) -> (bool, bool) {
 
 #[test]
 fn by_default_a_full_disk_keeps_all_records_until_a_consumer_acknowledges_them() {
-    let mut cluster = fill_disk_with_history(1);
+    let mut cluster = fill_disk_with_history(1, None);
     assert_eq!(prune_and_check_disk(&mut cluster), (false, true));
     let consumer =
         cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
@@ -200,9 +200,7 @@ fn by_default_a_full_disk_keeps_all_records_until_a_consumer_acknowledges_them()
 fn explicit_limit_frees_a_disk_that_unacknowledged_records_have_filled() {
     for has_consumer in [false, true] {
         // Pruning also needs a snapshot, and none is due.
-        let mut cluster = fill_disk_with_history(1 << 30);
-        cluster.nodes[0].settings.archive_limit_bytes = Some(10_000);
-        restart_validator(&mut cluster, 0);
+        let mut cluster = fill_disk_with_history(1 << 30, Some(10_000));
         if has_consumer {
             cluster.nodes[0].get_components().maintenance.get_retention().add_consumer("export");
         }

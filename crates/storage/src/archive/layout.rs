@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::index::{ArchiveNames, MAGIC, RECORD_SIZE, get_record_offset};
 use crate::disk::{list_numbered_files, open_required, replace_or_overwrite_file};
-use crate::format::{Magic, decode_envelope, encode_envelope};
+use crate::format::{Magic, decode_envelope, decode_header, encode_envelope};
 use crate::{Disk, OpenMode, Result, StorageError};
 
 const START_MAGIC: Magic = *b"QPAS";
@@ -27,18 +27,26 @@ pub struct ArchiveStart {
 }
 
 impl ArchiveStart {
-    fn read(disk: &dyn Disk, names: &ArchiveNames) -> Result<Self> {
+    pub(super) fn read(disk: &dyn Disk, names: &ArchiveNames) -> Result<Self> {
         let file = open_required(disk, &names.head, OpenMode::Read)?;
         let mut header = vec![0; file.get_length()?.min(RECORD_SIZE as u64) as usize];
         file.read_exact_at(&mut header, 0)?;
-        match header.starts_with(&START_MAGIC) {
-            true => decode_envelope(START_MAGIC, &names.head, &header),
-            false => decode_envelope(MAGIC, &names.head, &header).map(|()| Self::default()),
+        decode_header(&header, |header| match header.starts_with(&START_MAGIC) {
+            true => decode_envelope(START_MAGIC, &names.head, header),
+            false => decode_envelope(MAGIC, &names.head, header).map(|()| Self::default()),
+        })
+    }
+
+    /// Returns the header of an archive with this start.
+    pub(super) fn encode(&self) -> Vec<u8> {
+        match self.number {
+            0 => encode_envelope(MAGIC, &()),
+            _ => encode_envelope(START_MAGIC, self),
         }
     }
 
     pub(super) fn write(&self, disk: &dyn Disk, names: &ArchiveNames) -> Result<()> {
-        replace_or_overwrite_file(disk, &names.head, &encode_envelope(START_MAGIC, self))
+        replace_or_overwrite_file(disk, &names.head, &self.encode())
     }
 }
 

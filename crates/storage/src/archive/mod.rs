@@ -4,6 +4,7 @@
 //! records how many entries were durable, [`Archive::open`] truncates to that count, and the
 //! caller's log replay appends the rest again.
 
+mod copy;
 mod index;
 mod layout;
 mod reader;
@@ -13,6 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+pub(crate) use copy::PinnedArchive;
 pub(crate) use index::ArchiveNames;
 use index::{DataLocation, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
 use layout::Layout;
@@ -21,8 +23,9 @@ pub use reader::{ArchiveEntry, ArchiveReader};
 use reader::{ArchiveState, SegmentFiles};
 pub use repair::EntryState;
 
-use crate::disk::{copy_prefix, discard_files, open_required, visit_contents};
+use crate::disk::{copy_prefix, open_required, visit_contents};
 use crate::format::{check_payload_size, compute_checksum, encode_envelope};
+use crate::retained::discard_unretained_files;
 use crate::{Disk, OpenMode, Result};
 
 /// A year at 10 MB/s is 73,000 files, and a file is far below any file system's size limit.
@@ -94,7 +97,9 @@ impl Archive {
     ) -> Result<Option<[u8; 32]>> {
         match durable_count {
             0 => open_required(&*disk, &ArchiveNames::new(name).head, OpenMode::Read).map(|_| None),
-            _ => open_verified(disk, name, durable_count).map(|(_, last)| Some(last.chain)),
+            _ => repeat_while_pruning(&*disk, name, || {
+                open_verified(disk.clone(), name, durable_count).map(|(_, last)| Some(last.chain))
+            }),
         }
     }
 
@@ -142,7 +147,7 @@ impl Archive {
 
     /// Renames the files of the archive `name` to `discarded.N.*`, and starts an empty one.
     pub fn reset(disk: Arc<dyn Disk>, name: &str) -> Result<Self> {
-        discard_files(&*disk, &[&ArchiveNames::new(name).prefix])?;
+        discard_unretained_files(&*disk, &[&ArchiveNames::new(name).prefix])?;
         Self::open(disk, name, 0)
     }
 
@@ -218,6 +223,17 @@ impl Archive {
         }
         shared.length.store(self.length, SeqCst);
         Ok(())
+    }
+}
+
+/// Calls `read` until it succeeds, or fails without any pruning of the archive `name` meanwhile.
+fn repeat_while_pruning<T>(disk: &dyn Disk, name: &str, read: impl Fn() -> Result<T>) -> Result<T> {
+    let names = ArchiveNames::new(name);
+    loop {
+        let (start, result) = (ArchiveStart::read(disk, &names)?, read());
+        if result.is_ok() || ArchiveStart::read(disk, &names)? == start {
+            return result;
+        }
     }
 }
 

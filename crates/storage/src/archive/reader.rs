@@ -78,6 +78,8 @@ pub(super) struct ArchiveState {
     pub(super) unsynced_bytes: AtomicU64,
     /// The first entry of the last read that has failed.
     pub(super) failed_read: Mutex<Option<u64>>,
+    /// Held while the header may differ from the start in `layout`.
+    pub(super) header_lock: Mutex<()>,
     index_cache: FileCache,
     data_cache: FileCache,
     /// The number of data files whose names are durable, or `None` after a failed sync.
@@ -123,6 +125,7 @@ impl ArchiveReader {
             written_files: Mutex::default(),
             unsynced_bytes: 0.into(),
             failed_read: Mutex::default(),
+            header_lock: Mutex::default(),
             index_cache: FileCache::default(),
             data_cache: FileCache::default(),
             synced_file_count: Mutex::new(Some(0)),
@@ -161,8 +164,9 @@ impl ArchiveReader {
         let Some(segment) = oldest.filter(is_prunable) else { return Ok(false) };
         let number = segment.entries.end;
         let start = ArchiveStart { number, chain: self.read_records(number - 1, 1)?[0].chain, tag };
-        start.write(&**disk, names)?;
         {
+            let _header_guard = self.0.header_lock.lock();
+            start.write(&**disk, names)?;
             let mut layout = layout.lock();
             layout.start = start;
             layout.segments.pop_front();

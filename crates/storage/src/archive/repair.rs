@@ -7,12 +7,8 @@ use super::layout::Layout;
 use super::{Archive, ArchiveEntry, ArchiveReader};
 use crate::disk::{open_if_present, open_required, try_read_at};
 use crate::error::ignore_data_loss;
-use crate::format::compute_checksum;
+use crate::format::{compute_checksum, correct_flipped_bit};
 use crate::{Disk, OpenMode, Result, StorageError};
-
-/// The search for a flipped bit hashes the payload once for each bit: about 2 s for a full batch of
-/// 80 KB, and a minute at this size.
-const MAX_SEARCHED_BYTES: usize = 512 << 10;
 
 /// The result of [`ArchiveReader::scrub_entry`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +43,18 @@ impl ArchiveReader {
         self.0.failed_read.lock().take()
     }
 
+    /// Rewrites the archive's header if it is damaged, and returns whether it was.
+    pub fn scrub_header(&self) -> Result<bool> {
+        let _header_guard = self.0.header_lock.lock();
+        let (name, expected) = (&self.0.names.head, self.get_start().encode());
+        let file = open_required(&*self.0.disk, name, OpenMode::Read)?;
+        let mut actual = vec![0; expected.len()];
+        if try_read_at(&*file, &mut actual, 0)? && actual == expected {
+            return Ok(false);
+        }
+        self.write_durably(name, 0, &expected).map(|()| true)
+    }
+
     /// Verifies the flushed entry `number`, and corrects one flipped bit in its index record or payload.
     pub fn scrub_entry(&self, number: u64) -> Result<EntryState> {
         let records = ignore_data_loss(self.read_records(number, 1))?;
@@ -69,8 +77,7 @@ impl ArchiveReader {
                 }
                 let name = self.0.names.get_data_name(start.file_number);
                 let is_intact = |bytes: &[u8]| compute_checksum(0, bytes) == payload_checksum;
-                length <= MAX_SEARCHED_BYTES
-                    && self.correct_flipped_bit(&name, start.offset, length, is_intact)?
+                self.correct_flipped_bit(&name, start.offset, length, is_intact)?
             }
         };
         Ok(if is_corrected { EntryState::Corrected } else { EntryState::Damaged })
@@ -149,7 +156,6 @@ impl ArchiveReader {
     }
 
     /// Durably flips the one bit after which the `length` bytes at `offset` are intact, if there is one.
-    /// With a 64-bit checksum, the chance of a false match is below 2^-42.
     fn correct_flipped_bit(
         &self,
         name: &str,
@@ -164,15 +170,7 @@ impl ArchiveReader {
         if !try_read_at(&*file, &mut bytes, offset)? {
             return Ok(false);
         }
-        for bit in 0..8 * length {
-            let (index, mask) = (bit / 8, 1 << (bit % 8));
-            bytes[index] ^= mask;
-            if is_intact(&bytes) {
-                self.write_durably(name, offset + index as u64, &bytes[index..=index])?;
-                return Ok(true);
-            }
-            bytes[index] ^= mask;
-        }
-        Ok(false)
+        let Some(index) = correct_flipped_bit(&mut bytes, is_intact) else { return Ok(false) };
+        self.write_durably(name, offset + index as u64, &bytes[index..=index]).map(|()| true)
     }
 }

@@ -159,6 +159,11 @@ pub(crate) fn copy_prefix(
     })
 }
 
+/// [`copy_prefix`] for the whole of `source`.
+pub(crate) fn copy_file(source: &dyn File, destination: &dyn Disk, name: &str) -> Result<()> {
+    Ok(copy_prefix(source, source.get_length()?, destination, name)?)
+}
+
 pub(crate) fn open_if_present(
     disk: &dyn Disk,
     name: &str,
@@ -193,15 +198,24 @@ pub(crate) fn list_numbered_files(disk: &dyn Disk, prefix: &str) -> io::Result<B
     Ok(disk.list_files()?.iter().filter_map(|name| parse_numbered_name(prefix, name)).collect())
 }
 
-/// Durably renames each file that starts with one of `prefixes` to `discarded.N.` + its name, with
-/// the lowest N that overwrites nothing.
-pub(crate) fn discard_files(disk: &dyn Disk, prefixes: &[&str]) -> io::Result<()> {
-    let names = disk.list_files()?;
+/// Returns `discarded.N.` with the lowest N that none of `disks` uses for any of `prefixes`.
+pub(crate) fn choose_discard_prefix(disks: &[&dyn Disk], prefixes: &[&str]) -> io::Result<String> {
+    let names =
+        disks.iter().map(|disk| disk.list_files()).collect::<io::Result<Vec<_>>>()?.concat();
     let has_prefix = |prefix: &str| names.iter().any(|name| name.starts_with(prefix));
-    let new_prefix = (1..)
+    Ok((1..)
         .map(|generation| format!("discarded.{generation}."))
         .find(|unused| prefixes.iter().all(|prefix| !has_prefix(&format!("{unused}{prefix}"))))
-        .expect("a directory has finitely many files");
+        .expect("a directory has finitely many files"))
+}
+
+/// Durably puts `new_prefix` before the name of each file that starts with one of `prefixes`.
+pub(crate) fn discard_files(
+    disk: &dyn Disk,
+    prefixes: &[&str],
+    new_prefix: &str,
+) -> io::Result<()> {
+    let names = disk.list_files()?;
     for name in names.iter().filter(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))) {
         disk.rename_file(name, &format!("{new_prefix}{name}"))?;
     }

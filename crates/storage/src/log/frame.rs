@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::CommitPosition;
 use super::segments::get_segment_name;
 use crate::disk::{AlignedBuffer, open_if_present, try_read_at};
-use crate::format::{Magic, check_payload_size, compute_checksum};
+use crate::format::{Magic, check_payload_size, compute_checksum, correct_flipped_bit};
 use crate::{BLOCK_SIZE, Disk, File, MAX_PAYLOAD_SIZE, OpenMode, Result};
 
 const MAGIC: Magic = *b"QPLF";
@@ -28,6 +28,34 @@ struct FrameHeader {
     payload_length: u32,
     commit_count: u64,
     nonce: u64,
+}
+
+impl FrameHeader {
+    /// Returns `None` unless `bytes` are a header of the commit after `previous`.
+    fn decode(bytes: &[u8], previous: CommitPosition) -> Option<Self> {
+        borsh::from_slice(bytes).ok().filter(|header: &Self| {
+            header.magic == MAGIC && header.commit_count == previous.commit_count.wrapping_add(1)
+        })
+    }
+
+    /// Reads the frame with this header at `start` into `frame`. Returns false if its length is invalid.
+    fn read_frame(
+        &self,
+        file: &dyn File,
+        start: CommitPosition,
+        frame: &mut Vec<u8>,
+    ) -> Result<bool> {
+        if self.payload_length as usize > MAX_PAYLOAD_SIZE {
+            return Ok(false);
+        }
+        frame.resize(HEADER_SIZE + self.payload_length as usize, 0);
+        Ok(try_read_at(file, frame, start.offset)?)
+    }
+}
+
+fn is_frame_intact(frame: &[u8], previous: CommitPosition) -> bool {
+    let (checksum, rest) = frame.split_at(CHECKSUM_SIZE);
+    checksum == compute_checksum(previous.checksum, rest).to_le_bytes()
 }
 
 /// Returns the bytes that a commit with `payload_length` bytes takes in the log.
@@ -134,20 +162,59 @@ impl FrameReader {
         if !try_read_at(file, &mut header_bytes, start.offset)? {
             return Ok(None);
         }
-        let header: FrameHeader = borsh::from_slice(&header_bytes)?;
-        if header.magic != MAGIC || header.commit_count != start.commit_count.wrapping_add(1) {
-            return Ok(None);
-        }
-        if header.payload_length as usize <= MAX_PAYLOAD_SIZE {
-            self.buffer.resize(HEADER_SIZE + header.payload_length as usize, 0);
-            if try_read_at(file, &mut self.buffer, start.offset)?
-                && compute_checksum(start.checksum, &self.buffer[CHECKSUM_SIZE..])
-                    == header.checksum
-            {
-                return Ok(Some(header.checksum));
-            }
+        let Some(header) = FrameHeader::decode(&header_bytes, start) else { return Ok(None) };
+        if header.read_frame(file, start, &mut self.buffer)? && is_frame_intact(&self.buffer, start)
+        {
+            return Ok(Some(header.checksum));
         }
         self.damaged_frame.get_or_insert((start.segment, start.offset));
         Ok(None)
     }
+
+    /// Durably corrects one flipped bit in the frame that [`Self::read_frame`] has not found, and
+    /// returns whether it did.
+    pub(super) fn correct_next_frame(&mut self) -> Result<bool> {
+        for start in [self.position, self.position.move_to_next_segment()] {
+            let name = get_segment_name(start.segment);
+            if let Some(file) = open_if_present(&*self.disk, &name, OpenMode::Write)?
+                && let Some(index) = load_corrected_frame(&*file, start, &mut self.buffer)?
+            {
+                file.write_all_at(&self.buffer[index..=index], start.offset + index as u64)?;
+                file.sync()?;
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Loads the frame at `start` into `frame` if it has one flipped bit, and returns the index of that byte.
+fn load_corrected_frame(
+    file: &dyn File,
+    start: CommitPosition,
+    frame: &mut Vec<u8>,
+) -> Result<Option<usize>> {
+    let mut header_bytes = [0; HEADER_SIZE];
+    if !try_read_at(file, &mut header_bytes, start.offset)? {
+        return Ok(None);
+    }
+    // The header determines how many bytes the checksum covers.
+    let file_length = file.get_length()?;
+    let load_frame = |header_bytes: &[u8], frame: &mut Vec<u8>| {
+        let header = FrameHeader::decode(header_bytes, start)
+            .filter(|header| u64::from(header.payload_length) < file_length);
+        let is_loaded =
+            header.is_some_and(|header| header.read_frame(file, start, frame).unwrap_or(false));
+        if is_loaded {
+            frame[..HEADER_SIZE].copy_from_slice(header_bytes);
+        }
+        is_loaded
+    };
+    let header_index = correct_flipped_bit(&mut header_bytes, |header_bytes| {
+        load_frame(header_bytes, frame) && is_frame_intact(frame, start)
+    });
+    if header_index.is_some() || !load_frame(&header_bytes, frame) {
+        return Ok(header_index);
+    }
+    Ok(correct_flipped_bit(frame, |frame| is_frame_intact(frame, start)))
 }

@@ -8,6 +8,7 @@ mod config;
 mod durable;
 mod frame;
 mod position;
+mod repair;
 mod replay;
 mod segments;
 mod watermark;
@@ -19,6 +20,7 @@ pub use durable::{Durable, Uncommitted};
 pub(crate) use frame::FrameReader;
 pub use frame::get_frame_size;
 pub use position::CommitPosition;
+pub use repair::{LogScan, LogScrubber, repair_log};
 pub use replay::{Inspection, Integrity, LossReason, Replay};
 pub use segments::SegmentAllocator;
 pub(crate) use segments::get_segment_name;
@@ -27,11 +29,12 @@ pub use watermark::WATERMARK_NAME;
 use watermark::{StoredWatermark, Watermark, WatermarkWriter, read_watermark, upgrade_watermark};
 
 use crate::disk::{
-    AlignedBuffer, discard_files, open_if_present, open_required, read_required, remove_if_present,
-    replace_file, replace_or_overwrite_file,
+    AlignedBuffer, open_if_present, open_required, read_required, remove_if_present, replace_file,
+    replace_or_overwrite_file,
 };
 use crate::error::ignore_data_loss;
-use crate::format::{LOG_HEADER_MAGIC, decode_envelope, encode_envelope};
+use crate::format::{LOG_HEADER_MAGIC, decode_envelope, decode_header, encode_envelope};
+use crate::retained::discard_unretained_files;
 use crate::snapshot::SNAPSHOT_PREFIX;
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, SnapshotReader, StorageError};
 
@@ -64,10 +67,13 @@ pub struct Log {
 
 impl Log {
     /// Creates an empty log, with the log id `nonce`, and its watermark. Fails with
-    /// [`StorageError::AlreadyExists`] if a file of either exists.
+    /// [`StorageError::AlreadyExists`] if a file of either exists, except the header that a failed call
+    /// leaves.
     pub fn create(disks: &LogDisks, config: LogConfig, nonce: u64) -> Result<Self> {
-        let is_log_file =
-            |name: &String| FILE_PREFIXES.iter().any(|&start| name.starts_with(start));
+        let is_log_file = |name: &String| {
+            !name.starts_with(HEADER_NAME)
+                && FILE_PREFIXES.iter().any(|&start| name.starts_with(start))
+        };
         let log_file = disks.data.list_files()?.into_iter().find(is_log_file);
         let watermark =
             disks.watermark.list_files()?.into_iter().find(|name| name == WATERMARK_NAME);
@@ -110,7 +116,7 @@ impl Log {
     /// with the log id `nonce`. The caller must treat this like [`Integrity::Lost`].
     pub fn reset(disks: &LogDisks, config: LogConfig, nonce: u64) -> Result<Self> {
         let watermark = read_watermark(&*disks.watermark)?;
-        discard_files(&*disks.data, &FILE_PREFIXES)?;
+        discard_unretained_files(&*disks.data, &FILE_PREFIXES)?;
         replace_file(&*disks.data, HEADER_NAME, &encode_envelope(LOG_HEADER_MAGIC, &nonce))?;
         Self::resume(disks, config, nonce, watermark, 0, CommitPosition::new_initial(nonce), false)
     }
@@ -239,8 +245,14 @@ pub(crate) fn open_start(disk: &Arc<dyn Disk>) -> Result<(Option<SnapshotReader>
     Ok((snapshot, start))
 }
 
+/// Returns the header of the log on `disk`, without a flipped bit and in the present format.
+pub(crate) fn read_header(disk: &dyn Disk) -> Result<Vec<u8>> {
+    Ok(encode_envelope(LOG_HEADER_MAGIC, &read_log_id(disk)?))
+}
+
 fn read_log_id(disk: &dyn Disk) -> Result<u64> {
-    decode_envelope(LOG_HEADER_MAGIC, HEADER_NAME, &read_required(disk, HEADER_NAME)?)
+    let header = read_required(disk, HEADER_NAME)?;
+    decode_header(&header, |bytes| decode_envelope(LOG_HEADER_MAGIC, HEADER_NAME, bytes))
 }
 
 /// Durably rewrites the existing header if it differs from that of `log_id`, and returns whether it did.

@@ -92,11 +92,22 @@ impl Log {
     /// Reads the snapshot and the log, and returns the error or the verdict that [`Self::open`] would
     /// lead to. It modifies nothing, and the log's writer may be running.
     pub fn inspect(disks: &LogDisks) -> Result<Inspection> {
+        Self::inspect_payloads(disks, |(), _| {}).map(|(inspection, ())| inspection)
+    }
+
+    /// [`Self::inspect`], which also folds the payloads after the snapshot into a `T`.
+    pub fn inspect_payloads<T: Default>(
+        disks: &LogDisks,
+        visit: impl Fn(&mut T, &[u8]),
+    ) -> Result<(Inspection, T)> {
         loop {
             let (snapshot, start) = open_start(&disks.data)?;
             // The frames come first, because the snapshot's handle survives a newer snapshot.
             let mut replay = Replay::start(disks, LogConfig::default(), 0, start)?;
-            while replay.read_payload()?.is_some() {}
+            let mut summary = T::default();
+            while let Some(payload) = replay.read_payload()? {
+                visit(&mut summary, payload);
+            }
             let loss = replay.find_loss(replay.frames.get_position());
             if loss.is_some() && open_start(&disks.data)?.1 != start {
                 continue;
@@ -108,7 +119,7 @@ impl Log {
                 }
             }
             let integrity = loss.map_or(Integrity::Intact, Integrity::Lost);
-            return Ok(Inspection { integrity, first_chunk });
+            return Ok((Inspection { integrity, first_chunk }, summary));
         }
     }
 

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::CommitPosition;
 use crate::disk::{AlignedBuffer, read_file, replace_file, replace_or_overwrite_file};
-use crate::format::{WATERMARK_MAGIC, decode_envelope, encode_envelope};
+use crate::format::{WATERMARK_MAGIC, decode_envelope, decode_header, encode_envelope};
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result};
 
 /// The name of the watermark's file, in the directory of the key.
@@ -54,9 +54,11 @@ pub(super) fn read_watermark(disk: &dyn Disk) -> Result<Option<StoredWatermark>>
 /// Releases before 0.3.0 wrote no incarnation. If 0 is too low, the owner's next recovery sees a
 /// higher announcement of its own, and proceeds as it does without a watermark.
 fn decode_copy(block: &[u8]) -> Result<(u64, Watermark)> {
-    decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block).or_else(|_| {
-        let (generation, position) = decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block)?;
-        Ok((generation, Watermark { position, incarnation: Some(0) }))
+    decode_header(block, |block| {
+        decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block).or_else(|_| {
+            let (generation, position) = decode_envelope(WATERMARK_MAGIC, WATERMARK_NAME, block)?;
+            Ok((generation, Watermark { position, incarnation: Some(0) }))
+        })
     })
 }
 

@@ -102,22 +102,81 @@ fn create_source() -> (Fixture, Writer) {
     (source, writer)
 }
 
+/// Returns a disk that calls `action` before its opening number `step`, and the count of openings.
+fn run_at_step(
+    source: &Fixture,
+    writer: Writer,
+    step: u64,
+    action: fn(&mut Writer),
+) -> (Arc<dyn Disk>, Arc<AtomicU64>) {
+    let (writer, open_count) = (Mutex::new(writer), Arc::new(AtomicU64::new(0)));
+    let hook_count = open_count.clone();
+    let disk = HookDisk(source.data.clone(), move || {
+        if hook_count.fetch_add(1, SeqCst) == step {
+            action(&mut writer.lock().unwrap());
+        }
+    });
+    (Arc::new(disk), open_count)
+}
+
 #[test]
 fn backup_is_complete_when_a_snapshot_finishes_at_any_step() {
     for step in 0.. {
         let (source, writer) = create_source();
-        let (writer, open_count) = (Mutex::new(writer), Arc::new(AtomicU64::new(0)));
-        let hook_count = open_count.clone();
-        let data: Arc<dyn Disk> = Arc::new(HookDisk(source.data.clone(), move || {
-            if hook_count.fetch_add(1, SeqCst) == step {
-                writer.lock().unwrap().write_snapshot_and_commit();
-            }
-        }));
+        let (data, open_count) =
+            run_at_step(&source, writer, step, Writer::write_snapshot_and_commit);
         let backup = source.machine.create_disk();
-        let summary = create_backup(&data, &[(&*data, "a")], &backup, || Ok(())).unwrap();
+        let summary = create_backup(&describe_source(&data, &["a"]), &backup, || Ok(())).unwrap();
         source.machine.power_cycle();
         assert!(summary.commit_count >= 26);
         check_restore(&backup, summary.commit_count);
+        if open_count.load(SeqCst) <= step {
+            break;
+        }
+    }
+}
+
+#[test]
+fn backup_succeeds_when_pruning_passes_its_snapshot_at_any_step() {
+    for snapshot_count in 0..3 {
+        for step in 0.. {
+            let source = Fixture::new(1);
+            let mut writer = Writer::create(&source.disks);
+            writer.commit_payloads(6);
+            (0..snapshot_count).for_each(|_| writer.write_snapshot_and_commit());
+            let commit_count = Some(writer.commit_count.into());
+            let (data, open_count) = run_at_step(&source, writer, step, |writer| {
+                (0..2).for_each(|_| writer.write_snapshot_and_commit());
+                let end = u64::from(writer.commit_count) - 21;
+                while writer.archive.get_reader().prune(end, 1).unwrap() {}
+            });
+            let backup: Arc<dyn Disk> = Arc::new(source.machine.create_disk());
+            let backup_source = BackupSource { commit_count, ..describe_source(&data, &["a"]) };
+            create_backup(&backup_source, &*backup, || Ok(())).unwrap();
+            source.machine.power_cycle();
+
+            let snapshot = SnapshotReader::open_newest(&backup).unwrap();
+            let count = snapshot.map_or(0, |reader| reader.get_position().get_commit_count());
+            let reader = Archive::open(backup, "a", count).unwrap().get_reader();
+            for number in reader.get_start().number..count {
+                assert_eq!(reader.read_entry(number).unwrap().unwrap().id, [number as u8 + 1; 32]);
+                assert!(number == 0 || reader.read_chain(number).unwrap() == [!(number as u8); 32]);
+            }
+            if open_count.load(SeqCst) <= step {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn archive_check_passes_when_a_segment_is_pruned_at_any_step() {
+    for step in 0.. {
+        let (source, writer) = create_source();
+        let (data, open_count) = run_at_step(&source, writer, step, |writer| {
+            while writer.archive.get_reader().prune(25, 1).unwrap() {}
+        });
+        assert_eq!(Archive::check_files(data, "a", 26).unwrap(), Some([!26; 32]));
         if open_count.load(SeqCst) <= step {
             break;
         }
@@ -137,7 +196,7 @@ fn backup_of_a_running_writer_on_real_files_is_restorable() {
                 let is_last = is_finished.load(SeqCst);
                 let backup = open_disk(&format!("backup-{index}"));
                 let summary =
-                    create_backup(&disks.data, &[(&*disks.data, "a")], &*backup, || Ok(()))
+                    create_backup(&describe_source(&disks.data, &["a"]), &*backup, || Ok(()))
                         .unwrap();
                 check_restore(&*backup, summary.commit_count);
                 if is_last {
@@ -155,13 +214,17 @@ fn backup_of_a_running_writer_on_real_files_is_restorable() {
 #[test]
 fn backup_refuses_a_used_destination_and_a_corrupt_snapshot() {
     let (source, _) = create_source();
-    let error = expect_error(create_backup(&source.disks.data, &[], &source.key, || Ok(())));
-    assert!(matches!(error, StorageError::AlreadyExists(_)));
-    source.data.corrupt_byte("snapshot.000000000006", 500);
     let error =
-        expect_error(create_backup(&source.disks.data, &[], &source.machine.create_disk(), || {
+        expect_error(create_backup(&describe_source(&source.disks.data, &[]), &source.key, || {
             Ok(())
         }));
+    assert!(matches!(error, StorageError::AlreadyExists(_)));
+    source.data.corrupt_byte("snapshot.000000000006", 500);
+    let error = expect_error(create_backup(
+        &describe_source(&source.disks.data, &[]),
+        &source.machine.create_disk(),
+        || Ok(()),
+    ));
     assert!(error.is_data_loss());
 }
 
@@ -169,7 +232,7 @@ fn backup_refuses_a_used_destination_and_a_corrupt_snapshot() {
 fn restore_of_a_damaged_backup_changes_nothing() {
     let (source, _) = create_source();
     let (backup, archives) = (source.machine.create_disk(), [(&*source.disks.data, "a")]);
-    create_backup(&source.disks.data, &archives, &backup, || Ok(())).unwrap();
+    create_backup(&describe_source(&source.disks.data, &["a"]), &backup, || Ok(())).unwrap();
     let (image, expected) =
         (backup.save_image(), (source.data.save_image(), source.key.save_image()));
     assert!(!image.contains_key("watermark"));
@@ -188,7 +251,7 @@ fn interrupted_restore_is_never_intact_with_old_contents() {
     for operation_count in 0.. {
         let (source, mut writer) = create_source();
         let backup = source.machine.create_disk();
-        create_backup(&source.disks.data, &[], &backup, || Ok(())).unwrap();
+        create_backup(&describe_source(&source.disks.data, &[]), &backup, || Ok(())).unwrap();
         writer.commit_payloads(1);
         source.machine.lose_power_after(operation_count);
         let result = restore_backup(&backup, &source.disks, &[]);
@@ -198,6 +261,34 @@ fn interrupted_restore_is_never_intact_with_old_contents() {
             Ok((_, payloads, _)) => assert!(make_payloads(0..27).starts_with(&payloads)),
             Err(error) => assert!(error.is_data_loss() && result.is_err()),
         }
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn restore_is_undone_as_the_runbook_says_after_an_interruption_at_any_step() {
+    for operation_count in 0.. {
+        let (source, mut writer) = create_source();
+        let (data, backup) = (&source.disks.data, source.machine.create_disk());
+        let mut second = Archive::open(data.clone(), "b", 0).unwrap();
+        create_backup(&describe_source(data, &["a"]), &backup, || Ok(())).unwrap();
+        append_payloads(&mut second, &make_payloads(0..1)).unwrap();
+        writer.commit_payloads(1);
+        let expected = source.data.save_image();
+        source.data.load_image(&expected);
+        source.machine.lose_power_after(operation_count);
+        let result = restore_backup(&backup, &source.disks, &[(&**data, "a"), (&**data, "b")]);
+        source.machine.power_cycle();
+
+        let mut image = source.data.save_image();
+        if image.contains_key(RESTORED_MARKER_NAME) {
+            image.retain(|name, _| name.starts_with("discarded."));
+        }
+        image.remove("log.restored.tmp");
+        let undo = |(name, bytes): (String, _)| (name.replace("discarded.1.", ""), bytes);
+        assert!(DiskImage::from_iter(image.into_iter().map(undo)) == expected, "{operation_count}");
         if result.is_ok() {
             break;
         }

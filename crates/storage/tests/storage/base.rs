@@ -110,7 +110,7 @@ fn backup_holds_the_base() {
     let mut log = source.create_log(0);
     [7, 9].into_iter().for_each(|row_count| _ = write_base(&mut log, row_count).unwrap());
     let backup = source.machine.create_disk();
-    create_backup(&source.disks.data, &[], &backup, || Ok(())).unwrap();
+    create_backup(&describe_source(&source.disks.data, &[]), &backup, || Ok(())).unwrap();
     restore_backup(&backup, &target.disks, &[]).unwrap();
     assert!(target.restart().0 == build_chunks(9));
 }

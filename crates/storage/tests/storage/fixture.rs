@@ -119,3 +119,13 @@ pub fn read_archive(reader: &ArchiveReader) -> Result<Payloads> {
 pub fn expect_error<T>(result: Result<T>) -> StorageError {
     result.err().expect("expected an error")
 }
+
+/// Each archive is on `data`, and has one entry for each commit.
+pub fn describe_source<'a>(data: &'a Arc<dyn Disk>, archive_names: &[&'a str]) -> BackupSource<'a> {
+    BackupSource {
+        data,
+        commit_count: None,
+        archives: archive_names.iter().map(|name| (data, *name)).collect(),
+        count_entries: |position, _| Ok(vec![position.get_commit_count()]),
+    }
+}

@@ -17,7 +17,7 @@ fn files_match_the_test_vectors() {
     let mut archive = Archive::open(fixture.disks.data.clone(), "a", 0).unwrap();
     append_payloads(&mut archive, &[b"entry".to_vec()]).unwrap();
     let backup = fixture.machine.create_disk();
-    create_backup(&fixture.disks.data, &[], &backup, || Ok(())).unwrap();
+    create_backup(&describe_source(&fixture.disks.data, &[]), &backup, || Ok(())).unwrap();
 
     let mut files = backup.save_image();
     files.extend(fixture.data.save_image().into_iter().chain(fixture.key.save_image()));

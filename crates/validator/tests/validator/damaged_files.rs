@@ -1,0 +1,165 @@
+//! Damage to the log or to a header must not cost the intact archives.
+
+use std::sync::Arc;
+
+use quorumpay_protocol::{message::Request, recovery::Phase};
+use quorumpay_storage::{BLOCK_SIZE, Disk, MemoryDisk, OpenMode, WATERMARK_NAME};
+use quorumpay_validator::{Event, ScrubHost, Stopped};
+
+use crate::{
+    standby::{open_store, start_with_every_file},
+    support::Cluster,
+};
+
+const FIRST_SEGMENT: &str = "log.segment.000000000001";
+const RECORD_DATA: &str = "archive.records.data.000000000000";
+const RECORD_COUNT: usize = 5;
+
+fn flip_bit(disk: &MemoryDisk, name: &str, offset: usize) {
+    let (file, mut byte) = (disk.open_file(name, OpenMode::Write).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset as u64).unwrap();
+    file.write_all_at(&[byte[0] ^ (1 << (offset % 8))], offset as u64).unwrap();
+    file.sync().unwrap();
+}
+
+/// Gives only validator 0 some records, each in its own commit, and no snapshot.
+fn start_with_records() -> Cluster {
+    let mut cluster = Cluster::start(4, RECORD_COUNT);
+    for transfer in cluster.sign_transfers(0..RECORD_COUNT) {
+        cluster.collect_votes(&[1, 2], &transfer);
+        cluster.apply_certificate(0, &transfer);
+    }
+    cluster
+}
+
+#[derive(Default)]
+struct SnapshotRequests(usize);
+
+impl ScrubHost for SnapshotRequests {
+    fn pace_read(&mut self, _: usize) -> Result<(), Stopped> {
+        Ok(())
+    }
+
+    fn request_snapshot(&mut self) {
+        self.0 += 1;
+    }
+}
+
+/// Runs one pass of validator 0's scrub, and returns whether it has needed a snapshot.
+fn run_scrub(cluster: &mut Cluster) -> bool {
+    let (now, mut requests) = (cluster.now, SnapshotRequests::default());
+    let components = cluster.nodes[0].get_components();
+    assert!(components.scrubber.run_pass(&mut requests).is_ok());
+    if requests.0 > 0 {
+        components.validator.handle_event(now, Event::SnapshotDamaged);
+    }
+    cluster.send_request(0, Request::GetStatus);
+    requests.0 > 0
+}
+
+#[test]
+fn flipped_bit_in_a_header_needs_no_recovery() {
+    let cluster = start_with_every_file();
+    let (node, images) = (&cluster.nodes[0], cluster.save_images(0));
+    for (disk, name, offsets) in [
+        (&node.data, "log.header", 0..28),
+        (&node.archive, "archive.records.index", 0..20),
+        (&node.archive, "archive.locks.index", 0..20),
+        (&node.watermark, WATERMARK_NAME, 0..65),
+        (&node.watermark, WATERMARK_NAME, BLOCK_SIZE..BLOCK_SIZE + 65),
+    ] {
+        for offset in offsets {
+            cluster.load_images(0, &images);
+            flip_bit(disk, name, offset);
+            let components = open_store(&cluster);
+            let status = components.expect(name).validator.get_status();
+            assert_eq!((status.phase, status.record_count), (Phase::Checking, 1));
+        }
+    }
+}
+
+#[test]
+fn flipped_bit_in_a_log_frame_needs_no_recovery() {
+    let cluster = start_with_records();
+    let images = cluster.save_images(0);
+    for frame_offset in (0..images[0][FIRST_SEGMENT].len()).step_by(BLOCK_SIZE) {
+        for offset in frame_offset..frame_offset + 40 {
+            cluster.load_images(0, &images);
+            flip_bit(&cluster.nodes[0].data, FIRST_SEGMENT, offset);
+            let status = open_store(&cluster).unwrap().validator.get_status();
+            assert_eq!((status.phase, status.record_count), (Phase::Checking, RECORD_COUNT as u64));
+        }
+    }
+}
+
+#[test]
+fn scrub_repairs_a_destroyed_header_or_log_frame() {
+    let mut cluster = start_with_records();
+    assert!(!run_scrub(&mut cluster));
+    let (data, archive) = (cluster.nodes[0].data.clone(), cluster.nodes[0].archive.clone());
+    data.corrupt_byte(FIRST_SEGMENT, 2 * BLOCK_SIZE as u64 + 8);
+    data.corrupt_byte("log.header", 14);
+    archive.corrupt_byte("archive.records.index", 0);
+    archive.corrupt_byte("archive.locks.index", 14);
+    assert!(run_scrub(&mut cluster));
+    assert!(!run_scrub(&mut cluster));
+
+    cluster.nodes[0].machine.power_cycle();
+    let status = open_store(&cluster).unwrap().validator.get_status();
+    assert_eq!((status.phase, status.record_count), (Phase::Checking, RECORD_COUNT as u64));
+}
+
+#[test]
+fn backup_of_a_damaged_log_fails_until_the_scrub_has_replaced_that_log() {
+    let mut cluster = start_with_records();
+    let (disks, machine) = (cluster.nodes[0].get_disks(), cluster.nodes[0].machine.clone());
+    let create_backup = || disks.create_backup(Arc::new(machine.create_disk()));
+    let commit_count = create_backup().unwrap().commit_count;
+    flip_bit(&cluster.nodes[0].data, FIRST_SEGMENT, 2 * BLOCK_SIZE + 40);
+    let error = create_backup().unwrap_err().to_string();
+    assert!(
+        error.contains(&format!("2 intact commits, expected at least {commit_count}")),
+        "{error}"
+    );
+
+    run_scrub(&mut cluster);
+    flip_bit(&cluster.nodes[0].data, "log.header", 14);
+    flip_bit(&cluster.nodes[0].archive, "archive.records.index", 14);
+    assert!(create_backup().unwrap().commit_count > commit_count);
+}
+
+#[test]
+fn recovery_keeps_the_records_behind_a_destroyed_log_frame() {
+    for has_watermark in [true, false] {
+        let mut cluster = start_with_records();
+        let node = &mut cluster.nodes[0];
+        let expected = node.archive.save_image()[RECORD_DATA].clone();
+        node.stop();
+        node.data.corrupt_byte(FIRST_SEGMENT, 2 * BLOCK_SIZE as u64 + 40);
+        if !has_watermark {
+            node.watermark.wipe();
+        }
+        node.start();
+        cluster.recover_node(0, &[1, 2]);
+
+        let image = cluster.nodes[0].archive.save_image();
+        assert_eq!(image.get(&format!("discarded.1.{RECORD_DATA}")), Some(&expected));
+    }
+}
+
+#[test]
+fn files_that_a_recovery_sets_aside_have_one_name_so_that_deleting_it_frees_them() {
+    let mut cluster = start_with_records();
+    cluster.nodes[0].stop();
+    cluster.nodes[0].data.wipe();
+    cluster.nodes[0].start();
+    let archive = cluster.nodes[0].archive.clone();
+    let list_names = || {
+        let names = archive.list_files().unwrap().into_iter();
+        Vec::from_iter(names.filter(|name| name.ends_with(RECORD_DATA)))
+    };
+    assert_eq!(list_names(), [format!("retained.{RECORD_DATA}")]);
+
+    cluster.recover_node(0, &[1, 2]);
+    assert_eq!(list_names(), [format!("discarded.1.{RECORD_DATA}")]);
+}
