@@ -65,6 +65,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: quorumpay_validator_disk_fault{instance="bad"}
+        values: 0x4 1x5
+    alert_rule_test:
+      - {alertname: QuorumPayDiskFault, eval_time: 4m}
+      - alertname: QuorumPayDiskFault
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: A disk hangs, or a file that a restart needs has vanished.
+
+  - interval: 1m
+    input_series:
       - series: quorumpay_validator_disk_headroom_bytes{instance="bad"}
         values: 100000000000-100000000x60
       - series: quorumpay_validator_disk_headroom_bytes{instance="good"}

@@ -40,6 +40,12 @@ groups:
         annotations:
           summary: The validator does not vote, because a disk has less than min_free_bytes free.
 
+      - alert: QuorumPayDiskFault
+        expr: quorumpay_validator_disk_fault == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A disk hangs, or a file that a restart needs has vanished.
+
       - alert: QuorumPayDiskFillsSoon
         expr: predict_linear(quorumpay_validator_disk_headroom_bytes[6h], 24 * 3600) < 0
         for: 30m

@@ -57,4 +57,4 @@ pub use log::{
     get_frame_size, repair_log,
 };
 pub use retained::RetainedFiles;
-pub use snapshot::{SnapshotReader, SnapshotWriter, repair_snapshot};
+pub use snapshot::{SnapshotReader, SnapshotWriter, list_snapshot_files, repair_snapshot};

@@ -153,6 +153,12 @@ fn remove_unused_parts(disk: &dyn Disk, used: &[Part]) -> Result<()> {
     Ok(())
 }
 
+/// Returns the names of the newest snapshot's files, none of which may be missing.
+pub fn list_snapshot_files(disk: &dyn Disk) -> Result<Vec<String>> {
+    let name = list_numbered_files(disk, SNAPSHOT_PREFIX)?.pop_last().map(get_snapshot_name);
+    Ok(read_newest_parts(disk)?.iter().map(|part| get_part_name(part.number)).chain(name).collect())
+}
+
 /// Returns the parts of the newest snapshot, and checks that their files exist.
 fn read_newest_parts(disk: &dyn Disk) -> Result<Vec<Part>> {
     let Some((mut snapshot, _)) = open_newest_file(disk)? else { return Ok(Vec::new()) };

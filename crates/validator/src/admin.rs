@@ -4,11 +4,11 @@ use std::{fs::File, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumpay_protocol::genesis::{GenesisError, read_genesis};
-use quorumpay_storage::{BackupSummary, Disk, FileLock, Log, OsDisk, StorageError};
+use quorumpay_storage::{BackupSummary, Disk, Log, OsDisk, StorageError};
 
 use crate::{
     Config, Disks, LedgerStore, OpenError,
-    directories::Directories,
+    directories::{Directories, DirectoryLocks},
     machine::{DUPLICATE_MESSAGE, DuplicateMarker},
 };
 
@@ -44,7 +44,7 @@ pub fn check_directories(config: &Config) -> Result<StoredState> {
 }
 
 /// Creates the directories, and closes them to other processes while the locks live.
-fn create_locked_disks(config: &Config) -> Result<(Disks, Vec<FileLock>)> {
+fn create_locked_disks(config: &Config) -> Result<(Disks, DirectoryLocks)> {
     let directories = Directories::new(config)?;
     directories.create_missing()?;
     Ok((directories.get_disks(), directories.lock_existing()?))

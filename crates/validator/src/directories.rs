@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -9,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use quorumpay_storage::{FileLock, OsDisk};
 
-use crate::{Config, Directory, Disks};
+use crate::{Config, Directory, Disks, FileLoss};
 
 /// The paths of one validator. Only the key's directory is known to exist.
 pub(crate) struct Directories {
@@ -86,7 +87,40 @@ impl Directories {
     }
 
     /// Closes the existing directories to other processes while the result lives. It writes nothing.
-    pub fn lock_existing(&self) -> Result<Vec<FileLock>> {
-        Ok(self.list_existing()?.iter().map(FileLock::acquire).collect::<Result<_, _>>()?)
+    pub fn lock_existing(&self) -> Result<DirectoryLocks> {
+        let locks =
+            self.list_existing()?.iter().map(FileLock::acquire).collect::<Result<_, _>>()?;
+        let paths = [
+            (Directory::Data, &self.data),
+            (Directory::Archive, &self.archive),
+            (Directory::Watermark, &self.watermark),
+        ];
+        let directories = paths.map(|(directory, path)| {
+            (self.describe_directory(directory), path.clone(), read_file_id(path))
+        });
+        Ok(DirectoryLocks { _locks: locks, directories })
     }
+}
+
+/// The device and the inode number.
+type FileId = (u64, u64);
+
+pub(crate) struct DirectoryLocks {
+    _locks: Vec<FileLock>,
+    /// The description and the path of each, and what that named when it was locked.
+    directories: [(String, PathBuf, Option<FileId>); 3],
+}
+
+impl DirectoryLocks {
+    /// Finds a path that no longer names the locked directory.
+    pub fn find_replaced_directory(&self) -> Option<FileLoss> {
+        let (description, ..) =
+            self.directories.iter().find(|(_, path, id)| read_file_id(path) != *id)?;
+        let cause = format!("{description} was moved, deleted or hidden by a mount");
+        Some(FileLoss { cause, is_log_lost: true })
+    }
+}
+
+fn read_file_id(path: &Path) -> Option<FileId> {
+    path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()))
 }

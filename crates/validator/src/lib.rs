@@ -8,6 +8,7 @@ mod admin;
 mod config;
 mod directories;
 mod disks;
+mod lost_files;
 mod machine;
 mod maintenance;
 mod retention;
@@ -22,6 +23,7 @@ pub use admin::{
 };
 pub use config::{Config, PublicKey, choose_worker_count};
 pub use disks::{Directory, Disks, OpenError};
+pub use lost_files::FileLoss;
 pub use machine::{
     Action, ClientId, Commit, Completion, ConnectionId, Effect, Event, IncomingRequest, Job,
     RequestSource, Role, RoutedResponse, Settings, SharedAccountFinder, TrafficClass, Validator,

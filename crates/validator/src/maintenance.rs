@@ -8,10 +8,12 @@ use std::{
 use quorumpay_ledger::count_base_rows;
 use quorumpay_storage::{
     ArchiveReader, BLOCK_SIZE, CommitPosition, SegmentAllocator, SnapshotWriter, StorageError,
+    WATERMARK_NAME, list_snapshot_files,
 };
 
 use crate::{
-    Disks, Event, Retention, Settings,
+    Disks, Event, FileLoss, Retention, Settings,
+    lost_files::find_missing_file,
     machine::{Archives, DamageSet},
     store::StoreStatus,
 };
@@ -43,6 +45,8 @@ pub struct Maintenance {
     is_snapshot_pending: bool,
     /// The free bytes of both disks when a full disk last caused a snapshot, unless one has succeeded since.
     attempted_free_bytes: u64,
+    /// Those of the last durable snapshot.
+    snapshot_files: Vec<String>,
     was_full: bool,
     reported_free_bytes: u64,
 }
@@ -59,6 +63,8 @@ impl Maintenance {
         Self {
             allocator,
             archives: [archives.records.clone(), archives.locks.clone()],
+            // The scrub reports a snapshot that is unreadable.
+            snapshot_files: list_snapshot_files(&*disks.data).unwrap_or_default(),
             disks,
             store_status,
             retention,
@@ -118,6 +124,38 @@ impl Maintenance {
             events.push(Event::SnapshotDue);
         }
         Ok(events)
+    }
+
+    /// Returns a loss that only the operator or a recovery can repair.
+    pub fn find_lost_file(&self) -> Option<FileLoss> {
+        if self.store_status.has_unlinked_file.load(SeqCst) {
+            let cause = "the watermark or the current log segment was deleted or replaced".into();
+            return Some(FileLoss { cause, is_log_lost: true });
+        }
+        let has_watermark = self.store_status.is_log_complete.load(SeqCst);
+        let archive_files = self.archives.iter().flat_map(ArchiveReader::list_required_files);
+        let groups = [
+            (
+                &self.disks.watermark,
+                Vec::from_iter(has_watermark.then(|| WATERMARK_NAME.into())),
+                true,
+            ),
+            (&self.disks.data, self.allocator.list_required_files(), true),
+            (&self.disks.archive, archive_files.collect(), false),
+        ];
+        groups.into_iter().find_map(|(disk, names, is_log_lost)| {
+            let cause = StorageError::Missing(find_missing_file(&**disk, names)?).to_string();
+            Some(FileLoss { cause, is_log_lost })
+        })
+    }
+
+    /// Returns the event that replaces the snapshot, once, if one of its files is missing.
+    pub fn check_snapshot_files(&mut self) -> Option<Event> {
+        let name = find_missing_file(&*self.disks.data, self.snapshot_files.clone())?;
+        tracing::error!(name, "a file of the snapshot is missing; writing a new snapshot");
+        self.snapshot_files.clear();
+        self.damage.set_snapshot_damaged(true);
+        Some(Event::SnapshotDamaged)
     }
 
     /// Prepares part of a log segment, syncs recent archive entries and prunes old ones. Returns
@@ -212,6 +250,7 @@ impl Maintenance {
             request.archives.iter().try_for_each(|(archive, _)| archive.sync())?;
             if ignore_full_disk(writer.finish())?.is_some() {
                 self.attempted_free_bytes = 0;
+                self.snapshot_files = list_snapshot_files(&*self.disks.data).unwrap_or_default();
                 let [(_, record_count), _] = request.archives;
                 self.retention.set_snapshot_record_count(record_count);
                 tracing::info!(

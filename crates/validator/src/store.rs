@@ -58,6 +58,10 @@ pub(crate) struct StoreStatus {
     pub has_unwritten_entries: AtomicBool,
     /// The number of durable commits.
     pub commit_count: AtomicU64,
+    /// The last result of [`LedgerStore::check_open_files`].
+    pub has_unlinked_file: AtomicBool,
+    /// Whether the watermark names this log.
+    pub is_log_complete: AtomicBool,
 }
 
 /// What a durable commit releases.
@@ -246,6 +250,12 @@ impl LedgerStore {
         Self { disks: disks.clone(), log, records, locks, retention, status }
     }
 
+    /// Lets [`Maintenance::find_lost_file`] find a file that another one of the same name has replaced.
+    pub fn check_open_files(&self) -> Result<(), StorageError> {
+        self.status.has_unlinked_file.store(self.log.has_unlinked_file()?, SeqCst);
+        Ok(())
+    }
+
     /// Syncs the log, appends to the archives, and releases the actions. An error is fatal.
     pub fn commit(&mut self, commit: Commit) -> Result<Committed, StorageError> {
         let WatermarkUpdate { recorded_incarnation, has_been_active } = commit.watermark;
@@ -256,6 +266,7 @@ impl LedgerStore {
         self.log.set_incarnation(recorded_incarnation.map(|incarnation| incarnation.0));
         let durable = self.log.commit(&commit.changes.log, commit.actions)?;
         self.status.commit_count.store(durable.get_position().get_commit_count(), SeqCst);
+        self.status.is_log_complete.store(self.log.is_complete(), SeqCst);
         if completes_recovery {
             self.disks.remove_retained_files()?;
         }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use super::index::{ArchiveNames, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
 use super::layout::{ArchiveStart, Layout, Segment};
-use crate::disk::{SYNC_STEP_SIZE, open_required, try_read_at};
+use crate::disk::{SYNC_STEP_SIZE, ignore_absence, open_required, try_read_at};
 use crate::format::{compute_checksum, encode_envelope};
 use crate::{Disk, File, OpenMode, Result, StorageError};
 
@@ -148,6 +148,13 @@ impl ArchiveReader {
         segments
     }
 
+    /// Returns the names of the header, and of the files of all segments.
+    pub fn list_required_files(&self) -> Vec<String> {
+        let (names, segments) = (&self.0.names, self.list_segments());
+        let files = segments.iter().flat_map(|segment| segment.iter_file_names(names));
+        [names.head.clone()].into_iter().chain(files).collect()
+    }
+
     /// Returns the size of all segments.
     pub fn get_byte_count(&self) -> u64 {
         self.0.layout.lock().segments.iter().map(|segment| segment.byte_count).sum()
@@ -174,7 +181,7 @@ impl ArchiveReader {
         // An open handle would keep the space allocated.
         let _handles = [index_cache, data_cache].map(|cache| cache.0.lock().take());
         for name in segment.iter_file_names(names).filter(|name| *name != names.head) {
-            disk.remove_file(&name)?;
+            ignore_absence(disk.remove_file(&name))?;
         }
         Ok(true)
     }

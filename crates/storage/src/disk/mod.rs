@@ -169,7 +169,11 @@ pub(crate) fn open_if_present(
     name: &str,
     mode: OpenMode,
 ) -> io::Result<Option<Box<dyn File>>> {
-    match disk.open_file(name, mode) {
+    ignore_absence(disk.open_file(name, mode))
+}
+
+pub(crate) fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }

@@ -226,6 +226,16 @@ impl Log {
         Ok(start.move_past_frame(frame.len(), checksum))
     }
 
+    /// Returns whether a file that commits go to has been deleted or replaced.
+    pub fn has_unlinked_file(&self) -> Result<bool> {
+        for file in self.segment.as_deref().into_iter().chain(self.watermark.get_file()) {
+            if file.get_link_count()? == 0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the position after the last commit.
     pub fn get_position(&self) -> CommitPosition {
         self.position

@@ -12,8 +12,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
-use super::LogConfig;
-use crate::disk::{AlignedBuffer, SYNC_STEP_SIZE, list_numbered_files, open_if_present};
+use super::{HEADER_NAME, LogConfig};
+use crate::disk::{
+    AlignedBuffer, SYNC_STEP_SIZE, ignore_absence, list_numbered_files, open_if_present,
+};
 use crate::format::format_numbered_name;
 use crate::{BLOCK_SIZE, Disk, File, OpenMode, Result, StorageError};
 
@@ -134,8 +136,9 @@ impl SegmentAllocator {
 
     fn create_spare(&self, reserved_bytes: u64) -> Result<Box<dyn File>> {
         let disk = &self.0.disk;
-        match self.take_covered_segment() {
-            Some(name) => disk.rename_file(&name, SPARE_NAME)?,
+        let recycle = |name: String| ignore_absence(disk.rename_file(&name, SPARE_NAME));
+        match self.take_covered_segment().map_or(Ok(None), recycle)? {
+            Some(()) => {}
             None if disk.get_free_bytes()?.saturating_sub(reserved_bytes)
                 < self.0.config.segment_size =>
             {
@@ -173,7 +176,7 @@ impl SegmentAllocator {
     /// Deletes one of the segments that are kept for reuse, and returns false if there is none.
     pub fn remove_covered_segment(&self) -> Result<bool> {
         let Some(name) = self.take_covered_segment() else { return Ok(false) };
-        self.0.disk.remove_file(&name)?;
+        ignore_absence(self.0.disk.remove_file(&name))?;
         Ok(true)
     }
 
@@ -184,6 +187,13 @@ impl SegmentAllocator {
             .range(first_required..)
             .next()
             .is_some_and(|&first| first < self.0.active.load(SeqCst))
+    }
+
+    /// Returns the names of the header, and of the segments that no snapshot covers.
+    pub fn list_required_files(&self) -> Vec<String> {
+        let (first_required, numbers) = (self.0.first_required.load(SeqCst), self.0.numbers.lock());
+        let segments = numbers.range(first_required..).copied().map(get_segment_name);
+        [HEADER_NAME.into()].into_iter().chain(segments).collect()
     }
 
     /// Opens the segment `number`, which follows the active one. If it is not prepared, it starts

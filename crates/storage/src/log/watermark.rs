@@ -99,6 +99,10 @@ impl WatermarkWriter {
         self.value
     }
 
+    pub(super) fn get_file(&self) -> Option<&dyn File> {
+        self.file.as_deref()
+    }
+
     /// Makes the next write replace both copies.
     pub(super) fn close_file(&mut self) {
         self.file = None;

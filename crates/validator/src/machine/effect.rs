@@ -27,6 +27,8 @@ pub enum Event {
     DiskFull(bool),
     /// A restart would fail, so a new snapshot is due.
     SnapshotDamaged,
+    /// See [`crate::FileLoss::is_log_lost`].
+    LogLost(bool),
     /// A snapshot would free space on a full disk.
     SnapshotDue,
     /// The free bytes of the data disk, which bound the snapshot of an installation.

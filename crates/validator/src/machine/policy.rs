@@ -47,6 +47,9 @@ enum LedgerUse {
     Reads,
     /// The request may append to the log, so the disk must have room.
     Writes,
+    /// It writes only another validator's announcement, which a recovery of this one learns again. So
+    /// validators whose files were deleted together can still recover one after another.
+    Reports,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -78,7 +81,7 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
             (Anyone, Query, AnyPhase, Writes)
         }
         Request::Attest(_) | Request::ListCheckpoints => (Anyone, Query, AnyPhase, Reads),
-        Request::Report { .. } => (Delegates, Query, Active, Writes),
+        Request::Report { .. } => (Delegates, Query, Active, Reports),
         Request::ListRecords { .. }
         | Request::FetchRecords(_)
         | Request::FetchCompactRecords(_)
@@ -131,12 +134,13 @@ pub(crate) struct Availability {
     pub phase: Phase,
     pub is_catching_up: bool,
     pub is_disk_full: bool,
+    pub is_log_lost: bool,
 }
 
 impl Availability {
     /// Returns whether the validator can take locks and apply certificates.
     pub fn can_write(self) -> bool {
-        self.phase == Phase::Active && !self.is_disk_full
+        self.phase == Phase::Active && !self.is_disk_full && !self.is_log_lost
     }
 }
 
@@ -163,12 +167,14 @@ impl RequestPolicy {
     }
 
     pub fn check_availability(self, availability: Availability) -> Result<(), Rejection> {
-        let Availability { phase, is_catching_up, is_disk_full } = availability;
+        let Availability { phase, is_catching_up, is_disk_full, is_log_lost } = availability;
         if self.required_state >= RequiredState::Active && phase != Phase::Active {
             Err(Rejection::NotActive)
         } else if self.required_state == RequiredState::Current && is_catching_up {
             Err(Rejection::CatchingUp)
-        } else if self.ledger_use == LedgerUse::Writes && is_disk_full {
+        } else if self.ledger_use == LedgerUse::Writes && is_log_lost {
+            Err(Rejection::NotActive)
+        } else if self.ledger_use != LedgerUse::Reads && is_disk_full {
             Err(Rejection::DiskFull)
         } else {
             Ok(())

@@ -74,6 +74,7 @@ pub struct Validator {
     double_signing: Arc<DoubleSigningDetector>,
     is_disk_full: bool,
     free_bytes: u64,
+    is_log_lost: bool,
     housekeeping_time: Duration,
 }
 
@@ -111,6 +112,7 @@ impl Validator {
             double_signing: Arc::new(double_signing),
             is_disk_full: false,
             free_bytes: u64::MAX,
+            is_log_lost: false,
             housekeeping_time: Duration::ZERO,
         }
     }
@@ -133,6 +135,7 @@ impl Validator {
                 self.context.ledger.record_network_id();
             }
             Event::DiskFull(is_full) => self.is_disk_full = is_full,
+            Event::LogLost(is_lost) => self.is_log_lost = is_lost,
             Event::FreeBytes(free_bytes) => self.free_bytes = free_bytes,
         }
     }
@@ -226,7 +229,10 @@ impl Validator {
         let Context { ledger, signer, .. } = &self.context;
         let counts = ledger.get_counts();
         Status {
-            phase: self.recovery.get_phase(ledger),
+            phase: match self.recovery.get_phase(ledger) {
+                Phase::Active if self.is_log_lost => Phase::Standby,
+                phase => phase,
+            },
             incarnation: ledger.get_incarnations().get_incarnation(signer.index),
             is_disk_full: self.lacks_disk_space(),
             is_catching_up: self.get_availability().is_catching_up,
@@ -255,6 +261,7 @@ impl Validator {
             phase: self.recovery.get_phase(&self.context.ledger),
             is_catching_up: self.certificate_pipeline.sync_state.is_catching_up(self.context.now),
             is_disk_full: self.lacks_disk_space(),
+            is_log_lost: self.is_log_lost,
         }
     }
 

@@ -13,6 +13,7 @@
 mod coalescing;
 mod connections;
 mod delegate_pools;
+mod disk_health;
 mod gateway_thread;
 mod input;
 mod monitoring;
@@ -37,6 +38,7 @@ use tokio::runtime::Builder;
 use self::{
     coalescing::WakeUpCoalescer,
     connections::Connections,
+    disk_health::DiskHealth,
     gateway_thread::GatewayThread,
     input::Input,
     start_up::StartUp,
@@ -81,7 +83,7 @@ pub fn run(config: &Config) -> Result<()> {
     });
     // Signals keep their default action until the first poll, so they also end a long load.
     let mut shutdown = pin!(async { wait_for_shutdown().await });
-    let Some((components, _locks)) = start_up.load_state(&runtime, &mut shutdown)? else {
+    let Some((components, locks)) = start_up.load_state(&runtime, &mut shutdown)? else {
         return Ok(());
     };
 
@@ -95,7 +97,10 @@ pub fn run(config: &Config) -> Result<()> {
             .push((key, components.maintenance.get_retention().add_consumer(name)));
     }
     let connections = Arc::new(connections);
-    let (threads, state) = Threads::start(components, &settings, connections.clone(), readiness)?;
+    // The locks outlive every thread.
+    let disk_health = Arc::new(DiskHealth::new(locks));
+    let (threads, state) =
+        Threads::start(components, &settings, connections.clone(), readiness, disk_health.clone())?;
     let start_thread =
         |_| GatewayThread::start(start_up.network.clone(), Arc::downgrade(&state.machine));
     let gateway_thread_count = settings.worker_count.div_ceil(WORKERS_PER_GATEWAY_THREAD);

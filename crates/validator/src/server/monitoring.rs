@@ -105,9 +105,10 @@ pub fn record_reply(response: &Response, frame_bytes: usize) {
     }
 }
 
-pub fn record_status(status: &Status, readiness: &Readiness) {
+pub fn record_status(status: &Status, disk_fault: Option<&str>, readiness: &Readiness) {
     match status.phase {
         Phase::Duplicate => readiness.set_not_ready(DUPLICATE_MESSAGE),
+        _ if let Some(fault) = disk_fault => readiness.set_not_ready(fault),
         Phase::Recovering if status.is_disk_full => readiness.set_not_ready(format!(
             "{DISK_FULL_MESSAGE}; delete `retained.*` only if the lost log cannot return"
         )),
@@ -127,6 +128,7 @@ pub fn record_status(status: &Status, readiness: &Readiness) {
     gauge!("quorumpay_validator_catching_up").set(u8::from(status.is_catching_up));
     gauge!("quorumpay_validator_duplicate").set(u8::from(status.phase == Phase::Duplicate));
     gauge!("quorumpay_validator_disk_full").set(u8::from(status.is_disk_full));
+    gauge!("quorumpay_validator_disk_fault").set(u8::from(disk_fault.is_some()));
     gauge!("quorumpay_validator_incarnation").set(status.incarnation.0);
     gauge!("quorumpay_validator_accounts").set(status.account_count as f64);
     gauge!("quorumpay_validator_deferred_transfers").set(status.deferred_count as f64);

@@ -5,7 +5,6 @@ use std::{fs::File, sync::Arc, time::Instant};
 use anyhow::{Context, Result};
 use quorumpay_protocol::Network;
 use quorumpay_service::{Clock, Readiness, lower_thread_priority, start_runtime};
-use quorumpay_storage::FileLock;
 use tokio::runtime::Runtime;
 
 use super::{
@@ -16,7 +15,8 @@ use super::{
 };
 use crate::{
     Config, Directory, Disks, LedgerStore, LossPolicy, OpenError, Settings, Standby,
-    ValidatorComponents, check_config, directories::Directories,
+    ValidatorComponents, check_config,
+    directories::{Directories, DirectoryLocks},
 };
 
 pub struct StartUp {
@@ -32,7 +32,7 @@ impl StartUp {
         self: &Arc<Self>,
         runtime: &Runtime,
         shutdown: impl Future<Output = ()>,
-    ) -> Result<Option<(ValidatorComponents, Vec<FileLock>)>> {
+    ) -> Result<Option<(ValidatorComponents, DirectoryLocks)>> {
         let directories = Directories::new(&self.config)?;
         // The runtime answers health checks meanwhile.
         let open_store = |loss_policy| {
@@ -111,7 +111,7 @@ impl StartUp {
             let reason = format!("{advice} ({active_count} of {quorum} have attested)");
             self.readiness.set_not_ready(reason);
         };
-        monitoring::record_status(&Standby::STATUS, &self.readiness);
+        monitoring::record_status(&Standby::STATUS, None, &self.readiness);
         report_progress(0);
 
         let mut standby = Standby::new(self.network.clone(), subject, key.clone(), rand::random());

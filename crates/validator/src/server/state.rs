@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use quorumpay_service::Readiness;
 use tokio::{task::yield_now, time::sleep_until};
 
-use super::{input::Inputs, monitoring, shared_machine::SharedMachine};
+use super::{disk_health::DiskHealth, input::Inputs, monitoring, shared_machine::SharedMachine};
 
 /// How long the task runs before the connections on its thread, if there are any, get their turn.
 const TIME_SLICE: Duration = Duration::from_micros(200);
@@ -16,6 +16,7 @@ pub struct StateTask {
     pub machine: Arc<SharedMachine>,
     pub inputs: Inputs,
     pub readiness: Readiness,
+    pub disk_health: Arc<DiskHealth>,
     /// Whether it replaces the gateway threads.
     pub serves_gateways: bool,
 }
@@ -23,10 +24,10 @@ pub struct StateTask {
 impl StateTask {
     /// Runs until `Input::Stop`, and then until the admitted requests are answered.
     pub async fn run(self) {
-        let Self { machine, mut inputs, readiness, serves_gateways } = self;
+        let Self { machine, mut inputs, readiness, disk_health, serves_gateways } = self;
         let SharedMachine { clock, router, work_due, .. } = &*machine;
         let [mut wake_time, mut status_time, mut slice_end] = [Duration::ZERO; 3];
-        let (mut first_input, mut is_finished) = (None, false);
+        let (mut first_input, mut is_finished, mut logged_fault) = (None, false, None);
         while !is_finished {
             if first_input.is_none() && inputs.is_empty() && clock.now() < wake_time {
                 tokio::select! {
@@ -57,7 +58,14 @@ impl StateTask {
                 false => router.start_jobs(jobs),
             }
             if let Some(status) = status {
-                monitoring::record_status(&status, &readiness);
+                let fault = disk_health.describe_fault();
+                monitoring::record_status(&status, fault.as_deref(), &readiness);
+                match &fault {
+                    _ if fault == logged_fault => {}
+                    Some(fault) => tracing::error!("{fault}"),
+                    None => tracing::info!("the disks work again"),
+                }
+                logged_fault = fault;
             }
         }
     }

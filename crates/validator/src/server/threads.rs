@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 
 use super::{
     connections::Connections,
+    disk_health::{DiskHealth, FILE_CHECK_INTERVAL},
     input::{Inbox, Inboxes, Input, create_queues},
     router::Router,
     scrubbing::run_scrub,
@@ -58,6 +59,7 @@ impl Threads {
         settings: &Settings,
         connections: Arc<Connections>,
         readiness: Readiness,
+        disk_health: Arc<DiskHealth>,
     ) -> Result<(Self, StateTask)> {
         let (inboxes, inputs) = create_queues();
         let ((running, running_receiver), scrub_interval) = (bounded(0), settings.scrub_interval);
@@ -83,14 +85,15 @@ impl Threads {
             }
         }
         let store_machine = Arc::downgrade(&machine);
+        let (maintenance_health, store_health) = (disk_health.clone(), disk_health.clone());
         threads.spawn("maintenance", move |inbox| {
-            run_maintenance(maintenance, &snapshots, &chunk_receiver, inbox)
+            run_maintenance(maintenance, &snapshots, &chunk_receiver, inbox, &maintenance_health)
         })?;
         threads.spawn("store", move |_| {
-            run_store(store, &commit_receiver, &store_machine, &snapshot_sender)
+            run_store(store, &commit_receiver, &store_machine, &snapshot_sender, &store_health)
         })?;
         let serves_gateways = settings.worker_count == 0;
-        Ok((threads, StateTask { machine, inputs, readiness, serves_gateways }))
+        Ok((threads, StateTask { machine, inputs, readiness, disk_health, serves_gateways }))
     }
 
     /// Starts a thread whose error ends the process: after a failed sync, only a restart from the disk
@@ -126,13 +129,15 @@ fn run_store(
     commits: &Receiver<Commit>,
     machine: &Weak<SharedMachine>,
     snapshots: &Sender<SnapshotRequest>,
+    health: &DiskHealth,
 ) -> Result<()> {
     set_time_slice(STORE_TIME_SLICE);
     let sync_seconds = metrics::histogram!("quorumpay_validator_commit_seconds");
     let written_bytes = metrics::counter!("quorumpay_validator_log_bytes_total");
+    let mut check_time = Instant::now();
     for commit in commits {
         let (started_at, log_bytes) = (Instant::now(), commit.get_log_bytes());
-        let committed = store.commit(commit)?;
+        let committed = health.commit.run_work(|| store.commit(commit))?;
         if log_bytes > 0 {
             sync_seconds.record(started_at.elapsed());
             written_bytes.increment(log_bytes as u64);
@@ -142,7 +147,11 @@ fn run_store(
         jobs.extend(machine.run_turn([Input::Event(Event::Committed)], |_, _| {}));
         machine.router.start_jobs(jobs);
         if let Some(request) = committed.snapshot {
-            snapshots.send(request).ok();
+            health.commit.run_work(|| snapshots.send(request).ok());
+        }
+        if started_at >= check_time {
+            check_time = started_at + FILE_CHECK_INTERVAL;
+            health.commit.run_work(|| store.check_open_files())?;
         }
     }
     Ok(())
@@ -181,20 +190,27 @@ fn run_maintenance(
     snapshots: &Receiver<SnapshotRequest>,
     chunks: &Receiver<Option<Vec<u8>>>,
     inbox: &Inbox,
+    health: &DiskHealth,
 ) -> Result<()> {
-    let mut is_snapshot_running = false;
+    let (mut is_snapshot_running, mut check_time) = (false, Instant::now());
+    let timer = &health.maintenance;
     loop {
-        for event in maintenance.check_free_space()? {
+        let mut events = timer.run_work(|| maintenance.check_free_space())?;
+        if check_time.elapsed() >= FILE_CHECK_INTERVAL {
+            check_time = Instant::now();
+            events.extend(timer.run_work(|| health.check_files(&mut maintenance)));
+        }
+        for event in events {
             inbox.blocking_send(Input::Event(event)).ok();
         }
-        let has_segment_work = maintenance.prepare_files()?;
+        let has_segment_work = timer.run_work(|| maintenance.prepare_files())?;
         if is_snapshot_running && !maintenance.is_snapshot_paused() {
             let input =
                 Input::ContinueSnapshot { base_row_count: maintenance.get_base_row_count() };
             // Either call fails only once the state machine has stopped.
             let Ok(()) = inbox.blocking_send(input) else { return Ok(()) };
             let Ok(chunk) = chunks.recv() else { return Ok(()) };
-            if let Some(event) = maintenance.write_snapshot(chunk.as_deref())? {
+            if let Some(event) = timer.run_work(|| maintenance.write_snapshot(chunk.as_deref()))? {
                 inbox.blocking_send(Input::Event(event)).ok();
             }
             is_snapshot_running = chunk.is_some();
@@ -213,7 +229,7 @@ fn run_maintenance(
             MAINTENANCE_INTERVAL
         }) {
             Ok(request) => {
-                maintenance.start_snapshot(request)?;
+                timer.run_work(|| maintenance.start_snapshot(request))?;
                 is_snapshot_running = true;
             }
             Err(RecvTimeoutError::Timeout) => {}

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{message::Request, recovery::Phase};
-use quorumpay_storage::{BLOCK_SIZE, Disk, MemoryDisk, OpenMode, WATERMARK_NAME};
+use quorumpay_storage::{
+    BLOCK_SIZE, Disk, MemoryDisk, OpenMode, WATERMARK_NAME, list_snapshot_files, replace_file,
+};
 use quorumpay_validator::{Event, ScrubHost, Stopped};
 
 use crate::{
@@ -162,4 +164,32 @@ fn files_that_a_recovery_sets_aside_have_one_name_so_that_deleting_it_frees_them
 
     cluster.recover_node(0, &[1, 2]);
     assert_eq!(list_names(), [format!("discarded.1.{RECORD_DATA}")]);
+}
+
+#[test]
+fn validator_does_not_vote_after_its_log_segment_is_replaced_by_a_copy() {
+    let mut cluster = Cluster::start(4, 1);
+    assert_eq!(cluster.nodes[0].get_components().maintenance.find_lost_file(), None);
+    let (now, data) = (cluster.now, &cluster.nodes[0].data);
+    replace_file(data, FIRST_SEGMENT, &data.save_image()[FIRST_SEGMENT]).unwrap();
+    let components = cluster.nodes[0].get_components();
+    components.store.check_open_files().unwrap();
+    let loss = components.maintenance.find_lost_file().unwrap();
+    components.validator.handle_event(now, Event::LogLost(loss.is_log_lost));
+
+    assert_eq!(cluster.request_vote(0, &cluster.sign_transfer(0, 1)), None);
+}
+
+#[test]
+fn deleted_snapshot_is_written_again() {
+    let mut cluster = start_with_every_file();
+    let (now, data) = (cluster.now, cluster.nodes[0].data.clone());
+    let components = cluster.nodes[0].get_components();
+    assert!(components.maintenance.check_snapshot_files().is_none());
+    list_snapshot_files(&data).unwrap().iter().for_each(|name| data.remove_file(name).unwrap());
+    components.validator.handle_event(now, components.maintenance.check_snapshot_files().unwrap());
+    cluster.send_request(0, Request::GetStatus);
+
+    cluster.nodes[0].machine.power_cycle();
+    assert_eq!(open_store(&cluster).unwrap().validator.get_status().record_count, 1);
 }

@@ -199,13 +199,23 @@ impl Deployment {
 
     /// Runs the `ExecStart` line of the role's systemd unit.
     pub fn start_process(&mut self, host: usize, role: &'static str) {
+        self.start_with_environment(host, role, &[]);
+    }
+
+    pub fn start_with_environment(
+        &mut self,
+        host: usize,
+        role: &'static str,
+        variables: &[(&str, PathBuf)],
+    ) {
         let unit = read_repository_file(&format!("deploy/systemd/quorumpay-{role}.service"));
         let arguments =
             unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/quorumpay"));
         let arguments = arguments.unwrap().replace("/etc/", &format!("host{host}/etc/"));
         let log_path = self.shell.get_path(format!("host{host}/{role}.log"));
         let log = File::options().create(true).append(true).open(log_path).unwrap();
-        let child = spawn_child(self.shell.build_command(&arguments).stderr(log)).unwrap();
+        let mut command = self.shell.build_command(&arguments);
+        let child = spawn_child(command.envs(variables.to_vec()).stderr(log)).unwrap();
         assert!(self.processes.insert((host, role), Background(child)).is_none());
     }
 

@@ -241,6 +241,41 @@ async fn restore_at_f_plus_1_hosts_is_undone_with_the_discarded_files() {
     assert_eq!(deployment.fetch_incarnation(0).await, 0);
 }
 
+#[tokio::test]
+async fn validators_whose_files_are_deleted_stop_voting_and_recover_one_after_another() {
+    let mut deployment = Deployment::install().start().await;
+    pay_new_wallet(&deployment, "first");
+    deployment.run_script(&get_state_directory(0), "rm keys/watermark");
+    deployment.run_script(&get_state_directory(1), "rm data/log.header data/log.segment.*1");
+    for host in HOSTS {
+        deployment.wait_for_reason(host, "validator", "Put it back").await;
+    }
+    deployment.wait_for_voting_count(2).await;
+
+    for host in HOSTS {
+        deployment.stop_process(host, "validator");
+        deployment.start_process(host, "validator");
+        deployment.wait_for_voting_count(3 + host).await;
+    }
+    pay_new_wallet(&deployment, "second");
+}
+
+#[tokio::test]
+async fn validator_is_not_ready_while_a_file_or_a_directory_is_moved_away() {
+    let deployment = Deployment::install().start().await;
+    for (path, cause) in [
+        ("data", "data was moved, deleted or hidden"),
+        ("keys/watermark", "file watermark is missing"),
+        ("archive/archive.locks.index", "file archive.locks.index is missing"),
+    ] {
+        deployment.run_script(&get_state_directory(0), &format!("mv {path} moved"));
+        deployment.wait_for_reason(0, "validator", cause).await;
+        deployment.run_script(&get_state_directory(0), &format!("mv moved {path}"));
+        deployment.wait_for_metric(0, "validator", "disk_fault", |value| value == 0.0).await;
+    }
+    assert_eq!(deployment.fetch_incarnation(0).await, 0);
+}
+
 #[test]
 fn placeholder_keys_and_another_epoch_are_refused() {
     let deployment = Deployment::install();

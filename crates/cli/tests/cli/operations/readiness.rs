@@ -1,6 +1,7 @@
-//! What an intact operator's processes report about the other validators, without any traffic.
+//! What an operator's processes report about the other validators and about its own disks.
 
-use super::deployment::Deployment;
+use super::{deployment::Deployment, payments::Payments};
+use crate::network::wait_until;
 
 const ROLES: [&str; 2] = ["relay", "gateway"];
 
@@ -36,4 +37,23 @@ async fn connected_validators_that_do_not_vote_lower_the_margin_and_fail_readine
         deployment.wait_for_metric(0, role, "quorum_margin", |margin| margin == 1.0).await;
         deployment.fetch_page(0, role, "/ready").await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn validator_is_not_ready_while_a_sync_hangs() {
+    let mut deployment = Deployment::install().start().await;
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/hung_sync.c");
+    deployment.run_script("", &format!("cc -shared -fPIC -o hung_sync.so '{source}'"));
+    deployment.stop_process(0, "validator");
+    let variables = [("LD_PRELOAD", deployment.shell.get_path("hung_sync.so"))];
+    deployment.start_with_environment(0, "validator", &variables);
+    let fetch_readiness = async || deployment.fetch_page(0, "validator", "/ready").await.ok();
+    wait_until(fetch_readiness).await;
+
+    let payments = Payments::start(&deployment);
+    deployment.run_script("", "touch hung");
+    deployment.wait_for_reason(0, "validator", "a commit has waited for a disk").await;
+    deployment.run_script("", "rm hung");
+    wait_until(fetch_readiness).await;
+    payments.finish(&deployment).await;
 }

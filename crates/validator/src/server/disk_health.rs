@@ -1,0 +1,76 @@
+//! Faults of the disks that cause no error: calls that hang, and files that vanish.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::{Event, FileLoss, Maintenance, directories::DirectoryLocks};
+
+/// The time between two searches for lost files.
+pub const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Every client has given up on a reply by then.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// No reply waits for the maintenance, but the disks fill without it.
+const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Tells other threads when a piece of work has started.
+#[derive(Default)]
+pub struct WorkTimer(Mutex<Option<Instant>>);
+
+impl WorkTimer {
+    pub fn run_work<T>(&self, work: impl FnOnce() -> T) -> T {
+        *self.0.lock() = Some(Instant::now());
+        let result = work();
+        *self.0.lock() = None;
+        result
+    }
+
+    fn exceeds_timeout(&self, timeout: Duration) -> bool {
+        self.0.lock().is_some_and(|start_time| start_time.elapsed() > timeout)
+    }
+}
+
+pub struct DiskHealth {
+    pub commit: WorkTimer,
+    pub maintenance: WorkTimer,
+    locks: DirectoryLocks,
+    loss: Mutex<Option<FileLoss>>,
+}
+
+impl DiskHealth {
+    pub fn new(locks: DirectoryLocks) -> Self {
+        let (commit, maintenance, loss) = Default::default();
+        Self { commit, maintenance, locks, loss }
+    }
+
+    /// Searches for lost files, and returns the events for the validator.
+    pub fn check_files(&self, maintenance: &mut Maintenance) -> Vec<Event> {
+        let loss = self.locks.find_replaced_directory().or_else(|| maintenance.find_lost_file());
+        let is_log_lost = loss.as_ref().is_some_and(|loss| loss.is_log_lost);
+        *self.loss.lock() = loss;
+        let mut events = vec![Event::LogLost(is_log_lost)];
+        if !is_log_lost {
+            events.extend(maintenance.check_snapshot_files());
+        }
+        events
+    }
+
+    /// Returns why the disks keep the validator from being ready, if they do.
+    pub fn describe_fault(&self) -> Option<String> {
+        let timers = [
+            ("a commit", &self.commit, COMMIT_TIMEOUT),
+            ("a step of the maintenance", &self.maintenance, MAINTENANCE_TIMEOUT),
+        ];
+        for (work, timer, timeout) in timers {
+            if timer.exceeds_timeout(timeout) {
+                return Some(format!("{work} has waited for a disk for over {timeout:?}"));
+            }
+        }
+        self.loss.lock().as_ref().map(|FileLoss { cause, .. }| {
+            format!(
+                "{cause}. Put it back, or else restart the validator, which starts a recovery unless \
+                 it then finds its files. Restart only one such validator at a time"
+            )
+        })
+    }
+}
