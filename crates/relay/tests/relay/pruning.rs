@@ -159,14 +159,14 @@ fn fill_disk_with_history(snapshot_interval_bytes: u64, limit_bytes: Option<u64>
     let settings = &mut cluster.nodes[0].settings;
     (settings.archive_limit_bytes, settings.snapshot_interval_bytes) =
         (Some(1 << 15), snapshot_interval_bytes);
-    settings.min_free_bytes = 4000;
+    settings.min_free_bytes = 8000;
     restart_validator(&mut cluster, 0);
     // Only an explicit limit gives segments this small.
     add_records(&mut cluster, 0..4, 40);
     add_checkpoints(&mut cluster, 0..4, 2);
     cluster.nodes[0].settings.archive_limit_bytes = limit_bytes;
     let disk = &cluster.nodes[0].archive;
-    disk.set_capacity(Some(disk.get_used_bytes()));
+    disk.set_capacity(Some(disk.get_used_bytes() + 4000));
     restart_validator(&mut cluster, 0);
     cluster
 }
@@ -206,6 +206,29 @@ fn explicit_limit_frees_a_disk_that_unacknowledged_records_have_filled() {
         }
         assert_eq!(prune_and_check_disk(&mut cluster), (true, false));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an explicit limit deletes the only certificate")]
+fn known_issue_explicit_limit_deletes_the_only_copies_of_a_certificate() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    let transfers = [cluster.test.sign_transfer(1, 0, &[(2, 1)])];
+    cluster.apply_records(0..4, &[cluster.test.certify_batch(&transfers)]);
+    let has_certificate = |cluster: &mut Cluster| {
+        (0..4).any(|index| {
+            let lookup = Request::GetCertificate(SlotQuery::from(&transfers[0]));
+            matches!(
+                cluster.send_request(index, Role::Public, lookup),
+                Response::Certificate(Some(_))
+            )
+        })
+    };
+    assert!(has_certificate(&mut cluster));
+    add_checkpoints(&mut cluster, 0..4, 2);
+    assert!(
+        has_certificate(&mut cluster),
+        "known issue: an explicit limit deletes the only certificate"
+    );
 }
 
 #[test]

@@ -133,3 +133,15 @@ fn small_archive_segments_do_not_stay_open() {
     let open_count = targets.filter(|target| target.starts_with(&path)).count();
     assert!((1..70).contains(&open_count), "{open_count} files are open");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a commit that meets a full disk is fatal")]
+fn known_issue_commit_without_a_prepared_segment_is_fatal_on_a_full_disk() {
+    let fixture = Fixture::new(1);
+    let mut log = fixture.create_log(1);
+    fixture.data.set_capacity(Some(fixture.data.get_used_bytes()));
+    assert!(expect_error(commit_payload(&mut log, b"lock")).is_disk_full());
+    fixture.data.set_capacity(None);
+    let result = commit_payload(&mut log, b"lock");
+    assert!(result.is_ok(), "known issue: a commit that meets a full disk is fatal");
+}

@@ -1,0 +1,21 @@
+# Light traffic filled the data disk with padding
+
+**Found by** three models independently, which tested the core, the storage and the operator's tools.
+
+**Symptom.** With single payments, 128 MiB volumes and a snapshot interval of 16 MiB, all validators had 112 MiB of log and no snapshot after 15,000 to 28,000
+payments. They stopped together, and a restart did not help.
+
+**Causes.** The interval counted payload bytes, and each commit takes a multiple of 4,096. A full disk then forbade the snapshot that would have released the log.
+
+**Fix.**
+
+- The interval counts whole frames, also in the replay at a start.
+- A snapshot may use the reserve of `min_free_bytes`. A full disk causes one if it would release a segment or let pruning advance. One that does not fit is repeated only with more free space, because each attempt costs a frame.
+- A full disk deletes the segments that are kept for reuse, and a spare that cannot be completed.
+
+The first version failed its own test. Prepared segments count as headroom, and with a reserve of three segments they left too little for the snapshot. Now only the first may use the reserve.
+
+**Tests.** `snapshot_interval_bounds_the_padded_log_also_across_restarts`, `validator_whose_log_has_filled_the_disk_frees_it` and `snapshot_that_does_not_fit_is_repeated_only_with_more_space`.
+The intervals of the simulator, the fuzzer and two tests were given in payload bytes. They were scaled so that a log still has many commits.
+
+**Cost.** More snapshots under light traffic, by the ratio of frame to payload: 11 to 22 in the runs above. A validator whose snapshot exceeds its free space still needs a larger volume.
