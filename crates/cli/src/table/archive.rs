@@ -1,7 +1,8 @@
-//! What `calamine` does not provide for an `.xlsx` file: size limits, the active sheet, and which
-//! rows and columns are hidden.
+//! What `calamine` does not provide for an `.xlsx` file: size limits, the active sheet, conditional
+//! number formats, and which rows and columns are hidden.
 
 use std::{
+    collections::BTreeSet,
     io::{self, BufReader, Cursor, Read},
     ops::RangeInclusive,
 };
@@ -21,6 +22,8 @@ pub const MAX_WORKBOOK_BYTES: usize = 256 << 20;
 const MAX_STYLES_BYTES: usize = 4 << 20;
 /// Four distinct texts in each row of a full sheet. Each takes 24 bytes besides its text.
 const MAX_SHARED_STRINGS: usize = 4 << 20;
+/// Each amount is displayed under each of them. Excel allows about 200 number formats in all.
+const MAX_CONDITIONAL_CODES: usize = 256;
 
 pub struct Archive<'a>(ZipArchive<Cursor<&'a [u8]>>);
 
@@ -30,6 +33,10 @@ pub struct SheetLayout {
     pub cells: Vec<CellFlags>,
     /// Column numbers, starting at 1.
     pub hidden_columns: Vec<RangeInclusive<usize>>,
+    /// The distinct number formats that conditional formats can have.
+    pub conditional_codes: Vec<String>,
+    /// Ranges such as `A1:B9 D2`, with the indexes in `conditional_codes` that their rules have.
+    pub conditional_ranges: Vec<(String, BTreeSet<usize>)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -72,13 +79,14 @@ impl<'a> Archive<'a> {
         Ok(index?.unwrap_or(0))
     }
 
-    pub fn read_layout(&mut self, sheet_name: &str) -> Result<SheetLayout, XlsxError> {
+    pub fn read_layout(&mut self, sheet_name: &str) -> Result<SheetLayout, TableError> {
         let is_hidden = |element: &BytesStart, size_name| {
             matches!(get_attribute(element, "hidden").as_deref(), Some("1" | "true"))
                 || parse_attribute(element, size_name) == Some(0.0)
         };
         let (mut layout, mut is_row_hidden) = (SheetLayout::default(), false);
         let mut follows_cell_start = false;
+        let code_indexes = self.read_differential_formats(&mut layout.conditional_codes)?;
         let path = self.find_sheet_path(sheet_name)?;
         visit_elements(self.open_part(&path)?, |name, element| {
             match (name, layout.cells.last_mut()) {
@@ -91,11 +99,46 @@ impl<'a> Archive<'a> {
                 ("c", _) => layout.cells.push(CellFlags { has_formula: false, is_row_hidden }),
                 // Validation rules after the last cell have `f` elements too.
                 ("f", Some(cell)) if follows_cell_start => cell.has_formula = true,
+                ("conditionalFormatting", _) => {
+                    layout.conditional_ranges.pop_if(|(_, indexes)| indexes.is_empty());
+                    let ranges = get_attribute(element, "sqref").unwrap_or_default();
+                    layout.conditional_ranges.push((ranges, BTreeSet::new()));
+                }
+                ("cfRule", _) => {
+                    if let Some((_, indexes)) = layout.conditional_ranges.last_mut()
+                        && let Some(index) = parse_attribute::<usize>(element, "dxfId")
+                    {
+                        indexes.extend(code_indexes.get(index).copied().flatten());
+                    }
+                }
                 _ => {}
             }
             follows_cell_start = name == "c";
         })?;
         Ok(layout)
+    }
+
+    /// Returns, for each differential format that has a number format, the index of that in `codes`.
+    fn read_differential_formats(
+        &mut self,
+        codes: &mut Vec<String>,
+    ) -> Result<Vec<Option<usize>>, TableError> {
+        let path = self.find_workbook_path()?;
+        let directory = &path[..path.rfind('/').map_or(0, |end| end + 1)];
+        let mut formats = Vec::new();
+        // `calamine` reads the styles from this path, and they are optional.
+        if let Ok(part) = self.open_part(&format!("{directory}styles.xml")) {
+            visit_elements(part, |name, element| match (name, formats.last_mut()) {
+                ("dxf", _) => formats.push(None),
+                ("numFmt", Some(code)) => *code = get_attribute(element, "formatCode"),
+                _ => {}
+            })?;
+        }
+        codes.extend(BTreeSet::from_iter(formats.iter().flatten()).into_iter().cloned());
+        if codes.len() > MAX_CONDITIONAL_CODES {
+            return Err(XlsxError::Unexpected("too many conditional number formats").into());
+        }
+        Ok(formats.iter().map(|code| codes.binary_search(code.as_ref()?).ok()).collect())
     }
 
     fn find_workbook_path(&mut self) -> Result<String, XlsxError> {

@@ -13,13 +13,13 @@ use super::{
     row::Row,
 };
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
+pub const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header ends within this many bytes, which leaves room for hundreds of title rows.
 const MAX_HEADER_OFFSET: u64 = 64 << 10;
 /// Thirty-two cells of the greatest length that Excel allows.
 const MAX_ROW_BYTES: u64 = 1 << 20;
 
-/// Passes the header and each row below it to `consume`, and returns the header.
+/// Passes the header and each row to `consume`, and returns the header.
 pub fn read_rows(
     file: impl Read,
     names: &ColumnNames,
@@ -32,9 +32,7 @@ pub fn read_rows(
     let (delimiter, header) = find_header(&start, names)?;
     let mut rows = RowReader::new(start.as_slice().chain(text), delimiter);
     while let Some(row) = rows.read_row()? {
-        if row.number > header.row_number {
-            consume(&header, row)?;
-        }
+        consume(&header, row)?;
     }
     Ok(header)
 }

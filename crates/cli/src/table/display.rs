@@ -35,12 +35,17 @@ pub struct CellFormat {
 
 impl CellFormat {
     /// Returns `None` for a format that displays the stored value.
-    pub fn parse(format: &calamine::NumberFormat, date_system: DateSystem) -> Option<Self> {
-        let code = &format.format_code[..format.format_code.floor_char_boundary(MAX_CODE_BYTES)];
-        let is_complete = code.len() == format.format_code.len();
+    pub fn parse(full_code: &str, format_id: Option<u32>, date_system: DateSystem) -> Option<Self> {
+        let code = &full_code[..full_code.floor_char_boundary(MAX_CODE_BYTES)];
+        let is_complete = code.len() == full_code.len();
         let lowercase = code.to_lowercase();
         // Each computer displays these date formats in its own way, so they become ISO 8601.
-        let code = match (format.format_id, lowercase.as_str()) {
+        let code = match (format_id, lowercase.as_str()) {
+            // `calamine` reports the built-in formats of East Asia and Thailand as `General`.
+            (Some(32..=35), "general") => "hh:mm:ss",
+            (Some(id @ 59..=81), "general") => {
+                return Some(Self { code: format!("number {id}"), parsed: None, date_system });
+            }
             (_, "" | "general" | "@") => return None,
             (Some(14), _) => "yyyy-mm-dd",
             (Some(22), _) => "yyyy-mm-dd\\Thh:mm:ss",
@@ -72,6 +77,12 @@ impl CellFormat {
         }
         // A spreadsheet rounds the decimal 1.005 up; `ssfmt` rounds its binary value, 1.00499..., down.
         let value = round_to_significant_digits(value);
+        // `ssfmt` does not display `General` after a literal.
+        if let Some(literal) = self.code.strip_prefix('"').and_then(|c| c.strip_suffix("\"General"))
+            && (!literal.contains('"') && value >= 0.0)
+        {
+            return Ok(format!("{literal}{value}"));
+        }
         let value =
             if value.fract() == 0.0 { value } else { value.abs().next_up().copysign(value) };
         let options = FormatOptions { date_system: self.date_system, ..Default::default() };

@@ -54,6 +54,10 @@ pub enum RowError {
     WrongTotal { stated: Amount, sum: Amount },
     #[error("it is below the total in row {0}, which must be the last row")]
     BelowTotal(u64),
+    #[error("it has an address, but is above the header in row {0}; move it below, or delete it")]
+    AboveHeader(u64),
+    #[error("a conditional format can display the {0} as another value; remove that format")]
+    ConditionalCell(&'static str),
     #[error("the address is not a valid public key, so its coins would be lost")]
     InvalidRecipient,
     #[error("the amount is the date {0}; format the cell as a number, and enter it again")]

@@ -65,7 +65,10 @@ impl Header {
             }
         };
         let [address, amount] = names.get_required_names().map(find_column);
-        let (Some(address), Some(amount)) = (address?, amount?) else { return Ok(None) };
+        let (Some(address), Some(amount)) = (address.transpose(), amount.transpose()) else {
+            return Ok(None);
+        };
+        let (address, amount) = (address?, amount?);
         let memo = match names.memo_column.as_deref() {
             None => find_column("memo")?,
             Some("") => None,

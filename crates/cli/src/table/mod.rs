@@ -1,10 +1,11 @@
 //! Tables of addresses and amounts in CSV or `.xlsx` files: payrolls and genesis balances.
 //!
-//! The header is the first row that names an address and an amount column. Rows above it, empty
+//! The header is the first row that names an address and an amount column. Title rows, empty
 //! rows and other columns are ignored. A last row `Total` is checked against the sum.
 
 mod amount;
 mod archive;
+mod conditional;
 mod delimited;
 mod display;
 mod error;

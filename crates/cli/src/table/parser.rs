@@ -9,8 +9,8 @@ use super::{
     display::display_amount,
     error::{RowError, RowErrors, TableError},
     header::{Header, normalize_label},
-    quoting::{check_cell_boundaries, find_split_number},
-    row::{CellKind, Row, is_blank},
+    quoting::{check_cell_boundaries, check_quotes, find_split_number},
+    row::{CellKind, Row, is_address, is_blank},
 };
 
 const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
@@ -48,7 +48,17 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
             return Ok(());
         }
         let is_csv = row.metadata.is_empty();
-        if is_csv && let Err(error) = check_cell_boundaries(header, row, self.prefix) {
+        if is_csv && let Err(error) = check_quotes(row, self.prefix) {
+            self.errors.push(row.number, error);
+            return Ok(());
+        }
+        if row.number <= header.row_number {
+            if row.cells.get(header.address).is_some_and(|cell| is_address(cell, self.prefix)) {
+                self.errors.push(row.number, RowError::AboveHeader(header.row_number));
+            }
+            return Ok(());
+        }
+        if is_csv && let Err(error) = check_cell_boundaries(header, row) {
             self.errors.push(row.number, error);
             return Ok(());
         }

@@ -3,6 +3,7 @@
 use std::{borrow::Cow, rc::Rc};
 
 use csv::ByteRecord;
+use quorumpay_protocol::AddressPrefix;
 
 use super::{
     display::{CellFormat, display_number},
@@ -33,6 +34,8 @@ pub enum CellKind {
     Uncalculated,
     /// A merged cell covers it, and displays another cell's value.
     Covered,
+    /// A conditional number format displays another value if its condition holds.
+    Conditional,
 }
 
 #[derive(Default)]
@@ -73,6 +76,7 @@ impl Row {
             (CellKind::Error, _) => return Err(RowError::ErrorCell(name, text.into())),
             (CellKind::Uncalculated, _) => return Err(RowError::UncalculatedCell(name)),
             (CellKind::Covered, _) => return Err(RowError::CoveredCell(name)),
+            (CellKind::Conditional, _) => return Err(RowError::ConditionalCell(name)),
             (CellKind::Text | CellKind::Date(_), None) => return Ok(text.into()),
             (CellKind::Text, _) if text.is_empty() => return Ok(text.into()),
             (CellKind::Text, Some(format)) => format.format_text(text),
@@ -111,4 +115,8 @@ pub fn trim_cell(text: &str) -> &str {
 
 pub fn is_blank(cell: &[u8]) -> bool {
     str::from_utf8(cell).is_ok_and(|text| trim_cell(text).is_empty())
+}
+
+pub fn is_address(cell: &[u8], prefix: AddressPrefix) -> bool {
+    str::from_utf8(cell).is_ok_and(|text| prefix.parse_address(trim_cell(text)).is_ok())
 }

@@ -17,10 +17,11 @@ use ssfmt::DateSystem;
 use super::{
     TableOptions,
     archive::{Archive, CellFlags, MAX_WORKBOOK_BYTES, deduct_bytes},
+    conditional::ConditionalFormats,
     display::CellFormat,
     error::TableError,
     header::Header,
-    row::{CellKind, CellMetadata, Row, format_column, trim_cell},
+    row::{CellKind, CellMetadata, Row, format_column, is_address},
 };
 
 /// The limit of the file format.
@@ -30,7 +31,7 @@ const MAX_HEADER_ROW: u64 = 1024;
 
 type Workbook<'file> = Xlsx<Cursor<&'file [u8]>>;
 
-/// Passes the header and each row below it to `consume`, and returns the header and the sheet's name.
+/// Passes the header and each row to `consume`, and returns the header and the sheet's name.
 pub fn read_rows(
     file: impl Read,
     options: &TableOptions,
@@ -41,7 +42,7 @@ pub fn read_rows(
     read_to_limit(file, MAX_WORKBOOK_BYTES, &mut bytes)?;
     let mut archive = Archive::open(&bytes)?;
     let mut workbook = Xlsx::new(Cursor::new(&bytes[..]))?;
-    let (sheet, header) = select_sheet(&mut workbook, options)?;
+    let (sheet, header) = select_sheet(&mut workbook, options, prefix)?;
     if options.sheet.is_none()
         && let Some(active) = workbook.sheets_metadata().get(archive.read_active_index()?).cloned()
         && (active.name != sheet && active.typ == SheetType::WorkSheet)
@@ -62,13 +63,17 @@ pub fn read_rows(
         .iter_used_columns()
         .map(|column| CoveredCells::new(column, &merged_ranges))
         .collect();
-    let formats = parse_formats(&mut workbook, &sheet)?;
+    let date_system =
+        if workbook.has_1904_epoch() { DateSystem::Date1904 } else { DateSystem::Date1900 };
+    let formats = parse_formats(&mut workbook, &sheet, date_system)?;
+    let mut conditional_formats = ConditionalFormats::new(&header, &layout, date_system);
     let mut rows = RowReader::new(&mut workbook, &sheet, &layout.cells, &formats)?;
     while let Some(row) = rows.read_row()? {
         if row.number > header.row_number {
             covered_cells.iter_mut().for_each(|cells| cells.mark_cell(row));
-            consume(&header, row)?;
+            conditional_formats.mark_cells(&header, row);
         }
+        consume(&header, row)?;
     }
     Ok((header, sheet))
 }
@@ -77,6 +82,7 @@ pub fn read_rows(
 fn select_sheet(
     workbook: &mut Workbook,
     options: &TableOptions,
+    prefix: AddressPrefix,
 ) -> Result<(String, Header), TableError> {
     let sheet_name = options.sheet.as_deref();
     let sheets = workbook.sheets_metadata().iter().filter(|sheet| match sheet_name {
@@ -88,15 +94,22 @@ fn select_sheet(
         return Err(TableError::UnknownSheet { name: name.into(), names: workbook.sheet_names() });
     }
     let mut selected: Option<(String, Header)> = None;
+    let mut unrelated_error = None;
     for name in names {
         let parse_header = |row: &Row| Header::parse_row(row, &options.columns);
-        let Some(header) = search_first_rows(workbook, &name, parse_header)? else { continue };
+        let result = search_first_rows(workbook, &name, parse_header);
+        if result.is_err() && !has_address(workbook, &name, prefix)? {
+            unrelated_error = result.err();
+            continue;
+        }
+        let Some(header) = result? else { continue };
         if let Some((first, _)) = selected {
             return Err(TableError::AmbiguousSheet(first, name));
         }
         selected = Some((name, header));
     }
-    selected.ok_or_else(|| TableError::NoSheetHeader(options.columns.to_string(), MAX_HEADER_ROW))
+    let error = TableError::NoSheetHeader(options.columns.to_string(), MAX_HEADER_ROW);
+    selected.ok_or(unrelated_error.unwrap_or(error))
 }
 
 fn has_address(
@@ -104,10 +117,8 @@ fn has_address(
     sheet: &str,
     prefix: AddressPrefix,
 ) -> Result<bool, TableError> {
-    let find_address = |row: &Row| {
-        let mut texts = row.cells.iter().map(String::from_utf8_lossy);
-        Ok(texts.find_map(|text| prefix.parse_address(trim_cell(&text)).ok()))
-    };
+    let find_address =
+        |row: &Row| Ok(row.cells.iter().any(|cell| is_address(cell, prefix)).then_some(()));
     Ok(search_first_rows(workbook, sheet, find_address)?.is_some())
 }
 
@@ -130,13 +141,13 @@ fn search_first_rows<T>(
 fn parse_formats(
     workbook: &mut Workbook,
     sheet: &str,
+    date_system: DateSystem,
 ) -> Result<Vec<Option<Rc<CellFormat>>>, XlsxError> {
-    let date_system =
-        if workbook.has_1904_epoch() { DateSystem::Date1904 } else { DateSystem::Date1900 };
     let mut formats = HashMap::new();
     let parse_style = |style: &calamine::Style| {
         let format = style.number_format.as_ref()?;
-        let parse_format = || CellFormat::parse(format, date_system).map(Rc::new);
+        let parse_format =
+            || CellFormat::parse(&format.format_code, format.format_id, date_system).map(Rc::new);
         formats.entry(format.format_id).or_insert_with(parse_format).clone()
     };
     Ok(workbook.worksheet_cells_reader(sheet)?.styles().iter().map(parse_style).collect())
@@ -234,6 +245,9 @@ fn convert_cell(value: &DataRef, has_formula: bool) -> (CellKind, String) {
             (CellKind::Uncalculated, String::new())
         }
         DataRef::DateTime(value) if has_formula && value.as_f64() == 0.0 => {
+            (CellKind::Uncalculated, String::new())
+        }
+        DataRef::String(text) if has_formula && text == "0" => {
             (CellKind::Uncalculated, String::new())
         }
         DataRef::Empty => (CellKind::Text, String::new()),

@@ -128,6 +128,10 @@ fn unquoted_number_with_commas_is_ambiguous() {
         ("address,amount,name,memo", "$A,1,234,567.50"),
         ("address,amount,,", "\"$A\",4,200.50,"),
         ("address,gross,amount,memo", "$A,5,100.00,900"),
+        ("address,amount,memo", "$A,4,200.50 May salary"),
+        ("address,amount,memo", "$A,4,200 salary 2027-05"),
+        ("amount,memo,address", "4,200.50,$A"),
+        ("amount,memo,address", "4,200,$A"),
     ] {
         let message = parse_template(&format!("{header}\n{row}\n")).unwrap_err();
         assert!(message.contains("one number or several cells"), "{row}: {message}");
@@ -146,7 +150,9 @@ fn numeric_memo_is_accepted_where_it_cannot_continue_the_amount() {
         "address,amount,memo\n$A,4,2027-05",
         "address,amount,memo\n$A,4,15 May",
         "address;amount;memo\n$A;4;200",
-        "amount,memo,address\n4,200,$A",
+        "amount,memo,address\n4,1047,$A",
+        "amount,memo,address\n\"4\",200,$A",
+        "address,amount,memo\n$A,4,2027 Q2",
         "address,id,amount,memo\n$A,17,4,May",
     ] {
         assert_eq!(parse_template(template).unwrap()[0].1.amount, Amount(4_000_000), "{template}");
@@ -223,4 +229,28 @@ fn options_name_the_columns_and_no_memo_column_is_dropped() {
     }
     let rows = parse_header("address;amount;Internal memo", &["--memo-column="]).unwrap();
     assert_eq!(rows[0].1.memo, Memo::default());
+}
+
+#[test]
+fn open_quotation_mark_drops_no_row() {
+    for (template, row_number) in [
+        ("name,address,amount\n\"Ben Okoro,$A,200\n\"Cy Tan\",$B,300", 2),
+        ("unit;address;amount\nSales;$B;100\n\";$A;200\n\";$B;300", 3),
+        ("address,amount,\"name\n$A,1,Ana\n$B,2,\"Ben\"\n$B,3,Cy", 1),
+    ] {
+        let message = parse_template(template).unwrap_err();
+        assert!(message.contains(&format!("row {row_number}: a cell contains")), "{message}");
+    }
+    let template = "address,amount,note\n\"$A\n\",1,\"formerly $B\nuntil May\"";
+    assert_eq!(parse_template(template).unwrap().len(), 1);
+}
+
+#[test]
+fn address_above_the_header_is_an_error() {
+    let message = parse_template("Ana,$A,10\nname,address,amount\nOlga,$B,10").unwrap_err();
+    assert!(message.contains("row 1: it has an address, but is above the header"), "{message}");
+    for title in ["Paid from $A", "Payer,,$A"] {
+        let template = format!("{title}\nname,address,amount\nOlga,$B,10");
+        assert_eq!(parse_template(&template).unwrap().len(), 1);
+    }
 }

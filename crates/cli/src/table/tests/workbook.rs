@@ -17,7 +17,8 @@ fn build_archive(parts: impl IntoIterator<Item = (String, impl Read)>) -> Vec<u8
 }
 
 /// Takes each sheet's name, state and rows. `|` separates cells, which are text or a `<c>` element.
-/// Style 1 is a date, 2 has a time too, and 3 is malformed. Shared string 0 has 1 MiB.
+/// Style 1 is a date, 2 has a time too, 3 is malformed, 4 is a Thai integer, and 5 has a currency.
+/// Differential format 1 divides by 1,000. Shared string 0 has 1 MiB. XML after `~` follows the rows.
 fn build_workbook(sheets: &[(&str, &str, &str)]) -> Vec<u8> {
     let format_cell = |cell: &str| match cell.starts_with('<') {
         true => cell.into(),
@@ -29,6 +30,7 @@ fn build_workbook(sheets: &[(&str, &str, &str)]) -> Vec<u8> {
     };
     let (mut parts, mut entries, mut links) = (Vec::new(), String::new(), String::new());
     for (name, state, template) in sheets {
+        let (template, rules) = template.split_once('~').unwrap_or((template, ""));
         let rows: String = (expand_addresses(template).lines())
             .map(|row| {
                 format!("<row>{}</row>", row.split('|').map(format_cell).collect::<String>())
@@ -39,13 +41,16 @@ fn build_workbook(sheets: &[(&str, &str, &str)]) -> Vec<u8> {
         links += &format_link(name, "worksheet", &path);
         parts.push((
             format!("xl/{path}"),
-            format!("<worksheet><sheetData>{rows}</sheetData></worksheet>"),
+            format!("<worksheet><sheetData>{rows}</sheetData>{rules}</worksheet>"),
         ));
     }
     let root_link = format_link("root", "officeDocument", "xl/workbook.xml");
-    let styles = "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='é]General'/></numFmts>\
+    let styles = "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='é]General'/>\
+         <numFmt numFmtId='165' formatCode='\"$\"General'/></numFmts>\
          <cellXfs><xf numFmtId='0'/><xf numFmtId='14'/><xf numFmtId='22'/>\
-         <xf numFmtId='164'/></cellXfs></styleSheet>";
+         <xf numFmtId='164'/><xf numFmtId='59'/><xf numFmtId='165'/></cellXfs>\
+         <dxfs><dxf><font/></dxf><dxf><numFmt numFmtId='166' formatCode='0.0,'/></dxf>\
+         <dxf><numFmt numFmtId='167' formatCode='#,##0.00'/></dxf></dxfs></styleSheet>";
     let common_parts = [
         ("_rels/.rels", format!("<Relationships>{root_link}</Relationships>")),
         ("xl/workbook.xml", format!("<workbook><sheets>{entries}</sheets></workbook>")),
@@ -102,6 +107,8 @@ fn typed_memo_cells_become_text() {
         ("<c s='1'><v>46508.5</v></c>", "2027-05-01"),
         ("<c s='2'><v>46508.5</v></c>", "2027-05-01T12:00:00"),
         ("<c><v>1047</v></c>", "1047"),
+        ("<c s='5'><v>10.5</v></c>", "$10.5"),
+        ("<c s='2'><v>46508.3958333333</v></c>", "2027-05-01T09:30:00"),
         ("<c t='str'><f>\"\"</f><v></v></c>", ""),
     ] {
         let rows = parse_sheet(&format!("$A|4|{cell}")).unwrap();
@@ -124,6 +131,8 @@ fn cells_without_an_exact_value_are_errors() {
             "<c><f>D2</f></c>|<c><f>E2</f><v/></c>",
             "the address is a formula without a stored result",
         ),
+        ("$A|4|<c t='str'><f>D2</f><v>0</v></c>", "the memo is a formula without a stored result"),
+        ("$A|<c s='4'><v>4200.5</v></c>", "is not supported"),
         ("$A|<c r='ZZZZ2'><v>1</v></c>", "column number overflow"),
         ("$A|1|<c r='B2'><v>2</v></c>", "out of order"),
     ] {
@@ -223,4 +232,40 @@ fn shared_strings_are_counted_before_they_are_loaded() {
     let strings = Cursor::new("<si/>".repeat((4 << 20) + 1));
     let message = parse_bytes(&build_archive([("xl/sharedStrings.xml".into(), strings)]));
     assert!(message.unwrap_err().contains("more than 4194304 shared strings"));
+}
+
+#[test]
+fn address_above_the_header_of_a_sheet_is_an_error() {
+    let file = build_workbook(&[("May", "visible", "$A|1\naddress|amount\n$B|2")]);
+    assert!(parse_bytes(&file).unwrap_err().contains("row 1: it has an address"));
+}
+
+#[test]
+fn repeated_column_matters_only_in_a_sheet_with_addresses() {
+    let parse_beside = |rows| {
+        let payroll = ("May", "visible", "address|amount\n$A|1");
+        parse_bytes(&build_workbook(&[payroll, ("Other", "visible", rows)]))
+    };
+    for rows in ["Amount|Amount\n1|2", "Address|Amount|Amount\n1 Main Street|1|2"] {
+        assert_eq!(parse_beside(rows).unwrap().len(), 1);
+    }
+    assert!(parse_beside("Address|Amount|Amount\n$B|1|2").unwrap_err().contains("more than one"));
+    assert_eq!(parse_template("Amount,Amount\naddress,amount\n$A,1").unwrap().len(), 1);
+}
+
+#[test]
+fn conditional_format_that_changes_a_value_is_an_error() {
+    let parse_with_rule = |range: &str, format_index: u32| {
+        parse_sheet(&format!(
+            "$A|<c><v>4200</v></c>~<conditionalFormatting sqref='{range}'>\
+             <cfRule type='expression' dxfId='{format_index}'/></conditionalFormatting>"
+        ))
+    };
+    for range in ["B2", "D1 A1:C9"] {
+        let message = parse_with_rule(range, 1).unwrap_err();
+        assert!(message.contains("conditional format") && message.contains("B2"), "{message}");
+    }
+    for (range, format_index) in [("B2", 0), ("B2", 2), ("B3:B9", 1), ("A2 D2", 1)] {
+        assert_eq!(parse_with_rule(range, format_index).unwrap().len(), 1);
+    }
 }

@@ -1,0 +1,73 @@
+//! Finds the cells whose displayed value depends on a conditional format. Conditions are formulas,
+//! which are never evaluated.
+
+use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive};
+
+use ssfmt::DateSystem;
+
+use super::{
+    archive::SheetLayout,
+    display::{CellFormat, display_amount, display_number},
+    header::Header,
+    row::{CellKind, Row, format_column},
+};
+
+pub struct ConditionalFormats {
+    formats: Vec<Option<CellFormat>>,
+    /// By the column and the index in `formats`, in descending order.
+    row_numbers: BTreeMap<(usize, usize), Vec<RangeInclusive<u64>>>,
+}
+
+impl ConditionalFormats {
+    pub fn new(header: &Header, layout: &SheetLayout, date_system: DateSystem) -> Self {
+        let mut row_numbers = BTreeMap::<_, Vec<_>>::new();
+        for (ranges, indexes) in &layout.conditional_ranges {
+            for column in header.iter_used_columns() {
+                // The hull of the ranges bounds the memory by the number of rules.
+                let ranges = ranges.split(' ').filter_map(|range| select_rows(range, column));
+                let hull = ranges.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()));
+                for index in indexes {
+                    row_numbers.entry((column, *index)).or_default().extend(hull.clone());
+                }
+            }
+        }
+        row_numbers.values_mut().for_each(|list| list.sort_by_key(|range| Reverse(*range.start())));
+        let parse_code = |code: &String| CellFormat::parse(code, None, date_system);
+        Self { formats: layout.conditional_codes.iter().map(parse_code).collect(), row_numbers }
+    }
+
+    /// Takes rows in ascending order.
+    pub fn mark_cells(&mut self, header: &Header, row: &mut Row) {
+        for (&(column, index), ranges) in &mut self.row_numbers {
+            while ranges.pop_if(|range| *range.end() < row.number).is_some() {}
+            if let CellKind::Number(value) | CellKind::Date(value) = row.get_kind(column)
+                && ranges.last().is_some_and(|range| range.contains(&row.number))
+            {
+                let display_value = |format| match column == header.amount {
+                    true => {
+                        display_amount(value, format).ok().map(|(amount, _)| amount.to_string())
+                    }
+                    false => display_number(value, format).ok(),
+                };
+                if display_value(self.formats[index].as_ref())
+                    != display_value(row.get_format(column))
+                {
+                    row.metadata[column].kind = CellKind::Conditional;
+                }
+            }
+        }
+    }
+}
+
+/// Returns the row numbers of a `range` such as `A2:C9` or `B2`, if it includes `column`.
+fn select_rows(range: &str, column: usize) -> Option<RangeInclusive<u64>> {
+    let (first, last) = range.split_once(':').unwrap_or((range, range));
+    let [first, last] = [first, last].map(|reference| {
+        let letters = reference.trim_matches(|c: char| !c.is_ascii_alphabetic());
+        let number = reference.trim_matches(|c: char| !c.is_ascii_digit()).parse().ok();
+        ((letters.len(), letters), number)
+    });
+    let letters = format_column(column);
+    let has_column = first.0.0 == 0 || (first.0..=last.0).contains(&(letters.len(), &letters));
+    has_column.then(|| first.1.unwrap_or(1)..=last.1.unwrap_or(u64::MAX))
+}

@@ -1,0 +1,38 @@
+# A payroll dropped rows, misread amounts, and claimed rows that it lacked
+
+A model that tested the wallet commands found that an open quotation mark or a sorted header dropped a row with exit code 0,
+that `4,200.50 May salary` paid 4, and that a payroll behind an unfinished payment exited with 6 although `wallet resume`
+would pay none of its rows.
+
+## Cause
+
+- The search for swallowed rows skipped a cell's first line, and rows up to the header were not examined.
+- Text after a number, or an amount before the address, disabled the search for split numbers.
+- The timeout of the balance query counted the earlier payments as the payroll's.
+- A formula's stored text `0`, Thai built-in formats and conditional number formats were taken at face value.
+- A repeated `Amount` cell was an error even in a row or sheet that was no payroll.
+
+## Fix
+
+Each of these is now an error that names the row, except the last, which is ignored, and the timeout, which is exit code 14.
+A row that the wallet refuses is `unpaid` in the results, whatever the error. Looking for the same mistake, we found that a
+quotation mark in the header swallowed rows too. Genesis balances use the same reader.
+
+Refusing any address in a cell of several lines would refuse a note such as "formerly ADDRESS", so in the first line the
+address must be a whole field. Conditions are formulas, so a conditional number format is an error whenever it would change
+the value.
+
+Colors and column widths are still ignored: they hide a value, but display no other one. The memos that differed from
+LibreOffice by a minute are unchanged, because ours is the time that was entered.
+
+## Tests
+
+In `crates/cli/src/table/tests`: `open_quotation_mark_drops_no_row`, `address_above_the_header_is_an_error`,
+`unquoted_number_with_commas_is_ambiguous`, `conditional_format_that_changes_a_value_is_an_error` and
+`repeated_column_matters_only_in_a_sheet_with_addresses`. `payroll_behind_an_unfinished_payment_is_not_sent` shows the exit
+code. A test had required that `4,200,ADDRESS` pays 4; it now requires the error.
+
+## Cost
+
+Some ambiguous files that were accepted need quotation marks or `--expected-total`. A title row with the payer's address in
+the address column is refused.
