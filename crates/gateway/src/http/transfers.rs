@@ -1,6 +1,9 @@
 //! The routes that submit transfers and certificates.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use axum::{
     Extension, Json,
@@ -19,7 +22,7 @@ use quorumpay_client::{
     CertifiedTransfer, Failure, Operation, Outcome, PendingReason, Refusal, Reply,
 };
 use quorumpay_http::{Problem, ProblemCode};
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{Network, limits::MAX_OUTPUTS};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
@@ -79,7 +82,8 @@ pub async fn submit_transfer(
     client.charge_operations(1).map_err(add_result)?;
     let mode = parameters?.votes;
     let signed = api.bodies.read_json(request).await?;
-    let result = execute_transfer(&api, &client, &signed, mode, encoding).await;
+    let result =
+        execute_transfer(&api, &client, &signed, mode, encoding, &MAX_OUTPUTS.into()).await;
     if let Some(problem) = describe_problem(&result) {
         return Err(problem.with_result(result));
     }
@@ -114,8 +118,9 @@ pub async fn submit_transfers(
         return Err(Problem::new(ProblemCode::TooLarge, detail));
     }
     client.charge_operations(count.saturating_sub(1))?;
-    let results =
-        transfers.iter().map(|signed| execute_transfer(&api, &client, signed, mode, encoding));
+    let output_budget = &MAX_OUTPUTS.into();
+    let results = (transfers.iter())
+        .map(|signed| execute_transfer(&api, &client, signed, mode, encoding, output_budget));
     Ok(Json(BulkResponse { results: join_all(results).await }))
 }
 
@@ -199,12 +204,15 @@ pub async fn get_votes(
     Ok(([(CACHE_CONTROL, IMMUTABLE)], Json(VotesResponse { votes })))
 }
 
+/// `output_budget` bounds the outputs of conflicting transfers in one response, which the size of
+/// the request does not.
 async fn execute_transfer(
     api: &Api,
     client: &GatewayContext,
     signed: &SignedTransfer,
     mode: VotesMode,
     encoding: VoteEncoding,
+    output_budget: &AtomicUsize,
 ) -> TransferResult {
     let network = client.handle.get_network();
     let operation = match signed.parse(network) {
@@ -215,6 +223,15 @@ async fn execute_transfer(
         // The gateway has stopped.
         return TransferResult::Pending { reason: PendingCode::NoQuorum };
     };
+    let output_count = match &outcome {
+        Outcome::Superseded(certified) => certified.get_transfer().get_outputs().len(),
+        Outcome::Refused(Refusal::Equivocation(other)) => other.transfer.get_outputs().len(),
+        _ => 0,
+    };
+    if output_budget.try_update(Relaxed, Relaxed, |count| count.checked_sub(output_count)).is_err()
+    {
+        return TransferResult::Overloaded;
+    }
     match outcome {
         Outcome::Final(certified) => TransferResult::Final {
             transfer_id: Bytes32(certified.get_id().0),

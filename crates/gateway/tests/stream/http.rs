@@ -212,6 +212,27 @@ async fn bulk_results_are_independent_and_their_votes_can_be_fetched() {
 }
 
 #[tokio::test]
+async fn bulk_response_has_one_copy_of_a_large_conflicting_transfer() {
+    let api = Api::start(|_| {});
+    let [settled, locked] =
+        [0, 1].map(|sender| api.cluster.test.sign_transfer(sender, 0, &[(9, 1); 4096]));
+    while api.post_json("transfers", &api.encode_transfer(&settled)).await.0 != 200 {}
+    api.get_json(&format!("{}?min_sequence=1", api.build_account_path(0))).await;
+    api.cluster.lock_transfer(&locked).await;
+    for (sender, expected) in [(0, "superseded"), (1, "refused")] {
+        let body = json!({ "transfers": vec![api.build_transfer(sender, 0, 2); 8] });
+        let copy_count = loop {
+            let (_, response) = api.post_json("transfers/bulk", &body).await;
+            let results = response["results"].as_array().unwrap();
+            if let count @ 1.. = results.iter().filter(|each| each["result"] == expected).count() {
+                break count;
+            }
+        };
+        assert_eq!(copy_count, 1);
+    }
+}
+
+#[tokio::test]
 async fn submitted_certificate_is_applied_unless_it_is_invalid() {
     let api = Api::start(|_| {});
     let test = &api.cluster.test;
