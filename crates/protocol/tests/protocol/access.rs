@@ -2,7 +2,10 @@ use std::time::Duration;
 
 use quorumpay_protocol::{
     NetworkId, Sequence, Slot, ValidatorIndex,
-    access::{AccessError, AccountQuery, Delegation, DelegationBody, QueryScope, SlotQuery},
+    access::{
+        AccessError, AccountQuery, Delegation, DelegationBody, QueryScope, SlotQuery,
+        verify_slot_proofs,
+    },
     testing::TestNetwork,
 };
 
@@ -35,6 +38,19 @@ fn account_query_is_valid_for_at_most_an_hour() {
     assert!(matches!(verify_at(NOW + half_hour), Err(AccessError::Expired { .. })));
     let early = verify_at(NOW - half_hour - second);
     assert!(matches!(early, Err(AccessError::LifetimeTooLong { .. })));
+}
+
+#[test]
+fn slot_query_opens_validators_whose_clocks_differ_by_a_day() {
+    let (network_id, key) = (NetworkId([1; 32]), TestNetwork::derive_account_key(0));
+    let SlotQuery { slot, proof } = SlotQuery::sign(&network_id, &key, Sequence(3), NOW);
+    for (hours, expected) in [(24, true), (25, false)] {
+        for now in [NOW - Duration::from_hours(hours), NOW + Duration::from_hours(hours)] {
+            let result = verify_slot_proofs(&network_id, [(&slot, &proof.unwrap())], now);
+            assert_eq!(result.is_ok(), expected);
+            assert!(proof.unwrap().verify(&network_id, &slot, now).is_err());
+        }
+    }
 }
 
 #[test]
