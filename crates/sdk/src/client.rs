@@ -1,7 +1,12 @@
 //! Failover between gateways and between indexers.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use quorumpay_http::PROTOCOL_VERSION;
 use quorumpay_protocol::{Address, Certificate, GatewayRanking, Network, Sequence, SigningKey};
@@ -11,6 +16,7 @@ use serde::Deserialize;
 use crate::{
     SdkError,
     host::{Host, convert_milliseconds},
+    link::Link,
     server::Server,
     transport::{Signer, Transport},
     values::{AnyCertificate, Bytes32, SignedTransfer, Value},
@@ -23,6 +29,8 @@ const MAX_RESPONSE_BYTES: usize = 4 << 20;
 const USUAL_RESPONSE_BYTES: usize = 96 << 10;
 /// A gateway that has failed goes last for six default timeouts, so that few calls wait for it.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
+/// The requests of a restore share one reading of the gateways' clocks for this long.
+const CLOCK_READING_LIFETIME: Duration = Duration::from_secs(60);
 /// An indexer's code for a final slot whose transfer it lacks. It may still have later ones.
 pub const NOT_RETAINED: &str = "not_retained";
 
@@ -70,6 +78,10 @@ pub struct Client {
     timeout: Duration,
     /// By the index in `urls`.
     demotion_end_times: Mutex<Vec<Duration>>,
+    /// By the URL of each gateway and indexer.
+    links: HashMap<String, Link>,
+    /// The gateways' Unix time, and the monotonic time of that reading.
+    clock_reading: tokio::sync::Mutex<Option<(Duration, Duration)>>,
 }
 
 impl Client {
@@ -82,7 +94,25 @@ impl Client {
         let ranking = GatewayRanking::for_urls(&network, &urls);
         let demotion_end_times = Mutex::new(vec![Duration::ZERO; urls.len()]);
         let timeout = convert_milliseconds(timeout_ms);
-        Ok(Self { host: Host::default(), network, urls, ranking, timeout, demotion_end_times })
+        let all_urls = urls.iter().chain(&network.get_file().indexers);
+        let links = all_urls.map(|url| (url.clone(), Link::new())).collect();
+        let (host, clock_reading) = Default::default();
+        Ok(Self { host, network, urls, ranking, timeout, demotion_end_times, links, clock_reading })
+    }
+
+    /// Returns the latest Unix time that a majority of the answering gateways has reached, or zero.
+    pub async fn fetch_gateway_time(&self) -> Duration {
+        let mut reading = self.clock_reading.lock().await;
+        if reading.is_none_or(|(_, time)| self.host.get_time() > time + CLOCK_READING_LIFETIME) {
+            let fetch_time =
+                |url| self.build_server(url, USUAL_RESPONSE_BYTES, None).0.fetch_time();
+            let requests = Vec::from_iter(self.urls.iter().map(String::as_str).map(fetch_time));
+            let mut times = Vec::from_iter(join_all(requests).await.into_iter().flatten());
+            times.sort_unstable();
+            let median = times.iter().rev().nth(times.len() / 2).copied().unwrap_or_default();
+            *reading = Some((median, self.host.get_time()));
+        }
+        reading.unwrap_or_default().0
     }
 
     /// Returns the URLs in the order that `address` prefers.
@@ -218,8 +248,11 @@ impl Client {
         max_extra_bytes: usize,
         protocol_version: Option<&'static str>,
     ) -> Server<'a> {
+        let link = &self.links[url];
         let (Self { host, network, timeout, .. }, url) = (self, url.trim_end_matches('/'));
         Server(Transport {
+            client: self,
+            link,
             host,
             network,
             url,

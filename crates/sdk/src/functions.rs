@@ -7,6 +7,8 @@ use quorumpay_protocol::{
     access::{AccountQuery, QueryScope, TransferProof},
     codec,
 };
+// A forked child inherits the state of `rand::rng()`.
+use rand::{Rng, TryRngCore, rngs::OsRng};
 use serde::Deserialize;
 use serde_bytes::{ByteArray, ByteBuf};
 
@@ -58,7 +60,12 @@ impl Function {
                 let transfer = transfer.parse()?;
                 let (slot, outputs) = (*transfer.get_slot(), transfer.get_outputs());
                 Value::Transfer(
-                    (&protocol::Transfer::new_randomized(slot, outputs, rand::random())?).into(),
+                    (&protocol::Transfer::new_randomized(
+                        slot,
+                        outputs,
+                        OsRng.unwrap_err().random(),
+                    )?)
+                        .into(),
                 )
             }
             Self::EncodeSignedTransfer { signed } => {

@@ -5,7 +5,7 @@
 //! | --- | --- |
 //! | `values`, `network`, `functions` | The formats, and everything that needs no I/O |
 //! | `engine`, `host` | Runs calls as futures, and turns their I/O into requests to the host |
-//! | `transport`, `server`, `client` | One HTTP request, one server's verified routes, and failover |
+//! | `link`, `transport`, `server`, `client` | One HTTP request, one server's verified routes, and failover |
 //! | `wallet`, `store` | The wallet core, over that client and the host's key-value store |
 //!
 //! Values cross the boundary through Serde. In WebAssembly, the names of fields are in camel case.
@@ -15,6 +15,7 @@ mod engine;
 mod error;
 mod functions;
 mod host;
+mod link;
 mod network;
 mod server;
 mod store;

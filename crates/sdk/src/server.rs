@@ -13,6 +13,9 @@ use serde::{Deserialize, de::IgnoredAny};
 
 use crate::transport::{Signer, Transport};
 
+/// The JSON form of an account's state, with three numbers of 20 digits.
+const MAX_STATE_BYTES: usize = 128;
+
 pub type SignedReads = Vec<Signed<ReadReply>>;
 
 #[derive(Deserialize)]
@@ -118,7 +121,10 @@ impl Server<'_> {
         request: &ReadRequest,
     ) -> Result<SignedReads, RequestError> {
         let body = schema::SignedReadRequest::new(self.0.network, request);
-        let body: schema::SignedReads = self.0.post_json("signed-reads", body).await?;
+        let state_count = request.addresses.len() * self.0.network.get_committee().get_size();
+        let max_extra_bytes = self.0.max_extra_bytes + state_count * MAX_STATE_BYTES;
+        let transport = Transport { max_extra_bytes, ..self.0 };
+        let body: schema::SignedReads = transport.post_json("signed-reads", body).await?;
         let mut replies = body.replies.into_iter().map(Signed::from).collect();
         remove_forged_reads(self.0.network, request, &mut replies);
         self.check_quorum(replies.len()).map(|()| replies)

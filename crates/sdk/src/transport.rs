@@ -12,11 +12,12 @@ use quorumpay_protocol::{
 use quorumpay_wallet_core::{RequestError, SIGNER_TIMEOUT, sign_account_query};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::host::{Host, Id, Request, Response};
+use crate::{
+    client::Client,
+    host::{Host, Id, Request, Response},
+    link::Link,
+};
 
-/// 64 kbit/s. Each byte in either direction extends the timeout by its duration at this rate. Socket
-/// buffers and proxies hide when a request has really left, so its size counts from the start.
-const MAX_BYTE_DURATION: Duration = Duration::from_micros(125);
 const VERSION_HEADER: &str = "quorumpay-protocol";
 const UNAUTHORIZED: u16 = 401;
 
@@ -83,6 +84,8 @@ impl HttpResponse {
 
 #[derive(Clone, Copy)]
 pub struct Transport<'a> {
+    pub client: &'a Client,
+    pub link: &'a Link,
     pub host: &'a Host,
     pub network: &'a Network,
     pub url: &'a str,
@@ -124,9 +127,21 @@ impl Transport<'_> {
         let mut response = send_at(self.host.get_unix_time()).await?;
         // A device with a wrong clock must still pay.
         if let Some(time) = response.get_server_time().filter(|_| response.status == UNAUTHORIZED) {
+            // The server could keep a query for a future time. One for a slot opens no more than
+            // that slot's signed transfer does, which never expires.
+            let local_time = self.host.get_unix_time();
+            let time = match scope == QueryScope::History && time > local_time {
+                true => time.min(self.client.fetch_gateway_time().await).max(local_time),
+                false => time,
+            };
             response = send_at(time).await?;
         }
         self.parse_response(response)
+    }
+
+    /// Returns the Unix time by a gateway's clock.
+    pub async fn fetch_time(self) -> Option<Duration> {
+        self.exchange_bytes("network", None, None).await.ok()?.get_server_time()
     }
 
     pub fn report_invalid(&self, cause: impl Display) -> RequestError {
@@ -177,23 +192,31 @@ impl Transport<'_> {
         ];
         let (url, headers) =
             (format!("{}/v1/{path}", self.url), headers.into_iter().flatten().collect());
-        let (sent_length, start_time) =
-            (body.as_ref().map_or(0, String::len), self.host.get_time());
+        let sent_length = body.as_ref().map_or(0, String::len);
+        let request = self.link.open_request(sent_length as u64);
+        let mut request = (self.host.run_until(self.host.get_time() + self.timeout, request).await)
+            .ok_or_else(|| self.report_error("unreachable", "earlier requests are unanswered"))?;
+        let start_time = self.host.get_time();
         let mut responses = self.host.start_request(Request::Http { url, headers, body });
         let (mut response, max_length) =
             (HttpResponse::default(), sent_length + self.max_extra_bytes);
         while response.body.len() <= max_length {
             let length = response.body.len();
-            let timeout = self.timeout + MAX_BYTE_DURATION * (sent_length + length) as u32;
+            let transmission_time = request.compute_transmission_time(length as u64);
+            let timeout = self.timeout + transmission_time;
             match self.host.run_until(start_time + timeout, responses.receive_next()).await {
                 Some(Response::Head { status, headers }) => {
                     (response.status, response.headers) = (status, headers)
                 }
-                Some(Response::Chunk(chunk)) => response.body.extend_from_slice(&chunk),
+                Some(Response::Chunk(chunk)) => {
+                    request.record_download(chunk.len() as u64);
+                    response.body.extend_from_slice(&chunk);
+                }
                 Some(Response::Done) => return Ok(response),
                 Some(other) => {
                     return Err(self.report_error("unreachable", other.describe_failure()));
                 }
+                None if request.compute_transmission_time(length as u64) > transmission_time => {}
                 None => {
                     let cause = format!("{length} bytes arrived in {timeout:.1?}");
                     return Err(self.report_error("unreachable", cause));

@@ -64,6 +64,8 @@ class Devnet:
 class Proxy(ThreadingHTTPServer):
     """Forwards to a gateway. `intercept(path, forward)` returns a body, or `None` to close."""
 
+    request_queue_size = 256
+
     def __init__(self, gateway_url):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.url, self.gateway_url = f"http://127.0.0.1:{self.server_port}", gateway_url
@@ -72,6 +74,7 @@ class Proxy(ThreadingHTTPServer):
         # Replace the gateway's status and version header.
         self.status, self.protocol_version = None, "3"
         self.bytes_per_s = math.inf
+        self.request_headers, self.response_headers = [], {}
         self.http = httpx.Client()
 
     def drop_submissions(self, *, is_forwarded):
@@ -89,6 +92,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
     def handle_request(self):
         content = self.rfile.read(int(self.headers.get("content-length", 0)))
         time.sleep(len(content) / self.server.bytes_per_s)
+        self.server.request_headers.append(self.headers)
         status = 200
 
         def forward():
@@ -105,7 +109,11 @@ class ProxyHandler(BaseHTTPRequestHandler):
         if isinstance(body, dict) and status == 200:
             status = body.get("status", status)
         if body is not None:
-            self.send_response(self.server.status or status)
+            self.send_response_only(self.server.status or status)
+            for header in (
+                {"date": self.date_time_string()} | self.server.response_headers
+            ).items():
+                self.send_header(*header)
             if self.server.protocol_version:
                 self.send_header("quorumpay-protocol", self.server.protocol_version)
             self.end_headers()

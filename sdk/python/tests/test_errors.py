@@ -1,5 +1,6 @@
 """Errors that quote untrusted input."""
 
+import pickle
 from pathlib import Path
 
 import pytest
@@ -18,3 +19,11 @@ def test_long_network_file_gets_a_short_error(tmp_path: Path, length: int, expec
 
 def test_server_text_is_escaped() -> None:
     assert str(qp.GatewayError("code", "é\x9b\u202e")) == r"code: é\x9b\u202e"
+
+
+def test_errors_can_be_pickled(open_wallet, payment) -> None:
+    with open_wallet() as wallet:
+        superseded = qp.SupersededError(wallet.pay(payment).certificate)
+    for error in (qp.WalletError("in_use", "\n"), qp.GatewayError("code", "detail"), superseded):
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))

@@ -8,6 +8,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
+from email.utils import formatdate
 from hashlib import sha256
 from pathlib import Path
 
@@ -15,6 +16,8 @@ import pytest
 from conftest import BALANCE, TIMEOUT_S, expect_error, sign_payment, wait_until
 
 import quorumpay as qp
+
+DAY_S = 86_400
 
 
 @pytest.fixture
@@ -187,6 +190,49 @@ def test_wallet_with_a_wrong_clock_pays(monkeypatch, open_wallet, payment, offse
     monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + offset_s)
     with open_wallet() as wallet:
         assert wallet.pay(payment, TIMEOUT_S).output_index == 0
+
+
+@pytest.mark.parametrize("offset_s", [-DAY_S, DAY_S])
+def test_history_query_is_signed_for_no_later_time_than_that_of_the_gateways(
+    monkeypatch, devnet, key, proxy, offset_s
+):
+    start_time = time.time()
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + offset_s)
+    proxy.status, proxy.intercept = 401, lambda *_: {"code": "unauthorized", "detail": ""}
+    for claimed_time in (start_time, start_time + 60 * DAY_S):
+        proxy.response_headers = {"date": formatdate(claimed_time, usegmt=True)}
+        with pytest.raises(qp.GatewayError, match="unauthorized"):
+            qp.Client(devnet.build_network(indexers=[proxy.url])).fetch_certificate(key, 0)
+        expiry_time = int(proxy.request_headers[-1]["authorization"].split()[1].split(".")[0])
+        expected = min(claimed_time, start_time + max(offset_s, 0))
+        assert expected < expiry_time < expected + 3600
+
+
+def test_cookies_are_not_stored(devnet, payment, proxy):
+    client, proxy.response_headers = qp.Client(devnet.network, [proxy.url]), {"set-cookie": "a=b"}
+    for _ in range(2):
+        client.read_account(payment.recipient)
+    assert "cookie" not in proxy.request_headers[-1]
+
+
+def test_read_of_many_recipients_needs_one_gateway(devnet, open_wallet, payment, proxies, urls):
+    requests = []
+
+    def record_reply(path, forward):
+        body = forward()
+        if "signed-reads" in path and "replies" in body:
+            requests.append(path)
+        return body
+
+    for proxy in proxies:
+        proxy.intercept = record_reply
+    network = devnet.build_network(fee_account=payment.recipient, opening_fee="0.000001")
+    addresses = [devnet.create_address() for _ in range(1000)]
+    payments = [qp.Payment(key=each, recipient=each, amount=1) for each in addresses]
+    client = qp.Client(network, urls, timeout_s=TIMEOUT_S)
+    with open_wallet(client=client, signer=devnet.create_funded_key(2000)) as wallet:
+        wallet.enqueue(payments)[-1].result(TIMEOUT_S)
+    assert len(requests) == 1
 
 
 def test_error_names_the_status_or_the_version(devnet, payment, proxy):

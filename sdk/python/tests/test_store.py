@@ -5,9 +5,11 @@ import random
 import shutil
 import subprocess
 import sys
+from contextlib import suppress
 from dataclasses import replace
 from hashlib import sha256
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from conftest import TIMEOUT_S, expect_error, wait_until
@@ -25,6 +27,11 @@ class MemoryStore(dict):
 
     def close(self):
         pass
+
+
+def connect_store(shared):
+    """Returns another connection to a database whose lock has expired."""
+    return SimpleNamespace(read_value=shared.get, commit_batch=shared.update, close=shared.close)
 
 
 class FencedStore(MemoryStore):
@@ -113,7 +120,7 @@ def test_copying_an_open_store_keeps_its_lock(open_wallet, payment, tmp_path):
         assert backup.pay(payment, TIMEOUT_S) == receipt
 
 
-@pytest.mark.parametrize("wrap_store", [lambda store: store, FencedStore])
+@pytest.mark.parametrize("wrap_store", [connect_store, FencedStore])
 def test_second_writer_sends_no_transfer(devnet, key, payment, proxy, wrap_store):
     store, client = MemoryStore(), qp.Client(devnet.network, [proxy.url])
     with qp.Wallet(client, key, wrap_store(store), origin="generated") as stale:
@@ -123,6 +130,30 @@ def test_second_writer_sends_no_transfer(devnet, key, payment, proxy, wrap_store
         with expect_error("in_use"):
             stale.pay(replace(payment, key="other"), TIMEOUT_S)
     assert proxy.submissions == []
+
+
+@pytest.mark.parametrize("is_cancelled", [True, False])
+def test_previous_writer_reports_no_paid_order_as_unpaid(devnet, key, payment, proxy, is_cancelled):
+    store, client = MemoryStore(), qp.Client(devnet.network, [proxy.url])
+    proxy.intercept = lambda *_: None
+    with qp.Wallet(client, key, connect_store(store), origin="generated") as stale:
+        stale.cancel_payments([payment.key])
+        with qp.Wallet(devnet.client, key, connect_store(store)) as current:
+            current.pay(payment, TIMEOUT_S)
+        with expect_error("in_use"):
+            stale.cancel_payments([payment.key]) if is_cancelled else stale.pay(payment, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 1 has no checksums")
+def test_known_issue_damaged_format_1_is_migrated(proxy, tmp_path):
+    directory = shutil.copytree(FORMAT_1_DIRECTORY, tmp_path / "store")
+    network, key = qp.Network.load(directory / "network.toml"), qp.SigningKey(b"\1" * 32)
+    store, proxy.intercept = qp.SqliteStore(directory / "wallet.sqlite"), lambda *_: None
+    for name in store.list_keys():
+        value = store.read_value(name).replace("queued", "queuee")
+        store.commit_batch({name: None} | {name.replace("queued", "queuee"): value})
+    with suppress(qp.WalletError), qp.Wallet(qp.Client(network, [proxy.url]), key, store) as wallet:
+        assert "queuee" not in [each.key for each in wallet.list_unfinished()]
 
 
 def test_format_1_is_migrated(proxy, tmp_path):

@@ -14,7 +14,13 @@ export interface QueryOptions {
 
 /** Returns the value that opens the account's history. Whoever holds it can use it until it expires. */
 export function signQuery(network: Network, key: SigningKey, options: QueryOptions = {}): string {
-  const values = { ...options, seed: key.exportSeed(), now: Math.floor(Date.now() / 1000) };
+  const { sequence, expiresAt } = options;
+  const values = {
+    sequence,
+    expiresAt,
+    seed: key.exportSeed(),
+    now: Math.floor(Date.now() / 1000),
+  };
   return network.evaluateFunction("sign_query", values) as string;
 }
 

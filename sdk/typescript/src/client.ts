@@ -61,7 +61,7 @@ export class Client {
 
   /** Returns the URLs in the order that the account of `publicKey` prefers. */
   rankGateways(publicKey: Uint8Array): string[] {
-    return callNative(() => this.engine.native.rankGateways(publicKey));
+    return callNative(publicKey, () => this.engine.native.rankGateways(publicKey));
   }
 
   /** Returns the transfer's verified certificate. Submitting it again is always safe. */

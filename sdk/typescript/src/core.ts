@@ -19,6 +19,9 @@ export type CoreError = { readonly detail: string } & (
   | { readonly type: "wallet"; readonly code: WalletErrorCode }
 );
 
+/** Twice the depth of the most nested argument. */
+const MAX_DEPTH = 24;
+
 let isLoaded = false;
 
 export function buildError(error: CoreError): QuorumPayError {
@@ -28,7 +31,8 @@ export function buildError(error: CoreError): QuorumPayError {
 }
 
 /** The module is embedded and compiled at the first call, so it needs no bundler plugin or `await`. */
-export function callNative<T>(call: (module: typeof native) => T): T {
+export function callNative<T>(argument: unknown, call: (module: typeof native) => T): T {
+  checkArgument(argument, 0);
   if (!isLoaded) native.initSync({ module: base64.decode(moduleBase64) });
   isLoaded = true;
   try {
@@ -38,8 +42,23 @@ export function callNative<T>(call: (module: typeof native) => T): T {
   }
 }
 
+/** Refuses what makes the bindings throw, because an exception leaks the core's stack and memory. */
+function checkArgument(value: unknown, depth: number): void {
+  if (typeof value !== "object" || value === null) return;
+  if (depth > MAX_DEPTH) throw new FormatError(`argument has over ${MAX_DEPTH} levels of nesting`);
+  if (value instanceof Uint8Array || value instanceof ArrayBuffer) {
+    try {
+      if (value.byteLength === 0) value.slice(0);
+    } catch {
+      throw new FormatError("argument has a detached buffer");
+    }
+  } else if (Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype) {
+    for (const member of Object.values(value)) checkArgument(member, depth + 1);
+  }
+}
+
 export function evaluateFunction(name: string, values: object): unknown {
-  return callNative((module): unknown => module.evaluateFunction({ [name]: values }));
+  return callNative(values, (module): unknown => module.evaluateFunction({ [name]: values }));
 }
 
 /** The core would take a `number` too, which is more often meant as coins than as base units. */

@@ -56,7 +56,7 @@ export class Engine {
   private isPollQueued = false;
 
   constructor(network: Network, options: { gatewayUrls: readonly string[]; timeoutMs: number }) {
-    this.native = callNative((module) => new module.Engine(network.native, options));
+    this.native = callNative(options, (module) => new module.Engine(network.native, options));
   }
 
   allocateId(): number {
@@ -80,15 +80,15 @@ export class Engine {
   }
 
   private addInput(input: object): void {
-    callNative(() => this.native.addInput(input));
+    callNative(input, () => this.native.addInput(input));
     if (!this.isPollQueued) queueMicrotask(() => this.pollCore());
     this.isPollQueued = true;
   }
 
   private pollCore(): void {
+    this.isPollQueued = false;
     const output: unknown = this.native.poll(performance.now(), Date.now());
     const { events, delayMs } = output as { events: Event[]; delayMs?: number };
-    this.isPollQueued = false;
     clearTimeout(this.timer);
     if (delayMs) this.timer = setTimeout(() => this.pollCore(), delayMs);
     const certificates: Record<string, Certificate> = {};

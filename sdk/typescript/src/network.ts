@@ -29,7 +29,7 @@ export class Network {
     const source = ArrayBuffer.isView(description)
       ? { toml: description }
       : { json: JSON.stringify(description, convertValue) };
-    this.native = callNative((module) => new module.Network(source));
+    this.native = callNative(source, (module) => new module.Network(source));
     Object.assign(this, this.evaluateFunction("get_summary", {}));
   }
 
@@ -52,6 +52,6 @@ export class Network {
 
   /** @internal */
   evaluateFunction(name: string, values: object): unknown {
-    return callNative((): unknown => this.native.evaluateFunction({ [name]: values }));
+    return callNative(values, (): unknown => this.native.evaluateFunction({ [name]: values }));
   }
 }

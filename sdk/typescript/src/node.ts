@@ -1,5 +1,6 @@
 /** The wallet store for Node.js. */
 
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import {
   constants,
@@ -24,6 +25,8 @@ import { verifyTable } from "./tables.js";
  * an entry and a file of this name. The file is written second and never synced: a lower bound.
  */
 const COMMIT_COUNT = "commit-count";
+/** macOS and the BSDs take an `flock` while opening. Node.js does not export their `O_EXLOCK`. */
+const LOCK_FLAGS = /darwin|bsd/.test(process.platform) ? 0x20 | constants.O_NONBLOCK : 0;
 
 /**
  * The directories that this thread has open. LevelDB refuses a second opening within a process too,
@@ -51,7 +54,11 @@ export class FileStore implements Store {
     let lock, countFile, database;
     try {
       lock = await acquireLock(path);
-      countFile = await open(`${path}/${COMMIT_COUNT}`, constants.O_RDWR | constants.O_CREAT);
+      countFile = await open(
+        `${path}/${COMMIT_COUNT}`,
+        constants.O_RDWR | constants.O_CREAT | LOCK_FLAGS,
+      );
+      if (process.platform === "linux") await lockFile(countFile, path);
       const expectedCount = Number(await countFile.readFile("utf8")) || 0;
       await verifyTables(path);
       database = new ClassicLevel(path, { createIfMissing: expectedCount === 0 });
@@ -106,7 +113,7 @@ export class FileStore implements Store {
 
 /**
  * LevelDB's POSIX lock ends when the process closes any descriptor of its lock file, as a backup
- * does, and Node.js has no other file lock. So on Linux, an abstract socket name is a second lock.
+ * does, and Node.js has no file lock of its own. So on Linux, an abstract socket name is a second lock.
  */
 async function acquireLock(directory: string): Promise<Server | undefined> {
   if (process.platform !== "linux") return undefined;
@@ -114,6 +121,20 @@ async function acquireLock(directory: string): Promise<Server | undefined> {
   const server = createServer((socket) => socket.destroy()).unref();
   await once(server.listen({ path: `\0quorumpay/${dev}/${ino}`, exclusive: true }), "listening");
   return server;
+}
+
+/**
+ * Excludes other network namespaces too, if the `flock` program is installed. Its lock belongs to
+ * the descriptor that it inherits, and so lasts until `file` is closed.
+ */
+async function lockFile(file: FileHandle, directory: string): Promise<void> {
+  const child = spawn("flock", ["-n", "0"], { stdio: [file.fd, "ignore", "ignore"] });
+  try {
+    await once(child, "exit");
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code !== "ENOENT") throw error;
+  }
+  if (child.exitCode === 1) throw buildInUse(directory);
 }
 
 async function verifyTables(directory: string): Promise<void> {
@@ -141,5 +162,7 @@ function buildInUse(directory: string): WalletError {
 function translateError(error: unknown, directory: string): unknown {
   const { code, message } = ((error as Error).cause ?? error) as NodeJS.ErrnoException;
   if (code === "LEVEL_CORRUPTION") return buildCorruptStore(`${directory}: ${message}`);
-  return code === "LEVEL_LOCKED" || code === "EADDRINUSE" ? buildInUse(directory) : error;
+  return ["LEVEL_LOCKED", "EADDRINUSE", "EAGAIN"].includes(code ?? "")
+    ? buildInUse(directory)
+    : error;
 }

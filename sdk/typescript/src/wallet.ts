@@ -4,7 +4,7 @@ import { type AnyCertificate, type Receipt, tagCertificate } from "./certificate
 import type { Client } from "./client.js";
 import { type Signer, SigningKey } from "./crypto.js";
 import { Deferred, type WalletRequest } from "./engine.js";
-import { FormatError, GatewayError } from "./errors.js";
+import { FormatError, GatewayError, WalletError } from "./errors.js";
 import type { Store } from "./store.js";
 import { convertCredit, type Credit } from "./transfer.js";
 
@@ -52,6 +52,9 @@ export interface WaitOptions {
   readonly timeoutMs?: number;
 }
 
+/** The stores of the open wallets. */
+const ownedStores = new WeakSet<Store>();
+
 /**
  * One account's wallet. Concurrent payments leave together as one transfer. It retries in the
  * background until the network answers, after a restart too.
@@ -77,12 +80,17 @@ export class Wallet {
     store: Store,
     { origin, device }: WalletOptions = {},
   ): Promise<Wallet> {
+    const hasFencing = store.commitFencedBatch !== undefined;
+    if (ownedStores.has(store) && !hasFencing) {
+      throw new WalletError("in_use", "another wallet owns this store object");
+    }
     const wallet = new Wallet(client, key, store);
+    ownedStores.add(store);
     const options = {
       key: key instanceof SigningKey ? { seed: key.exportSeed() } : { signer: key.publicKey },
       isGenerated: origin === "generated",
       device,
-      hasFencing: store.commitFencedBatch !== undefined,
+      hasFencing,
     };
     try {
       await client.engine.executeCall("open_wallet", { wallet: wallet.id, options });
@@ -97,9 +105,9 @@ export class Wallet {
    * Makes `payment` unless its key is used, and returns its receipt once it is final. A new payment
    * that is still unsigned after `timeoutMs` is dropped, with the code `not_sent`.
    */
-  async pay(payment: Payment, options: WaitOptions = {}): Promise<Receipt> {
+  async pay(payment: Payment, { timeoutMs }: WaitOptions = {}): Promise<Receipt> {
     const receipt = new Deferred<Receipt>();
-    await this.executeCall("pay", { ...options, payment: convertPayment(payment) }, [receipt]);
+    await this.executeCall("pay", { timeoutMs, payment: convertPayment(payment) }, [receipt]);
     return receipt.promise;
   }
 
@@ -153,8 +161,11 @@ export class Wallet {
   }
 
   /** Stores the certificate of a payment to this account, and waits until it is delivered. */
-  async receiveCertificate(certificate: AnyCertificate, options: WaitOptions = {}): Promise<void> {
-    const values = { ...options, certificate: tagCertificate(certificate) };
+  async receiveCertificate(
+    certificate: AnyCertificate,
+    { timeoutMs }: WaitOptions = {},
+  ): Promise<void> {
+    const values = { timeoutMs, certificate: tagCertificate(certificate) };
     await this.executeCall("receive_certificate", values);
   }
 
@@ -171,7 +182,7 @@ export class Wallet {
   async close(): Promise<void> {
     const { engine } = this.client;
     await engine.executeCall("close_wallet", { wallet: this.id });
-    engine.wallets.delete(this.id);
+    if (engine.wallets.delete(this.id)) ownedStores.delete(this.store);
     await this.store.close();
   }
 
@@ -218,13 +229,15 @@ export class Wallet {
   }
 }
 
-function convertPayment(payment: Payment): [key: string, credit: object] {
-  const copy = { ...payment };
-  return [checkKey(copy.key), convertCredit(copy)];
+function convertPayment(payment: Payment | undefined): [key: string, credit: object] {
+  if (!payment) throw new FormatError(`payment is ${String(payment)}, expected an object`);
+  return [checkKey(payment.key), convertCredit(payment)];
 }
 
 /** With a lone surrogate, two keys would share one UTF-8 encoding. */
 function checkKey(key: string): string {
+  if (typeof key !== "string")
+    throw new FormatError(`key is of type ${typeof key}, expected string`);
   if (/\p{Surrogate}/u.test(key)) throw new FormatError("idempotency key has a lone surrogate");
   return key;
 }

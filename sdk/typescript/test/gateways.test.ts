@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
+import { pipeline } from "node:stream/promises";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { parse as parseToml } from "smol-toml";
 
@@ -18,7 +20,7 @@ import {
   secondUrl,
   signPayment,
 } from "./fixture.js";
-import { MemoryStore, WAIT, waitUntil } from "./support.js";
+import { MemoryStore, startServer, WAIT, waitUntil } from "./support.js";
 
 /**
  * Makes a quorum lock a transfer that nobody completes during the test. Its recipient must have an
@@ -185,6 +187,25 @@ for (const offsetMinutes of [-31, 31]) {
     assert.equal((await wallet.pay(payment, WAIT)).outputIndex, 0);
   });
 }
+
+test("concurrent replies that share a slow link complete", async (context) => {
+  const [packetBytes, bytesPerMs] = [250, 16];
+  let link = Promise.resolve();
+  async function* transmitReply(path = "") {
+    const body = (await (await fetch(firstUrl + path)).text()).padEnd(4000);
+    for (let offset = 0; offset < body.length; offset += packetBytes) {
+      await (link = link.then(() => sleep(packetBytes / bytesPerMs)));
+      yield body.slice(offset, offset + packetBytes);
+    }
+  }
+  const url = await startServer(context, (request, response) => {
+    response.writeHead(200, { "quorumpay-protocol": "3" });
+    pipeline(transmitReply(request.url), response).catch(() => response.destroy());
+  });
+  const [client, address] = [createClient([url]), devnet.createAddress()];
+  const accounts = await Promise.all(Array.from({ length: 32 }, () => client.readAccount(address)));
+  assert(accounts.every(({ balance }) => balance === 0n));
+});
 
 test("error names the status or the version", async (context) => {
   const { payment, proxy } = await createFixture(context);

@@ -1,6 +1,7 @@
 /** Corruption and migration of stores. */
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
@@ -100,7 +101,7 @@ test("second writer sends no transfer", async (context) => {
     };
     return Object.assign(cache, { commitFencedBatch });
   };
-  for (const wrapStore of [(store: MemoryStore) => store, fenceStore]) {
+  for (const wrapStore of [(store: MemoryStore) => new MemoryStore(store.entries), fenceStore]) {
     const { key, payment, proxy } = await createFixture(context);
     const [store, client] = [
       new MemoryStore(),
@@ -114,6 +115,58 @@ test("second writer sends no transfer", async (context) => {
     await assert.rejects(stale.pay({ ...payment, key: "other" }, WAIT), { code: "in_use" });
     assert.deepEqual(proxy.submissions, []);
   }
+});
+
+test("store object has one wallet", async (context) => {
+  const { key, payment, directory } = await createFixture(context);
+  const store = await FileStore.open(directory);
+  const opening = qp.Wallet.open(devnet.client, key, store, GENERATED);
+  context.after(async () => (await opening).close());
+  await assert.rejects(qp.Wallet.open(devnet.client, key, store), { code: "in_use" });
+  assert.equal((await (await opening).pay(payment, WAIT)).outputIndex, 0);
+});
+
+/** Returns the arguments of a Node.js process that opens `store`, and then runs `script`. */
+function buildStoreArguments(directory: string, script = ""): string[] {
+  const preamble = `import { FileStore } from "${new URL("../src/node.js", import.meta.url).href}";
+    const store = await FileStore.open(process.argv[1]);`;
+  return ["--input-type=module", "--eval", preamble + script, directory];
+}
+
+/** Copies an open store, and returns the error output of a second writer, as in another container. */
+async function openAfterCopy(searchPath: string | undefined): Promise<string> {
+  const [directory, { PATH }] = [mkdtempSync(`${devnet.directory}/store-`), process.env];
+  process.env.PATH = searchPath;
+  const store = await FileStore.open(directory).finally(() => (process.env.PATH = PATH));
+  cpSync(directory, `${directory}-copy`, { recursive: true });
+  const command = ["--map-root-user", "--net", process.execPath, ...buildStoreArguments(directory)];
+  const { stderr } = spawnSync("unshare", command, { timeout: WAIT.timeoutMs });
+  await store.close();
+  return String(stderr);
+}
+
+test("copied store stays locked for another network namespace", async () => {
+  assert.match(await openAfterCopy(process.env.PATH), /in_use/);
+});
+
+test("known issue: without `flock`, a copied store admits another network namespace", async () => {
+  const output = await openAfterCopy(devnet.directory);
+  assert.throws(() => assert.match(output, /in_use/), { actual: "" });
+});
+
+test("known issue: table that is corrupted while its store is open aborts the process", async () => {
+  const directory = mkdtempSync(`${devnet.directory}/store-`);
+  const store = await FileStore.open(directory);
+  await store.commitBatch(new Map([["a", "b"]]));
+  await store.close();
+  // The second byte of a table is the length of its first key, which cannot be below 8.
+  const script = `const fs = await import("node:fs");
+    process.chdir(process.argv[1]);
+    const name = fs.readdirSync(".").find((each) => each.endsWith(".ldb"));
+    fs.writeSync(fs.openSync(name, "r+"), "\\x01", 1);
+    await store.readValue("a").catch(() => undefined);`;
+  const { signal } = spawnSync(process.execPath, buildStoreArguments(directory, script));
+  assert.throws(() => assert.equal(signal, null), { actual: "SIGABRT" });
 });
 
 test("each lost or changed entry is an error", async (context) => {

@@ -111,6 +111,48 @@ test("neither a copy nor a refused second opening releases the lock", async (con
   assert.match(String(payer.stderr), /in_use/);
 });
 
+test("getters of a payment and of its options are read", async (context) => {
+  const { payment, proxy, openWallet } = await createFixture(context);
+  class Order {
+    get memo() {
+      return "invoice";
+    }
+    get timeoutMs() {
+      return 0;
+    }
+  }
+  const [wallet, order] = [await openWallet(), Object.assign(new Order(), payment)];
+  qp.verifyPayment(network, (await wallet.pay(order, WAIT)).certificate, order);
+  proxy.droppedPath = "/";
+  await assert.rejects(wallet.pay({ ...payment, key: "other" }, order), /not_sent|timeout/);
+});
+
+test("malformed arguments leave the client usable", async (context) => {
+  const { payment, openWallet } = await createFixture(context);
+  const nested = JSON.parse("[".repeat(10_000) + "]".repeat(10_000)) as string;
+  const [wallet, detached] = [await openWallet(), new Uint8Array(1)];
+  structuredClone(detached, { transfer: [detached.buffer] });
+  for (const fields of [
+    { memo: nested },
+    { memo: detached },
+    { recipient: nested },
+    { key: nested },
+  ]) {
+    await assert.rejects(wallet.pay({ ...payment, ...fields }), qp.FormatError);
+  }
+  assert.throws(() => network.parseAddress(nested), qp.FormatError);
+  assert.throws(() => qp.parseAmount(nested), qp.FormatError);
+  class BrokenTransfer {
+    signature = new Uint8Array(64);
+    get transfer(): qp.Transfer {
+      throw new Error("getter failed");
+    }
+  }
+  await assert.rejects(devnet.client.submitTransfer(new BrokenTransfer()), /getter failed/);
+  await wallet.pay(payment, WAIT);
+  await devnet.waitForCredits(payment.recipient, 100n, 1n);
+});
+
 test("transfer is not sent unless it is durable", async (context) => {
   const { key, payment, proxy } = await createFixture(context);
   const [store, client] = [new MemoryStore(), new qp.Client(network, { gatewayUrls: [proxy.url] })];

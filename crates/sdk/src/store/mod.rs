@@ -165,10 +165,13 @@ impl HostStore {
         }
     }
 
-    /// Makes the buffered commits durable, in one commit of the host's store.
+    /// Makes the buffered commits durable, in one commit of the host's store. Fails if another writer has
+    /// committed, even without changes: the step has answered from the cache.
     pub async fn flush_changes(&self) -> Result<(), WalletError> {
         let changes = take(&mut self.cache.lock().unflushed);
-        if !changes.is_empty() {
+        if changes.is_empty() {
+            self.check_fence().await?;
+        } else {
             self.repeat_until_cached(|| {
                 let Cache { trie, misses, .. } = &mut *self.cache.lock();
                 misses.extend(

@@ -1,17 +1,17 @@
 """Performs the I/O of the Rust core. It runs on the shared event loop."""
 
 import asyncio
+import os
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import Future
 from itertools import count
 from typing import Any
 
-import httpx
-
 from . import _native
+from ._connections import ConnectionPool
 from ._core import build_error, call_native
-from ._runtime import get_runtime
+from ._runtime import check_process, get_runtime
 from .certificate import Certificate, Receipt
 from .errors import QuorumPayError, WalletError
 from .network import Network
@@ -25,8 +25,7 @@ class Engine:
     def __init__(self, network: Network, gateway_urls: Sequence[str], timeout_s: float) -> None:
         options = {"gateway_urls": gateway_urls, "timeout_ms": timeout_s * 1000}
         self.native = call_native(_native.Engine, network._native, options)
-        # The core has the timeouts, and ends a request by cancelling its task.
-        self.http = httpx.AsyncClient(headers={"accept-encoding": "identity"}, timeout=None)
+        self.connections, self.process_id = ConnectionPool(), os.getpid()
         self.wallets: dict[int, RequestHandler] = {}
         self._ids = count()
         self._calls: dict[int, asyncio.Future[Any]] = {}
@@ -41,6 +40,7 @@ class Engine:
         self, kind: str, receipts: Sequence[Future[Receipt]] = (), **fields: object
     ) -> Any:
         """Returns the call's value. `receipts` get the results of its payments."""
+        check_process(self.process_id)
         call_id = self.allocate_id()
         self._add_input({kind: {"id": call_id, **fields}})
         self._calls[call_id] = future = asyncio.get_running_loop().create_future()
@@ -55,7 +55,7 @@ class Engine:
         self._next_poll = self._next_poll or asyncio.get_running_loop().call_soon(self._poll_core)
 
     def _poll_core(self) -> None:
-        loop = asyncio.get_running_loop()
+        loop, self._next_poll = asyncio.get_running_loop(), None
         output = self.native.poll(time.monotonic() * 1000, time.time() * 1000)
         delay_ms = output["delay_ms"]
         self._next_poll = loop.call_later(delay_ms / 1000, self._poll_core) if delay_ms else None
@@ -124,7 +124,10 @@ class Engine:
     async def _exchange_http(self, request: Any, send_response: Callable[[object], None]) -> None:
         url, headers, body = request["url"], request["headers"], request["body"]
         method = "POST" if body else "GET"
-        async with self.http.stream(method, url, content=body, headers=headers) as response:
+        async with (
+            self.connections.acquire_connection(url) as connection,
+            connection.stream(method, url, content=body, headers=headers) as response,
+        ):
             head = {"status": response.status_code, "headers": response.headers.multi_items()}
             send_response({"head": head})
             async for chunk in response.aiter_raw():

@@ -5,8 +5,9 @@ import os
 import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
-from functools import cache
 from typing import Any, TypeVar
+
+from .errors import WalletError
 
 T = TypeVar("T")
 
@@ -26,21 +27,53 @@ class _ThreadPool(ThreadPoolExecutor):
 
 class Runtime:
     def __init__(self) -> None:
-        # An application's signer or callback may block, or wait for a wallet, and so for its store.
-        self.signer_pool, self.callback_pool = _ThreadPool(), _ThreadPool()
+        # An application's callback may wait for a wallet, and so for its store. The loop's own pool
+        # resolves host names, which may block too.
+        self.store_pool, self.callback_pool = _ThreadPool(), _ThreadPool()
         self.loop = asyncio.new_event_loop()
         self.loop.set_default_executor(_ThreadPool())
         threading.Thread(target=self.loop.run_forever, name="quorumpay", daemon=True).start()
 
 
-_start_lock, _start_runtime = threading.Lock(), cache(Runtime)
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_start_runtime.cache_clear)
+# By process id. A child keeps its parent's runtime, whose finalization would change their shared
+# selector, and never takes its parent's lock, which a thread may have held at the `fork`.
+_runtimes: dict[int, Runtime] = {}
+_start_locks: dict[int, threading.Lock] = {}
 
 
 def get_runtime() -> Runtime:
-    with _start_lock:
-        return _start_runtime()
+    process_id = os.getpid()
+    with _start_locks.setdefault(process_id, threading.Lock()):
+        if process_id not in _runtimes:
+            _runtimes[process_id] = Runtime()
+        return _runtimes[process_id]
+
+
+def check_process(owner_id: int) -> None:
+    """Raises `in_use` in a child that has inherited a wallet or store of the process `owner_id`."""
+    if os.getpid() != owner_id:
+        raise WalletError("in_use", f"process {owner_id} opened the store before a fork")
+
+
+def start_thread(function: Callable[[], T]) -> Future[T]:
+    """Runs `function` on its own thread, so that it delays nothing else if it blocks."""
+    future: Future[T] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except BaseException as error:
+            future.set_exception(error)
+
+    try:
+        threading.Thread(target=run_function, daemon=True).start()
+    except RuntimeError:
+        # Python 3.12 starts no thread once the main thread has ended.
+        if threading.main_thread().is_alive():
+            raise
+        run_function()
+    return future
 
 
 def start_coroutine(coroutine: Coroutine[Any, Any, T]) -> Future[T]:

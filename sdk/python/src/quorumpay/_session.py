@@ -2,20 +2,28 @@
 
 import asyncio
 import inspect
+import os
+import threading
 from collections.abc import Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, Literal
+from weakref import WeakValueDictionary
 
 from ._core import check_amount
-from ._runtime import get_runtime
+from ._runtime import get_runtime, start_thread
 from .certificate import Receipt
 from .client import Client
 from .crypto import AsyncSigner, Signer, SigningKey
-from .errors import FormatError, GatewayError
+from .errors import FormatError, GatewayError, WalletError
 from .store import Store
 
 KeyOrigin = Literal["generated", "imported"]
+
+# Twice the requests of a restore. It bounds the threads that a blocked signer keeps.
+_MAX_SIGNER_CALLS = 64
+# By the `id` of the store, which need not be hashable.
+_store_owners: WeakValueDictionary[int, "Session"] = WeakValueDictionary()
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -65,6 +73,7 @@ class Session:
     ) -> None:
         self._engine, self._id = client._engine, client._engine.allocate_id()
         self._signer, self._signer_loop = signer, signer_loop
+        self._signer_permits = threading.Semaphore(_MAX_SIGNER_CALLS)
         self._store: Any = store
         # Closing waits for opening, which uses the store.
         self._lock = asyncio.Lock()
@@ -80,14 +89,22 @@ class Session:
             "has_fencing": hasattr(self._store, "commit_fenced_batch"),
         }
         async with self._lock:
+            owner = _store_owners.setdefault(id(self._store), self)
+            if owner is not self and not options["has_fencing"]:
+                raise WalletError("in_use", "another wallet owns this store object")
             self._engine.wallets[self._id] = self._handle_request
             await self._engine.execute_call("open_wallet", wallet=self._id, options=options)
 
     async def close(self) -> None:
+        if self._engine.process_id != os.getpid():
+            return
         async with self._lock:
             await self._engine.execute_call("close_wallet", wallet=self._id)
             if self._engine.wallets.pop(self._id, None):
-                await asyncio.to_thread(self._store.close)
+                try:
+                    await asyncio.wrap_future(get_runtime().store_pool.submit(self._store.close))
+                finally:
+                    _store_owners.pop(id(self._store), None)
 
     async def pay(self, payment: Payment, timeout_s: float | None) -> Receipt:
         future: Future[Receipt] = Future()
@@ -128,13 +145,23 @@ class Session:
 
     async def _handle_request(self, request: Any) -> object:
         if request["type"] != "sign":
-            return await asyncio.to_thread(self._access_store, request)
+            return await asyncio.wrap_future(
+                get_runtime().store_pool.submit(self._access_store, request)
+            )
         sign_digest, digest = self._signer.sign_digest, request["digest"]
         if self._signer_loop and inspect.iscoroutinefunction(sign_digest):
             future = asyncio.run_coroutine_threadsafe(sign_digest(digest), self._signer_loop)
         else:
-            future = get_runtime().signer_pool.submit(sign_digest, digest)
+            future = start_thread(lambda: self._call_signer(digest))
         return {"signature": await asyncio.wrap_future(future)}
+
+    def _call_signer(self, digest: bytes) -> Any:
+        if not self._signer_permits.acquire(blocking=False):
+            raise RuntimeError(f"{_MAX_SIGNER_CALLS} calls of sign_digest have not returned")
+        try:
+            return self._signer.sign_digest(digest)
+        finally:
+            self._signer_permits.release()
 
     def _access_store(self, request: Any) -> object:
         store = self._store
@@ -152,5 +179,5 @@ class Session:
 def _convert_payment(payment: Payment) -> object:
     if not isinstance(payment, Payment):
         raise FormatError(f"payment is of type {type(payment).__name__}, expected Payment")
-    check_amount(payment.amount)
-    return payment.key, vars(payment)
+    amount = check_amount(payment.amount)
+    return payment.key, {"recipient": payment.recipient, "amount": amount, "memo": payment.memo}

@@ -1,6 +1,7 @@
 """Requests to gateways and indexers, with failover. No result rests on a server's word."""
 
 import asyncio
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Self
@@ -63,7 +64,16 @@ class Client:
         """
         self.network = network
         self.gateway_urls = list(network.gateway_urls if gateway_urls is None else gateway_urls)
-        self._engine = Engine(network, self.gateway_urls, timeout_s)
+        self._timeout_s = timeout_s
+        self._engines = {os.getpid(): Engine(network, self.gateway_urls, timeout_s)}
+
+    @property
+    def _engine(self) -> Engine:
+        """A forked child neither uses nor finalizes its parent's connections and wallets."""
+        if (process_id := os.getpid()) not in self._engines:
+            engine = Engine(self.network, self.gateway_urls, self._timeout_s)
+            self._engines.setdefault(process_id, engine)
+        return self._engines[process_id]
 
     def __enter__(self) -> Self:
         return self
@@ -75,10 +85,10 @@ class Client:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await asyncio.wrap_future(start_coroutine(self._engine.http.aclose()))
+        await asyncio.wrap_future(start_coroutine(self._engine.connections.close_connections()))
 
     def close(self) -> None:
-        start_coroutine(self._engine.http.aclose()).result()
+        start_coroutine(self._engine.connections.close_connections()).result()
 
     def rank_gateways(self, public_key: bytes) -> list[str]:
         """Returns the URLs in the order that the account of `public_key` prefers."""

@@ -1,6 +1,6 @@
 """The package's exceptions."""
 
-from typing import Literal
+from typing import Any, Literal
 
 WalletErrorCode = Literal[
     "already_signed",
@@ -35,6 +35,10 @@ class QuorumPayError(Exception):
             half = _MAX_MESSAGE_LENGTH // 2
             message = f"{message[:half]}[truncated]{message[-half:]}"
         super().__init__("".join(c if c.isprintable() else ascii(c)[1:-1] for c in message))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Skips `__init__`, whose parameters differ from `args` in subclasses."""
+        return Exception.__new__, (type(self), *self.args), vars(self)
 
 
 class FormatError(QuorumPayError, ValueError):

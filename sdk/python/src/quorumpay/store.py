@@ -1,6 +1,9 @@
 """Durable storage for one wallet."""
 
+import ctypes
+import os
 import sqlite3
+import sys
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
 from os import PathLike
@@ -9,6 +12,7 @@ from typing import Protocol
 
 import filelock
 
+from ._runtime import check_process
 from .errors import WalletError
 
 _PRIMARY_CODE_MASK = 0xFF
@@ -45,7 +49,7 @@ class SqliteStore:
 
     def __init__(self, path: str | PathLike[str]) -> None:
         """Opens or creates the file. Raises `WalletError("in_use")` if it is open elsewhere."""
-        self._path = Path(path).resolve()
+        self._path, self._process_id = Path(path).resolve(), os.getpid()
         with ExitStack() as resources, self._translate_errors():
             # SQLite's POSIX lock ends when the process closes any descriptor of the file, as a
             # backup does. This lock belongs to its own descriptor.
@@ -67,7 +71,14 @@ class SqliteStore:
                 COMMIT;
                 """
             )
+            # A child that closed the connection would delete or roll back its parent's journal.
+            # This reference keeps the interpreter from closing it, even at its exit.
             self._resources = resources.pop_all()
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._resources))
+
+    def __del__(self) -> None:
+        if not sys.is_finalizing():
+            SqliteStore.close(self)
 
     def read_value(self, key: str) -> str | None:
         values = self._select_column("SELECT value FROM entries WHERE key = ?", key)
@@ -84,7 +95,11 @@ class SqliteStore:
             transaction.executemany("REPLACE INTO entries VALUES (?, ?)", written)
 
     def close(self) -> None:
-        self._resources.close()
+        # It is atomic, so only one caller releases the reference.
+        resources = vars(self).pop("_resources", None)
+        if resources and os.getpid() == self._process_id:
+            ctypes.pythonapi.Py_DecRef(ctypes.py_object(resources))
+            resources.close()
 
     def _select_column(self, statement: str, *parameters: str) -> list[str]:
         # An unfinished cursor would keep SQLite's lock after `close`.
@@ -93,6 +108,7 @@ class SqliteStore:
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
+        check_process(self._process_id)
         try:
             yield
         except (filelock.Timeout, sqlite3.DatabaseError, UnicodeDecodeError) as error:

@@ -1,6 +1,6 @@
 //! Converts between JavaScript values and those of `quorumpay-sdk`. A function throws an `SdkError`.
 
-use std::sync::Arc;
+use std::{cell::RefCell, sync::Arc};
 
 use quorumpay_sdk::{self as sdk, Function, NetworkFunction, NetworkSource, SdkError};
 use serde::{Serialize, de::DeserializeOwned};
@@ -41,29 +41,31 @@ impl Network {
     }
 }
 
+/// A JavaScript exception skips destructors, so no method parses an argument under a mutable borrow.
 #[wasm_bindgen]
-pub struct Engine(sdk::Engine);
+pub struct Engine(RefCell<sdk::Engine>);
 
 #[wasm_bindgen]
 impl Engine {
     #[wasm_bindgen(constructor)]
     pub fn new(network: &Network, options: JsValue) -> Result<Self, JsValue> {
         sdk::Engine::new(network.0.clone(), parse_argument(options)?)
-            .map(Self)
+            .map(|engine| Self(engine.into()))
             .map_err(convert_error)
     }
 
     #[wasm_bindgen(js_name = rankGateways)]
     pub fn rank_gateways(&self, public_key: JsValue) -> Result<Vec<String>, JsValue> {
-        Ok(self.0.rank_gateways(parse_argument(public_key)?))
+        parse_argument(public_key).map(|key| self.0.borrow().rank_gateways(key))
     }
 
     #[wasm_bindgen(js_name = addInput)]
-    pub fn add_input(&mut self, input: JsValue) -> Result<(), JsValue> {
-        parse_argument(input).map(|input| self.0.add_input(input))
+    pub fn add_input(&self, input: JsValue) -> Result<(), JsValue> {
+        parse_argument(input).map(|input| self.0.borrow_mut().add_input(input))
     }
 
-    pub fn poll(&mut self, now_ms: f64, unix_time_ms: f64) -> Result<JsValue, JsValue> {
-        Ok(self.0.poll(now_ms, unix_time_ms).serialize(&SERIALIZER)?)
+    pub fn poll(&self, now_ms: f64, unix_time_ms: f64) -> Result<JsValue, JsValue> {
+        let output = self.0.borrow_mut().poll(now_ms, unix_time_ms);
+        Ok(output.serialize(&SERIALIZER)?)
     }
 }

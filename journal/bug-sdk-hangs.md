@@ -1,0 +1,42 @@
+# An SDK hung in plain use, or ended its process
+
+A model that tested the SDKs found each of these on a test network.
+
+## Cause
+
+- A Python `Client` with hundreds of wallets stopped for good. All gateways shared 100 connections, timeouts ran while
+  requests queued, and httpcore 1.0.9 never frees a connection whose request is cancelled before its start.
+- One gateway's cookie made the others answer 431.
+- A read of many recipients exceeded the usual size of a reply, so it waited for every gateway, silent ones too.
+- At 64 kbit/s, a restore's 32 requests each had the time for their own bytes only.
+- 32 blocked signers occupied the thread pool of all wallets.
+- A deeply nested argument threw while the WebAssembly engine was borrowed, and the next timer ended Node.js.
+- Python's errors could not be unpickled, which hangs a `multiprocessing.Pool`.
+- An unlisted gateway forwards one signed query to all validators, so their clocks had to agree within 30 minutes.
+
+## Fix
+
+- The core admits 128 requests to each server, and starts a timeout at the admission. A request that waits for a whole
+  timeout fails over. Python gives each request a connection of its own, discards it after a cancellation, and keeps no
+  cookie.
+- The size limit of `signed-reads` grows with addresses times validators.
+- A timeout grows with the bytes of concurrent requests to that server, up to an equal share each. Counting all of a client's
+  bytes would hide a silent gateway behind a busy one.
+- Each call of a signer has its own thread. Stores no longer share a pool with the name resolver.
+- Arguments are parsed before the borrow. TypeScript also refuses deep nesting and detached buffers at every entry, because
+  an exception skips Rust's destructors.
+- Errors have `__reduce__`.
+- Validators allow a day of clock offset for a slot query. Signing one query for each validator's clock would need a protocol
+  change.
+
+## Tests
+
+`test_processes.py`, `test_cookies_are_not_stored`, `test_read_of_many_recipients_needs_one_gateway`,
+`test_errors_can_be_pickled`, "concurrent replies that share a slow link complete", "malformed arguments leave the client
+usable" and `slot_query_opens_validators_whose_clocks_differ_by_a_day`.
+
+## Cost
+
+A leaked slot query opens its one slot at validators for a day longer; gateways, indexers and history queries keep the hour.
+TypeScript had no limit on concurrent requests. Concurrent uploads can delay the failover from a silent gateway by up to 32
+s.

@@ -1,0 +1,31 @@
+# An SDK store admitted a second writer, and the first gave wrong answers
+
+A model that tested the SDKs let the lease of a custom store expire. After the next holder had paid an order, the first
+cancelled it successfully and reported it as `not_sent`. It also opened two wallets on one store object, and both sent a
+transfer for one sequence. The journal already said that a Node.js process loses its lock by copying its store.
+
+## Cause
+
+- The fence was checked only in steps that write, and other steps answered from the cache.
+- Without `commit_fenced_batch`, reading the fence and committing are two calls.
+- The abstract socket that backs LevelDB's POSIX lock covers one network namespace.
+
+## Fix
+
+- Every step checks the fence before its results are published.
+- A store object without a fenced commit is refused while a wallet owns it, and that refusal does not close it.
+- Node.js passes a descriptor to the `flock` program. The lock belongs to the open file, so it outlasts that child. macOS and
+  the BSDs use `O_EXLOCK`, which we could not run.
+
+A socket file in the store's directory would also cross namespaces, but `fs.cp` refuses to copy a socket. On Linux without
+the `flock` program, the old gap remains.
+
+## Tests
+
+`test_previous_writer_reports_no_paid_order_as_unpaid`, `test_store_object_has_one_wallet`, and in `store.test.ts` "store
+object has one wallet" and "copied store stays locked for another network namespace". The expected failure beside it shows
+the gap. Both SDKs' tests of a second writer shared one store object, and now use two objects over the same entries.
+
+## Cost
+
+One read of the store in each step that does not write, and one short child process at each `FileStore.open` on Linux.

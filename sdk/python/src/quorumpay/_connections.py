@@ -1,0 +1,47 @@
+"""The HTTP connections of one client."""
+
+from collections import defaultdict
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from urllib.parse import urlsplit
+
+import httpx
+
+_MAX_IDLE_PER_SERVER = 32
+
+
+class ConnectionPool:
+    """Gives each request its own `httpx.AsyncClient`. The Rust core limits and times requests.
+
+    The pool of a shared one takes quadratic time, and never frees a connection whose request is
+    cancelled before it has started.
+    """
+
+    def __init__(self) -> None:
+        self._ssl_context = httpx.create_ssl_context()
+        self._idle: defaultdict[str, list[httpx.AsyncClient]] = defaultdict(list)
+        self._is_closed = False
+
+    @asynccontextmanager
+    async def acquire_connection(self, url: str) -> AsyncIterator[httpx.AsyncClient]:
+        if self._is_closed:
+            raise RuntimeError("the client is closed")
+        idle = self._idle[urlsplit(url).netloc]
+        connection = idle.pop() if idle else self._create_connection()
+        async with AsyncExitStack() as resources:
+            resources.push_async_callback(connection.aclose)
+            yield connection
+            if len(idle) < _MAX_IDLE_PER_SERVER and not self._is_closed:
+                connection.cookies.clear()
+                idle.append(connection)
+                resources.pop_all()
+
+    async def close_connections(self) -> None:
+        self._is_closed = True
+        for idle in self._idle.values():
+            while idle:
+                await idle.pop().aclose()
+
+    def _create_connection(self) -> httpx.AsyncClient:
+        headers = {"accept-encoding": "identity"}
+        return httpx.AsyncClient(headers=headers, timeout=None, verify=self._ssl_context)

@@ -1,0 +1,130 @@
+"""What a forked child inherits, and what the wallets of one process share."""
+
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from types import SimpleNamespace
+
+from conftest import BALANCE, TIMEOUT_S, expect_error, wait_until
+
+import quorumpay as qp
+
+PREAMBLE = """
+import os, sys, quorumpay as qp
+network, seed, path, recipient = sys.argv[1:]
+client, key = qp.Client(qp.Network.load(network)), qp.SigningKey(bytes.fromhex(seed))
+def run_in_child(function):
+    if os.fork() == 0:
+        function()
+        sys.exit()
+    assert os.wait()[1] == 0
+"""
+INHERITED_WALLET_SCRIPT = """
+wallet = qp.Wallet(client, key, qp.SqliteStore(path), origin="generated")
+wallet.synchronize()
+def pay_order():
+    with wallet:
+        try:
+            wallet.pay(qp.Payment(key=str(os.getpid()), recipient=recipient, amount=1))
+            print("paid")
+        except qp.WalletError as error:
+            print(error.code, client.read_account(wallet.address).balance)
+run_in_child(pay_order)
+pay_order()
+"""
+INHERITED_STORE_SCRIPT = """
+store = qp.SqliteStore(path)
+store.commit_batch({"key": "parent"})
+def write_value():
+    try:
+        store.commit_batch({"key": "child"})
+    except qp.WalletError as error:
+        print(error.code)
+for function in (lambda: None, store.close, write_value):
+    run_in_child(function)
+    assert os.path.exists(f"{path}-journal")
+del store, function
+print(qp.SqliteStore(path).read_value("key"))
+"""
+NONCE_SCRIPT = """
+def print_nonce():
+    outputs = [qp.Output(key.public_key, 1)]
+    print(qp.Transfer.build_randomized(key.public_key, 0, outputs).nonce.hex())
+print_nonce()
+run_in_child(print_nonce)
+run_in_child(print_nonce)
+"""
+
+
+def run_script(script, devnet, key, tmp_path):
+    arguments = [devnet.network_path, key.seed.hex(), tmp_path / "wallet", devnet.create_address()]
+    command = [sys.executable, "-uc", PREAMBLE + script, *arguments]
+    return subprocess.check_output(command, text=True, timeout=TIMEOUT_S).splitlines()
+
+
+def test_child_can_use_an_inherited_client_but_no_wallet(devnet, key, tmp_path):
+    lines = run_script(INHERITED_WALLET_SCRIPT, devnet, key, tmp_path)
+    assert lines == [f"in_use {BALANCE}", "paid"]
+
+
+def test_child_leaves_an_inherited_store_intact(devnet, key, tmp_path):
+    assert run_script(INHERITED_STORE_SCRIPT, devnet, key, tmp_path) == ["in_use", "parent"]
+
+
+def test_children_draw_distinct_nonces(devnet, key, tmp_path):
+    assert len(set(run_script(NONCE_SCRIPT, devnet, key, tmp_path))) == 3
+
+
+def test_store_object_has_one_wallet(devnet, key, payment, tmp_path):
+    store = qp.SqliteStore(tmp_path / "wallet")
+    with qp.Wallet(devnet.client, key, store, origin="generated") as wallet:
+        with expect_error("in_use"):
+            qp.Wallet(devnet.client, key, store)
+        assert wallet.pay(payment, TIMEOUT_S).output_index == 0
+
+
+def test_payment_is_read_through_its_attributes(open_wallet, payment):
+    @dataclass(frozen=True, kw_only=True, slots=True)
+    class Order(qp.Payment):
+        memo: bytes = b"invoice"
+
+    with open_wallet() as wallet:
+        receipt = wallet.pay(Order(key="order", recipient=payment.recipient, amount=1), TIMEOUT_S)
+    assert receipt.certificate.transfer.outputs[0].memo == b"invoice"
+
+
+def test_blocked_signers_delay_no_other_wallet(key, open_wallet, payment):
+    release, blocked_indexes, blocked_count = threading.Event(), set(), 33
+    with ExitStack() as resources:
+        resources.callback(release.set)
+        for index in range(blocked_count):
+            signer = SimpleNamespace(
+                public_key=qp.SigningKey.generate().public_key,
+                sign_digest=lambda _, index=index: blocked_indexes.add(index) or release.wait(),
+            )
+            resources.enter_context(open_wallet(str(index), signer=signer))
+        wait_until(lambda: len(blocked_indexes) == blocked_count)
+        signer = SimpleNamespace(public_key=key.public_key, sign_digest=key.sign_digest)
+        with open_wallet(signer=signer) as wallet:
+            assert wallet.pay(payment, TIMEOUT_S).output_index == 0
+
+
+def test_requests_to_a_silent_gateway_block_no_other_gateway(devnet, key, proxy, urls):
+    client, request_count = qp.Client(devnet.network, urls, timeout_s=10 * TIMEOUT_S), 100
+    keys = iter(qp.SigningKey.generate, None)
+    other_key = next(each for each in keys if client.rank_gateways(each.public_key) != urls)
+    release, paths = threading.Event(), []
+    proxy.intercept = lambda path, forward: paths.append(path) or (release.wait() and forward())
+
+    def read_balance(owner):
+        return client.read_account(devnet.network.format_address(owner.public_key)).balance
+
+    with ThreadPoolExecutor(request_count + 1) as pool, ExitStack() as resources:
+        resources.callback(release.set)
+        for _ in range(request_count):
+            pool.submit(read_balance, key)
+        wait_until(lambda: len(paths) == request_count)
+        assert pool.submit(read_balance, other_key).result(TIMEOUT_S) == 0
