@@ -10,7 +10,10 @@ use quorumpay_wallet::WalletError;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::{console::Console, output_file::ProtectedFileError};
+use crate::{
+    console::Console,
+    output_file::{OutputPathError, ProtectedFileError},
+};
 
 /// A message can quote an argument, a file or a server. Its own text fits in a line of this length.
 const MAX_LINE_BYTES: usize = 1024;
@@ -112,6 +115,7 @@ fn infer_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
         || error.is::<AddressError>()
         || error.is::<AmountError>()
         || error.is::<NetworkError>()
+        || error.is::<OutputPathError>()
         || error.is::<ProtectedFileError>()
     {
         Some(ErrorKind::InvalidInput)

@@ -19,7 +19,10 @@ use quorumpay_service::{ConfigError, load_toml};
 use quorumpay_storage::{FileLock, OsDisk, StorageError, replace_file};
 use serde::{Deserialize, Serialize};
 
-use crate::{FileStore, KeyFile, KeyOrigin, WalletError, WalletMachine, initialize_store};
+use crate::{
+    FileStore, KeyFile, KeyOrigin, WalletError, WalletMachine, initialize_store,
+    key_file::encode_key,
+};
 
 const FORMAT_VERSION: u32 = 1;
 const MANIFEST_NAME: &str = "wallet.toml";
@@ -41,7 +44,7 @@ pub struct WalletDirectory {
 
 impl WalletDirectory {
     /// Creates a wallet for `key`, encrypted if there is a `passphrase`. It needs no network, and
-    /// fails if `path` holds a wallet or a key.
+    /// fails if `path` holds a wallet or another key. It completes a creation that was interrupted.
     pub fn create(
         path: impl AsRef<Path>,
         key: &SigningKey,
@@ -54,8 +57,16 @@ impl WalletDirectory {
         if directory.path.join(MANIFEST_NAME).try_exists()? {
             return Err(WalletError::AlreadyExists(directory.path));
         }
-        KeyFile::create(&directory.path.join(KEY_NAME), key, passphrase)?;
-        initialize_store(&mut FileStore::create(&disk)?, directory.address, origin)?;
+        // The key is written after the store, so a store beside a key is never replaced.
+        let key_path = directory.path.join(KEY_NAME);
+        if !key_path.try_exists()? {
+            initialize_store(&mut FileStore::create(&disk)?, directory.address, origin)?;
+            KeyFile::create(&key_path, key, passphrase)?;
+        } else if directory.load_key(passphrase).is_ok() && FileStore::open(&disk).is_ok() {
+            replace_file(&disk, KEY_NAME, encode_key(key, passphrase)?.as_bytes())?;
+        } else {
+            return Err(WalletError::AlreadyExists(key_path));
+        }
         // The manifest is written last, so a wallet that opens is complete.
         let manifest = Manifest { version: FORMAT_VERSION, public_key: directory.address.0 };
         let manifest = toml::to_string(&manifest).expect("an integer and a string are valid TOML");
@@ -96,14 +107,26 @@ impl WalletDirectory {
         network: Arc<Network>,
         passphrase: Option<&str>,
     ) -> Result<WalletMachine<FileStore>, WalletError> {
-        let key = self.read_key_file()?.decode_key(passphrase)?;
-        if Address::from(&key) != self.address {
-            return Err(WalletError::Corrupt(format!("{KEY_NAME} does not match {MANIFEST_NAME}")));
-        }
+        let key = self.load_key(passphrase)?;
         let lock = self.acquire_lock()?;
         let mut store = FileStore::open(&OsDisk::open(&self.path)?)?;
         store.lock = Some(lock);
         WalletMachine::open(network, key, store, rand::random())
+    }
+
+    /// Atomically replaces the unencrypted key file with one that `passphrase` encrypts.
+    pub fn encrypt_key(&self, passphrase: &str) -> Result<(), WalletError> {
+        let _lock = self.acquire_lock()?;
+        let pem = encode_key(&self.load_key(None)?, Some(passphrase))?;
+        Ok(replace_file(&OsDisk::open(&self.path)?, KEY_NAME, pem.as_bytes())?)
+    }
+
+    fn load_key(&self, passphrase: Option<&str>) -> Result<SigningKey, WalletError> {
+        let key = self.read_key_file()?.decode_key(passphrase)?;
+        if Address::from(&key) != self.address {
+            return Err(WalletError::Corrupt(format!("{KEY_NAME} does not match {MANIFEST_NAME}")));
+        }
+        Ok(key)
     }
 
     fn acquire_lock(&self) -> Result<FileLock, WalletError> {

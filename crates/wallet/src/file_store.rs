@@ -50,7 +50,8 @@ impl FileStore {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Err(report_corruption("the file is missing"))
             }
-            file => Self::from_file(file?),
+            // A killed creation may have left the directory's entries unsynced.
+            file => disk.sync_directory().and_then(|()| Self::from_file(file?)),
         }
     }
 

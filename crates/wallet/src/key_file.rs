@@ -17,6 +17,7 @@ use pkcs8::{
 use quorumpay_protocol::SigningKey;
 use quorumpay_service::{create_private_file, read_to_limit};
 use rand::{TryRngCore, rngs::OsRng};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::WalletError;
@@ -45,12 +46,7 @@ impl KeyFile {
         key: &SigningKey,
         passphrase: Option<&str>,
     ) -> Result<(), WalletError> {
-        let pair = KeypairBytes { secret_key: *key.get_seed(), public_key: None };
-        let pem = match passphrase {
-            Some(passphrase) => encrypt_key(&pair, passphrase),
-            None => pair.to_pkcs8_pem(LineEnding::LF),
-        };
-        create_private_file(path, &pem.map_err(io::Error::other)?).map_err(|error| {
+        create_private_file(path, &encode_key(key, passphrase)?).map_err(|error| {
             match error.kind() {
                 io::ErrorKind::AlreadyExists => WalletError::AlreadyExists(path.into()),
                 _ => io::Error::other(format!("cannot write key file {}: {error}", path.display()))
@@ -74,6 +70,7 @@ impl KeyFile {
         let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_FILE_BYTES + 1));
         read_to_limit(file, MAX_FILE_BYTES, &mut bytes).map_err(add_path)?;
         let pem = str::from_utf8(&bytes).map_err(|_| WalletError::MalformedKey(path.into()))?;
+        let pem = pem.trim_start_matches('\u{feff}').trim();
         Ok(Self { path: path.into(), pem: pem.to_owned().into() })
     }
 
@@ -87,14 +84,33 @@ impl KeyFile {
         let pair = match (self.is_encrypted(), passphrase) {
             (true, None) => return Err(WalletError::PassphraseRequired(path)),
             (true, Some(passphrase)) => {
-                KeypairBytes::from_pkcs8_encrypted_pem(&self.pem, passphrase)
-                    .map_err(|_| WalletError::WrongPassphrase(path))?
+                // Keyboards and terminals differ in whether they compose accents.
+                let forms =
+                    [passphrase.into(), passphrase.nfc().collect(), passphrase.nfd().collect()];
+                let mut forms = Zeroizing::new(Vec::<String>::from(forms));
+                forms.dedup();
+                let decrypt_key =
+                    |form| KeypairBytes::from_pkcs8_encrypted_pem(&self.pem, form).ok();
+                forms.iter().find_map(decrypt_key).ok_or(WalletError::WrongPassphrase(path))?
             }
             (false, _) => KeypairBytes::from_pkcs8_pem(&self.pem)
                 .map_err(|_| WalletError::MalformedKey(path))?,
         };
         Ok(SigningKey::from_seed(&pair.secret_key))
     }
+}
+
+/// Returns the text of a key file.
+pub(crate) fn encode_key(
+    key: &SigningKey,
+    passphrase: Option<&str>,
+) -> io::Result<Zeroizing<String>> {
+    let pair = KeypairBytes { secret_key: *key.get_seed(), public_key: None };
+    let pem = match passphrase {
+        Some(passphrase) => encrypt_key(&pair, passphrase),
+        None => pair.to_pkcs8_pem(LineEnding::LF),
+    };
+    pem.map_err(io::Error::other)
 }
 
 fn encrypt_key(pair: &KeypairBytes, passphrase: &str) -> pkcs8::Result<Zeroizing<String>> {

@@ -3,6 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_storage::{Disk, MemoryMachine, OpenMode};
 use quorumpay_wallet::*;
 
 #[test]
@@ -48,4 +49,17 @@ fn encrypted_key_needs_its_passphrase_and_a_private_mode() {
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
     fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
     assert!(matches!(KeyFile::read(&path), Err(WalletError::InsecureMode { mode: 0o640, .. })));
+}
+
+#[test]
+fn opening_a_store_makes_the_manifest_of_a_killed_creation_durable() {
+    let machine = MemoryMachine::new(0);
+    let disk = machine.create_disk();
+    drop(FileStore::create(&disk).unwrap());
+    disk.open_file("wallet.toml", OpenMode::Create).unwrap().sync().unwrap();
+    drop(FileStore::open(&disk).unwrap());
+    // The power loss keeps the last unsynced change of the directory.
+    disk.open_file("other", OpenMode::Create).unwrap();
+    machine.power_cycle_deterministically();
+    assert!(disk.open_file("wallet.toml", OpenMode::Read).is_ok());
 }

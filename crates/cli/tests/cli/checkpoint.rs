@@ -74,6 +74,8 @@ async fn exactly_a_quorum_certifies_balances_that_export_and_verify_offline() {
         test.get_validator(index).kill().await.unwrap();
     }
     run_tool(&test, "checkpoint list", 7).await;
+    run_tool(&test, &format!("checkpoint export {table}"), 7).await;
+    assert!(fs::read_to_string(&table).unwrap().is_empty());
     fs::copy(
         test.get_validator(0)
             .get_log_path()

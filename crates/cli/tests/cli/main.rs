@@ -13,6 +13,7 @@ mod genesis;
 mod guides;
 mod history;
 mod indexer;
+mod key_files;
 mod network;
 mod opening_fee;
 mod operations;

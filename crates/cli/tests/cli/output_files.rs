@@ -1,10 +1,15 @@
 //! No output option overwrites a key, or a wallet's or validator's file.
 
-use std::{fs, os::unix::fs::symlink};
+use std::{
+    ffi::OsStr,
+    fs,
+    os::unix::{ffi::OsStrExt, fs::symlink},
+    process::Command,
+};
 
 use rustix::process::Signal;
 
-use crate::shell::Shell;
+use crate::shell::{Shell, expect_exit_code};
 
 #[test]
 fn output_options_refuse_keys_and_wallet_files_also_through_links() {
@@ -51,9 +56,46 @@ fn output_option_refuses_the_files_of_a_validator() {
     let command =
         "genesis describe --key-directory keys --network-name n --name v --endpoint 127.0.0.1:1";
     let data_files = fs::read_dir(shell.get_path("devnet/validator-0/data")).unwrap();
-    let watermark = shell.get_path("devnet/validator-0/key/watermark");
-    for path in data_files.map(|entry| entry.unwrap().path()).chain([watermark]) {
+    let names =
+        ["validator-0/key/watermark", "validator-0/config.toml", "genesis.bin", "network.toml"];
+    let other_files = names.map(|name| shell.get_path("devnet").join(name));
+    for path in data_files.map(|entry| entry.unwrap().path()).chain(other_files) {
         let message = shell.expect_error(3, &format!("{command} --output {}", path.display()));
         assert!(message.contains("a validator's"), "{message}");
+    }
+}
+
+#[test]
+fn interrupted_write_leaves_no_partial_file() {
+    let shell = Shell::new();
+    shell.run_command("genesis keygen --key-directory keys");
+    shell.write_file("output", "previous");
+    let describe = shell.build_command(
+        "genesis describe --key-directory keys --network-name n --name v --endpoint 127.0.0.1:1 --output output",
+    );
+    let mut command = Command::new("prlimit");
+    command.args(["--fsize=20", "--core=0"]).arg(describe.get_program()).args(describe.get_args());
+    assert!(!command.current_dir(shell.get_path("")).output().unwrap().status.success());
+    assert_eq!(shell.read_file("output"), "previous");
+}
+
+#[test]
+fn output_path_can_be_a_link_a_pipe_or_any_name() {
+    let shell = Shell::start_devnet();
+    shell.create_wallet("alice");
+    let command = "wallet history --wallet alice --csv";
+    symlink("statement.csv", shell.get_path("link")).unwrap();
+    symlink("/dev/stdout", shell.get_path("pipe")).unwrap();
+    // The link's target is absent at first.
+    for _ in 0..2 {
+        shell.run_command(&format!("{command} link"));
+        assert!(shell.get_path("link").is_symlink());
+    }
+    let expected = shell.read_file("statement.csv");
+    let output = shell.build_command(&format!("{command} pipe")).output().unwrap();
+    assert!(expected.contains("amount") && output.stdout.starts_with(expected.as_bytes()));
+    expect_exit_code(shell.build_command(command).arg(OsStr::from_bytes(b"m\xe4rz.csv")), 0);
+    for path in ["missing/statement.csv", "alice"] {
+        shell.expect_error(3, &format!("{command} {path}"));
     }
 }

@@ -1,11 +1,15 @@
 //! Edited payroll files under a run id that was paid, and the runs of release 0.1.0.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
-use quorumpay_protocol::testing::TestNetwork;
-use quorumpay_wallet::{KeyFile, PaymentStatus, WalletDirectory};
+use quorumpay_protocol::{Amount, Network, Output, testing::TestNetwork};
+use quorumpay_wallet::{KeyFile, Payment, PaymentStatus, WalletDirectory};
+use rustix::process::Signal;
 
-use crate::{network::TestCluster, shell::Shell};
+use crate::{
+    network::TestCluster,
+    shell::{Shell, expect_exit_code},
+};
 
 /// Writes `rows` to a file, and returns the command that pays it with `--run-id` and `options`.
 fn prepare_payroll(shell: &Shell, rows: &[(&str, &str)], options: &str) -> String {
@@ -42,7 +46,7 @@ fn rewritten_memo_is_an_error_and_pays_nothing() {
                         not paid: row 2 has 4200.500000 with memo \"05/01/27\"";
         expect_conflict(&shell, &[(&ana, "4200.50,05/01/27")], options, expected);
     }
-    for run_id in ["", "--run-id="] {
+    for run_id in ["", "--run-id=", "--run-id=\u{200b}"] {
         let command = format!("wallet payroll payroll.csv --wallet firm --yes {run_id}");
         assert!(shell.expect_error(2, &command).contains("--run-id"));
     }
@@ -79,9 +83,7 @@ fn row_that_another_run_paid_needs_confirmation() {
     let deposit = (&*ana, "100,deposit 1");
     shell.run_command(&prepare_payroll(&shell, &[deposit], "2027-05"));
     let rows = [(&*ana, "100,deposit 2"), (&*ana, "5,deposit 1"), (&*ben, deposit.1), deposit];
-    for options in
-        ["2027-5", "2027\u{2013}05", "\u{feff}2027-05", "a --dry-run", "a --only-new-rows"]
-    {
+    for options in ["2027-50", "2072-05", "202705", "a --dry-run", "a --only-new-rows"] {
         let message = shell.expect_error(11, &prepare_payroll(&shell, &rows, options));
         assert!(message.starts_with("1 row(s)") && message.contains("row 5: 100.0"), "{message}");
     }
@@ -90,6 +92,75 @@ fn row_that_another_run_paid_needs_confirmation() {
     shell.run_command(&prepare_payroll(&shell, &[deposit], "wednesday"));
     assert_transfer_count(&shell, 3);
     shell.wait_for_balance("ana", 305);
+}
+
+#[test]
+fn run_id_matches_in_any_spelling() {
+    let (shell, ana, _) = start_firm();
+    shell.run_command(&prepare_payroll(&shell, &[(&ana, "100,März")], "\u{200b}Ma\u{308}rz–03"));
+    for run_id in ["märz-03", "MÄRZ\u{2011}03", "\u{feff}märz-03", "märz_3", "märz/０３"] {
+        expect_conflict(&shell, &[(&ana, "100,03/01/27")], run_id, "paid: 100.0");
+    }
+    assert_transfer_count(&shell, 1);
+}
+
+#[test]
+fn row_that_was_paid_separately_needs_confirmation() {
+    let (shell, ana, _) = start_firm();
+    shell.run_command(&format!("wallet pay --wallet firm --to {ana} --amount 100 --memo May"));
+    shell.expect_error(11, &prepare_payroll(&shell, &[(&ana, "100,May")], "may"));
+}
+
+#[test]
+fn repeat_is_found_although_the_local_clock_is_ahead() {
+    let (shell, ana, _) = start_firm();
+    shell.run_command(&prepare_payroll(&shell, &[(&ana, "100,May")], "may"));
+    let repeat = shell.build_command(&prepare_payroll(&shell, &[(&ana, "100,May")], "mai"));
+    let mut command = Command::new("faketime");
+    command.args(["--exclude-monotonic", "-f", "+30d"]).arg(repeat.get_program());
+    command.args(repeat.get_args()).args(["--network", "devnet/network.toml"]);
+    expect_exit_code(command.current_dir(shell.get_path("")), 11);
+}
+
+#[test]
+fn paid_row_with_a_new_address_needs_confirmation() {
+    let (shell, ana, ben) = start_firm();
+    shell.run_command(&prepare_payroll(&shell, &[(&ana, "100,May")], "may"));
+    let command = prepare_payroll(&shell, &[(&ben, "100,May")], "may --only-new-rows");
+    assert!(shell.expect_error(11, &command).contains(&ana));
+    assert_eq!(shell.run_command(&format!("{command} --allow-repeat"))["paid"]["row_count"], 1);
+}
+
+/// The wallet receives the same input from a weekly payroll with the week in its memos.
+#[test]
+#[should_panic(expected = "known issue: another run id with other memos is paid again")]
+fn known_issue_payroll_with_another_run_id_and_other_memos() {
+    let (shell, ana, _) = start_firm();
+    shell.run_command(&prepare_payroll(&shell, &[(&ana, "100,Mai 2027")], "may"));
+    let command = prepare_payroll(&shell, &[(&ana, "100,05/01/27")], "2027-05");
+    let status = shell.build_command(&command).output().unwrap().status;
+    assert!(!status.success(), "known issue: another run id with other memos is paid again");
+}
+
+#[test]
+fn payroll_behind_an_unfinished_payment_is_not_sent() {
+    let (shell, ana, ben) = start_firm();
+    shell.run_command(&format!("wallet pay --wallet firm --to {ana} --amount 1"));
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let recipient = network.parse_address(&ben).unwrap();
+    let output = Output { recipient, amount: Amount(1), memo: Default::default() };
+    let directory = WalletDirectory::open(shell.get_path("firm")).unwrap();
+    let mut machine = directory.open_machine(network.into(), None).unwrap();
+    machine.enqueue(&[Payment { key: "earlier".parse().unwrap(), output }]).unwrap();
+    machine.commit_changes().unwrap();
+    drop(machine);
+
+    shell.signal_processes("validator", Signal::STOP);
+    let command = prepare_payroll(&shell, &[(&ana, "100,May")], "may");
+    let status = shell.build_command(&format!("{command} --timeout 1")).output().unwrap().status;
+    shell.signal_processes("validator", Signal::CONT);
+    assert_eq!(status.code(), Some(14));
+    assert_eq!(shell.run_command(&command)["paid"]["row_count"], 1);
 }
 
 #[test]

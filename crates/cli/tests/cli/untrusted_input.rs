@@ -23,7 +23,7 @@ fn every_oversized_file_is_refused_with_its_limit() {
         (3, "certificate verify large"),
         (3, "genesis update large --network devnet/network.toml"),
         (1, "wallet balance --wallet wallet"),
-        (1, "wallet restore --key-file large --wallet imported"),
+        (3, "wallet restore --key-file large --wallet imported"),
         (
             1,
             "genesis describe --key-directory keys --network-name n --name a --endpoint a:1 --output o",

@@ -108,7 +108,7 @@ fn invalid_payments_have_distinct_exit_codes_and_sign_nothing() {
         shell.expect_error(3, &format!("{pay}{arguments}"));
     }
     shell.expect_error(3, &format!("{pay} --amount 1 --memo {}", "m".repeat(65)));
-    shell.expect_error(1, &format!("{pay} --amount 1 --certificate missing/out"));
+    shell.expect_error(3, &format!("{pay} --amount 1 --certificate missing/out"));
     shell.expect_error(5, &format!("{pay} --amount 10.000001"));
     shell.expect_error(3, "wallet new --wallet alice");
     let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();

@@ -1,6 +1,10 @@
 //! `quorumpay checkpoint export`.
 
-use std::{fs::File, path::PathBuf};
+use std::{
+    fs::File,
+    io::{Read, Write},
+    path::{Path, PathBuf},
+};
 
 use futures::{StreamExt, stream};
 use quorumpay_checkpoint::CheckpointFile;
@@ -13,7 +17,7 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 
 use super::{
-    files::{encode_proof, open_checkpoint, report_invalid},
+    files::{PROOF_HEADER, encode_proof, open_checkpoint, report_invalid},
     list::NO_CHECKPOINT_MESSAGE,
     view::{CheckpointView, RowView},
 };
@@ -21,7 +25,7 @@ use crate::{
     commands::audit::AuditorArguments,
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
-    output_file::{create_output_file, write_output_file},
+    output_file::{DEFAULT_MODE, check_output_path, create_output_file, write_output_file},
 };
 
 /// Chunks in flight: 6 MB, which at a round trip of 100 ms arrive as fast as their rows are formatted.
@@ -43,6 +47,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
+    check_output_path(&arguments.output)?;
+    truncate_previous_export(&arguments.output)?;
     let (network, runtime) = (Network::load(&arguments.auditor.network)?, Runtime::new()?);
     let address = arguments.account.as_ref().map(|text| network.parse_address(text)).transpose()?;
     let (certificate, source) = runtime.block_on(Source::open(&network, &arguments))?;
@@ -61,14 +67,24 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         write_output_file(&arguments.output, encode_proof(&certificate, &proof))?;
         account = Some(RowView::new(&network, &proof.row));
     } else {
-        let file = create_output_file(&arguments.output)?;
-        // A partial list would look complete.
-        runtime
-            .block_on(source.write_rows(&network, chunk_count, &file))
-            .inspect_err(|_| drop(file.set_len(0)))?;
+        let mut file = create_output_file(&arguments.output, DEFAULT_MODE)?;
+        runtime.block_on(source.write_rows(&network, chunk_count, &mut file))?;
+        file.commit_contents()?;
     }
     let text = format!("wrote {} from the checkpoint of {checkpoint}", arguments.output.display());
     Ok(console.print_result(&json!({"checkpoint": checkpoint, "account": account}), text)?)
+}
+
+/// After a failure, the previous export would look current. Any other file may be a mistyped input.
+fn truncate_previous_export(path: &Path) -> anyhow::Result<()> {
+    let mut prefix = Vec::new();
+    if path.is_file() {
+        File::open(path)?.take(PROOF_HEADER.len() as u64).read_to_end(&mut prefix)?;
+    }
+    if prefix == PROOF_HEADER || prefix.starts_with(b"address,balance,next_sequence") {
+        write_output_file(path, "")?;
+    }
+    Ok(())
 }
 
 enum Source {
@@ -116,7 +132,12 @@ impl Source {
         }
     }
 
-    async fn write_rows(&self, network: &Network, chunk_count: u32, file: &File) -> CommandResult {
+    async fn write_rows(
+        &self,
+        network: &Network,
+        chunk_count: u32,
+        file: impl Write,
+    ) -> CommandResult {
         let mut writer = csv::Writer::from_writer(file);
         let mut chunks = stream::iter(0..chunk_count)
             .map(|index| self.read_chunk(index))

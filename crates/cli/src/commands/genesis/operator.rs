@@ -16,7 +16,7 @@ use super::descriptor::Descriptor;
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
-    output_file::write_output_file,
+    output_file::{check_output_path, write_output_file},
 };
 
 #[derive(clap::Args)]
@@ -90,6 +90,7 @@ pub fn write_descriptor(arguments: DescribeArguments, console: Console) -> Comma
     let descriptor = Descriptor::sign(arguments.network_name, validator, gateway, &keys)
         .map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;
     let path = arguments.output.display();
+    check_output_path(&arguments.output)?;
     write_output_file(&arguments.output, toml::to_string(&descriptor)?)?;
     Ok(console.print_result(&descriptor, format_args!("wrote {path}"))?)
 }

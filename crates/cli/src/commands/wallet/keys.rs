@@ -59,6 +59,16 @@ impl EncryptionArguments {
     pub fn choose_passphrase(&self, source: Passphrase) -> CommandResult<Passphrase> {
         if self.encrypt && source.is_none() { read_new_passphrase() } else { Ok(source) }
     }
+
+    /// Encrypts the key of an existing wallet, if `--encrypt` asks for that.
+    pub fn encrypt_wallet(&self, directory: &WalletDirectory) -> CommandResult {
+        if !directory.read_key_file()?.is_encrypted()
+            && let Some(passphrase) = &*self.choose_passphrase(None.into())?
+        {
+            directory.encrypt_key(passphrase)?;
+        }
+        Ok(())
+    }
 }
 
 impl AddressArguments {

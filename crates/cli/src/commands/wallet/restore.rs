@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     console::Console,
-    error::CommandResult,
+    error::{CommandError, CommandResult, ErrorKind},
     prompt::{read_passphrase, require_confirmation},
 };
 
@@ -56,6 +56,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         file.indexers = vec![url.clone()];
         session.network = Arc::new(Network::new(file)?);
     }
+    arguments.encryption.encrypt_wallet(&session.directory)?;
     let mut machine = session.open_machine()?;
     arguments.device.map(|number| machine.set_device(number)).transpose()?;
     let progress = session.run_wallet(machine, async |wallet| {
@@ -125,7 +126,8 @@ async fn accept_missing_history(
 
 /// Creates the wallet, unless an earlier attempt has created it from the same key.
 fn import_key(path: &Path, arguments: &Arguments) -> CommandResult {
-    let source = KeyFile::read(path)?;
+    let source =
+        KeyFile::read(path).map_err(|error| CommandError::new(ErrorKind::InvalidInput, error))?;
     let passphrase = read_passphrase(&source)?;
     let key = source.decode_key(passphrase.as_deref())?;
     let wallet = &arguments.session.wallet;

@@ -139,6 +139,12 @@ impl Session {
         })
     }
 
+    /// Returns the validators' Unix time, or the local one if too few of them answer.
+    pub fn fetch_time(&self) -> CommandResult<Duration> {
+        let time = self.runtime.block_on(quorumpay_wallet::fetch_network_time(&self.network));
+        Ok(time.map_or_else(|| std::time::UNIX_EPOCH.elapsed(), Ok)?)
+    }
+
     /// Repeats `operation` until it succeeds or the timeout has passed, each time on the next route.
     pub fn retry_on_routes<T>(
         &self,

@@ -12,14 +12,13 @@ use std::{
 use anyhow::Context;
 use quorumpay_indexer::http::schema::Gap;
 use serde_json::{Value, json};
-use tempfile::NamedTempFile;
 
 use self::{reader::HistoryReader, row::Row};
 use super::session::{Session, SessionArguments};
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
-    output_file::check_output_path,
+    output_file::{PRIVATE_MODE, check_output_path, create_output_file},
     text::escape_memo_cell,
 };
 
@@ -75,7 +74,11 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     if let Some(path) = &arguments.csv {
         let (row_count, gap) = write_csv(path, reader, &urls)?;
         let text = format!("wrote {row_count} entries to {}", path.display());
-        return print_result(json!({ "entry_count": row_count, "csv": path }), text, gap);
+        return print_result(
+            json!({ "entry_count": row_count, "csv": path.to_string_lossy() }),
+            text,
+            gap,
+        );
     }
     let push_row = |rows: &mut Vec<Row>, row| {
         rows.push(row);
@@ -95,8 +98,7 @@ fn write_csv(
 ) -> CommandResult<(usize, Option<Gap>)> {
     let describe_failure = || format!("cannot write {}", path.display());
     let create_writer = || {
-        let directory = path.parent().unwrap_or(Path::new(""));
-        let file = NamedTempFile::new_in(directory).with_context(describe_failure)?;
+        let file = create_output_file(path, PRIVATE_MODE)?;
         let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(file);
         writer.write_record(CSV_HEADER.split(',')).with_context(describe_failure)?;
         Ok((writer, 0))
@@ -108,6 +110,6 @@ fn write_csv(
             Ok(writer.serialize(row).with_context(describe_failure)?)
         })?;
     let file = writer.into_inner().with_context(describe_failure)?;
-    file.persist(path).with_context(describe_failure)?;
+    file.commit_contents().with_context(describe_failure)?;
     Ok((row_count, gap))
 }

@@ -100,6 +100,30 @@ impl<'a> Comparison<'a> {
         )
     }
 
+    /// Fails if a new row differs only in its address from a paid row that the file lacks.
+    pub fn check_replaced_addresses(&self) -> CommandResult {
+        let omitted: HashMap<_, _> =
+            self.omitted.iter().map(|row| ((row.amount, &row.memo), &row.recipient)).collect();
+        let replaced = Vec::from_iter(self.iter_new_rows().filter_map(|(number, row)| {
+            Some((number, row, omitted.get(&(row.amount, &row.memo))?))
+        }));
+        if replaced.is_empty() {
+            return Ok(());
+        }
+        let lines = replaced.iter().map(|(number, row, address)| {
+            let address = self.prefix.format_address(address);
+            format!("row {number}: {} was paid to {address}", describe_row(row))
+        });
+        let message = format!(
+            "{} new row(s) have the amount and memo of a paid row that the file lacks, so this \
+             command paid nothing. Remove those that only change an address. If the others are \
+             owed, pass --allow-repeat{}",
+            replaced.len(),
+            list_lines(lines),
+        );
+        Err(CommandError::new(ErrorKind::NotConfirmed, message))
+    }
+
     /// Fails if the run has rows, and the file has other addresses.
     pub fn check_new_addresses(&self, run_id: &str) -> CommandResult {
         let first_row = self.iter_new_rows().next().filter(|_| !self.stored.rows.is_empty());

@@ -11,16 +11,17 @@ mod repeats;
 mod results;
 mod rows;
 
-use std::{collections::BTreeMap, fmt, fs, path::PathBuf, time::UNIX_EPOCH};
+use std::{collections::BTreeMap, fmt, fs, path::PathBuf};
 
 use anyhow::Context;
-use clap::builder::NonEmptyStringValueParser;
 use comparison::Comparison;
 use indicatif::{ProgressBar, ProgressStyle};
-use keys::StoredRun;
+use keys::{StoredRun, parse_run_id};
 use openings::quote_opening_fees;
 use quorumpay_protocol::Amount;
-use quorumpay_wallet::{FileStore, Payment, RestoreState, Wallet, WalletError, WalletMachine};
+use quorumpay_wallet::{
+    FileStore, Payment, RestoreState, Wallet, WalletError, WalletMachine, describe_delay,
+};
 use repeats::EqualPayments;
 use results::{RowResult, RowStatus, write_certificates, write_results};
 use rows::Payroll;
@@ -52,13 +53,13 @@ pub struct Arguments {
     #[arg(long)]
     dry_run: bool,
     /// The name of this payroll, such as 2027-01. Within one run id, each address is paid once.
-    #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "ID", value_parser = parse_run_id)]
     run_id: String,
     /// Pay only the addresses that this run has not paid, and skip the changed rows of the others.
     #[arg(long)]
     only_new_rows: bool,
-    /// Confirm rows whose address, amount and memo another run has paid within 20 days, or which
-    /// another copy of this restored wallet may have paid.
+    /// Confirm rows whose address, amount and memo the wallet has paid within 20 days, which change
+    /// only the address of a paid row, or which another copy of this restored wallet may have paid.
     #[arg(long)]
     allow_repeat: bool,
     /// Write the result of each row to this file.
@@ -193,11 +194,9 @@ impl<'a> Run<'a> {
             comparison.check_new_addresses(run_id)?;
         }
         if !arguments.allow_repeat {
-            equal_payments.check_rows(
-                comparison.iter_new_rows(),
-                machine,
-                UNIX_EPOCH.elapsed()?,
-            )?;
+            equal_payments
+                .check_rows(comparison.iter_new_rows(), machine, || session.fetch_time())?;
+            comparison.check_replaced_addresses()?;
         }
 
         let has_payment: Vec<_> = payments.iter().map(Option::is_some).collect();
@@ -262,8 +261,19 @@ impl<'a> Run<'a> {
                     "resuming {unfinished_count} payment(s) that an earlier command left unfinished"
                 ));
             }
-            let balance =
-                self.session.wait_for(wallet, wallet.synchronize()).await??.proven_balance;
+            let balance = match self.session.wait_for(wallet, wallet.synchronize()).await {
+                // Exit code 6 would say that the wallet holds the unpaid rows too.
+                Err(error) if error.get_kind() == ErrorKind::Unfinished => {
+                    let message = format!(
+                        "{} row(s) were not queued and will not be paid, because earlier payments \
+                         are unfinished: {}. Run this command again",
+                        summary.unpaid.row_count,
+                        describe_delay(&wallet.get_progress()?.obstacle),
+                    );
+                    return Err(CommandError::new(ErrorKind::NotSent, message));
+                }
+                result => result??.proven_balance,
+            };
             self.check_funds(balance)?;
             if !self.arguments.yes {
                 console.print_notice(format_args!("{summary}\nbalance: {balance}"));
@@ -288,10 +298,12 @@ impl<'a> Run<'a> {
                     *result = RowResult { status: RowStatus::Paid, receipt: Some(receipt) }
                 }
                 Err(error) => {
+                    use WalletError::{Corrupt, Fenced, Indeterminate, Io, Stopped};
                     match error {
-                        WalletError::Indeterminate(_) => result.status = RowStatus::Indeterminate,
-                        WalletError::InsufficientFunds { .. } => result.status = RowStatus::Unpaid,
-                        _ => {}
+                        Indeterminate(_) => result.status = RowStatus::Indeterminate,
+                        // The wallet has stopped, and its store keeps the row.
+                        Corrupt(_) | Fenced | Io(_) | Stopped => {}
+                        _ => result.status = RowStatus::Unpaid,
                     }
                     first_error.get_or_insert(error);
                 }

@@ -1,4 +1,4 @@
-//! Finds the rows of a file that another run has paid recently, as after a mistyped run id or in
+//! Finds the rows of a file that the wallet has paid recently, as after a mistyped run id or in
 //! two exports that overlap.
 
 use std::{collections::HashMap, time::Duration};
@@ -6,17 +6,14 @@ use std::{collections::HashMap, time::Duration};
 use quorumpay_protocol::Output;
 use quorumpay_wallet::{IdempotencyKey, Payment, PaymentStatus, Store, WalletMachine};
 
-use super::{
-    keys::is_payroll_key,
-    rows::{describe_row, list_lines},
-};
+use super::rows::{describe_row, list_lines};
 use crate::error::{CommandError, CommandResult, ErrorKind};
 
 /// Shorter than February with a payday that moves by a week, so a monthly payroll never matches.
 const REPEAT_WINDOW_DAYS: u64 = 20;
 const REPEAT_WINDOW: Duration = Duration::from_secs(REPEAT_WINDOW_DAYS * 24 * 60 * 60);
 
-/// For each output of a file, the key of the latest equal payment of any run.
+/// For each output of a file, the key of the latest equal payment.
 pub struct EqualPayments<'a>(HashMap<&'a Output, Option<IdempotencyKey>>);
 
 impl<'a> EqualPayments<'a> {
@@ -26,19 +23,18 @@ impl<'a> EqualPayments<'a> {
 
     /// Takes the wallet's payments in their order of arrival.
     pub fn record_payment(&mut self, payment: &Payment) {
-        if is_payroll_key(&payment.key)
-            && let Some(key) = self.0.get_mut(&payment.output)
-        {
+        if let Some(key) = self.0.get_mut(&payment.output) {
             *key = Some(payment.key.clone());
         }
     }
 
-    /// Fails if one of the numbered `new_rows` equals a payment that is recent at the Unix time `now`.
+    /// Fails if one of the numbered `new_rows` equals a payment that is recent at the Unix time that
+    /// `fetch_time` returns.
     pub fn check_rows(
         &self,
         new_rows: impl Iterator<Item = (u64, &'a Output)>,
         machine: &WalletMachine<impl Store>,
-        now: Duration,
+        fetch_time: impl FnOnce() -> CommandResult<Duration>,
     ) -> CommandResult {
         let find_payment = |(row_number, output): (u64, &Output)| {
             Some((
@@ -47,6 +43,10 @@ impl<'a> EqualPayments<'a> {
             ))
         };
         let (row_numbers, payments): (Vec<_>, Vec<_>) = new_rows.filter_map(find_payment).unzip();
+        if payments.is_empty() {
+            return Ok(());
+        }
+        let now = fetch_time()?;
         let rows = row_numbers.iter().zip(&payments).zip(machine.read_statuses(&payments)?);
         let repeated: Vec<_> =
             rows.filter_map(|(row, status)| is_recent(&status, now).then_some(row)).collect();
@@ -56,9 +56,9 @@ impl<'a> EqualPayments<'a> {
         let lines = (repeated.iter())
             .map(|(number, payment)| format!("row {number}: {}", describe_row(&payment.output)));
         let message = format!(
-            "{} row(s) have the address, amount and memo of a row that another run has queued, or \
+            "{} row(s) have the address, amount and memo of a payment that the wallet has queued, or \
              paid within {REPEAT_WINDOW_DAYS} days, so this command paid nothing. Remove them, or use \
-             that run's id. Only if they are owed again, pass --allow-repeat; --yes does not confirm \
+             their run's id. Only if they are owed again, pass --allow-repeat; --yes does not confirm \
              them{}",
             repeated.len(),
             list_lines(lines),

@@ -1,6 +1,6 @@
 //! The files that a payroll run writes: the result of each row, and the employees' certificates.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, io::Write, path::Path};
 
 use anyhow::Context;
 use quorumpay_protocol::{Amount, CertificateFile, Network, TransferId};
@@ -9,14 +9,14 @@ use serde::Serialize;
 
 use super::rows::Payroll;
 use crate::{
-    commands::certificate::write_certificate_file, output_file::create_output_file,
+    output_file::{DEFAULT_MODE, create_output_file},
     text::escape_memo_cell,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RowStatus {
-    /// The wallet does not hold the row: this is a dry run, or the funds did not cover it.
+    /// The wallet does not hold the row: this is a dry run, or the wallet has refused it.
     Unpaid,
     /// The wallet holds the row, and pays it when it is resumed.
     Unfinished,
@@ -65,11 +65,11 @@ pub fn write_results(
     payroll: &Payroll,
     results: &[RowResult],
 ) -> anyhow::Result<()> {
-    let file = create_output_file(path)?;
+    let mut file = create_output_file(path, DEFAULT_MODE)?;
     let write_records = || -> csv::Result<()> {
         // Quotes keep a memo in one cell where the spreadsheet's delimiter is the semicolon.
         let mut builder = csv::WriterBuilder::new();
-        let mut writer = builder.quote_style(csv::QuoteStyle::NonNumeric).from_writer(file);
+        let mut writer = builder.quote_style(csv::QuoteStyle::NonNumeric).from_writer(&mut file);
         for ((row, output), result) in payroll.row_numbers.iter().zip(&payroll.outputs).zip(results)
         {
             writer.serialize(ResultRecord {
@@ -82,7 +82,9 @@ pub fn write_results(
                 output_index: result.receipt.as_ref().map(|receipt| receipt.output_index),
             })?;
         }
-        Ok(writer.flush()?)
+        writer.flush()?;
+        drop(writer);
+        Ok(file.commit_contents()?)
     };
     write_records().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -107,9 +109,17 @@ pub fn write_certificates(
             if let Some(row_number) = rows.get(&output_index) {
                 let address = network.format_address(&payment.output.recipient);
                 let path = directory.join(format!("row-{row_number}-{address}.certificate"));
-                write_certificate_file(&path, &CertificateFile::Payment(payment))?;
+                let mut file = create_output_file(&path, DEFAULT_MODE)?;
+                file.write_all(&CertificateFile::Payment(payment).encode())
+                    .and_then(|()| file.replace_destination())
+                    .with_context(|| format!("cannot write {}", path.display()))?;
             }
         }
     }
+    // One sync covers up to a million files.
+    #[cfg(target_os = "linux")]
+    rustix::fs::syncfs(std::fs::File::open(directory)?)?;
+    #[cfg(not(target_os = "linux"))]
+    rustix::fs::sync();
     Ok(())
 }

@@ -1,0 +1,36 @@
+# A payroll was paid twice under another spelling of its run id
+
+Models that read the journal and the guides listed the ways around the repeat check: another Unicode form or dash in the id,
+the letter case of an id of 0.1.0, a blank id, a clock that is ahead, a row that `wallet pay` had paid, and a new address
+under `--only-new-rows`. Process tests reproduced all but the id of 0.1.0.
+
+## Cause
+
+Ids were only trimmed and lowercased. The 20-day check compared vote timestamps with the local clock, and looked only at
+payroll keys.
+
+## Fix
+
+- A new run is stored under its normalized id, which for a plain id is the key of 0.3.0. Keys hold only a hash, so a lookup
+  tries the usual spellings: Unicode forms, separators, leading zeros, and for 0.1.0 four letter cases. One canonical form
+  for separators would have changed the keys of plain ids, and 0.3.0 would then miss those runs.
+- If a new row equals any earlier payment, the command asks the validators for the time, and takes the median of a quorum. No
+  message returns the time, but the rejection of an expired query does. Without a quorum of direct answers, the local clock
+  remains.
+- A new row that differs only in its address from a paid row that the file lacks needs `--allow-repeat`.
+
+An unrelated id together with rewritten memos is still paid again. No fix exists: a weekly payroll with the week in its memos
+is the same input. An old id with an unusual spelling, such as an invisible character in its middle, matches only as it was
+typed.
+
+## Tests
+
+In `payroll_runs.rs`: `run_id_matches_in_any_spelling`, `row_that_was_paid_separately_needs_confirmation`,
+`repeat_is_found_although_the_local_clock_is_ahead`, `paid_row_with_a_new_address_needs_confirmation`, and the expected
+failure `known_issue_payroll_with_another_run_id_and_other_memos`.
+`ids_that_earlier_releases_stored_match_in_other_spellings` covers old keys.
+
+## Cost
+
+A payroll with unchanged rows makes one request to each validator, and waits up to 5 s if they are unreachable. Ids that
+differ only in a separator are now one run.
