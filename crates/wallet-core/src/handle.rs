@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::{Certificate, CertificateFile};
+use quorumpay_protocol::{Certificate, CertificateFile, Slot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -130,15 +130,24 @@ impl WalletHandle {
         &self,
         certificate: impl Into<CertificateFile>,
     ) -> Result<(), WalletError> {
-        self.send_command(Command::Receive(Box::new(certificate.into()))).await?;
-        self.deliver_certificates().await
+        let certificate = Box::new(certificate.into());
+        let slot = *certificate.get_slot();
+        self.send_command(Command::Receive(certificate)).await?;
+        self.wait_for_delivery(&[slot]).await
     }
 
-    /// Waits until a quorum of validators has acknowledged every certificate that the wallet holds.
+    /// Waits until a quorum of validators has acknowledged every certificate that the wallet holds now.
     /// A running wallet does that by itself; call this before a process exits.
     pub async fn deliver_certificates(&self) -> Result<(), WalletError> {
         self.send_command(Command::Deliver).await?;
-        self.wait_for_progress(|progress| progress.undelivered_count == 0).await.map(drop)
+        self.wait_for_delivery(&self.get_progress()?.undelivered_slots).await
+    }
+
+    async fn wait_for_delivery(&self, slots: &[Slot]) -> Result<(), WalletError> {
+        let is_delivered = |progress: &Progress| {
+            !progress.undelivered_slots.iter().any(|slot| slots.contains(slot))
+        };
+        self.wait_for_progress(is_delivered).await.map(drop)
     }
 
     /// Returns the durable state, with the reason for any delay.

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, iter, ops::Range};
 
 use quorumpay_driver::{Failure, Outcome, PendingReason, Refusal, SlotReport};
 use quorumpay_protocol::{
-    Amount, Certificate, CertificateFile, Sequence, Signature, Signed, SignedTransfer, TransferId,
-    ValidatorIndex,
+    Amount, Certificate, CertificateFile, Sequence, Signature, Signed, SignedTransfer, Slot,
+    TransferId, ValidatorIndex,
     message::{ReadReply, ReadRequest},
 };
 
@@ -143,6 +143,8 @@ pub struct Progress {
     pub missing_sequences: Vec<Range<u64>>,
     /// Certificates that a quorum has not provably applied yet.
     pub undelivered_count: usize,
+    /// The slots of those certificates.
+    pub undelivered_slots: Vec<Slot>,
     /// Whether a state query that began after the last request for one has succeeded.
     pub is_state_queried: bool,
     pub restore: RestoreState,

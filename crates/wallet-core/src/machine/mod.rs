@@ -120,6 +120,8 @@ pub struct WalletMachine<S> {
     route_failure_count: u64,
     retry_time: Duration,
     delivery_time: Duration,
+    /// Whether the last action was a delivery.
+    follows_delivery: bool,
     obstacle: Option<Obstacle>,
     results: Vec<(IdempotencyKey, Result<Receipt, WalletError>)>,
 }
@@ -165,6 +167,7 @@ impl<S: Store> WalletMachine<S> {
             route_failure_count: 0,
             retry_time: Duration::ZERO,
             delivery_time: Duration::ZERO,
+            follows_delivery: false,
             obstacle: None,
             results: Vec::new(),
         })
@@ -213,6 +216,7 @@ impl<S: Store> WalletMachine<S> {
             missing_transfer_count: self.state.count_missing_transfers(),
             missing_sequences: self.state.get_missing_sequences().to_vec(),
             undelivered_count: self.get_undelivered_count(),
+            undelivered_slots: self.list_undelivered_slots(),
             is_state_queried: !self.needs_state_query && !is_querying_state,
             restore: self.restore,
             obstacle: self.get_obstacle(),
@@ -318,16 +322,20 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn get_next_action_time(&self) -> Option<Duration> {
-        let has_work = match self.restore {
+        let delivery_time = (self.get_undelivered_count() > 0).then_some(self.delivery_time);
+        let times = self.has_work().then_some(self.retry_time).into_iter().chain(delivery_time);
+        times.min().filter(|_| self.in_flight.is_none())
+    }
+
+    /// Returns whether the wallet needs an action other than a delivery.
+    fn has_work(&self) -> bool {
+        match self.restore {
             RestoreState::NotNeeded => {
                 self.needs_state_query || self.iter_next_outputs().next().is_some()
             }
             RestoreState::Running(_) => true,
             RestoreState::Needed | RestoreState::Unconfirmed { .. } => false,
-        };
-        let delivery_time = (self.get_undelivered_count() > 0).then_some(self.delivery_time);
-        let times = has_work.then_some(self.retry_time).into_iter().chain(delivery_time);
-        times.min().filter(|_| self.in_flight.is_none())
+        }
     }
 
     fn is_queue_blocked(&self) -> bool {
@@ -349,6 +357,13 @@ impl<S: Store> WalletMachine<S> {
             self.state.push_payment(payment);
         }
         keys
+    }
+
+    fn list_undelivered_slots(&self) -> Vec<Slot> {
+        let last =
+            self.state.get_last_certificate().filter(|_| self.state.header.is_last_undelivered);
+        let received = self.state.get_received().iter().map(|each| *each.get_slot());
+        received.chain(last.map(|last| *last.transfer.get_slot())).collect()
     }
 
     fn get_undelivered_count(&self) -> usize {
@@ -385,7 +400,13 @@ impl<S: Store> WalletMachine<S> {
             && self.needs_query_to_submit()
             && !self.restore.is_stopped()
             && self.retry_time <= now;
-        if self.get_undelivered_count() > 0 && self.delivery_time <= now && !is_urgent {
+        // Deliveries alternate with other actions, so that arriving certificates stop no payment.
+        let can_sign = self.is_slot_unlocked && !self.needs_state_query;
+        let is_postponed =
+            (self.follows_delivery || can_sign) && self.has_work() && self.retry_time <= now;
+        let is_due = self.get_undelivered_count() > 0 && self.delivery_time <= now;
+        self.follows_delivery = is_due && !is_urgent && !is_postponed;
+        if self.follows_delivery {
             return Ok(self.start_delivery());
         }
         if self.state.get_pending().is_none() && !self.needs_state_query {
@@ -466,7 +487,7 @@ impl<S: Store> WalletMachine<S> {
             certificates
                 .extend(self.state.get_last_certificate().map(|last| (**last).clone().into()));
         }
-        let slots = certificates.iter().map(|each| *each.get_slot()).collect();
+        let slots = self.list_undelivered_slots();
         let nonce = self.nonce_generator.random();
         self.in_flight = Some(InFlight::Deliver { slots, nonce, received_count });
         Action::Deliver { certificates, nonce }

@@ -3,6 +3,7 @@
 mod cancellation;
 mod crashes;
 mod deadlines;
+mod deliveries;
 mod devices;
 mod format;
 mod model;

@@ -1,0 +1,64 @@
+//! Deliveries and payments in a wallet that is never idle.
+
+use std::{future::pending, pin::pin, time::Duration};
+
+use futures::FutureExt;
+use quorumpay_wallet::*;
+
+use crate::model::*;
+
+const STEP_COUNT: u64 = 20;
+
+/// Returns whether `call` finishes while `add_traffic` precedes each step. No time passes.
+fn finishes_under_traffic(
+    call: impl AsyncFnOnce(&WalletHandle),
+    add_traffic: impl Fn(&WalletHandle, u64),
+) -> bool {
+    let mut model = Model::new(1000);
+    let machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    let (mut dispatcher, handle) = Dispatcher::new(machine);
+    let (mut call, mut result) = (pin!(call(&handle)), None);
+    (0..STEP_COUNT).any(|step_index| {
+        let is_finished = call.as_mut().now_or_never().is_some();
+        add_traffic(&handle, step_index);
+        let in_flight =
+            async { if let Some(result) = result.take() { result } else { pending().await } };
+        let input = dispatcher.wait_for_input(in_flight, |_| pending()).now_or_never();
+        let step = dispatcher.execute_step(Duration::ZERO, input.flatten().unwrap());
+        result = dispatcher.publish_step(step).unwrap().map(|action| model.perform_action(action));
+        is_finished
+    })
+}
+
+async fn receive_credit(handle: &WalletHandle, sequence: u64) {
+    let test = Model::new(1000).cluster.test;
+    let certificate = test.certify_transfer(&test.sign_transfer(FUNDER, sequence, &[(0, 1)]));
+    handle.receive_certificate(certificate).await.unwrap();
+}
+
+#[test]
+fn delivery_finishes_while_payments_arrive() {
+    assert!(finishes_under_traffic(
+        async |handle| {
+            handle.pay(build_payment("order", 1)).await.unwrap();
+            handle.deliver_certificates().await.unwrap();
+        },
+        |handle, index| drop(handle.pay(build_payment(&index.to_string(), 1)).now_or_never()),
+    ));
+}
+
+#[test]
+fn reception_finishes_while_certificates_arrive() {
+    assert!(finishes_under_traffic(
+        async |handle| receive_credit(handle, 0).await,
+        |handle, index| _ = receive_credit(handle, index + 1).now_or_never(),
+    ));
+}
+
+#[test]
+fn payment_finishes_while_certificates_arrive() {
+    assert!(finishes_under_traffic(
+        async |handle| drop(handle.pay(build_payment("refund", 1)).await.unwrap()),
+        |handle, index| _ = receive_credit(handle, index).now_or_never(),
+    ));
+}
