@@ -111,7 +111,7 @@ impl Disk for OsDisk {
             let entries = rustix::fs::Dir::read_from(directory)?;
             entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
         })?;
-        names.retain(|name| name != "." && name != "..");
+        names.retain(|name| ![".", "..", "lost+found"].contains(&&**name));
         names.sort_unstable();
         Ok(names)
     }

@@ -188,7 +188,7 @@ impl Replay {
             return Ok((log, Integrity::Lost(reason)));
         }
         // Written even if equal, because the copy that was read may exist only in the page cache.
-        log.watermark.write_value(Watermark { position: end, incarnation: log.incarnation })?;
+        log.watermark.replace_value(Watermark { position: end, incarnation: log.incarnation })?;
         Ok((log, Integrity::Intact))
     }
 

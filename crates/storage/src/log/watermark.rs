@@ -121,6 +121,22 @@ impl WatermarkWriter {
         Ok(file.sync()?)
     }
 
+    /// [`Self::write_value`] for a position that need not advance, where a torn copy would be a loss.
+    /// Only on a full disk is it written in place.
+    pub(super) fn replace_value(&mut self, value: Watermark) -> Result<()> {
+        let generation = self.generation;
+        self.close_file();
+        match self.write_value(value) {
+            Err(error) if error.is_disk_full() => {
+                self.disk.sync_directory()?;
+                self.file = Some(self.disk.open_file(WATERMARK_NAME, OpenMode::Direct)?);
+                self.generation = generation;
+                self.write_value(value)
+            }
+            result => result,
+        }
+    }
+
     fn create_file(&mut self, value: Watermark) -> Result<()> {
         let mut contents = [0; COPY_COUNT * BLOCK_SIZE];
         for (generation, block) in (0..).zip(contents.chunks_mut(BLOCK_SIZE)) {

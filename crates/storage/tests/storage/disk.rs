@@ -45,6 +45,13 @@ fn disk_keeps_its_directory_when_another_one_takes_the_path() {
 }
 
 #[test]
+fn root_of_a_new_ext4_volume_is_empty() {
+    let root = tempfile::tempdir().unwrap();
+    std::fs::create_dir(root.path().join("lost+found")).unwrap();
+    assert!(OsDisk::new(root.path()).list_files().unwrap().is_empty());
+}
+
+#[test]
 fn replace_file_is_atomic_and_durable() {
     let (old, new) = (vec![1; 2000], vec![2; 1500]);
     for seed in 0..300 {

@@ -268,3 +268,21 @@ fn failed_sync_poisons_the_log() {
     assert!(matches!(expect_error(commit_payload(&mut log, b"lock")), StorageError::Io(_)));
     assert!(matches!(expect_error(commit_payload(&mut log, b"")), StorageError::Poisoned(_)));
 }
+
+/// A torn copy beside one that ends where the log does would be a loss.
+#[test]
+fn start_overwrites_no_watermark_copy_unless_the_disk_is_full() {
+    for is_full in [false, true] {
+        let fixture = Fixture::new(1);
+        fixture.create_log(3);
+        fixture.key.link_file(WATERMARK_NAME, "original").unwrap();
+        let original = read_file(&fixture.key, "original").unwrap();
+        fixture.key.set_capacity(is_full.then_some(0));
+        let (mut log, ..) = fixture.open_log().unwrap();
+        assert_eq!(read_file(&fixture.key, "original").unwrap() != original, is_full);
+
+        commit_payloads(&mut log, 3..4);
+        assert_eq!(Log::read_watermark(&fixture.key).unwrap(), log.get_position());
+        assert_eq!(fixture.restart(), (make_payloads(0..4), Intact));
+    }
+}
