@@ -81,15 +81,20 @@ impl LedgerLoader {
         }
     }
 
-    /// Returns the last checkpoint table in a log payload. Only its replay reports a malformed one.
+    /// Returns the last checkpoint table in a log payload.
     pub fn find_checkpoint_table(payload: &[u8]) -> Option<CheckpointTable> {
-        let (mut bytes, mut last_table) = (strip_version(payload).ok()?, None);
-        while !bytes.is_empty() {
-            if let LogEntry::Checkpoints(table) = LogEntry::deserialize(&mut bytes).ok()? {
-                last_table = Some(table);
-            }
-        }
-        last_table
+        iter_entries(payload).fold(None, |last_table, entry| match entry {
+            LogEntry::Checkpoints(table) => Some(table),
+            _ => last_table,
+        })
+    }
+
+    /// Returns the first archive payload in a log payload.
+    pub fn find_first_record(payload: &[u8]) -> Option<Vec<u8>> {
+        iter_entries(payload).find_map(|entry| match entry {
+            LogEntry::Apply { record, .. } => Some(record.into_owned()),
+            _ => None,
+        })
     }
 
     /// Fails as the replay of `logged_table` would after the snapshot that starts with `first_chunk`.
@@ -354,4 +359,10 @@ fn compare_installations(
         true => Ok(()),
         false => Err(LoadError::MissingSnapshot(logged.installation.checkpoint)),
     }
+}
+
+/// Ends at a malformed entry, which the replay reports.
+fn iter_entries(payload: &[u8]) -> impl Iterator<Item = LogEntry<'static>> {
+    let mut bytes = strip_version(payload).unwrap_or_default();
+    std::iter::from_fn(move || LogEntry::deserialize(&mut bytes).ok())
 }

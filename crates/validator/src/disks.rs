@@ -253,6 +253,24 @@ impl Disks {
         Ok(ends.map(|(name, length, _)| (name, length)))
     }
 
+    /// Returns whether the record archive has entries that the log, whose snapshot counts none, would
+    /// not write again.
+    pub(crate) fn has_foreign_records(&self) -> Result<bool, StorageError> {
+        let reader = Archive::open_unverified(self.archive.clone(), RECORD_ARCHIVE, 1);
+        let archived = match reader.and_then(|reader| reader.read_entry(0)) {
+            // An unreadable archive is also safer set aside than truncated.
+            Err(StorageError::ArchiveTooNew { .. } | StorageError::Io(_)) => return Ok(true),
+            // It is empty, or a power loss has torn it.
+            Err(error) if error.is_data_loss() => return Ok(false),
+            result => result?.map(|entry| entry.payload),
+        };
+        let (_, logged) =
+            Log::inspect_payloads(&self.get_log_disks(), |first: &mut Option<_>, payload| {
+                *first = first.take().or_else(|| LedgerLoader::find_first_record(payload));
+            })?;
+        Ok(archived != logged)
+    }
+
     fn read_archive_chain(&self, name: &str, length: u64) -> Result<Option<[u8; 32]>, OpenError> {
         Archive::check_files(self.archive.clone(), name, length)
             .map_err(|error| OpenError::from_storage(Directory::Archive, error))

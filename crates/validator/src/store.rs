@@ -87,6 +87,12 @@ impl LedgerStore {
         nonce: u64,
         log_bytes: u64,
     ) -> Result<(), StorageError> {
+        // The first start would empty them.
+        if let Some(name) =
+            disks.archive.list_files()?.into_iter().find(|name| name.starts_with("archive."))
+        {
+            return Err(StorageError::AlreadyExists(name));
+        }
         let prepared_segment_count = log_bytes / LogConfig::default().segment_size;
         let config = LogConfig { prepared_segment_count, ..LogConfig::default() };
         let allocator = Log::create(&disks.get_log_disks(), config, nonce)?.get_allocator();
@@ -185,12 +191,18 @@ impl LedgerStore {
             tracing::info!("loaded the snapshot");
         }
         let ends = disks.check_archives(loader.get_log())?;
+        let [(_, snapshot_record_count), _] = ends;
         // This is the first modification, so both archives are checked before it.
         Log::upgrade_format(&disks.get_log_disks())?;
         if disks.has_retained_archives()? {
             // This also syncs entries of an abandoned recovery on which a returning log now depends.
             for (name, length) in ends {
                 Archive::detach(disks.archive.clone(), name, length)?;
+            }
+        } else if snapshot_record_count == 0 && disks.has_foreign_records()? {
+            tracing::warn!("the archives belong to another log; renaming them to `discarded.*`");
+            for (name, _) in ends.into_iter().rev().filter(|(_, length)| *length == 0) {
+                Archive::reset(disks.archive.clone(), name)?;
             }
         }
         let [records, locks] =
@@ -216,7 +228,6 @@ impl LedgerStore {
             disks.remove_retained_files()?;
         }
         let store = Self::new(disks, retention, log, records, locks);
-        let [(_, snapshot_record_count), _] = ends;
         store.retention.set_snapshot_record_count(snapshot_record_count);
         Ok((ledger, store, log_bytes))
     }

@@ -6,7 +6,7 @@ use quorumpay_protocol::{message::Request, recovery::Phase};
 use quorumpay_storage::{
     BLOCK_SIZE, Disk, MemoryDisk, OpenMode, WATERMARK_NAME, list_snapshot_files, replace_file,
 };
-use quorumpay_validator::{Event, ScrubHost, Stopped};
+use quorumpay_validator::{Event, LedgerStore, ScrubHost, Stopped};
 
 use crate::{
     standby::{open_store, start_with_every_file},
@@ -192,4 +192,36 @@ fn deleted_snapshot_is_written_again() {
 
     cluster.nodes[0].machine.power_cycle();
     assert_eq!(open_store(&cluster).unwrap().validator.get_status().record_count, 1);
+}
+
+#[test]
+fn archive_of_another_log_is_set_aside_although_no_snapshot_refers_to_it() {
+    let foreign = start_with_records().nodes[0].archive.save_image();
+    for record_count in [0, 1] {
+        let mut cluster = Cluster::start(4, 1);
+        for transfer in cluster.sign_transfers(0..record_count) {
+            cluster.collect_votes(&[0, 1], &transfer);
+            cluster.apply_certificate(0, &transfer);
+        }
+        let node = &mut cluster.nodes[0];
+        for (image, expected) in
+            [(node.archive.save_image(), None), (foreign.clone(), foreign.get(RECORD_DATA))]
+        {
+            node.archive.load_image(&image);
+            node.restart();
+            assert_eq!(
+                node.archive.save_image().get(&format!("discarded.1.{RECORD_DATA}")),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn new_log_is_not_created_beside_existing_archives() {
+    let cluster = start_with_records();
+    let node = &cluster.nodes[0];
+    [&node.data, &node.watermark].into_iter().for_each(MemoryDisk::wipe);
+    let error = LedgerStore::create(&node.get_disks(), 1).unwrap_err();
+    assert_eq!(error.to_string(), "file archive.locks.index already exists");
 }
