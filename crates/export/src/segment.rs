@@ -94,23 +94,33 @@ impl SegmentStore {
         Ok(Vec::new())
     }
 
-    /// Returns the next free number, and the last header that is not damaged, whose segment is durable.
+    /// Returns the next free number, and the last readable header, whose segment is durable.
     pub(crate) async fn find_end(&self) -> Result<(u64, Option<SegmentHeader>)> {
         let mut next_number = 0;
         for group in self.objects.list_numbers(DIRECTORY).await?.into_iter().rev() {
             for number in self.objects.list_numbers(&get_group_name(group)).await?.into_iter().rev()
             {
                 next_number = next_number.max(number.saturating_add(1));
-                match self.read_header(number).await {
-                    Err(error) if error.is::<InvalidSegment>() => tracing::error!("{error:#}"),
-                    header => {
-                        self.objects.sync_object(&get_segment_name(number)).await?;
-                        return Ok((next_number, Some(header?)));
-                    }
+                if let Some(header) = self.read_header_unless_damaged(number).await? {
+                    self.objects.sync_object(&get_segment_name(number)).await?;
+                    return Ok((next_number, Some(header)));
                 }
             }
         }
         Ok((next_number, None))
+    }
+
+    /// Returns `None` if the segment is corrupt or absent, or if it is unreadable both before and after
+    /// a successful read of another one.
+    pub async fn read_header_unless_damaged(&self, number: u64) -> Result<Option<SegmentHeader>> {
+        let mut result = self.read_header(number).await;
+        if result.as_ref().is_err_and(|error| !error.is::<InvalidSegment>()) {
+            if self.read_header(number.checked_sub(1).unwrap_or(1)).await.is_err() {
+                return result.map(Some);
+            }
+            result = self.read_header(number).await;
+        }
+        Ok(result.inspect_err(|error| tracing::error!("{error:#}")).ok())
     }
 
     /// Fails if the segment exists, so two exporters with one location overwrite nothing.

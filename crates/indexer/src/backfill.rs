@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_export::{InvalidSegment, SegmentStore};
+use quorumpay_export::SegmentStore;
 use quorumpay_protocol::recovery::ArchiveCursor;
 use tokio::{
     sync::{Notify, watch},
@@ -96,11 +96,9 @@ impl ExportReader {
     async fn load_read_segments(&self, key: &str) -> Result<ReadSegments> {
         let read: ReadSegments = self.store.get_log().load_metadata(key)?;
         let Some(last) = read.numbers.last() else { return Ok(read) };
-        match self.export.read_header(last.end - 1).await {
-            Ok(header) if header.compute_end() == read.last_end => Ok(read),
-            Err(error) if !error.is::<InvalidSegment>() => Err(error),
-            _ => Ok(ReadSegments::default()),
-        }
+        let header = self.export.read_header_unless_damaged(last.end - 1).await?;
+        let is_same = header.is_some_and(|header| header.compute_end() == read.last_end);
+        Ok(if is_same { read } else { ReadSegments::default() })
     }
 
     /// Commits the segment `number` if it has an unknown record, and returns its end.

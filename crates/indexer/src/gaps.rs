@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use quorumpay_protocol::{CheckpointRank, ValidatorIndex};
 use tokio::time::{Instant, sleep};
@@ -20,6 +20,8 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(60);
+/// A comparison for claims that may be false is followed by a pause of this many times its duration.
+const CLAIM_PAUSE_FACTOR: u32 = 10;
 
 /// What becomes obsolete once a quorum of sources has been followed past `time` without an omission.
 struct Confirmation {
@@ -49,13 +51,24 @@ impl GapTracker {
 
     /// Returns only when the store fails.
     pub async fn run(mut self) -> StoreError {
-        let mut confirmation = None;
+        let (mut confirmation, mut claim_check_time) = (None, Instant::now());
         loop {
             let result = async {
-                let is_outdated = self.sources.store.get_log().load_comparison()?.is_outdated;
+                let is_outdated = self.sources.store.get_log().load_comparison()?.is_outdated
+                    && self.sources.is_current();
                 let outdated_rank = is_outdated.then(|| self.sources.get_omissions().compared_rank);
                 if let Some(rank) = self.sources.find_uncompared_rank().or(outdated_rank) {
                     return self.count_missing_payments(rank).await;
+                }
+                if let start_time = Instant::now()
+                    && start_time >= claim_check_time
+                    && let Some(rank) = self.sources.find_claimed_rank()
+                    && self.sources.is_current()
+                {
+                    let result = self.count_missing_payments(rank).await;
+                    claim_check_time =
+                        Instant::now() + CLAIM_PAUSE_FACTOR * start_time.elapsed().max(RETRY_DELAY);
+                    return result;
                 }
                 self.confirm_completeness(&mut confirmation)?;
                 if let Some(retention) = &mut self.retention
@@ -85,6 +98,11 @@ impl GapTracker {
             download_checkpoint(&self.sources, &self.validators, min_rank).await?;
         let (download_time, rank) = (Instant::now(), checkpoint.get_rank());
         while !self.sources.has_followed_past(download_time, |_| true) {
+            // A comparison that leaves the indexer ready must not stop the retention unnoticed.
+            ensure!(
+                self.sources.is_current() || self.sources.find_uncompared_rank().is_some(),
+                "too few sources are current for a comparison"
+            );
             sleep(POLL_INTERVAL).await;
         }
         self.read_exports().await;

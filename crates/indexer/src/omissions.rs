@@ -27,6 +27,12 @@ impl Omissions {
         let rank = self.ranks.values().copied().sorted().nth_back(source_count - 1);
         rank.filter(|rank| *rank > self.compared_rank)
     }
+
+    /// Returns the lowest claim for which the gaps do not account, if there are `source_count` such.
+    pub fn find_lowest_claim(&self, source_count: usize) -> Option<CheckpointRank> {
+        self.find_uncompared_rank(source_count)?;
+        self.ranks.values().copied().filter(|rank| *rank > self.compared_rank).min()
+    }
 }
 
 #[cfg(test)]

@@ -101,6 +101,14 @@ impl Sources {
         self.omissions.lock().find_uncompared_rank(self.required_count)
     }
 
+    /// Returns a checkpoint that every honest followed source may have omitted. With fewer sources than
+    /// a quorum, that takes fewer than f + 1 claims, which may all be false.
+    pub fn find_claimed_rank(&self) -> Option<CheckpointRank> {
+        let honest_count =
+            self.complete_count.saturating_sub(self.network.get_committee().get_max_faulty());
+        self.omissions.lock().find_lowest_claim(honest_count.max(1))
+    }
+
     /// Returns whether the store has what a quorum of the selected sources, or all, listed at `time`.
     pub fn has_followed_past(
         &self,

@@ -85,17 +85,18 @@ impl Resubmitter {
                 unsaved
                     .map(|ranges| store.get_log().save_metadata(SETTLED_KEY, &ranges))
                     .transpose()?;
-                let (mut newest, is_whole) =
-                    read_batch(store, confirmed.gaps(&new_numbers).flatten())?;
+                let (mut newest, next) = read_batch(store, confirmed.gaps(&new_numbers).flatten());
+                let is_whole = next.is_none();
                 // Parts of each round would fragment the sets for as long as the sweep lags.
                 newest.retain(|_| is_whole);
                 let end = if is_whole { new_numbers.start } else { new_numbers.end };
                 let parts = [sweep_start..end, 0..sweep_start];
                 let older = parts.iter().flat_map(|part| confirmed.gaps(part).flatten());
-                Ok::<_, StoreError>([newest, read_batch(store, older)?.0])
+                let (older, next) = read_batch(store, older);
+                Ok::<_, StoreError>(([newest, older], next.unwrap_or(0)))
             };
-            let batches = self.store.run_blocking(read_batches).await?;
-            sweep_start = batches[1].last().map_or(0, |(number, _)| number + 1);
+            let batches;
+            (batches, sweep_start) = self.store.run_blocking(read_batches).await?;
             self.batches.send_replace(batches.into());
         }
     }
@@ -161,20 +162,23 @@ impl Resubmitter {
     }
 }
 
-/// Returns the records of a prefix of `numbers`, without expired ones, and whether that is all of them.
-fn read_batch(
-    store: &HistoryStore,
-    numbers: impl Iterator<Item = u64>,
-) -> Result<(Batch, bool), StoreError> {
+/// Returns the records of a prefix of `numbers`, without expired and unreadable ones, and the next number.
+fn read_batch(store: &HistoryStore, numbers: impl Iterator<Item = u64>) -> (Batch, Option<u64>) {
     let (log, mut batch, mut byte_count) = (store.get_log(), Batch::new(), 0);
     let start = log.lock_start();
     for number in numbers.filter(|number| *number >= start.get_record_count()) {
-        let record = log.read_required_entry(number)?.record.record.encode();
+        let record = match log.read_required_entry(number) {
+            Ok(entry) => entry.record.record.encode(),
+            Err(error) => {
+                tracing::error!(%error, number, "cannot read a record for its resubmission");
+                return (batch, Some(number + 1));
+            }
+        };
         byte_count += record.0.len();
         if batch.len() == MAX_BATCH_LENGTH || (byte_count > MAX_BATCH_BYTES && !batch.is_empty()) {
-            return Ok((batch, false));
+            return (batch, Some(number));
         }
         batch.push((number, record));
     }
-    Ok((batch, true))
+    (batch, None)
 }

@@ -185,3 +185,19 @@ async fn record_beyond_repair_becomes_a_discontinuity() {
         (19, 13, 14)
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreadable_last_segment_stops_neither_the_exporter_nor_the_indexer() {
+    let mut fixture = export_payments().await;
+    fixture.restart_indexer();
+    fixture.publish_entries(1, []).await;
+    fixture.stop_indexer().await;
+    // Nobody can open a socket as a file.
+    std::os::unix::net::UnixListener::bind(fixture.get_path("socket")).unwrap();
+    fs::rename(fixture.get_path("socket"), get_segment_path(&fixture, 2)).unwrap();
+    fixture.append_payments(9..12);
+    fixture.export_archive().await;
+    (0..4).for_each(|source| fixture.prune_archive(source, 12));
+    fixture.restart_indexer();
+    fixture.wait_for_credits(12, 0).await;
+}

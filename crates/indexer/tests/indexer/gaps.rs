@@ -57,3 +57,12 @@ async fn claim_of_a_removed_source_is_ignored() {
     fixture.wait_for_credits(3, 6).await;
     wait_for_value(true, async || fixture.read_feed(None).await.1.is_current).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gap_is_stated_if_one_of_two_sources_hides_its_omission() {
+    let mut fixture = start_pruned_sources().await;
+    *fixture.archives[1].lock() = Default::default();
+    fixture.config.sources = Some([0, 1].map(ValidatorIndex).into());
+    fixture.restart_indexer();
+    fixture.wait_for_credits(3, 6).await;
+}

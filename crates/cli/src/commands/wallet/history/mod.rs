@@ -13,7 +13,10 @@ use anyhow::Context;
 use quorumpay_indexer::http::schema::Gap;
 use serde_json::{Value, json};
 
-use self::{reader::HistoryReader, row::Row};
+use self::{
+    reader::{HistoryReader, count_absent_payments},
+    row::Row,
+};
 use super::session::{Session, SessionArguments};
 use crate::{
     console::Console,
@@ -62,10 +65,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     reader.accepts_gap = arguments.accept_missing_history;
     let print_result = |mut document: Value, text: String, gap: Option<Gap>| {
         if let Some(gap) = gap {
+            let (transfer_count, credit_count) = count_absent_payments(gap);
             console.print_notice(format_args!(
-                "the indexer states that it lacks {} transfers and {} credits of the account",
-                gap.expired_transfer_count.0.saturating_add(gap.missing_transfer_count.0),
-                gap.expired_credit_count.0.saturating_add(gap.missing_credit_count.0)
+                "the indexer states that it lacks {transfer_count} transfers and {credit_count} credits of the account"
             ));
             document["gap"] = json!(gap);
         }
