@@ -1,6 +1,9 @@
 //! The genesis ceremony, from the operators' keys to a payment on the new network.
 
-use std::fs;
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::{PermissionsExt, symlink},
+};
 
 use quorumpay_protocol::{Address, AddressPrefix};
 use quorumpay_service::write_key_file;
@@ -214,10 +217,8 @@ fn build_with_gateways(shell: &Shell) -> [String; 4] {
 fn verify_refuses_an_added_gateway_and_another_epoch() {
     let shell = Shell::new();
     build_with_gateways(&shell);
-    for (descriptors, unverified_count) in [(DESCRIPTORS, 0), ("0.toml", 3)] {
-        let result = shell.run_command(&format!("{VERIFY} {descriptors}"));
-        assert_eq!(result["unverified_gateways"].as_array().unwrap().len(), unverified_count);
-    }
+    shell.run_command(&format!("{VERIFY} {DESCRIPTORS}"));
+    assert!(shell.expect_error(4, &format!("{VERIFY} 0.toml")).starts_with("3 gateway(s)"));
     let (original, key) = (shell.read_file("a/network.toml"), "ab".repeat(32));
     let entry = format!("[[gateways]]\npublic_key = '{key}'\nendpoint = 'other.example:2'");
     shell.write_file("a/network.toml", format!("{original}{entry}"));
@@ -250,8 +251,9 @@ fn update_removes_a_replaced_gateway_key() {
     let text = shell.read_file("a/network.toml").replace("\nvalidator = ", "\n# ");
     shell.write_file("a/network.toml", text);
     describe_gateway(&shell, 1, 2);
-    expect_removal("1.toml", &keys[1]);
-    describe_gateway(&shell, 2, 3);
+    assert!(shell.expect_error(3, &format!("{UPDATE} 1.toml")).contains("--previous-gateway"));
+    expect_removal(&format!("1.toml --previous-gateway {}", keys[1]), &keys[1]);
+    describe_operator(&shell, 2, "2.example:1");
     assert!(shell.expect_error(3, &format!("{UPDATE} 2.toml")).contains("--previous-gateway"));
     expect_removal(&format!("2.toml --previous-gateway {}", keys[2]), &keys[2]);
     describe_gateway(&shell, 0, 2);
@@ -263,12 +265,13 @@ fn update_removes_a_replaced_gateway_key() {
 fn set_fee_upgrades_a_network_file_and_keeps_its_id() {
     let shell = Shell::new();
     build_with_gateways(&shell);
-    let built = shell.run_command(VERIFY);
+    let verify = format!("{VERIFY} {DESCRIPTORS}");
+    let built = shell.run_command(&verify);
     assert!(shell.read_file("balances.csv").contains(built["fee_account"].as_str().unwrap()));
     // Earlier releases wrote neither key.
     let text = shell.read_file("a/network.toml").replace("\nfee_account = ", "\n# ");
     shell.write_file("a/network.toml", text.replace("\nopening_fee = ", "\n# "));
-    assert_eq!(shell.run_command(VERIFY)["fee_account"], Value::Null);
+    assert_eq!(shell.run_command(&verify)["fee_account"], Value::Null);
 
     let set_fee = "genesis set-fee --network a/network.toml --fee-account";
     let zero = AddressPrefix::new("qp").unwrap().format_address(&Address([0; 32]));
@@ -278,8 +281,55 @@ fn set_fee_upgrades_a_network_file_and_keeps_its_id() {
     let account = create_address(&shell, "fees");
     for (option, fee) in [("", "0.010000"), ("--opening-fee 0.5", "0.500000"), ("", "0.500000")] {
         shell.run_command(&format!("{set_fee} {account} {option}"));
-        let result = shell.run_command(VERIFY);
+        let result = shell.run_command(&verify);
         assert_eq!(result["network_id"], built["network_id"]);
         assert_eq!([&result["fee_account"], &result["opening_fee"]], [&*account, fee]);
     }
+}
+
+#[test]
+fn update_keeps_a_link_and_the_mode_and_no_rebuild_undoes_it() {
+    let shell = Shell::new();
+    let keys = build_with_gateways(&shell);
+    let path = shell.get_path("a/network.toml");
+    fs::set_permissions(&path, Permissions::from_mode(0o646)).unwrap();
+    symlink(&path, shell.get_path("link.toml")).unwrap();
+    describe_operator(&shell, 0, "0.example:1");
+    shell.run_command("genesis update --network link.toml 0.toml");
+    assert!(!shell.read_file("a/network.toml").contains(&keys[0]));
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o646);
+
+    shell.write_file("old.toml", shell.read_file("1.toml"));
+    describe_operator(&shell, 1, "1.example:1");
+    shell.run_command(&format!("{UPDATE} 1.toml"));
+    let build = format!("{BUILD} --output-directory a 0.toml old.toml 2.toml 3.toml");
+    assert!(shell.expect_error(3, &build).contains("newer entries"));
+}
+
+#[test]
+fn update_refuses_the_endpoint_of_another_operator() {
+    let shell = Shell::new();
+    build_with_gateways(&shell);
+    describe_operator(&shell, 0, "1.example:1");
+    assert!(shell.expect_error(3, &format!("{UPDATE} 0.toml")).contains("operator-1"));
+}
+
+#[test]
+fn recent_descriptor_replaces_an_entry_from_the_future() {
+    let shell = Shell::new();
+    let keys = build_with_gateways(&shell);
+    let text = shell.read_file("a/network.toml").replace("signed_at_ms = ", "signed_at_ms = 1");
+    shell.write_file("a/network.toml", text);
+    describe_operator(&shell, 0, "0.example:1");
+    let result = shell.run_command(&format!("{UPDATE} 0.toml"));
+    assert_eq!(result["removed_gateways"][0]["public_key"], keys[0]);
+}
+
+#[test]
+fn verify_shows_the_indexers() {
+    let shell = Shell::new();
+    build_with_gateways(&shell);
+    let url = "https://indexer.example";
+    shell.run_command(&format!("{BUILD} --indexer {url} --output-directory a {DESCRIPTORS}"));
+    assert_eq!(shell.run_command(&format!("{VERIFY} {DESCRIPTORS}"))["indexers"][0], url);
 }

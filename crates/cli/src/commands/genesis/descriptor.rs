@@ -4,14 +4,14 @@
 //! another operator's key, change its endpoint, or reuse its descriptor for another network. The
 //! signed time orders an operator's descriptors, so that nobody can bring back an old endpoint.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, ensure};
 use quorumpay_crypto::{SignedDigest, verify_signature};
 use quorumpay_protocol::{
     Domain, GatewayEntry, Hash, NetworkFile, Signature, SigningKey, ValidatorEntry, codec,
 };
-use quorumpay_service::load_toml;
+use quorumpay_service::{load_toml, read_unix_time};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{CommandError, CommandResult, ErrorKind};
@@ -20,6 +20,14 @@ use crate::error::{CommandError, CommandResult, ErrorKind};
 const FORMAT_VERSION: u32 = 2;
 /// Names and endpoints: the longest DNS name, with a scheme and a port.
 const MAX_TEXT_BYTES: usize = 300;
+/// The largest difference between the clocks of a descriptor's signer and its reader.
+const MAX_CLOCK_SKEW: Duration = Duration::from_mins(10);
+/// Only a descriptor of at most this age replaces an entry whose time is in the future.
+const RECENT_DURATION: Duration = Duration::from_hours(24);
+
+fn is_from_future(entry: &ValidatorEntry) -> bool {
+    entry.signed_at_ms.map(Duration::from_millis) > Some(read_unix_time() + MAX_CLOCK_SKEW)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -90,7 +98,20 @@ impl Descriptor {
         }
         let actual = &self.network_name;
         ensure!(actual == network_name, "it is for network {actual:?}, expected {network_name:?}");
+        ensure!(
+            !is_from_future(&self.validator),
+            "its signed_at_ms is in the future; correct this machine's clock, or else its operator \
+             corrects theirs and runs `genesis describe` again"
+        );
         Ok(())
+    }
+
+    pub fn is_newer_than(&self, entry: &ValidatorEntry) -> bool {
+        let entry_time = match is_from_future(entry) {
+            true => read_unix_time().checked_sub(RECENT_DURATION),
+            false => entry.signed_at_ms.map(Duration::from_millis),
+        };
+        self.validator.signed_at_ms.map(Duration::from_millis) > entry_time
     }
 
     /// Returns whether `file` has these keys, names and endpoints, whenever they were signed, and no

@@ -25,30 +25,24 @@ pub fn parse_previous_gateway(text: &str) -> Result<PreviousGateway, hex::FromHe
     }
 }
 
-/// Returns the gateways that neither `descriptors` nor `accepted_keys` cover. Fails if they outnumber
-/// the operators without a descriptor, each of which has at most one.
-pub fn list_unverified_gateways<'a>(
-    file: &'a NetworkFile,
+/// Fails for a gateway that neither `descriptors` nor `accepted_keys` cover.
+pub fn verify_gateways(
+    file: &NetworkFile,
     descriptors: &[Descriptor],
     accepted_keys: &[[u8; 32]],
-) -> anyhow::Result<Vec<&'a GatewayEntry>> {
+) -> anyhow::Result<()> {
     let unverified: Vec<_> = (file.gateways.iter())
         .filter(|entry| !accepted_keys.contains(&entry.public_key))
         .filter(|entry| !descriptors.iter().any(|descriptor| descriptor.has_gateway(entry)))
         .collect();
-    let described_keys: Vec<_> =
-        descriptors.iter().map(|descriptor| descriptor.validator.public_key).collect();
-    let other_count =
-        file.validators.iter().filter(|entry| !described_keys.contains(&entry.public_key)).count();
     ensure!(
-        unverified.len() <= other_count,
-        "{} gateway(s) are in no given descriptor, and the network has {other_count} other \
-         operator(s). A listed gateway can read every transfer: delete its entry, or accept it with \
-         --gateway-key{}",
+        unverified.is_empty(),
+        "{} gateway(s) are in no given descriptor. A listed gateway can read every transfer: pass its \
+         operator's descriptor, delete its entry, or accept it with --gateway-key{}",
         unverified.len(),
         format_gateways("  gateway", unverified),
     );
-    Ok(unverified)
+    Ok(())
 }
 
 /// Makes `gateway` the only gateway of the validator `index`, and returns the entries of the keys
@@ -65,8 +59,6 @@ pub fn replace_gateway(
         None => {
             new_key == Some(entry.public_key)
                 || previous == Some(PreviousGateway::Key(entry.public_key))
-                || (previous.is_none()
-                    && gateway.as_ref().is_some_and(|new| new.endpoint == entry.endpoint))
         }
     };
     if let Some(PreviousGateway::Key(key)) = previous {
@@ -79,10 +71,10 @@ pub fn replace_gateway(
     }
     let position = entries.iter().position(is_replaced);
     let unowned: Vec<_> = entries.iter().filter(|entry| entry.validator.is_none()).collect();
-    if position.is_none() && gateway.is_some() && previous.is_none() && !unowned.is_empty() {
+    if position.is_none() && previous.is_none() && !unowned.is_empty() {
         bail!(
             "the network file does not record whose these gateways are; pass --previous-gateway with \
-             the key that the new one replaces, or with `none`{}",
+             the key of this operator's gateway until now, or with `none`{}",
             format_gateways("  gateway", unowned)
         );
     }
@@ -103,7 +95,8 @@ pub fn format_gateways<'a>(
     entries: impl IntoIterator<Item = &'a GatewayEntry>,
 ) -> String {
     let format_entry = |entry: &GatewayEntry| {
-        format!("\n{label} {} at {:?}", hex::encode(entry.public_key), entry.endpoint)
+        let url = entry.http_url.as_ref().map(|url| format!(" and {url:?}")).unwrap_or_default();
+        format!("\n{label} {} at {:?}{url}", hex::encode(entry.public_key), entry.endpoint)
     };
     entries.into_iter().map(format_entry).collect()
 }

@@ -9,6 +9,7 @@ use std::{
 use anyhow::Context;
 use quorumpay_protocol::{
     AddressPrefix, Amount, GatewayEntry, Network, NetworkFile, NetworkId, OpeningFee,
+    ValidatorEntry,
     genesis::{read_genesis, write_genesis},
 };
 use serde_json::json;
@@ -18,8 +19,8 @@ use super::{
     balances::read_balances,
     descriptor::Descriptor,
     gateways::{
-        PreviousGateway, format_gateways, list_unverified_gateways, parse_previous_gateway,
-        parse_public_key, replace_gateway,
+        PreviousGateway, format_gateways, parse_previous_gateway, parse_public_key,
+        replace_gateway, verify_gateways,
     },
 };
 use crate::{
@@ -63,7 +64,7 @@ pub struct BuildArguments {
 
 #[derive(clap::Args)]
 pub struct VerifyArguments {
-    /// Descriptors that the network file must contain unchanged. Pass all of them to verify every gateway.
+    /// Descriptors that the network file must contain unchanged. Each gateway needs one, or --gateway-key.
     #[arg(value_name = "DESCRIPTOR")]
     descriptors: Vec<PathBuf>,
     /// The network file.
@@ -148,16 +149,30 @@ pub fn build_network(arguments: BuildArguments, console: Console) -> CommandResu
     let genesis_file = create_temporary_file(&network_path)?;
     file.genesis = write_genesis(accounts, BufWriter::new(&genesis_file))?;
     let network = Network::new(file)?;
-    if network_path.exists() && Network::load(&network_path)?.get_id() != network.get_id() {
-        let message = format!(
-            "{} describes another network, and is never overwritten",
-            network_path.display()
-        );
-        return Err(CommandError::new(ErrorKind::InvalidInput, message));
+    if network_path.exists() {
+        check_overwrite(&network_path, &network)?;
     }
     persist_file(genesis_file, &directory.join(GENESIS_FILE_NAME))?;
     write_network_file(&network_path, &network)?;
     print_network(&network, None, console)
+}
+
+fn check_overwrite(path: &Path, network: &Network) -> CommandResult {
+    let existing = Network::load(path)?;
+    let mut entries = existing.get_file().validators.iter().zip(&network.get_file().validators);
+    let problem = if existing.get_id() != network.get_id() {
+        "describes another network"
+    } else if entries.any(|(old, new)| old.signed_at_ms > new.signed_at_ms) {
+        "has newer entries than these descriptors"
+    } else {
+        return Ok(());
+    };
+    let message = format!("{} {problem}, and is never overwritten", path.display());
+    Err(CommandError::new(ErrorKind::InvalidInput, message))
+}
+
+fn has_same_name_or_endpoint(left: &ValidatorEntry, right: &ValidatorEntry) -> bool {
+    left.name == right.name || left.endpoint == right.endpoint
 }
 
 /// Returns the verified descriptors by ascending validator key, which is the committee's order.
@@ -167,9 +182,7 @@ fn load_committee(paths: &[PathBuf], network_name: &str) -> CommandResult<Vec<De
         let descriptor = Descriptor::load(path, network_name)?;
         let validator = &descriptor.validator;
         let repeated = descriptors.iter().map(|other| &other.validator).position(|other| {
-            other.public_key == validator.public_key
-                || other.name == validator.name
-                || other.endpoint == validator.endpoint
+            other.public_key == validator.public_key || has_same_name_or_endpoint(other, validator)
         });
         if let Some(index) = repeated {
             let (first, second) = (paths[index].display(), path.display());
@@ -201,13 +214,13 @@ pub fn verify_network(arguments: VerifyArguments, console: Console) -> CommandRe
         }
         descriptors.push(descriptor);
     }
-    let unverified = list_unverified_gateways(file, &descriptors, &arguments.gateway_keys)
+    verify_gateways(file, &descriptors, &arguments.gateway_keys)
         .map_err(|error| CommandError::new(ErrorKind::VerificationFailed, error))?;
     let path =
         arguments.genesis.unwrap_or_else(|| arguments.network.with_file_name(GENESIS_FILE_NAME));
     let genesis = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
     match read_genesis(genesis, &file.genesis, |_| ()) {
-        Ok(()) => print_network(&network, Some(("unverified", unverified)), console),
+        Ok(()) => print_network(&network, None, console),
         Err(error) => fail(format!("{}: {error}", path.display())),
     }
 }
@@ -217,15 +230,23 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
     let mut file = network.get_file().clone();
     let descriptor = Descriptor::load(&arguments.descriptor, &file.name)?;
     let is_applied = descriptor.is_contained_in(&file);
-    let Descriptor { validator, gateway, .. } = descriptor;
+    let Descriptor { validator, gateway, .. } = descriptor.clone();
     let index = network.get_committee().find_index(&validator.public_key).ok_or_else(|| {
         let message =
             format!("the key of {} is not in the committee", arguments.descriptor.display());
         CommandError::new(ErrorKind::VerificationFailed, message)
     })?;
+    let mut others =
+        file.validators.iter().filter(|other| other.public_key != validator.public_key);
+    if let Some(other) = others.find(|other| has_same_name_or_endpoint(other, &validator)) {
+        let path = arguments.descriptor.display();
+        let message = format!("descriptor {path} has the name or endpoint of {:?}", other.name);
+        return Err(CommandError::new(ErrorKind::InvalidInput, message));
+    }
     let entry = &mut file.validators[usize::from(index)];
-    let is_latest = validator.signed_at_ms >= entry.signed_at_ms;
-    if validator.signed_at_ms > entry.signed_at_ms {
+    let is_newer = descriptor.is_newer_than(entry);
+    let is_latest = is_newer || validator.signed_at_ms == entry.signed_at_ms;
+    if is_newer {
         *entry = validator;
     } else if !is_applied {
         let message = format!(
@@ -245,7 +266,7 @@ pub fn update_network(arguments: UpdateArguments, console: Console) -> CommandRe
     }
     let network = Network::new(file)?;
     write_network_file(&arguments.network, &network)?;
-    print_network(&network, Some(("removed", removed.iter().collect())), console)
+    print_network(&network, Some(&removed), console)
 }
 
 pub fn set_fee(arguments: SetFeeArguments, console: Console) -> CommandResult {
@@ -257,8 +278,13 @@ pub fn set_fee(arguments: SetFeeArguments, console: Console) -> CommandResult {
     print_network(&network, None, console)
 }
 
+/// An existing file keeps its mode, and a symbolic link its target.
 fn write_network_file(path: &Path, network: &Network) -> anyhow::Result<()> {
+    let path = &path.canonicalize().unwrap_or_else(|_| path.into());
     let mut file = create_temporary_file(path)?;
+    if let Ok(metadata) = path.metadata() {
+        file.as_file().set_permissions(metadata.permissions())?;
+    }
     file.write_all(network.get_file().to_toml().as_bytes())?;
     persist_file(file, path)
 }
@@ -275,10 +301,9 @@ fn persist_file(file: NamedTempFile, path: &Path) -> anyhow::Result<()> {
     file.persist(path).map(drop).with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Prints `network`, and then the `labeled_gateways` that the command reports on.
 fn print_network(
     network: &Network,
-    labeled_gateways: Option<(&str, Vec<&GatewayEntry>)>,
+    removed_gateways: Option<&[GatewayEntry]>,
     console: Console,
 ) -> CommandResult {
     let (id, file) = (network.get_id(), network.get_file());
@@ -288,6 +313,7 @@ fn print_network(
         text += &format!("\nvalidator {index}: {:?} at {:?}", entry.name, entry.endpoint);
     }
     text += &format_gateways("gateway", &file.gateways);
+    text.extend(file.indexers.iter().map(|url| format!("\nindexer {url:?}")));
     let fee_account = file.fee_account.as_deref().unwrap_or("none");
     text += &format!("\nopening fee {}, fee account {fee_account}", file.opening_fee);
     let mut document = json!({
@@ -298,10 +324,11 @@ fn print_network(
         "fee_account": file.fee_account,
         "validators": file.validators,
         "gateways": file.gateways,
+        "indexers": file.indexers,
     });
-    if let Some((label, gateways)) = labeled_gateways {
-        document[format!("{label}_gateways")] = json!(gateways);
-        text += &format_gateways(&format!("{label} gateway"), gateways);
+    if let Some(gateways) = removed_gateways {
+        document["removed_gateways"] = json!(gateways);
+        text += &format_gateways("removed gateway", gateways);
     }
     Ok(console.print_result(&document, text)?)
 }

@@ -140,10 +140,13 @@ impl Deployment {
         }
     }
 
+    fn list_descriptors() -> String {
+        String::from_iter((0..HOST_COUNT).map(|host| format!(" host{host}.descriptor")))
+    }
+
     /// Builds a network from `balances.csv` and the descriptors.
     pub fn build_network(&self, output_directory: &str) -> Value {
-        let descriptors =
-            String::from_iter((0..HOST_COUNT).map(|host| format!(" host{host}.descriptor")));
+        let descriptors = Self::list_descriptors();
         let fee_account =
             AddressPrefix::new("qp").unwrap().format_address(&TestNetwork::derive_address(0));
         self.shell.run_command(&format!(
@@ -159,8 +162,9 @@ impl Deployment {
                 [format!("public/{name}"), format!("host{host}/etc/quorumpay/{name}")];
             fs::copy(self.shell.get_path(source), self.shell.get_path(destination)).unwrap();
         }
-        let network =
-            self.shell.run_command(&format!("genesis verify {NETWORK} host{host}.descriptor"));
+        let network = self
+            .shell
+            .run_command(&format!("genesis verify {NETWORK}{}", Self::list_descriptors()));
         let mut validators = network["validators"].as_array().unwrap().iter();
         let index = validators.position(|entry| entry["name"] == format!("host{host}")).unwrap();
         for role in ["relay", "exporter"] {
