@@ -83,7 +83,10 @@ impl ValidatorConnection {
     ) -> Result<Self, ConnectionError> {
         let connection = Self::connect(network, validator, Some(key)).await?;
         // A delegation takes effect before admission, and so also if the response is `Overloaded`.
-        match connection.send_request(Request::Authorize(delegation.clone())).await? {
+        let (limit, request) =
+            (VALIDATOR_OPTIONS.handshake_timeout, Request::Authorize(delegation.clone()));
+        let response = tokio::time::timeout(limit, connection.send_request(request)).await;
+        match response.map_err(|_| TransportError::HandshakeTimeout(limit))?? {
             Response::Rejected(Rejection::Unauthorized) => {
                 Err(ConnectionError::DelegationRefused { expires_at: delegation.body.expires_at })
             }

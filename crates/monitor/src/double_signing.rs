@@ -14,6 +14,10 @@ use serde::Serialize;
 
 use crate::status::query_validator;
 
+/// The finding if [`exceeds_fault_bound`] holds.
+pub const FAULT_BOUND_FINDING: &str =
+    "FAILED: more than f validators have voted twice, so a double-spend is not excluded";
+
 /// A validator against which there is valid evidence.
 #[derive(Clone, Debug, Serialize)]
 pub struct DoubleSigner {
@@ -44,6 +48,12 @@ pub async fn find_double_signers(network: &Network) -> Vec<DoubleSigner> {
         kind,
     };
     verify_accusations(network, lists.flatten()).into_iter().map(describe).collect()
+}
+
+/// Returns whether so many validators have voted twice that two certificates for one slot may exist.
+pub fn exceeds_fault_bound(network: &Network, signers: &[DoubleSigner]) -> bool {
+    let voters = signers.iter().filter(|signer| signer.kind == EvidenceKind::DoubleVote);
+    voters.count() > network.get_committee().get_max_faulty()
 }
 
 fn verify_accusations(

@@ -4,7 +4,9 @@ use std::{path::PathBuf, time::Duration};
 
 use quorumpay_client::DelegateCredential;
 use quorumpay_monitor::audit::{AUDITOR_KEY_NAME, AuditReport, Verdict, audit_network};
-use quorumpay_monitor::double_signing::{DoubleSigner, find_double_signers};
+use quorumpay_monitor::double_signing::{
+    DoubleSigner, FAULT_BOUND_FINDING, exceeds_fault_bound, find_double_signers,
+};
 use quorumpay_protocol::Network;
 use serde::Serialize;
 use tokio::runtime::Runtime;
@@ -63,6 +65,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
 
     let (matching_count, quorum) = (report.matching.len(), network.get_committee().get_quorum());
     let (summary, error_kind) = match report.verdict {
+        _ if exceeds_fault_bound(&network, &double_signers) => {
+            (FAULT_BOUND_FINDING.into(), Some(ErrorKind::VerificationFailed))
+        }
         Verdict::Passed if matching_count >= quorum => {
             let summary = format!(
                 "passed: {matching_count} of {} validators have identical accounts after {} \

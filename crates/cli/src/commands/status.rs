@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use quorumpay_monitor::checkpoints::list_checkpoints;
-use quorumpay_monitor::double_signing::{DoubleSigner, find_double_signers};
+use quorumpay_monitor::double_signing::{
+    DoubleSigner, FAULT_BOUND_FINDING, exceeds_fault_bound, find_double_signers,
+};
 use quorumpay_monitor::status::{NetworkStatus, ValidatorStatus, fetch_network_status};
 use quorumpay_protocol::{Network, recovery::Phase};
 use tokio::runtime::Runtime;
@@ -44,13 +46,15 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         .first()
         .map(|newest| CheckpointView::from(newest.certificate.checkpoint));
     let mut findings = String::from_iter(double_signers.iter().map(|signer| format!("{signer}\n")));
+    let is_unsafe = exceeds_fault_bound(&network, &double_signers);
+    findings.extend(is_unsafe.then(|| format!("{FAULT_BOUND_FINDING}\n")));
     findings.extend(checkpoint.iter().map(|newest| format!("newest checkpoint, {newest}\n")));
     console.print_result(
         &Document { status: &status, double_signers, checkpoint },
         format_args!("{}\n{findings}{}", format_table(&status), summarize_status(&status)),
     )?;
     match status.tolerated_failures {
-        0.. => Ok(()),
+        0.. if !is_unsafe => Ok(()),
         _ => Err(CommandError::from_printed_result(ErrorKind::VerificationFailed)),
     }
 }

@@ -1,14 +1,20 @@
 //! `quorumpay audit` and `quorumpay status`.
 
-use std::process::Command;
+use std::{process::Command, time::Duration};
 
-use quorumpay_client::Route;
+use quorumpay_client::{Route, VALIDATOR_OPTIONS, ValidatorConnection};
 use quorumpay_harness::workload::{Behavior, FaultKind};
-use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_protocol::{
+    BatchTree, ValidatorIndex, VoteBody, codec,
+    evidence::{Acceptance, DoubleSigningRequest, Evidence},
+    message::{Envelope, Request, Response},
+    testing::TestNetwork,
+};
+use quorumpay_transport::{Listener, ListenerOptions};
 use serde_json::{Value, json};
 
 use crate::{
-    network::{TestCluster, settle_transfer},
+    network::{TIMEOUT, TestCluster, settle_transfer},
     shell::{EXECUTABLE, expect_exit_code},
 };
 
@@ -100,4 +106,78 @@ async fn status_shows_the_lag_and_the_distance_from_the_quorum() {
     test.get_validator(1).kill().await.unwrap();
     assert_eq!(run_tool(&test, "status", 4).await["tolerated_failures"], -1);
     assert_eq!(run_tool(&test, "audit", 1).await["passed"], false);
+}
+
+#[tokio::test]
+async fn double_votes_of_more_than_f_validators_fail_both_commands() {
+    let test = TestCluster::start(&[100]).await;
+    let connection =
+        ValidatorConnection::connect(test.get_network(), ValidatorIndex(0), None).await.unwrap();
+    for (signer, exit_code) in [(2, 0), (3, 4)] {
+        let evidence = Evidence::DoubleVote(Box::new([1, 2].map(|amount| {
+            let transfer = test.keys.sign_transfer(0, 0, &[(0, amount)]).transfer;
+            let tree = BatchTree::build(&[transfer.compute_id(test.get_network().get_id())]);
+            let vote = test.keys.sign_vote(signer, &tree.get_batch_id(), VoteBody::default());
+            Acceptance::new(&transfer, &tree, 0, vote)
+        })));
+        let request = Request::DoubleSigning(DoubleSigningRequest::SubmitEvidence(evidence));
+        connection.send_request(request).await.unwrap();
+        run_tool(&test, "status", exit_code).await;
+        run_tool(&test, "audit", exit_code).await;
+    }
+}
+
+/// Replaces validator 3 by one that ignores `Authorize`, or else sends audit pages without end.
+async fn audit_beside_stalling_validator(ignores_authorize: bool) {
+    let test = TestCluster::start(&[100]).await;
+    let (network, credential) =
+        (test.get_network(), test.cluster.load_auditor_credential().unwrap());
+    let honest = ValidatorConnection::connect_as_delegate(network, ValidatorIndex(3), &credential)
+        .await
+        .unwrap();
+    let status = honest.send_request(Request::GetStatus).await.unwrap();
+    let page =
+        honest.send_request(Request::Audit { start: 0, seed: 0, bucket: None }).await.unwrap();
+    test.get_validator(3).kill().await.unwrap();
+    let respond = move |request| match (request, page.clone()) {
+        (Request::GetStatus, _) => Some(status.clone()),
+        (Request::Authorize(_), _) if ignores_authorize => None,
+        (Request::Audit { start, .. }, Response::Audit(mut page)) => {
+            page.next = Some(start + 1);
+            Some(Response::Audit(page))
+        }
+        _ => Some(Response::Done),
+    };
+    let address = test.get_network().get_file().validators[3].endpoint.parse().unwrap();
+    let options = ListenerOptions::new(VALIDATOR_OPTIONS);
+    let mut listener = Listener::bind(address, &test.keys.validator_keys[3], options).unwrap();
+    tokio::spawn(async move {
+        loop {
+            let (mut connection, respond) = (listener.accept().await, respond.clone());
+            tokio::spawn(async move {
+                while let Ok(frame) = connection.receiver.receive().await {
+                    let Envelope { id, body } = codec::decode(&frame).unwrap();
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    if let Some(body) = respond(body) {
+                        connection
+                            .sender
+                            .try_send(codec::encode(&Envelope { id, body }).into())
+                            .ok();
+                    }
+                }
+            });
+        }
+    });
+    let report = tokio::time::timeout(TIMEOUT, run_tool(&test, "audit", 0)).await.unwrap();
+    assert_eq!(report["unreachable"][0][0], 3);
+}
+
+#[tokio::test]
+async fn audit_ends_beside_a_validator_that_ignores_its_delegation() {
+    audit_beside_stalling_validator(true).await;
+}
+
+#[tokio::test]
+async fn audit_ends_beside_a_validator_with_endless_pages() {
+    audit_beside_stalling_validator(false).await;
 }

@@ -10,12 +10,15 @@ mod scan;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use futures::future::join_all;
 use quorumpay_client::DelegateCredential;
 use quorumpay_protocol::{Amount, Network, ValidatorIndex};
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 pub use self::differences::AccountDifference;
 use self::{differences::find_differences, scan::scan_validator};
@@ -29,6 +32,11 @@ pub const AUDITOR_KEY_NAME: &str = "auditor.key";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The network is at rest when no validator has applied a transfer for this long.
 const REST_DURATION: Duration = Duration::from_secs(2);
+
+/// Returns how long a scan may continue after all but f have taken `duration`. A liar can send pages for ever.
+fn compute_straggler_timeout(duration: Duration) -> Duration {
+    Duration::from_secs(10) + 10 * duration
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -163,8 +171,21 @@ impl Audit<'_> {
     /// Scans all validators. The report has only the violations that hold in a moving network too.
     async fn compare_validators(&self) -> (AuditReport, Vec<(ValidatorIndex, LedgerSummary)>) {
         let seed = self.expected.map_or_else(rand::random, |expected| expected.seed);
-        let scan = |validator: &ValidatorIndex| {
-            scan_validator(self.network, self.credential, *validator, seed, None)
+        let (start_time, remaining_count) =
+            (Instant::now(), watch::Sender::new(self.validators.len()));
+        let max_faulty = self.network.get_committee().get_max_faulty();
+        let wait_for_others = async || {
+            let is_straggling = |count: &usize| *count <= max_faulty && self.expected.is_none();
+            remaining_count.subscribe().wait_for(is_straggling).await.ok();
+            sleep(compute_straggler_timeout(start_time.elapsed())).await;
+        };
+        let scan = async |validator: &ValidatorIndex| {
+            let result = tokio::select! {
+                result = scan_validator(self.network, self.credential, *validator, seed, None) => result,
+                () = wait_for_others() => Err(anyhow!("its scan takes over ten times as long as the others")),
+            };
+            remaining_count.send_modify(|count| *count -= 1);
+            result
         };
         let scans = join_all(self.validators.iter().map(scan)).await;
         let (mut summaries, mut unreachable) = (Vec::new(), Vec::new());
