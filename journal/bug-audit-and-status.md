@@ -7,6 +7,7 @@
   scans have ended, the others now get ten times as long, plus 10 s. The listing of differences has the same limit.
 - `status` and `audit` exited with 0 whatever the evidence of double signing. They now exit with 4 if more than f validators have voted twice. Fewer
   still only get a line: evidence never expires, and the network tolerates them.
+- With no validator running, `audit --json` had the verdict `passed`, beside exit code 1. It is now `inconclusive`.
 
 Two related limits have no fix. `status` cannot tell whether a validator that calls itself active would vote, since a liar can answer a probe and refuse the next payment.
 And validators have no common state under traffic, so `audit` says `inconclusive`; certified checkpoints are the comparison for that case.

@@ -60,15 +60,18 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let validators: Vec<_> = network.get_committee().iter_indexes().collect();
     let runtime = Runtime::new()?;
     let timeout = Duration::from_secs(arguments.timeout.into());
-    let report = runtime.block_on(audit_network(&network, &credential, &validators, timeout));
+    let mut report = runtime.block_on(audit_network(&network, &credential, &validators, timeout));
     let double_signers = runtime.block_on(find_double_signers(&network));
 
     let (matching_count, quorum) = (report.matching.len(), network.get_committee().get_quorum());
+    if report.verdict == Verdict::Passed && matching_count < quorum {
+        report.verdict = Verdict::Inconclusive;
+    }
     let (summary, error_kind) = match report.verdict {
         _ if exceeds_fault_bound(&network, &double_signers) => {
             (FAULT_BOUND_FINDING.into(), Some(ErrorKind::VerificationFailed))
         }
-        Verdict::Passed if matching_count >= quorum => {
+        Verdict::Passed => {
             let summary = format!(
                 "passed: {matching_count} of {} validators have identical accounts after {} \
                  transfers, and the supply is {}",
@@ -78,7 +81,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             );
             (summary, None)
         }
-        Verdict::Passed => (
+        Verdict::Inconclusive => (
             format!("inconclusive: {matching_count} validators answered, a quorum is {quorum}"),
             Some(ErrorKind::Other),
         ),

@@ -105,7 +105,8 @@ async fn status_shows_the_lag_and_the_distance_from_the_quorum() {
 
     test.get_validator(1).kill().await.unwrap();
     assert_eq!(run_tool(&test, "status", 4).await["tolerated_failures"], -1);
-    assert_eq!(run_tool(&test, "audit", 1).await["passed"], false);
+    let report = run_tool(&test, "audit", 1).await;
+    assert_eq!((&report["passed"], &report["verdict"]), (&json!(false), &json!("inconclusive")));
 }
 
 #[tokio::test]

@@ -47,6 +47,8 @@ pub enum Verdict {
     Failed,
     /// Validators were still applying transfers at the timeout, so they could not be compared.
     Moving,
+    /// Fewer than a quorum answered.
+    Inconclusive,
 }
 
 #[derive(Clone, Debug, Serialize)]

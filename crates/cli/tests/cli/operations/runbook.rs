@@ -197,6 +197,7 @@ async fn validator_moves_to_another_host_and_the_network_id_stays() {
     let descriptor = format!("host{NEW_HOST}.descriptor");
     let updated = deployment.shell.run_command(&format!("genesis update {NETWORK} {descriptor}"));
     assert_eq!(updated["network_id"], deployment.network_id);
+    deployment.shell.write_file("host0.descriptor", deployment.shell.read_file(&descriptor));
     deployment.join_network(NEW_HOST);
     deployment.start_host(NEW_HOST);
     assert_eq!(deployment.fetch_incarnation(NEW_HOST).await, 1000);
