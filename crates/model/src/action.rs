@@ -11,6 +11,8 @@ pub enum Action {
     Vote { validator: usize, request: Request },
     /// `validator` loses its disk, detects the loss and begins a recovery attempt.
     LoseDisk { validator: usize },
+    /// `validator` loses its disk, and gets an earlier watermark, which has recorded `incarnation`.
+    RestoreWatermark { validator: usize, incarnation: u8 },
     /// `validator` begins a new attempt with its disk intact: it restarted in mid-recovery, or was
     /// shown a higher announcement of its own.
     Restart { validator: usize },
@@ -23,6 +25,8 @@ pub enum Action {
     Report { validator: usize, reporter: usize },
     /// `reporter` signs a later page of its report, with its current view and archive position.
     ReportPage { validator: usize, reporter: usize },
+    /// `validator` ends its first round of reports, and announces the start of the next range.
+    AnnounceRange { validator: usize },
     /// `validator` catches up, adopts the reported views and locks, and becomes active.
     Finish { validator: usize },
     /// `validator` gains a lock or a reserve that adds no vote to a certificate: by a vote that the
@@ -58,6 +62,9 @@ impl fmt::Display for Action {
         match *self {
             Self::Vote { validator, request } => write!(f, "v{validator} votes for {request}"),
             Self::LoseDisk { validator } => write!(f, "v{validator} loses its disk"),
+            Self::RestoreWatermark { validator, incarnation } => {
+                write!(f, "v{validator} loses its disk, and gets its watermark of {incarnation}")
+            }
             Self::Restart { validator } => write!(f, "v{validator} begins a new attempt"),
             Self::Status { validator, source } => {
                 write!(f, "v{source} signs a status for v{validator}")
@@ -71,6 +78,7 @@ impl fmt::Display for Action {
             Self::ReportPage { validator, reporter } => {
                 write!(f, "v{reporter} signs a later page for v{validator}")
             }
+            Self::AnnounceRange { validator } => write!(f, "v{validator} announces a new range"),
             Self::Finish { validator } => write!(f, "v{validator} finishes recovery"),
             Self::Lock { validator, request } => write!(f, "v{validator} stores {request}"),
             Self::Record { validator, subject, incarnation } => {

@@ -126,7 +126,7 @@ impl Model for ProtocolModel {
                 has_superseded_validator,
             ));
         }
-        if self.0.models_resumption() {
+        if config.max_misplacement_count > 0 {
             properties.push(Property::sometimes(
                 "a log can resume after another validator has recorded an announcement",
                 can_resume_after_announcement,

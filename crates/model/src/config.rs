@@ -30,8 +30,6 @@ pub enum Rule {
     RejectHigherOwnIncarnation,
     /// A returning log is resumed only if the watermark names it.
     WatermarkNamesLog,
-    /// A recovery replaces the watermark before its first vote.
-    ReplaceWatermark,
     /// The start-up check compares attested votes with the log's incarnation, not the watermark's.
     EvidenceBeforeRaise,
     /// The start-up check fails on a higher announcement that the watermark has not recorded.
@@ -39,8 +37,14 @@ pub enum Rule {
     /// The watermark records its attempts' announcements. Only the reachability of a resumption
     /// depends on this rule.
     RecordAnnouncements,
-    /// An attempt starts a new range of incarnations unless its watermark has the highest one.
+    /// A recovery completes at the start of a new range of incarnations.
     ExclusiveRanges,
+    /// It does so even if its watermark has recorded the first announcement.
+    NewRangeDespiteWatermark,
+    /// A round of reports precedes the choice of that range even if there is no watermark.
+    ReportsBeforeRange,
+    /// The announcement of that range needs new reports.
+    ReportsAfterRange,
     /// The watermark does not record the start of a new range before that recovery completes.
     RecordOnlyOwnRange,
     /// A release is accepted only if its reserve covers every locked or inherited transfer.
@@ -90,9 +94,15 @@ pub struct Config {
     /// Maximum number of recoveries that begin while the log exists and may return, in total.
     #[arg(long = "misplacements", default_value_t = 0)]
     pub max_misplacement_count: u8,
-    /// Maximum number of moves of one validator between its host and a replacement host.
+    /// Maximum number of moves between a validator's host and its replacement host, in total.
     #[arg(long = "switches", default_value_t = 0)]
     pub max_switch_count: u8,
+    /// Maximum number of validators that have a replacement host.
+    #[arg(long = "replacements", default_value_t = 1)]
+    pub max_replacement_count: usize,
+    /// A disk loss may also restore any earlier watermark of the validator.
+    #[arg(long = "old-watermarks")]
+    pub restores_watermarks: bool,
     /// Also explore the actions that only add locks, applied certificates or view entries. This
     /// checks the argument for omitting them, and multiplies the state count
     /// (journal/recovery-model.md), so use it with 4 validators.
@@ -111,14 +121,28 @@ impl Config {
         max_restart_count: 0,
         max_misplacement_count: 0,
         max_switch_count: 0,
+        max_replacement_count: 1,
+        restores_watermarks: false,
         all_actions: false,
         removed_rule: None,
     };
 
-    /// A bound on the number of recovery attempts. A misplaced log can also fail its start-up check.
+    /// Without it, the watermark is not tracked, and each attempt has one round of reports, in a range
+    /// of length 1.
+    pub(crate) fn models_resumption(&self) -> bool {
+        self.max_misplacement_count > 0
+            || self.max_replacement_count > 1
+            || self.restores_watermarks
+    }
+
+    /// A bound on the number of recovery attempts, in which each round of reports counts as one. A
+    /// misplaced log can also fail its start-up check.
     pub(crate) fn get_max_attempt_count(&self) -> u16 {
         let counts = [self.max_loss_count, self.max_restart_count, self.max_switch_count];
-        counts.map(u16::from).iter().sum::<u16>() + 2 * u16::from(self.max_misplacement_count)
+        let round_count = 1 + u16::from(self.models_resumption());
+        round_count
+            * (counts.map(u16::from).iter().sum::<u16>()
+                + 2 * u16::from(self.max_misplacement_count))
     }
 }
 

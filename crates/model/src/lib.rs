@@ -39,8 +39,8 @@
 //! Signatures cannot be forged, nonces do not repeat, and a validator remembers across a restart
 //! that it is recovering. Every loss of signed state is detected. A restart without a loss changes
 //! nothing outside recovery, because state is durable before a signature leaves. Liveness is not
-//! checked. At most one validator has a replacement host, its two hosts never run together, and no
-//! watermark is copied between them.
+//! checked. A validator's two hosts never run together, and a watermark is copied or restored only
+//! beside an empty disk.
 
 mod action;
 mod checker;

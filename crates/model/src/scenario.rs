@@ -49,7 +49,7 @@ impl Default for Scenario {
 impl Scenario {
     /// The transfers by ascending amount, the signer change, and then the releases. So of two
     /// locks, the one with the higher index is at least as large.
-    pub(crate) fn list_requests(&self) -> Vec<Request> {
+    pub fn list_requests(&self) -> Vec<Request> {
         let mut amounts = self.amounts.clone();
         amounts.sort_unstable();
         (amounts.into_iter().map(Operation::Transfer))

@@ -92,7 +92,9 @@ pub enum Phase {
     Active,
     /// Collecting statuses, in order to choose an incarnation.
     Polling,
-    /// Collecting reports for the announced incarnation.
+    /// Collecting the first round of reports, which shows that no later range is in use.
+    FirstRound,
+    /// Collecting the reports that end the recovery.
     Announced,
     /// Collecting statuses for the start-up check of a log that has returned.
     Checking,
@@ -100,7 +102,7 @@ pub enum Phase {
 
 impl Phase {
     pub fn is_recovering(self) -> bool {
-        matches!(self, Self::Polling | Self::Announced)
+        matches!(self, Self::Polling | Self::FirstRound | Self::Announced)
     }
 }
 
@@ -142,6 +144,20 @@ pub struct StoppedHost {
     pub host: Host,
 }
 
+/// A set of incarnations that always contains 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct IncarnationSet([u8; 32]);
+
+impl IncarnationSet {
+    pub fn insert(&mut self, incarnation: u8) {
+        self.0[usize::from(incarnation / 8)] |= 1 << (incarnation % 8);
+    }
+
+    pub fn contains(&self, incarnation: u8) -> bool {
+        incarnation == 0 || self.0[usize::from(incarnation / 8)] >> (incarnation % 8) & 1 == 1
+    }
+}
+
 /// An honest validator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Validator {
@@ -158,6 +174,8 @@ pub struct Validator {
     pub stopped_host: Option<StoppedHost>,
     /// The highest incarnation in a vote of this validator that the others' statuses show.
     pub attested_vote: u8,
+    /// The adversary holds all of them, and an old watermark may have recorded any.
+    pub announcements: IncarnationSet,
 }
 
 /// A state of the whole system.
@@ -166,7 +184,7 @@ pub struct State {
     pub validators: PerValidator<Validator>,
     /// The votes that the adversary holds, by request index.
     pub votes: [MessageSet; MAX_REQUEST_COUNT],
-    /// Each validator's highest announcement. The adversary holds it and all lower ones.
+    /// Each validator's highest announcement.
     pub announced: View,
     pub loss_count: u8,
     pub restart_count: u8,

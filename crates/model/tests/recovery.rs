@@ -11,13 +11,17 @@ fn build_config(validator_count: usize, max_loss_count: u8, max_restart_count: u
 const MISPLACED_LOG: Config = Config { max_misplacement_count: 1, ..Config::WITHOUT_FAULTS };
 /// The validator can move to a replacement host, recover and vote there, and move back.
 const REPLACEMENT_HOST: Config = Config { max_switch_count: 2, ..MISPLACED_LOG };
+const OLD_WATERMARK: Config =
+    Config { max_loss_count: 1, restores_watermarks: true, ..MISPLACED_LOG };
 
 fn check_config(config: Config, search: Search) -> Outcome {
     check_model(Protocol::new(config).unwrap(), search, NonZeroUsize::MIN)
 }
 
 fn assert_safe(config: Config) {
-    let outcome = check_config(config, Search::DepthFirst);
+    let thread_count =
+        NonZeroUsize::new(if config.max_misplacement_count > 0 { 4 } else { 1 }).unwrap();
+    let outcome = check_model(Protocol::new(config).unwrap(), Search::DepthFirst, thread_count);
     assert_eq!(outcome.counterexample, None);
     assert_eq!(outcome.unreached_properties, [""; 0]);
 }
@@ -117,13 +121,73 @@ fn returning_logs_are_safe_with_a_disk_loss() {
 }
 
 #[test]
+fn old_watermark_beside_an_empty_disk_is_safe() {
+    assert_safe(OLD_WATERMARK);
+}
+
+#[test]
+fn recovery_with_a_watermark_must_start_a_new_range() {
+    assert_rule_is_needed(Rule::NewRangeDespiteWatermark, OLD_WATERMARK);
+}
+
+#[test]
+fn new_range_must_get_new_reports() {
+    assert_rule_is_needed(Rule::ReportsAfterRange, OLD_WATERMARK);
+}
+
+#[test]
 fn watermark_must_name_a_returning_log() {
     assert_rule_is_needed(Rule::WatermarkNamesLog, MISPLACED_LOG);
 }
 
+/// Two replaced hosts are started together. One becomes active, and hides an incarnation of v2.
 #[test]
-fn recovery_must_replace_the_watermark() {
-    assert_rule_is_needed(Rule::ReplaceWatermark, MISPLACED_LOG);
+fn reports_must_precede_the_choice_of_a_range() {
+    use quorumpay_model::{Action::*, Scenario};
+    let [a, b] = Scenario::default().list_requests()[..] else { panic!("expected two transfers") };
+    let start_recovery =
+        |validator, source| [Status { validator, source }, Announce { validator, incarnation: 3 }];
+    let finish_recovery = |validator| {
+        let [first, second] =
+            [1, 2].map(|offset| Report { validator, reporter: (validator + offset) % 3 });
+        [first, second, Finish { validator }]
+    };
+    let pass_check = |validator, incarnation| {
+        [Status { validator, source: 1 - validator }, Resume { validator, incarnation }]
+    };
+    let switches = [0, 1].map(|validator| SwitchHost { validator });
+    let trace = [
+        &switches[..1],
+        &start_recovery(0, 2),
+        &finish_recovery(0),
+        &switches[1..],
+        &start_recovery(1, 2),
+        &finish_recovery(1),
+        &[LoseDisk { validator: 2 }],
+        &start_recovery(2, 0),
+        &finish_recovery(2),
+        &[Vote { validator: 2, request: a }, LoseDisk { validator: 2 }],
+        &switches,
+        &pass_check(1, 0),
+        &start_recovery(2, 1),
+        &switches,
+        &pass_check(0, 3),
+        &pass_check(1, 3),
+        &finish_recovery(2),
+        &[(0, a), (1, b), (2, b)].map(|(validator, request)| Vote { validator, request }),
+    ]
+    .concat();
+    let config = Config { max_switch_count: 6, max_replacement_count: 2, ..build_config(4, 2, 0) };
+    let weakened = Config { removed_rule: Some(Rule::ReportsBeforeRange), ..config };
+    let replay_trace = |config| Protocol::new(config).unwrap().replay_trace(&trace);
+
+    assert_eq!(replay_trace(weakened), Replay::Completed { certificate_count: 2 });
+    assert!(matches!(replay_trace(config), Replay::Refused(_)));
+}
+
+#[test]
+fn two_replaced_hosts_that_start_together_are_safe() {
+    assert_safe(Config { max_switch_count: 4, max_replacement_count: 2, ..Config::WITHOUT_FAULTS });
 }
 
 #[test]

@@ -92,7 +92,9 @@ impl Protocol {
                 Phase::Polling | Phase::Checking => {
                     self.list_polling_steps(state, validator, actions)
                 }
-                Phase::Announced => self.list_reporting_steps(state, validator, actions),
+                Phase::FirstRound | Phase::Announced => {
+                    self.list_reporting_steps(state, validator, actions)
+                }
             }
             self.list_faults(state, validator, actions);
             self.list_operator_steps(state, validator, actions);
@@ -124,7 +126,8 @@ impl Protocol {
             if *phase == Phase::Checking {
                 return actions.push(self.decide_start_up(own, validator));
             }
-            for highest in statuses.view.0[validator]..=state.announced.0[validator] {
+            let candidates = statuses.view.0[validator]..=state.announced.0[validator];
+            for highest in candidates.filter(|&highest| own.announcements.contains(highest)) {
                 let incarnation = self.choose_incarnation(*host, highest);
                 actions.push(Action::Announce { validator, incarnation });
             }
@@ -143,15 +146,23 @@ impl Protocol {
 
     /// Pairwise compatible reports from q others, then the end of recovery.
     fn list_reporting_steps(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
-        let Validator { replies: reports, view: own_view, .. } = &state.validators[validator];
+        let Validator { phase, replies: reports, view: own_view, .. } =
+            &state.validators[validator];
         let has_quorum = reports.count_signers() == self.honest_quorum;
         let is_superseded = reports.view.0[validator] > own_view.0[validator];
         if has_quorum && !(is_superseded && self.has_rule(Rule::RejectHigherOwnIncarnation)) {
-            actions.push(Action::Finish { validator });
+            actions.push(match phase {
+                Phase::FirstRound => Action::AnnounceRange { validator },
+                _ => Action::Finish { validator },
+            });
         }
         for reporter in self.list_others(validator) {
-            let Validator { phase, view, .. } = state.validators[reporter];
-            if phase != Phase::Active && self.has_rule(Rule::ActiveReporters)
+            let Validator { phase: reporter_phase, view, .. } = state.validators[reporter];
+            // Such a report changes nothing at its signer, and keeps the round from ending.
+            let is_useless =
+                *phase == Phase::FirstRound && view.0[validator] > own_view.0[validator];
+            if is_useless
+                || reporter_phase != Phase::Active && self.has_rule(Rule::ActiveReporters)
                 || !reports.is_compatible(reporter, view) && self.has_rule(Rule::CompatibleReports)
             {
                 continue;
@@ -170,9 +181,14 @@ impl Protocol {
     }
 
     fn list_faults(&self, state: &State, validator: usize, actions: &mut Vec<Action>) {
-        let Validator { phase, view, .. } = state.validators[validator];
+        let Validator { phase, view, announcements, .. } = state.validators[validator];
         if state.loss_count < self.config.max_loss_count {
             actions.push(Action::LoseDisk { validator });
+            for incarnation in 0..=state.announced.0[validator] {
+                if self.config.restores_watermarks && announcements.contains(incarnation) {
+                    actions.push(Action::RestoreWatermark { validator, incarnation });
+                }
+            }
             // If the watermark covers every signed message, such a rollback forgets only
             // announcements that influenced no message, which equals never recording them.
             if phase == Phase::Active && !self.has_rule(Rule::WatermarkCoversReports) {
@@ -271,14 +287,20 @@ impl Protocol {
             }
             Action::LoseDisk { validator } => {
                 state.loss_count += 1;
-                let Validator { stopped_host, attested_vote, .. } = validators[validator];
+                let Validator { stopped_host, attested_vote, announcements, .. } =
+                    validators[validator];
                 validators[validator] = Validator {
                     phase: Phase::Polling,
                     host: if self.models_resumption() { Host::EMPTY } else { Host::default() },
                     stopped_host,
                     attested_vote,
+                    announcements,
                     ..Validator::default()
                 };
+            }
+            Action::RestoreWatermark { validator, incarnation } => {
+                self.apply_action(state, Action::LoseDisk { validator });
+                state.validators[validator].host.recorded_incarnation = Some(incarnation);
             }
             Action::Restart { validator } => {
                 state.restart_count += 1;
@@ -291,19 +313,37 @@ impl Protocol {
                 validators[validator].replies.add_message(source, view);
             }
             Action::Announce { validator, incarnation } => {
-                enter_phase(&mut validators[validator], Phase::Announced);
-                validators[validator].view.record_incarnation(validator, incarnation);
-                self.record_announcement(&mut validators[validator].host, incarnation);
-                state.announced.record_incarnation(validator, incarnation);
+                let phase = self.choose_first_phase(validators[validator].host, incarnation);
+                enter_phase(&mut validators[validator], phase);
+                self.announce_incarnation(state, validator, incarnation);
+            }
+            Action::AnnounceRange { validator } => {
+                let recovering = &mut validators[validator];
+                recovering.phase = Phase::Announced;
+                if self.has_rule(Rule::ReportsAfterRange) {
+                    recovering.replies = MessageSet::default();
+                }
+                let incarnation =
+                    resumption::compute_next_range_start(recovering.view.0[validator]);
+                self.announce_incarnation(state, validator, incarnation);
             }
             Action::Report { validator, reporter } | Action::ReportPage { validator, reporter } => {
-                let incarnation = validators[validator].view.0[validator];
-                validators[reporter].view.record_incarnation(validator, incarnation);
+                let Validator { phase, view: own_view, host, .. } = validators[validator];
+                // Recording a first announcement only raises a view entry, which matters to a returning log.
+                if phase == Phase::Announced || host.names_old_log || self.config.all_actions {
+                    validators[reporter].view.record_incarnation(validator, own_view.0[validator]);
+                }
                 let Validator { slot, view, .. } = validators[reporter];
                 let covers_slot = matches!(action, Action::Report { .. });
                 let recovering = &mut validators[validator];
                 recovering.replies.add_message(reporter, view);
-                self.merge_report(&mut recovering.reported_slot, self.read_page(slot, covers_slot));
+                // Adopting the first round's locks is an `Action::Lock`.
+                if recovering.phase == Phase::Announced || !self.has_rule(Rule::ReportsAfterRange) {
+                    self.merge_report(
+                        &mut recovering.reported_slot,
+                        self.read_page(slot, covers_slot),
+                    );
+                }
             }
             Action::Finish { validator } => {
                 let recovering = &mut validators[validator];
@@ -356,6 +396,13 @@ impl Protocol {
                 self.start_attempt(&mut validators[validator], validator);
             }
         }
+    }
+
+    fn announce_incarnation(&self, state: &mut State, validator: usize, incarnation: u8) {
+        state.validators[validator].view.record_incarnation(validator, incarnation);
+        self.record_announcement(&mut state.validators[validator].host, incarnation);
+        state.validators[validator].announcements.insert(incarnation);
+        state.announced.record_incarnation(validator, incarnation);
     }
 
     /// A validator that was not recovering has seen proof that its watermark is outdated, so that

@@ -1,9 +1,10 @@
 //! The specification of a log that returns during a recovery, and of a replacement host.
 //!
 //! Incarnations form ranges. A recovery that completes at the start of a range gives the range to
-//! its watermark, which alone announces the later incarnations in it, and records each. Every other
-//! attempt starts a new range. So a recorded announcement never hides a replacement host's, and a
-//! recovery without the watermark fences a resumed incarnation that no other validator has seen.
+//! its watermark, which records its later announcements in it. Every recovery has a second round of
+//! reports, at the start of a new range. So a recorded announcement never hides one in which a
+//! replacement host has voted, and a recovery fences a resumed incarnation that no other validator
+//! has seen, whatever its watermark says.
 
 use std::mem;
 
@@ -16,22 +17,33 @@ use crate::state::{Host, Log, Phase, State, StoppedHost, Validator};
 const RANGE_LENGTH: u8 = 3;
 
 impl Protocol {
-    /// Without it, the watermark is not tracked, and each attempt starts a range of length 1.
     pub(crate) fn models_resumption(&self) -> bool {
-        self.config.max_misplacement_count > 0
+        self.config.models_resumption()
     }
 
-    /// The incarnation that an attempt announces, if `highest` is the highest that it has seen.
+    /// The incarnation that an attempt announces first, if `highest` is the highest that it has seen.
     pub(super) fn choose_incarnation(&self, host: Host, highest: u8) -> u8 {
         let highest = highest.max(host.recorded_incarnation.unwrap_or(0));
-        if !self.models_resumption()
-            || host.recorded_incarnation == Some(highest)
-            || !self.has_rule(Rule::ExclusiveRanges)
-        {
+        if host.recorded_incarnation == Some(highest) || self.has_rule(Rule::ReportsBeforeRange) {
             highest + 1
         } else {
-            (highest + 1).next_multiple_of(RANGE_LENGTH)
+            compute_next_range_start(highest)
         }
+    }
+
+    /// The phase that follows an attempt's first announcement.
+    pub(super) fn choose_first_phase(&self, host: Host, incarnation: u8) -> Phase {
+        let is_range_start = incarnation.is_multiple_of(RANGE_LENGTH);
+        let has_single_round = match self.config.removed_rule {
+            _ if !self.models_resumption() => true,
+            Some(Rule::ExclusiveRanges) => true,
+            Some(Rule::NewRangeDespiteWatermark) => {
+                host.recorded_incarnation == Some(incarnation - 1) && !is_range_start
+            }
+            Some(Rule::ReportsBeforeRange) => is_range_start,
+            _ => false,
+        };
+        if has_single_round { Phase::Announced } else { Phase::FirstRound }
     }
 
     pub(super) fn record_announcement(&self, host: &mut Host, incarnation: u8) {
@@ -47,7 +59,7 @@ impl Protocol {
 
     /// Ends a recovery or a resumption: the watermark now names the log in use.
     pub(super) fn replace_watermark(&self, validator: &mut Validator, index: usize) {
-        if self.models_resumption() && self.has_rule(Rule::ReplaceWatermark) {
+        if self.models_resumption() {
             validator.host.recorded_incarnation = Some(validator.view.0[index]);
             validator.host.names_old_log = false;
         }
@@ -67,13 +79,15 @@ impl Protocol {
             if host.names_old_log || !self.has_rule(Rule::WatermarkNamesLog) {
                 actions.push(Action::ReturnLog { validator });
             } else if phase == Phase::Active
-                && old_log.view.0[validator] / RANGE_LENGTH == view.0[validator] / RANGE_LENGTH
+                && compute_next_range_start(old_log.view.0[validator]) >= view.0[validator]
             {
                 actions.push(Action::RollBackHost { validator });
             }
         }
+        let replacement_count =
+            state.validators.iter().filter_map(|other| other.stopped_host).count();
         if state.switch_count < self.config.max_switch_count
-            && (state.switch_count == 0 || stopped_host.is_some())
+            && (replacement_count < self.config.max_replacement_count || stopped_host.is_some())
         {
             actions.push(Action::SwitchHost { validator });
         }
@@ -93,6 +107,10 @@ impl Protocol {
             Action::FailCheck { validator }
         }
     }
+}
+
+pub(super) fn compute_next_range_start(incarnation: u8) -> u8 {
+    (incarnation + 1).next_multiple_of(RANGE_LENGTH)
 }
 
 pub(super) fn misplace_log(validator: &mut Validator) {

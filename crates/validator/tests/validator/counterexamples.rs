@@ -28,7 +28,7 @@ fn forgotten_vote_is_incompatible_with_later_votes() {
     let mut cluster = Cluster::start(4, 1);
     let [a, b] = cluster.sign_equivocation();
     cluster.collect_votes(&[0], &a);
-    assert_eq!(cluster.wipe_and_recover(0, &[1, 2]), Incarnation(1));
+    assert_eq!(cluster.wipe_and_recover(0, &[1, 2]), Incarnation(1000));
     cluster.collect_votes(&[1], &a);
     cluster.collect_votes(&[0, 2], &b);
 
@@ -41,7 +41,7 @@ fn watermark_covers_a_recorded_announcement() {
     let mut cluster = Cluster::start(4, 1);
     let [a, _] = cluster.sign_equivocation();
     cluster.collect_votes(&[0], &a);
-    cluster.wipe_and_announce(0, &[2]);
+    cluster.wipe_and_start_second_round(0, &[2]);
     let image = cluster.nodes[1].data.save_image();
     cluster.deliver_reports(0, &[1]);
     cluster.nodes[1].data.load_image(&image);
@@ -57,7 +57,7 @@ fn recovery_applies_the_archive_of_each_reporter() {
     let [a, b] = cluster.sign_equivocation();
     cluster.collect_votes(&[0, 2], &a);
     cluster.apply_certificate(2, &a);
-    cluster.wipe_and_announce(0, &[1]);
+    cluster.wipe_and_start_second_round(0, &[1]);
     cluster.deliver_reports(0, &[1, 3]);
     let page = cluster.fetch_page(0, 2, 0);
     assert_eq!(page.body.locks, []);
@@ -78,7 +78,7 @@ fn relay_cannot_substitute_the_record_ids_of_a_report() {
     cluster.collect_votes(&[1, 2], &other);
     cluster.apply_certificate(2, &a);
     cluster.apply_certificate(1, &other);
-    cluster.wipe_and_announce(0, &[1]);
+    cluster.wipe_and_start_second_round(0, &[1]);
     cluster.deliver_reports(0, &[1, 3]);
 
     // The id in validator 2's archive is not applied, and that in validator 1's has another chain hash.
@@ -110,7 +110,7 @@ fn pages_signed_out_of_order_do_not_hide_an_applied_slot() {
     let [a, b] = cluster.sign_equivocation();
     cluster.collect_votes(&[0, 2], &a);
     lock_other_accounts(&mut cluster, 2);
-    cluster.wipe_and_announce(0, &[1]);
+    cluster.wipe_and_start_second_round(0, &[1]);
     cluster.deliver_reports(0, &[1, 3]);
 
     // Without the lock on `a`, the first page ends one account later.
@@ -136,7 +136,7 @@ fn recovered_validator_adopts_the_views_of_its_reporters() {
     cluster.wipe_and_recover(1, &[0, 2]);
 
     let vote = cluster.request_vote(1, &a).unwrap();
-    assert_eq!(vote.body.view.get_incarnation(ValidatorIndex(0)), Incarnation(1));
+    assert_eq!(vote.body.view.get_incarnation(ValidatorIndex(0)), Incarnation(1000));
     assert_eq!(cluster.assemble_certificate(&a), None);
 }
 
@@ -145,7 +145,7 @@ fn superseded_report_is_requested_again() {
     let mut cluster = Cluster::start(7, 1);
     let [a, _] = cluster.sign_equivocation();
     cluster.collect_votes(&[0], &a);
-    cluster.wipe_and_announce(0, &[1, 2]);
+    cluster.wipe_and_start_second_round(0, &[1, 2]);
     cluster.deliver_reports(0, &[1]);
     cluster.wipe_and_recover(1, &[2, 3, 4]);
     cluster.collect_votes(&[1, 4], &a);
@@ -162,7 +162,7 @@ fn attestation_of_a_recovering_validator_does_not_count() {
     let mut cluster = Cluster::start(4, 1);
     cluster.replace_host(0);
     cluster.recover_node(0, &[1, 2]);
-    cluster.wipe_and_announce(1, &[2]);
+    cluster.wipe_and_start_second_round(1, &[2]);
     cluster.replace_host(0);
     cluster.deliver_attestations(0, &[1]);
     assert!(matches!(cluster.get_task(0), RecoveryTask::Attest { .. }));
@@ -170,7 +170,33 @@ fn attestation_of_a_recovering_validator_does_not_count() {
     let attestation = cluster.fetch_attestation(0, 2);
     cluster.submit_input(0, attestation);
     cluster.deliver_attestations(0, &[2]);
-    assert_eq!(cluster.get_status(0).incarnation, Incarnation(2000));
+    assert_eq!(cluster.get_status(0).incarnation, Incarnation(1001));
+}
+
+/// Replaced hosts that are started again attest from their old states.
+#[test]
+fn outdated_attestations_do_not_make_a_recovery_reuse_an_incarnation() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, b] = cluster.sign_equivocation();
+    cluster.replace_host(0);
+    cluster.recover_node(0, &[1, 2]);
+    cluster.collect_votes(&[0], &a);
+    cluster.replace_host(0);
+    cluster.shorten_request_interval();
+    for attester in 1..4 {
+        let attestation = cluster.forge_attestation(0, attester, None);
+        cluster.submit_input(0, attestation);
+    }
+    for _ in 0..3 {
+        cluster.now += std::time::Duration::from_secs(1);
+        cluster.deliver_attestations(0, &[1, 2]);
+        cluster.deliver_reports(0, &[1, 2, 3]);
+    }
+    cluster.collect_votes(&[1], &a);
+    cluster.collect_votes(&[0, 2], &b);
+
+    assert!(cluster.assemble_certificate(&b).is_some());
+    assert_eq!(cluster.assemble_certificate(&a), None);
 }
 
 #[test]
@@ -179,7 +205,7 @@ fn recovering_validator_signs_no_report() {
     let [a, _] = cluster.sign_equivocation();
     cluster.collect_votes(&[0, 2], &a);
     cluster.wipe_node(2);
-    cluster.wipe_and_announce(0, &[1]);
+    cluster.wipe_and_start_second_round(0, &[1]);
 
     assert_eq!(cluster.request_page(0, 2, 0), Response::Rejected(Rejection::NotActive));
 }
@@ -220,7 +246,7 @@ fn page_with_a_forged_lock_is_ignored() {
     let mut cluster = Cluster::start(4, 1);
     let [mut forged, genuine] = cluster.sign_equivocation();
     forged.signature = genuine.signature;
-    cluster.wipe_and_announce(0, &[1]);
+    cluster.wipe_and_start_second_round(0, &[1]);
     let (challenge, _) = cluster.get_challenge(0);
     let mut page = cluster.fetch_page(0, 3, 0).body;
     page.locks.push(forged);
@@ -238,7 +264,7 @@ fn pages_of_one_report_have_one_incarnation() {
     let [a, _] = cluster.sign_equivocation();
     cluster.collect_votes(&[0], &a);
     lock_other_accounts(&mut cluster, 1);
-    cluster.wipe_and_announce(0, &[1, 2]);
+    cluster.wipe_and_start_second_round(0, &[1, 2]);
     let first_page = cluster.fetch_page(0, 1, 0);
     let last_start = first_page.body.next.unwrap();
     cluster.submit_input(0, RecoveryInput::Page(first_page));
@@ -251,17 +277,17 @@ fn pages_of_one_report_have_one_incarnation() {
 }
 
 /// Leaves validator 0 in incarnation 1000 of a new attempt, after an abandoned announcement of
-/// incarnation 2000. Returns the request that shows the abandoned one.
+/// incarnation 1001. Returns the request that shows the abandoned one.
 fn abandon_higher_announcement(cluster: &mut Cluster) -> Request {
     cluster.replace_host(0);
-    let first = cluster.wipe_and_announce(0, &[2]);
+    let first = cluster.wipe_and_start_second_round(0, &[2]);
     cluster.wipe_node(0);
     let attestation = cluster.forge_attestation(0, 3, Some(first));
     cluster.submit_input(0, attestation);
     cluster.deliver_attestations(0, &[2]);
     let (_, abandoned) = cluster.get_challenge(0);
-    assert_eq!(abandoned[0].body, Incarnation(2000));
-    assert_eq!(cluster.wipe_and_announce(0, &[2]).body, Incarnation(1000));
+    assert_eq!(abandoned[0].body, Incarnation(1001));
+    assert_eq!(cluster.wipe_and_start_second_round(0, &[2]).body, Incarnation(1000));
     Request::Announce(abandoned)
 }
 
@@ -273,7 +299,7 @@ fn higher_own_incarnation_in_a_report_starts_a_new_attempt() {
     cluster.deliver_reports(0, &[1, 2, 3]);
 
     assert!(matches!(cluster.get_task(0), RecoveryTask::Attest { .. }));
-    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(3000));
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(2000));
 }
 
 #[test]
@@ -284,7 +310,7 @@ fn higher_own_announcement_stops_an_active_validator() {
     cluster.send_request(0, announce);
 
     assert_eq!(cluster.request_vote(0, &cluster.sign_transfer(0, 1)), None);
-    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(3000));
+    assert_eq!(cluster.recover_node(0, &[1, 2]), Incarnation(2000));
 }
 
 #[test]
@@ -322,7 +348,7 @@ fn report_omits_locks_that_follow_its_first_page() {
     let [early, late, recent] = [0, 1, 2].map(|account| cluster.sign_transfer(account, 1));
     cluster.collect_votes(&[2], &early);
     cluster.replace_host(0);
-    let announcement = cluster.wipe_and_announce(0, &[1]);
+    let announcement = cluster.wipe_and_start_second_round(0, &[1]);
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
     cluster.collect_votes(&[2], &late);
     // The subject catches up for a minute between two pages.
@@ -331,7 +357,7 @@ fn report_omits_locks_that_follow_its_first_page() {
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, std::slice::from_ref(&early));
 
     // The next attempt differs only in its challenge, and has a later cutoff.
-    assert_eq!(cluster.wipe_and_announce(0, &[1]), announcement);
+    assert_eq!(cluster.wipe_and_start_second_round(0, &[1]), announcement);
     let expected = [early, late, recent];
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, expected);
     cluster.restart_node(2);
@@ -365,7 +391,7 @@ fn reporter_that_recovers_without_a_restart_lists_the_locks_that_it_adopted() {
     cluster.shorten_request_interval();
     let [a, _] = cluster.sign_equivocation();
     cluster.collect_votes(&[2], &a);
-    cluster.wipe_and_announce(0, &[1, 2]);
+    cluster.wipe_and_start_second_round(0, &[1, 2]);
     assert_eq!(cluster.fetch_page(0, 1, 0).body.locks, []);
     let announcement = cluster.forge_statement(1, &(), Incarnation(1));
     cluster.send_request(1, Request::Announce(vec![announcement]));
@@ -378,7 +404,7 @@ fn reporter_that_recovers_without_a_restart_lists_the_locks_that_it_adopted() {
 fn another_client_cannot_move_the_cutoff_of_a_report() {
     let mut cluster = Cluster::start(4, 1);
     cluster.shorten_request_interval();
-    cluster.wipe_and_announce(0, &[1]);
+    cluster.wipe_and_start_second_round(0, &[1]);
     assert_eq!(cluster.fetch_page(0, 2, 0).body.locks, []);
     cluster.collect_votes(&[2], &cluster.sign_transfer(0, 1));
     let (mut challenge, announcements) = cluster.get_challenge(0);

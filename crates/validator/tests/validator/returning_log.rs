@@ -94,14 +94,22 @@ fn own_announcements_do_not_hide_a_replacement_host_that_has_voted() {
 
 #[test]
 fn recovery_fences_a_resumed_incarnation_that_no_other_validator_has_seen() {
-    for lose_disks in [Cluster::wipe_node, Cluster::replace_host] {
+    let losses: [fn(&mut Cluster, &DiskImage); 3] = [
+        |cluster, _| cluster.wipe_node(0),
+        |cluster, _| cluster.replace_host(0),
+        |cluster, old_watermark| {
+            cluster.nodes[0].watermark.load_image(old_watermark);
+            cluster.wipe_node(0);
+        },
+    ];
+    for lose_disks in losses {
         let mut cluster = Cluster::start(4, 1);
         let [a, b] = cluster.sign_equivocation();
         let images = cluster.save_images(0);
         cluster.wipe_and_announce(0, &[1, 2]);
         restart_with_images(&mut cluster, &images[..2], 1);
         cluster.collect_votes(&[0], &a);
-        lose_disks(&mut cluster, 0);
+        lose_disks(&mut cluster, &images[2]);
         cluster.recover_node(0, &[1, 2]);
         cluster.collect_votes(&[1], &a);
         cluster.collect_votes(&[0, 2], &b);

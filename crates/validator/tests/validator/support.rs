@@ -273,6 +273,32 @@ impl Cluster {
         self.get_challenge(subject).1.pop().expect("the attestations suffice")
     }
 
+    /// [`Self::wipe_and_announce`], and a first round of forged, empty reports. The outcome of the
+    /// recovery then depends on the second round alone. Returns the announcement of that.
+    pub fn wipe_and_start_second_round(
+        &mut self,
+        subject: usize,
+        attesters: &[usize],
+    ) -> Announcement {
+        self.wipe_and_announce(subject, attesters);
+        let (challenge, announcements) = self.get_challenge(subject);
+        let request = Request::Report {
+            challenge,
+            announcements,
+            start: 0,
+            checkpoint: CheckpointRank::ZERO,
+        };
+        for reporter in (0..=self.nodes.len()).filter(|reporter| *reporter != subject) {
+            let response =
+                ResponseMutator::for_validator(&self.test, reporter).forge_response(&request);
+            let Some(Response::Report(page)) = response else { panic!("expected a page") };
+            self.submit_input(subject, RecoveryInput::Page(page));
+        }
+        let (second_challenge, mut announcements) = self.get_challenge(subject);
+        assert_ne!(second_challenge, challenge);
+        announcements.pop().expect("the subject has announced")
+    }
+
     /// A Byzantine page shows no lock, no record, and no announcement except the subject's.
     pub fn request_page(&mut self, subject: usize, reporter: usize, start: u32) -> Response {
         let (challenge, announcements) = self.get_challenge(subject);
@@ -357,8 +383,10 @@ impl Cluster {
     /// Completes the recovery of `subject` from `reporters` and the Byzantine validators.
     pub fn recover_node(&mut self, subject: usize, reporters: &[usize]) -> Incarnation {
         self.deliver_attestations(subject, reporters);
-        self.deliver_byzantine_reports(subject);
-        self.deliver_reports(subject, reporters);
+        for _ in 0..2 {
+            self.deliver_byzantine_reports(subject);
+            self.deliver_reports(subject, reporters);
+        }
         assert_eq!(self.get_phase(subject), Phase::Active);
         self.get_status(subject).incarnation
     }

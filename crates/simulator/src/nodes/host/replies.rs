@@ -87,6 +87,7 @@ impl Host {
                     .filter(|announced| usize::from(announced.signer) == self.index);
                 self.highest_announced =
                     own.map(|announced| announced.body).fold(self.highest_announced, Ord::max);
+                self.check_second_round();
             }
             (_, Response::CheckpointProgress(progress)) => {
                 if let Some(vote) = &progress.vote {

@@ -1,7 +1,7 @@
 //! A validator that restarts on a wrong directory, and whose operator corrects that later.
 //!
-//! It does not count among the f faults: its intact log must return without a recovery, however far
-//! the recovery on the wrong directory has come, and however many others need one.
+//! It does not count among the f faults: its intact log must return without a recovery, however many
+//! others need one, until the recovery on the wrong directory starts its second round.
 
 use std::time::Duration;
 
@@ -10,6 +10,9 @@ use quorumpay_storage::CommitPosition;
 
 use super::{Crash, Host};
 use crate::{Counter, checker::DiskState, environment::Environment};
+
+/// The second round of a recovery announces a multiple of this.
+const RANGE_LENGTH: u32 = 1000;
 
 /// What the checker requires of a log if it returns, which it can while the watermark is unchanged.
 pub(super) struct LostLog {
@@ -30,6 +33,12 @@ impl Host {
                 state,
             });
         }
+    }
+
+    /// From its second round, a recovery must complete, so the validator counts among the f faults.
+    pub(super) fn check_second_round(&mut self) {
+        self.is_recovery_due |= self.misplaced.is_some()
+            && self.highest_announced.0 / RANGE_LENGTH > self.active_incarnation.0 / RANGE_LENGTH;
     }
 
     fn can_log_return(&self) -> bool {

@@ -8,11 +8,14 @@
 //! ```text
 //! start, disk intact --> Checking --- q - 1 attestations, none with a later own signature --> Active
 //!                           | a later own signature, here or in any other phase                ^
-//! start, disk lost ----> Attesting ---- q active validators ----> Reporting -- q reports ------'
+//! start, disk lost ----> Attesting -- q active validators --> Reporting -- q reports, twice ---'
 //! ```
 //!
-//! The watermark names the lost log until the recovery completes. If that log returns before then, it
-//! takes the first path, on which the announcements of the abandoned recovery are expected.
+//! The first round of reports brings the state, and shows that no later range of incarnations is in
+//! use. The second fences the whole current range.
+//!
+//! The watermark names the lost log until the recovery completes. If that log returns before the second
+//! round, it takes the first path, on which the announcements of the abandoned recovery are expected.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -26,8 +29,10 @@ use quorumpay_protocol::{
 use rand::Rng;
 
 use super::{
-    attestations::AttestationRound, double_signing::DuplicateMarker,
-    incarnation_range::IncarnationRange, report::Report,
+    attestations::AttestationRound,
+    double_signing::DuplicateMarker,
+    incarnation_range::{IncarnationRange, compute_next_range_start, is_range_start},
+    report::Report,
 };
 use crate::machine::{
     Archives,
@@ -40,7 +45,8 @@ use crate::machine::{
     work::pages::{VerifiedPage, verify_page},
 };
 
-/// Each announcement costs every validator a log entry, so one signer gets one per interval.
+/// Each announcement costs every validator a log entry, so one signer gets one per interval for each
+/// round of a recovery.
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the memory for an archive that no checkpoint covers yet: four default checkpoint intervals at
 /// 1,600 records/s.
@@ -53,6 +59,7 @@ enum Stage {
     Reporting {
         challenge: Challenge,
         reports: BTreeMap<ValidatorIndex, Report>,
+        is_first_round: bool,
     },
 }
 
@@ -71,7 +78,8 @@ pub(crate) struct Recovery {
     duplicate_marker: Arc<DuplicateMarker>,
     /// Exists only during a recovery.
     applied: Option<AppliedRecordIds>,
-    announcement_times: BTreeMap<ValidatorIndex, Duration>,
+    /// By signer, and by whether the announcement starts a range.
+    announcement_times: BTreeMap<(ValidatorIndex, bool), Duration>,
     archives: Archives,
 }
 
@@ -142,14 +150,15 @@ impl Recovery {
         announcements: Vec<Announcement>,
     ) -> Result<(), Rejection> {
         for announcement in announcements {
-            let last_time = self.announcement_times.get(&announcement.signer);
+            let key = (announcement.signer, is_range_start(announcement.body));
+            let last_time = self.announcement_times.get(&key);
             let is_allowed = announcement.signer == context.signer.index
                 || last_time.is_none_or(|time| *time + MIN_ANNOUNCEMENT_INTERVAL <= context.now);
             if is_allowed && context.ledger.get_incarnations().is_new(&announcement) {
                 if !announcement.verify(context.signer.network.get_committee(), &()) {
                     return Err(Rejection::InvalidSignature);
                 }
-                self.announcement_times.insert(announcement.signer, context.now);
+                self.announcement_times.insert(key, context.now);
                 self.adopt_announcement(context, announcement);
             }
         }
@@ -231,7 +240,7 @@ impl Recovery {
     /// Has all reports requested again, so that they start after a checkpoint that is being installed.
     /// The new nonce excludes pages that were requested before.
     pub fn restart_reports(&mut self, context: &mut Context) {
-        if let Stage::Reporting { challenge, reports } = &mut self.stage {
+        if let Stage::Reporting { challenge, reports, .. } = &mut self.stage {
             challenge.nonce = context.rng.random();
             reports.values_mut().for_each(|report| *report = Report::default());
         }
@@ -337,31 +346,35 @@ impl Recovery {
 
     fn announce_incarnation(&mut self, context: &mut Context, challenge: Challenge) {
         let previous = context.ledger.get_incarnations().get_incarnation(context.signer.index);
-        let Some(incarnation) = self.range.choose_incarnation(previous) else {
-            // A reused incarnation would not fence the forgotten votes, so the recovery never ends.
-            return tracing::error!(
-                incarnation = previous.0,
-                "the validator's key has signed the highest incarnation; it is compromised"
-            );
-        };
-        tracing::info!(incarnation = incarnation.0, "announcing a new incarnation");
-        context.ledger.record_announcement(context.signer.sign_statement(&(), incarnation));
-        let reports = iter_others(context).map(|reporter| (reporter, Report::default()));
-        self.stage = Stage::Reporting { challenge, reports: reports.collect() };
+        if record_own_announcement(context, self.range.choose_incarnation(previous)) {
+            let reports =
+                iter_others(context).map(|reporter| (reporter, Report::default())).collect();
+            self.stage = Stage::Reporting { challenge, reports, is_first_round: true };
+        }
     }
 
     /// Discards each report whose signer has a later incarnation, which leaves the reports
-    /// pairwise compatible, restarts stalled ones, and ends the recovery if a quorum is complete.
+    /// pairwise compatible, restarts stalled ones, and ends the round if a quorum is complete.
     fn review_reports(&mut self, context: &mut Context) {
-        let Stage::Reporting { reports, .. } = &mut self.stage else { return };
+        let Stage::Reporting { challenge, reports, is_first_round } = &mut self.stage else {
+            return;
+        };
         for (reporter, report) in reports.iter_mut() {
             report
                 .reset_if_superseded(context.ledger.get_incarnations().get_incarnation(*reporter));
             report.restart_if_stalled(context.now);
         }
         let complete_count = reports.values().filter(|report| report.get_step().is_none()).count();
-        if complete_count >= context.signer.network.get_committee().get_quorum() {
-            self.become_active(context);
+        if complete_count < context.signer.network.get_committee().get_quorum() {
+            return;
+        }
+        if !*is_first_round {
+            return self.become_active(context);
+        }
+        let first = context.ledger.get_incarnations().get_incarnation(context.signer.index);
+        if record_own_announcement(context, compute_next_range_start(first)) {
+            (challenge.nonce, *is_first_round) = (context.rng.random(), false);
+            reports.values_mut().for_each(Report::restart_pages);
         }
     }
 
@@ -393,7 +406,7 @@ impl Recovery {
             Stage::Active if !self.archives.damage.is_empty() => RecoveryTask::Repair,
             Stage::Active => RecoveryTask::Idle,
             Stage::Attesting(round) => round.build_task(context.signer.network.get_committee()),
-            Stage::Reporting { challenge, reports } => RecoveryTask::Report {
+            Stage::Reporting { challenge, reports, .. } => RecoveryTask::Report {
                 challenge: *challenge,
                 announcements: context.ledger.get_incarnations().get_announcements(),
                 steps: (reports.iter().filter(|_| is_loaded))
@@ -404,6 +417,20 @@ impl Recovery {
         };
         context.outbox.queue_reply_after_commit(permit, Response::Task(task));
     }
+}
+
+/// Signs and records `incarnation`, and returns whether there is one.
+fn record_own_announcement(context: &mut Context, incarnation: Option<Incarnation>) -> bool {
+    let Some(incarnation) = incarnation else {
+        // A reused incarnation would not fence the forgotten votes, so the recovery never ends.
+        tracing::error!(
+            "the validator's key has signed the highest incarnation; it is compromised"
+        );
+        return false;
+    };
+    tracing::info!(incarnation = incarnation.0, "announcing a new incarnation");
+    context.ledger.record_announcement(context.signer.sign_statement(&(), incarnation));
+    true
 }
 
 /// Returns whether `vote` is this validator's own, from after the end of its log.
