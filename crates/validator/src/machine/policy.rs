@@ -108,12 +108,11 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
             SyncInput::Start(_) | SyncInput::Chunk(_) => (OwnRelay, Query, AnyPhase, Writes),
         },
         Request::DoubleSigning(request) => match request {
-            DoubleSigningRequest::SignHeartbeat(_) | DoubleSigningRequest::ExchangeHeartbeat(_) => {
-                (Delegates, Query, AnyPhase, Reads)
-            }
-            DoubleSigningRequest::SubmitEvidence(_) | DoubleSigningRequest::ListEvidence => {
-                (Anyone, Query, AnyPhase, Reads)
-            }
+            DoubleSigningRequest::SignHeartbeat(_) => (Delegates, Query, AnyPhase, Reads),
+            // An exchange checks its client, whose delegation may have expired.
+            DoubleSigningRequest::ExchangeHeartbeat(_)
+            | DoubleSigningRequest::SubmitEvidence(_)
+            | DoubleSigningRequest::ListEvidence => (Anyone, Query, AnyPhase, Reads),
         },
     };
     RequestPolicy { access, kind, required_state, ledger_use }

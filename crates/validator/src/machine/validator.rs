@@ -451,9 +451,12 @@ impl Validator {
                 context.outbox.queue_reply_after_commit(permit, Response::Delegation(delegation));
             }
             Request::DoubleSigning(request) => {
-                let (detector, client) = (self.double_signing.clone(), permit.client);
+                let (detector, now, client) =
+                    (self.double_signing.clone(), context.now, permit.client);
                 server.queue_query_after_commit(context, permit, move |_| {
-                    Ok(detector.serve_request(client, request).unwrap_or_else(Response::Rejected))
+                    Ok(detector
+                        .serve_request(now, client, request)
+                        .unwrap_or_else(Response::Rejected))
                 });
             }
             Request::ListCheckpoints => {

@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    Committee,
-    access::Delegation,
+    Committee, ValidatorIndex,
+    access::{AccessError, Delegation},
+    evidence::DoubleSigningRequest,
     message::{Rejection, Request},
 };
 
@@ -23,6 +24,9 @@ pub struct Session {
     peer_key: Option<[u8; 32]>,
     pools: Arc<DelegatePools>,
     delegation: Option<Delegation>,
+    /// The signer of the last delegation, whatever its expiry. It identifies the client for heartbeats
+    /// only, so that the detection of a duplicate validator depends on no clock.
+    heartbeat_signer: Option<ValidatorIndex>,
     /// When the whole burst of verifications is available again.
     refill_time: Duration,
     /// What the peer's acknowledgments move: one position for each time that `history_keys` lists it.
@@ -40,6 +44,7 @@ impl Session {
             peer_key,
             pools,
             delegation: None,
+            heartbeat_signer: None,
             refill_time: Duration::ZERO,
             positions: Vec::new(),
         }
@@ -74,7 +79,15 @@ impl Session {
                 let client = ClientId::Validator(delegation.signer);
                 RequestSource { role: Role::Delegate, client, ..self.source }
             }
-            _ => self.source,
+            _ => match (request, self.heartbeat_signer) {
+                (
+                    Request::DoubleSigning(DoubleSigningRequest::ExchangeHeartbeat(_)),
+                    Some(signer),
+                ) if self.source.role == Role::Public => {
+                    RequestSource { client: ClientId::Validator(signer), ..self.source }
+                }
+                _ => self.source,
+            },
         })
     }
 
@@ -92,7 +105,11 @@ impl Session {
         }
         self.refill_time += VERIFICATION_INTERVAL;
         self.delegation = None;
-        if self.peer_key.is_some_and(|key| delegation.check_access(committee, &key, now).is_ok()) {
+        let Some(key) = self.peer_key else { return Ok(()) };
+        let access = delegation.check_access(committee, &key, now);
+        self.heartbeat_signer =
+            (access != Err(AccessError::InvalidSignature)).then_some(delegation.signer);
+        if access.is_ok() {
             self.pools.register_delegation(delegation);
             self.delegation = Some(delegation.clone());
         }
@@ -103,10 +120,37 @@ impl Session {
 #[cfg(test)]
 mod tests {
     use quorumpay_protocol::{
-        Signed, ValidatorIndex, access::DelegationBody, testing::TestNetwork,
+        Signed,
+        access::DelegationBody,
+        evidence::{Heartbeat, InstanceId},
+        testing::TestNetwork,
     };
 
     use super::*;
+
+    #[test]
+    fn expired_delegation_identifies_its_signer_for_heartbeats_only() {
+        let (test, public_key, signer) = (TestNetwork::new(4, &[1]), [7; 32], ValidatorIndex(2));
+        let (committee, key) = (test.network.get_committee(), &test.validator_keys[2]);
+        let expired =
+            Signed::sign(committee, signer, key, &(), DelegationBody { public_key, expires_at: 1 });
+        let forged = Delegation { signature: [1; 64], ..expired.clone() };
+        let heartbeat = Heartbeat { instance: InstanceId([0; 24]), observed: None };
+        let heartbeat = Signed::sign(committee, signer, key, &(), heartbeat);
+        let exchange = Request::DoubleSigning(DoubleSigningRequest::ExchangeHeartbeat(heartbeat));
+        let source = RequestSource::new(0, Role::Public);
+        let mut session =
+            Session::new(source, Some(public_key), DelegatePools::new(4, 1000).into());
+        let mut identify_client =
+            |request: &Request| session.identify_client(committee, Duration::from_secs(9), request);
+        for (delegation, client) in
+            [(expired, ClientId::Validator(signer)), (forged, source.client)]
+        {
+            assert_eq!(identify_client(&Request::Authorize(delegation)), Ok(source));
+            assert_eq!(identify_client(&exchange), Ok(RequestSource { client, ..source }));
+            assert_eq!(identify_client(&Request::FetchRecords(Vec::new())), Ok(source));
+        }
+    }
 
     #[test]
     fn authorize_flood_is_refused_unverified_and_keeps_the_delegation() {

@@ -110,6 +110,7 @@ fn third_validator_cannot_overwrite_a_heartbeat_with_a_replayed_one() {
     for (client, heartbeat, expected) in [
         (RequestSource::new(2, Role::Relay), &first, Response::Heartbeat(None)),
         (RequestSource::new(1, Role::Delegate), &replayed, rejected.clone()),
+        (RequestSource::new(0, Role::Public), &replayed, rejected.clone()),
         (RequestSource::new(3, Role::Gateway), &replayed, rejected),
         (RequestSource::new(0, Role::Delegate), &second, Response::Heartbeat(Some(first.clone()))),
     ] {

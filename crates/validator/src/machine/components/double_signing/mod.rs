@@ -6,7 +6,7 @@ mod evidence_store;
 mod heartbeats;
 mod marker;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     evidence::{DoubleSigningRequest, InstanceId},
@@ -43,13 +43,14 @@ impl DoubleSigningDetector {
     /// Verifies signatures, and may wait for the disk.
     pub fn serve_request(
         &self,
+        now: Duration,
         client: ClientId,
         request: DoubleSigningRequest,
     ) -> Result<Response, Rejection> {
         let network = &self.signer.network;
         match request {
             DoubleSigningRequest::SignHeartbeat(received) => {
-                let (heartbeat, evidence) = self.instance.answer_heartbeat(received);
+                let (heartbeat, evidence) = self.instance.answer_heartbeat(now, received);
                 // The other instance must get its answer even if these disks are full.
                 if let Some(evidence) = evidence {
                     if let Err(error) = self.marker.set_durably() {
