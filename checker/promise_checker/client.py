@@ -23,6 +23,8 @@ from .encoding import (
 )
 from .protocol import (
     CERTIFICATE_FILE_HEADER,
+    PARTIAL_READ_NONCE_PREFIX,
+    WITHHELD_ACCOUNT,
     Account,
     Certificate,
     Output,
@@ -107,6 +109,8 @@ class Client:
     def __init__(self, cluster: Cluster, record: Record, session: aiohttp.ClientSession) -> None:
         self.cluster = cluster
         self.record = record
+        self.equivocator_accounts: dict[bytes, Account] = {}
+        """The state of each equivocator for as long as its only slot is not applied."""
         self.network = record.network
         self.session = session
 
@@ -317,7 +321,8 @@ class Client:
         return result
 
     async def read_validator(self, validator: int, addresses: Sequence[bytes]) -> SignedRead | None:
-        start, nonce = monotonic(), os.urandom(16)
+        """Returns `None` without an answer, or if any but an equivocator's account is withheld."""
+        start, nonce = monotonic(), (PARTIAL_READ_NONCE_PREFIX + os.urandom(16))[:16]
         request = bytes([READ_REQUEST]) + encode_read_request(nonce, addresses)
         decoder = await self.call_validator(validator, request, READ_RESPONSE)
         if decoder is None:
@@ -325,6 +330,11 @@ class Client:
         _signer = decoder.read_integer(1)
         values = decoder.read_list(lambda: decode_account(decoder))
         accounts = dict(zip(addresses, values, strict=False))
-        read = SignedRead(validator, start, monotonic(), nonce, accounts, decoder.read_bytes(64))
+        withheld = frozenset(key for key, value in accounts.items() if value == WITHHELD_ACCOUNT)
+        if not withheld <= self.equivocator_accounts.keys():
+            return None
+        accounts |= {address: self.equivocator_accounts[address] for address in withheld}
+        signature = decoder.read_bytes(64)
+        read = SignedRead(validator, start, monotonic(), nonce, accounts, signature, withheld)
         self.record.direct_reads.append(read)
         return read

@@ -58,6 +58,10 @@ class Account(NamedTuple):
     credit_count: int = 0
 
 
+WITHHELD_ACCOUNT = Account(credit_count=2**64 - 1)
+PARTIAL_READ_NONCE_PREFIX = b"PART\xff"
+
+
 class Output(NamedTuple):
     recipient: bytes
     amount: int

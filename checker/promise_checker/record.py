@@ -96,6 +96,8 @@ class SignedRead(NamedTuple):
     accounts: dict[bytes, Account]
     """In the order of the request."""
     signature: bytes
+    withheld: frozenset[bytes] = frozenset()
+    """Equivocators that the validator withholds. `accounts` has their state before their slot."""
 
 
 class QuorumRead(NamedTuple):

@@ -17,6 +17,7 @@ from .protocol import (
     KEY_PREFIX_SIZE,
     NONCE_SIZE,
     SEED_SIZE,
+    Account,
     Certificate,
     Output,
     SignedTransfer,
@@ -184,6 +185,7 @@ class Senders:
         outputs = [Output(self.record.merchant, INITIAL_BALANCE, memo) for memo in (b"A", b"B")]
         first, second = (self.sign_next(key, [output], Intent.CONFLICT) for output in outputs)
         self.conflicts.append((first, second))
+        self.client.equivocator_accounts[get_address(key)] = Account(INITIAL_BALANCE, 0, 1)
         return first, second
 
     async def retry_conflict(self, conflict: Conflict) -> None:

@@ -287,9 +287,9 @@ def test_falsified_record_violates_check(name: str, changes: Changes) -> None:
     assert find_violations(dataclasses.replace(CORRECT, **changes))[name]
 
 
-def test_disk_loss_may_lower_the_sequence_of_an_equivocator() -> None:
+def test_disk_loss_must_not_lower_the_sequence_of_an_equivocator() -> None:
     changes = add_read(FUNDED_ACCOUNTS) | WIPE
-    assert not find_violations(dataclasses.replace(CORRECT, **changes))["sequences_never_decrease"]
+    assert find_violations(dataclasses.replace(CORRECT, **changes))["sequences_never_decrease"]
 
 
 def test_outcome_may_be_unknown_after_two_checkpoints() -> None:

@@ -2,14 +2,13 @@
 
 import bisect
 import itertools
-import math
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 
 from ..encoding import Domain, compute_hash
 from ..evidence import Evidence, ReferenceLedger
-from ..protocol import Slot, encode_accounts, encode_read_request, is_signed
-from ..record import Intent, SignedRead
+from ..protocol import WITHHELD_ACCOUNT, Slot, encode_accounts, encode_read_request, is_signed
+from ..record import SignedRead
 
 
 def check_read_signatures_verify(evidence: Evidence) -> Iterator[str]:
@@ -17,7 +16,8 @@ def check_read_signatures_verify(evidence: Evidence) -> Iterator[str]:
     for read in evidence.list_honest_reads():
         request = encode_read_request(read.nonce, list(read.accounts))
         context = compute_hash(Domain.READ_REQUEST, request)
-        reply = bytes([read.validator]) + encode_accounts(read.accounts.values()) + read.signature
+        accounts = read.accounts | dict.fromkeys(read.withheld, WITHHELD_ACCOUNT)
+        reply = bytes([read.validator]) + encode_accounts(accounts.values()) + read.signature
         if not is_signed(evidence.network, Domain.READ_REPLY, context, reply):
             yield f"validator {read.validator} at {read.end:.3f}: the signature is invalid"
 
@@ -64,7 +64,7 @@ def check_validators_converge(evidence: Evidence) -> Iterator[str]:
         yield f"the audit's verdict is {evidence.record.audit_verdict}"
 
 
-def find_regressions(reads: Iterable[SignedRead], ignored: Container[bytes]) -> Iterator[str]:
+def find_regressions(reads: Iterable[SignedRead]) -> Iterator[str]:
     """Compares each read with those that had ended when it started."""
     by_start = sorted(reads, key=lambda read: read.start)
     unfinished = sorted(by_start, key=lambda read: read.end, reverse=True)
@@ -74,7 +74,7 @@ def find_regressions(reads: Iterable[SignedRead], ignored: Container[bytes]) -> 
             for address, account in unfinished.pop().accounts.items():
                 highest[address] = max(highest[address], account.next_sequence)
         for address, account in read.accounts.items():
-            if account.next_sequence < highest[address] and address not in ignored:
+            if account.next_sequence < highest[address] and address not in read.withheld:
                 yield (
                     f"validator {read.validator} at {read.end:.3f} reports sequence "
                     f"{account.next_sequence} for {address.hex()} after {highest[address]}"
@@ -82,21 +82,10 @@ def find_regressions(reads: Iterable[SignedRead], ignored: Container[bytes]) -> 
 
 
 def check_sequences_never_decrease(evidence: Evidence) -> Iterator[str]:
-    """An honest validator never reports a lower sequence, even after a crash or a disk loss.
-
-    The documented exception is the sequence of a sender who equivocated, across a disk loss.
-    """
-    signings = evidence.record.signings.items()
-    equivocators = {key.slot.sender for key, value in signings if value.intent == Intent.CONFLICT}
+    """An honest validator never reports a lower sequence, even after a crash or a disk loss."""
     honest_reads = evidence.list_honest_reads()
     for validator in evidence.network.validators:
-        reads = [read for read in honest_reads if read.validator == validator]
-        losses = evidence.list_disk_losses(f"validator-{validator}")
-        violations = set(find_regressions(reads, ignored=equivocators))
-        for start, end in itertools.pairwise([-math.inf, *losses, math.inf]):
-            between_losses = (read for read in reads if start < read.start and read.end < end)
-            violations.update(find_regressions(between_losses, ignored=()))
-        yield from sorted(violations)
+        yield from find_regressions(read for read in honest_reads if read.validator == validator)
 
 
 def check_quorum_reads_are_bounded(evidence: Evidence) -> Iterator[str]:

@@ -68,7 +68,8 @@ impl<I> Batcher<I> {
     fn take_batch(&mut self) -> Vec<I> {
         let batch_count = match self.class {
             RequestClass::Vote => (self.items.len() / MIN_DIVIDED_BATCH_TRANSFERS).max(1),
-            _ => self.items.len().div_ceil(MAX_LIST_LENGTH),
+            // A batch of reads gets one more address.
+            _ => self.items.len().div_ceil(MAX_LIST_LENGTH - 1),
         };
         let item_count = self.items.len().div_ceil(batch_count);
         let mut items = Vec::with_capacity(item_count);

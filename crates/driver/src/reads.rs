@@ -8,7 +8,7 @@ use std::time::Duration;
 use quorumpay_protocol::{
     AccountState, Address, Sequence, ValidatorIndex,
     cost::RequestClass,
-    message::{Request, Response},
+    message::{PARTIAL_READ_ADDRESS, Request, Response},
 };
 use quorumpay_sansio::Budget;
 
@@ -40,6 +40,7 @@ struct OpenBatch<T> {
     round: Round,
     request: EncodedRequest,
     start_time: Duration,
+    /// Without [`PARTIAL_READ_ADDRESS`].
     address_count: usize,
     /// The unanswered reads, each with its index in the request.
     reads: Vec<(usize, Read<T>)>,
@@ -59,7 +60,8 @@ struct OpenBatch<T> {
 
 impl<T: Clone> OpenBatch<T> {
     fn start(context: &mut Context<T>, reads: Vec<Read<T>>) -> Self {
-        let addresses = reads.iter().map(|read| read.address).collect();
+        let addresses =
+            reads.iter().map(|read| read.address).chain([PARTIAL_READ_ADDRESS]).collect();
         let request = Request::ReadUnsigned(addresses);
         Self {
             round: Round::new(RequestClass::Read),
@@ -120,7 +122,7 @@ impl<T: Clone> OpenBatch<T> {
         self.reads.retain(|(index, read)| {
             states.clear();
             let replies = self.replies.iter().map(|(_, reply)| reply[*index]);
-            states.extend(replies.filter(|state| state.next_sequence >= read.min_sequence));
+            states.extend(replies.filter(|state| !is_stale(state, read.min_sequence)));
             if states.len() >= quorum {
                 context.send_reply(read.tag.clone(), Reply::Account(compute_medians(&mut states)));
                 return false;
@@ -142,7 +144,6 @@ impl<T: Clone> OpenBatch<T> {
         retry_budget: &mut Budget,
     ) -> Vec<Read<T>> {
         let (now, mut retries) = (context.get_time(), Vec::new());
-        let failure = self.quorum_time.map_or(Failure::NoQuorum, |_| Failure::SequenceNotReached);
         self.scan_time = Duration::MAX;
         self.reads.retain(|(index, read)| {
             let is_stale = |_: &Duration| {
@@ -165,6 +166,12 @@ impl<T: Clone> OpenBatch<T> {
                 let (tag, retry_count) = (read.tag.clone(), read.retry_count + 1);
                 retries.push(Read { tag, retry_count, ..*read });
             } else {
+                let states = self.replies.iter().map(|(_, reply)| reply[*index]);
+                let state_count = states.filter(|state| *state != AccountState::WITHHELD).count();
+                let failure = match state_count >= context.get_quorum() {
+                    true => Failure::SequenceNotReached,
+                    false => Failure::NoQuorum,
+                };
                 context.send_reply(read.tag.clone(), Reply::Failed(failure));
             }
             false
@@ -176,12 +183,16 @@ impl<T: Clone> OpenBatch<T> {
     }
 }
 
+fn is_stale(state: &AccountState, min_sequence: Sequence) -> bool {
+    state.next_sequence < min_sequence || *state == AccountState::WITHHELD
+}
+
 fn find_stale_validators(
     replies: &[(ValidatorIndex, Vec<AccountState>)],
     index: usize,
     min_sequence: Sequence,
 ) -> ValidatorSet {
-    let stale = replies.iter().filter(|(_, reply)| reply[index].next_sequence < min_sequence);
+    let stale = replies.iter().filter(|(_, reply)| is_stale(&reply[index], min_sequence));
     stale.map(|(validator, _)| *validator).collect()
 }
 
@@ -241,7 +252,7 @@ impl<T: Clone> Reads<T> {
             return;
         }
         match response {
-            Response::Accounts(accounts) if accounts.len() == batch.address_count => {
+            Response::Accounts(accounts) if accounts.len() == batch.address_count + 1 => {
                 batch.replies.retain(|(earlier, _)| *earlier != validator);
                 batch.replies.push((validator, accounts));
                 batch.needs_evaluation = true;

@@ -147,13 +147,6 @@ impl Ledger {
         self.local.locks.archive_old_locks(&mut self.accounts, &mut self.local.log, now)
     }
 
-    /// Withholds the state of each account that is locked now, until its slot is applied or has an
-    /// equivocation proof. A slot that only a lost disk had applied comes back as a lock, and a read
-    /// must not show its sequence going backwards before relays have completed it again.
-    pub fn withhold_locked_accounts(&mut self) {
-        self.local.locks.withhold_locked_accounts(&mut self.accounts);
-    }
-
     /// Applies the transfers of `batch` at the indexes `certified`. The caller has verified `votes`.
     pub fn apply_batch(
         &mut self,
@@ -196,7 +189,13 @@ impl Ledger {
         self.local.incarnations.record_announcement(&mut self.local.log, announcement);
     }
 
+    /// The end of a recovery withholds the state of each locked account, until its slot is applied. A slot
+    /// that only a lost disk had applied comes back as a lock or an abstention, and a read must not show
+    /// its sequence going backwards.
     pub fn set_recovering(&mut self, is_recovering: bool) {
+        if !is_recovering {
+            self.local.locks.withhold_locked_accounts(&mut self.accounts);
+        }
         self.local.incarnations.set_recovering(&mut self.local.log, is_recovering);
     }
 

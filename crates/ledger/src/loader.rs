@@ -23,7 +23,7 @@ use crate::{
     replicated::ResolvedTransfer,
     rules::ApplyDecision,
     snapshot::{AccountRow, Header, SnapshotItem, read_base_rows},
-    table::PREFETCH_GROUP_LENGTH,
+    table::{Flag, PREFETCH_GROUP_LENGTH},
 };
 
 /// The bytes of lock entries that a replay postpones, because nearly all are released soon: 200 ms of the peak.
@@ -144,6 +144,9 @@ impl LedgerLoader {
                 SnapshotItem::ArchivedSlot(account, slot) => {
                     local.locks.set_archived_slot(accounts, check_index(account)?, slot);
                 }
+                SnapshotItem::Withheld(account) => {
+                    accounts.get_annotations_mut(check_index(account)?).set_flag(Flag::MayBeStale);
+                }
                 SnapshotItem::EndOfAccounts => accounts.index_loaded_accounts()?,
                 SnapshotItem::BaseRows(first) => {
                     accounts.load_base_rows(first, read_base_rows(&mut bytes)?)?;
@@ -234,7 +237,10 @@ impl LedgerLoader {
                 self.postpone_entry(PostponedEntry::Conflict(transfers, kind))?
             }
             LogEntry::Announcement(announcement) => self.ledger.record_announcement(announcement),
-            LogEntry::Recovering(is_recovering) => self.ledger.set_recovering(is_recovering),
+            LogEntry::Recovering(is_recovering) => {
+                self.restore_postponed_entries(0)?;
+                self.ledger.set_recovering(is_recovering);
+            }
             LogEntry::Network(id) => self.check_network_id(id)?,
             LogEntry::Checkpoints(table) => {
                 compare_installations(&self.ledger.local.checkpoints, &table)?;

@@ -50,6 +50,8 @@ pub enum SnapshotItem {
     /// It precedes the archived slots.
     FingerprintKey(FingerprintKey),
     ArchivedSlot(AccountIndex, PackedSlot),
+    /// An account with [`Flag::MayBeStale`].
+    Withheld(AccountIndex),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -192,6 +194,9 @@ fn write_accounts(
             let index_delta = index.0.wrapping_sub(mem::replace(&mut previous_index, index.0));
             let row = AccountRow { index_delta, state, last_record: account.get_last_record().0 };
             codec::encode_into(&SnapshotItem::Account(row), chunk);
+        }
+        if account.annotations.has_flag(Flag::MayBeStale) {
+            codec::encode_into(&SnapshotItem::Withheld(index), chunk);
         }
         if account.annotations.has_flag(Flag::HasArchivedSlot)
             && let Some(key) = account.annotations.get_lock_key()

@@ -57,6 +57,13 @@ pub struct AccountState {
     pub credit_count: u64,
 }
 
+impl AccountState {
+    /// Replaces the state of an existing account that a validator withholds, in the response to a partial
+    /// read. No account can have this `credit_count`.
+    pub const WITHHELD: Self =
+        Self { balance: Amount::ZERO, next_sequence: Sequence::ZERO, credit_count: u64::MAX };
+}
+
 /// Text that is not an address of this network.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AddressError {

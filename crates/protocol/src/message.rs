@@ -30,6 +30,11 @@ use crate::{
 /// The protocol name and version that the TLS handshake negotiates.
 pub const VALIDATOR_PROTOCOL: &str = "quorumpay-validator/3";
 
+/// The last address of a [`Request::ReadUnsigned`] that accepts [`AccountState::WITHHELD`].
+pub const PARTIAL_READ_ADDRESS: Address = Address([0xff; 32]);
+/// The start of the nonce of a [`Request::Read`] that accepts [`AccountState::WITHHELD`].
+const PARTIAL_READ_NONCE_PREFIX: [u8; 5] = *b"PART\xff";
+
 /// A message with the id that the client chose for the request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Envelope<T> {
@@ -337,6 +342,16 @@ pub struct ReadRequest {
 }
 
 impl ReadRequest {
+    /// Returns a request that accepts [`AccountState::WITHHELD`], which suffices to prove existence.
+    pub fn new_partial(mut nonce: [u8; 16], addresses: Vec<Address>) -> Self {
+        nonce[..PARTIAL_READ_NONCE_PREFIX.len()].copy_from_slice(&PARTIAL_READ_NONCE_PREFIX);
+        Self { nonce, addresses }
+    }
+
+    pub fn is_partial(&self) -> bool {
+        self.nonce.starts_with(&PARTIAL_READ_NONCE_PREFIX)
+    }
+
     /// Returns the context of the reply's signature.
     pub fn compute_hash(&self) -> Hash {
         Domain::ReadRequest.hash(&[&codec::encode(self)])

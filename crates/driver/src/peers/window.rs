@@ -53,7 +53,10 @@ impl ResponseKind {
     pub fn classify_response(response: &Response, is_obsolete: bool) -> Self {
         match response {
             Response::Rejected(
-                Rejection::UnknownBatch | Rejection::UnresolvedPrefix | Rejection::InvalidProof(_),
+                Rejection::UnknownBatch
+                | Rejection::Unreadable
+                | Rejection::UnresolvedPrefix
+                | Rejection::InvalidProof(_),
             ) => Self::Unserved,
             Response::Rejected(_) => Self::Rejected,
             Response::Applied(results) if *results == [ApplyResult::Declined] => Self::Rejected,

@@ -22,7 +22,7 @@ pub enum Flag {
 }
 
 /// Local state that shares the account's cache line, so that reading it costs no second cache miss.
-/// It is never stored: each component sets its part again when it is loaded.
+/// Only [`Flag::MayBeStale`] is stored: each component sets its part again when it is loaded.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct Annotations {

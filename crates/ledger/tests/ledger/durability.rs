@@ -52,7 +52,10 @@ fn describe_state(
         .iter()
         .map(|p| ledger.get_accounts().find_last_record(p.transfer.get_slot()))
         .collect();
-    (read_states(&ledger, ACCOUNT_COUNT), counts, positions, records, vote_on(&mut ledger, probes))
+    let addresses = Vec::from_iter((0..ACCOUNT_COUNT).map(TestNetwork::derive_address));
+    let states =
+        [read_states(&ledger, ACCOUNT_COUNT), ledger.get_locks().read_public_accounts(&addresses)];
+    (states, counts, positions, records, vote_on(&mut ledger, probes))
 }
 
 #[test]
@@ -82,6 +85,9 @@ fn snapshot_taken_during_changes_equals_the_log_up_to_its_start() {
             }
             probes.shuffle(&mut rng);
             vote_on(&mut ledger, &probes[..20]);
+            if step % 9 == 0 {
+                ledger.set_recovering(false);
+            }
             ledger
                 .archive_old_locks(quorumpay_ledger::MAX_RECENT_LOCK_AGE * rng.random_range(0..2));
             ledger.apply_record(&certify_batch(&network, &[transfer]), RecordSource::Live);

@@ -89,27 +89,27 @@ fn certificate_overrides_the_lock_and_releases_it() {
 }
 
 #[test]
-fn withheld_account_is_readable_once_its_slot_is_applied_or_proven_equivocated() {
+fn withheld_account_is_readable_once_its_slot_is_applied_but_not_once_it_is_proven_equivocated() {
     let network = TestNetwork::new(4, &[100; 3]);
     let mut ledger = create_ledger(&network);
     let transfers = [0, 1].map(|sender| network.sign_transfer(sender, 0, &[(9, 5)]));
     vote_on(&mut ledger, &transfers);
-    ledger.withhold_locked_accounts();
+    ledger.set_recovering(false);
     let read_sequences = |ledger: &quorumpay_ledger::Ledger| {
         let read = |account| {
             ledger.get_locks().read_public_accounts(&[TestNetwork::derive_address(account)])
         };
-        [0, 1, 2].map(|account| read(account).map(|states| states[0].next_sequence))
+        [0, 1, 2].map(|account| {
+            let state = read(account)[0];
+            (state != quorumpay_protocol::AccountState::WITHHELD).then_some(state.next_sequence)
+        })
     };
     assert_eq!(read_sequences(&ledger), [None, None, Some(Sequence::ZERO)]);
     apply_batch(&network, &mut ledger, &transfers[..1]);
     let later = [(0, 1), (1, 0)]
         .map(|(sender, sequence)| network.sign_transfer(sender, sequence, &[(8, 5)]));
     vote_on(&mut ledger, &later);
-    assert_eq!(
-        read_sequences(&ledger),
-        [Some(Sequence(1)), Some(Sequence::ZERO), Some(Sequence::ZERO)]
-    );
+    assert_eq!(read_sequences(&ledger), [Some(Sequence(1)), None, Some(Sequence::ZERO)]);
 }
 
 #[test]

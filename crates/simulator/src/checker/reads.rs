@@ -14,6 +14,10 @@ impl Checker {
         accounts: &[AccountState],
     ) -> Checked {
         let state = &mut self.validators[validator];
+        let (addresses, accounts): &(Vec<Address>, Vec<AccountState>) =
+            &(addresses.iter().zip(accounts))
+                .filter(|(_, account)| **account != AccountState::WITHHELD)
+                .unzip();
         require!(
             state.history.has_durable_state(addresses, accounts),
             DurableReads,

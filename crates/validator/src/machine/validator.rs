@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_ledger::{InstallationPlan, Ledger, ResolvedAccounts};
 use quorumpay_protocol::{
-    HintedBatch, Incarnation, ValidatorIndex,
-    message::{ReadReply, Rejection, Request, Response, Status},
+    AccountState, Address, HintedBatch, Incarnation, ValidatorIndex,
+    message::{PARTIAL_READ_ADDRESS, ReadReply, Rejection, Request, Response, Status},
     recovery::Phase,
 };
 use rand::Rng;
@@ -386,19 +386,16 @@ impl Validator {
             }
             Request::ApplyPayment(payment) => apply_payment(context, server, permit, *payment),
             Request::Read(request) => {
-                let accounts = context.ledger.get_locks().read_public_accounts(&request.addresses);
+                let accounts = read_accounts(context, &request.addresses, request.is_partial());
                 let reply = accounts.map(|accounts| {
                     context.signer.sign_statement(&request.compute_hash(), ReadReply { accounts })
                 });
-                send_result(context, permit, reply.map(Response::Read).ok_or(Rejection::NotActive));
+                send_result(context, permit, reply.map(Response::Read));
             }
             Request::ReadUnsigned(addresses) => {
-                let accounts = context.ledger.get_locks().read_public_accounts(&addresses);
-                send_result(
-                    context,
-                    permit,
-                    accounts.map(Response::Accounts).ok_or(Rejection::NotActive),
-                );
+                let is_partial = addresses.last() == Some(&PARTIAL_READ_ADDRESS);
+                let accounts = read_accounts(context, &addresses, is_partial);
+                send_result(context, permit, accounts.map(Response::Accounts));
             }
             Request::QuerySlots(queries) => query_slots(context, server, permit, queries),
             Request::QuerySignedSlot { query, nonce } => {
@@ -588,6 +585,16 @@ impl Validator {
             false => now + HOUSEKEEPING_INTERVAL,
         };
     }
+}
+
+fn read_accounts(
+    context: &Context,
+    addresses: &[Address],
+    is_partial: bool,
+) -> Result<Vec<AccountState>, Rejection> {
+    let accounts = context.ledger.get_locks().read_public_accounts(addresses);
+    let is_readable = is_partial || !accounts.contains(&AccountState::WITHHELD);
+    is_readable.then_some(accounts).ok_or(Rejection::Unreadable)
 }
 
 fn send_result(

@@ -21,4 +21,5 @@ mod scrub;
 mod shares;
 mod standby;
 mod support;
+mod withheld_accounts;
 mod workers;

@@ -2,11 +2,11 @@
 
 use quorumpay_protocol::{
     ArchivePosition, Incarnation, SignedTransfer,
-    message::{Request, Response},
+    message::{Rejection, Request, Response},
     recovery::Phase,
 };
 use quorumpay_storage::{Disk, DiskImage, OpenMode, WATERMARK_NAME};
-use quorumpay_validator::{LedgerStore, LossPolicy};
+use quorumpay_validator::{LedgerStore, LossPolicy, RequestSource, Role};
 
 use crate::{
     standby::{open_store, start_with_every_file},
@@ -39,6 +39,18 @@ fn log_resumes_with_its_locks_although_no_recovery_can_complete() {
     cluster.collect_votes(&[0, 2], &a);
     assert!(cluster.assemble_certificate(&a).is_some());
     cluster.recover_node(1, &[0, 2]);
+}
+
+#[test]
+fn recovery_acknowledges_no_certificate_that_a_returning_log_lacks() {
+    let mut cluster = Cluster::start(4, 1);
+    let record = cluster.test.certify_batch(&[cluster.sign_transfer(0, 1)]).encode();
+    cluster.wipe_and_announce(0, &[1, 2]);
+    for role in [Role::Gateway, Role::Delegate, Role::Public] {
+        let request = (RequestSource::new(1, role), Request::Apply(vec![record.clone()]));
+        let response = cluster.exchange_requests(0, vec![request]).remove(0).response.body;
+        assert_eq!(response, Response::Rejected(Rejection::NotActive));
+    }
 }
 
 #[test]

@@ -112,7 +112,7 @@ impl<S: Store> WalletMachine<S> {
             return Ok(None);
         }
         let (nonce, addresses) = (self.nonce_generator.random(), Vec::from_iter(addresses));
-        let request = ReadRequest { nonce, addresses };
+        let request = ReadRequest::new_partial(nonce, addresses);
         self.recipient_reads.payment_count = Some(payment_count);
         self.in_flight = Some(InFlight::ReadRecipients(request.clone()));
         Ok(Some(Action::ReadRecipients(request)))

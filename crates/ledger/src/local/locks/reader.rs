@@ -32,16 +32,17 @@ pub struct LockReader<'a> {
 }
 
 impl LockReader<'_> {
-    /// Returns the states for a client's read, or `None` if one of the accounts is withheld. See
-    /// [`crate::Ledger::withhold_locked_accounts`].
-    pub fn read_public_accounts(&self, addresses: &[Address]) -> Option<Vec<AccountState>> {
+    /// Returns the states for a client's read. That of an account whose lock a recovery has inherited is
+    /// [`AccountState::WITHHELD`]. See [`crate::Ledger::set_recovering`].
+    pub fn read_public_accounts(&self, addresses: &[Address]) -> Vec<AccountState> {
         let table = self.accounts.get_table();
         let states = table.read_many(&table.find_many(addresses), |account| {
-            let is_withheld = account.annotations.has_flag(Flag::MayBeStale)
-                && !account.annotations.has_flag(Flag::HasProof);
-            (!is_withheld).then(|| account.get_state())
+            match account.annotations.has_flag(Flag::MayBeStale) {
+                true => AccountState::WITHHELD,
+                false => account.get_state(),
+            }
         });
-        states.into_iter().map(|state| state.unwrap_or(Some(AccountState::default()))).collect()
+        states.into_iter().map(Option::unwrap_or_default).collect()
     }
 
     /// Returns whether recent locks keep so much memory that they are archived early.

@@ -160,20 +160,21 @@ impl LockTable {
     #[inline]
     pub fn clear_slot(&mut self, accounts: &mut AccountStore, account: AccountIndex) {
         self.remove_recent_lock(accounts, account);
-        let annotations = accounts.get_annotations_mut(account);
-        annotations.clear_flag(Flag::MayBeStale);
-        if annotations.has_flag(Flag::HasArchivedSlot) {
+        if accounts.get_annotations(account).has_flag(Flag::MayBeStale) {
+            accounts.get_account_mut(account).annotations.clear_flag(Flag::MayBeStale);
+        }
+        if accounts.get_annotations(account).has_flag(Flag::HasArchivedSlot) {
             self.remove_archived_slot(accounts, account);
         }
     }
 
-    /// Flags each account that is locked now and has no proof as [`Flag::MayBeStale`].
+    /// Flags each account that is locked now as [`Flag::MayBeStale`]. Snapshots store that flag, so one
+    /// in progress gets a copy of the row.
     pub fn withhold_locked_accounts(&self, accounts: &mut AccountStore) {
         let recent = self.iter_recent_locks().map(|lock| lock.account);
         for account in self.iter_archived_accounts(AccountIndex(0)).chain(recent) {
-            let annotations = accounts.get_annotations_mut(account);
-            if !annotations.has_flag(Flag::HasProof) {
-                annotations.set_flag(Flag::MayBeStale);
+            if self.is_locked(accounts, account) {
+                accounts.get_account_mut(account).annotations.set_flag(Flag::MayBeStale);
             }
         }
     }

@@ -8,6 +8,7 @@ use quorumpay_protocol::{
     compact::CompactRecord,
     get_certified_indexes,
     message::{ApplyResult, Rejection, Response},
+    recovery::Phase,
 };
 
 use super::{
@@ -69,7 +70,7 @@ impl CertificatePipeline {
         availability: Availability,
         mut task: ApplyTask,
     ) -> Option<Task> {
-        if let Err(rejection) = task.permit.policy.check_availability(availability) {
+        if let Err(rejection) = check_availability(&task.permit, availability) {
             context.outbox.reject_request(context.now, task.permit, rejection);
             return None;
         }
@@ -146,7 +147,7 @@ impl CertificatePipeline {
         let CertifyRequest { permit, pending, .. } = request;
         let apply_batch =
             |()| self.apply_cached_batch(context, recovery, &mut votes.cache, client, &pending);
-        match permit.policy.check_availability(availability).and_then(apply_batch) {
+        match check_availability(&permit, availability).and_then(apply_batch) {
             Ok(result) => send_results(context, permit, vec![result]),
             Err(rejection) => context.outbox.reject_request(context.now, permit, rejection),
         }
@@ -247,6 +248,18 @@ impl CertificatePipeline {
 fn find_median_time(votes: &[Vote]) -> Duration {
     let mut timestamps: Vec<u64> = votes.iter().map(|vote| vote.body.timestamp_ms).collect();
     Duration::from_millis(*timestamps.select_nth_unstable(votes.len() / 2).1)
+}
+
+/// A log that returns replaces what its recovery has applied. So a recovering validator acknowledges
+/// certificates only to its relay, which then fetches them again.
+fn check_availability(
+    permit: &AdmissionPermit,
+    availability: Availability,
+) -> Result<(), Rejection> {
+    if availability.phase == Phase::Recovering && permit.class != TrafficClass::Relay {
+        return Err(Rejection::NotActive);
+    }
+    permit.policy.check_availability(availability)
 }
 
 fn send_results(context: &mut Context, mut permit: AdmissionPermit, results: Vec<ApplyResult>) {

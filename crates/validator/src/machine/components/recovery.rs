@@ -388,10 +388,6 @@ impl Recovery {
             Some(recorded) => ledger.record_announcement(signer.sign_statement(&(), recorded)),
             None => self.range.recorded = Some(logged),
         }
-        // This is repeated at each start, because a restart may follow a recovery at once.
-        if ledger.get_incarnations().get_incarnation(signer.index) > Incarnation(0) {
-            ledger.withhold_locked_accounts();
-        }
         self.stage = Stage::Active;
         self.applied = None;
         self.has_been_active = true;

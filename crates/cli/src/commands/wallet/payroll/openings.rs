@@ -30,7 +30,7 @@ pub(super) fn quote_opening_fees(
     while !reader.unread.is_empty() {
         let results = session.retry_on_routes(async |client| {
             let read_batch = async |addresses| {
-                let request = ReadRequest { nonce: rand::random(), addresses };
+                let request = ReadRequest::new_partial(rand::random(), addresses);
                 let replies = client.read_signed_batch(request.clone()).await?;
                 verify_existence(&session.network, &request, replies)
             };

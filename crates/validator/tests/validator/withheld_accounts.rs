@@ -1,0 +1,71 @@
+//! Reads of accounts whose locks a recovery has inherited.
+
+use quorumpay_protocol::{
+    AccountState, Amount, Sequence,
+    message::{PARTIAL_READ_ADDRESS, ReadRequest, Rejection, Request, Response},
+    testing::TestNetwork,
+};
+
+use crate::support::{BALANCE, Cluster};
+
+const INITIAL_STATE: AccountState =
+    AccountState { balance: Amount(BALANCE), next_sequence: Sequence::ZERO, credit_count: 0 };
+
+/// Returns the sequence that validator 0 signs for `account`.
+fn read_sequence(cluster: &mut Cluster, account: usize) -> Result<Sequence, Rejection> {
+    let addresses = vec![TestNetwork::derive_address(account)];
+    match cluster.send_request(0, Request::Read(ReadRequest { nonce: [0; 16], addresses })) {
+        Response::Read(reply) => Ok(reply.body.accounts[0].next_sequence),
+        Response::Rejected(rejection) => Err(rejection),
+        response => panic!("expected a read, got {response:?}"),
+    }
+}
+
+fn start_with_inherited_lock() -> Cluster {
+    let mut cluster = Cluster::start(4, 2);
+    cluster.collect_votes(&[1], &cluster.sign_transfer(0, 1));
+    cluster.wipe_and_recover(0, &[1, 2]);
+    cluster
+}
+
+#[test]
+fn partial_read_withholds_only_the_inherited_account() {
+    let mut cluster = start_with_inherited_lock();
+    let mut addresses = Vec::from([0, 1].map(TestNetwork::derive_address));
+    let request = Request::Read(ReadRequest::new_partial([0; 16], addresses.clone()));
+    let Response::Read(reply) = cluster.send_request(0, request) else { panic!("expected a read") };
+    assert_eq!(reply.body.accounts, [AccountState::WITHHELD, INITIAL_STATE]);
+
+    addresses.push(PARTIAL_READ_ADDRESS);
+    let expected = vec![AccountState::WITHHELD, INITIAL_STATE, AccountState::default()];
+    assert_eq!(
+        cluster.send_request(0, Request::ReadUnsigned(addresses)),
+        Response::Accounts(expected)
+    );
+}
+
+#[test]
+fn restart_withholds_inherited_locks_and_no_later_ones() {
+    let mut cluster = start_with_inherited_lock();
+    cluster.collect_votes(&[0], &cluster.sign_transfer(1, 1));
+    cluster.restart_node(0);
+    cluster.pass_start_up_check(0);
+
+    let expected = [Err(Rejection::Unreadable), Ok(Sequence::ZERO)];
+    assert_eq!([0, 1].map(|account| read_sequence(&mut cluster, account)), expected);
+}
+
+#[test]
+fn equivocators_sequence_does_not_decrease_with_the_only_disk_that_has_its_certificate() {
+    let mut cluster = Cluster::start(4, 1);
+    let [a, b] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0, 1], &a);
+    cluster.collect_votes(&[2], &b);
+    cluster.apply_certificate(0, &a);
+    assert_eq!(read_sequence(&mut cluster, 0), Ok(Sequence(1)));
+    cluster.wipe_and_recover(0, &[1, 2]);
+    assert_eq!(read_sequence(&mut cluster, 0), Err(Rejection::Unreadable));
+
+    cluster.apply_certificate(0, &a);
+    assert_eq!(read_sequence(&mut cluster, 0), Ok(Sequence(1)));
+}
