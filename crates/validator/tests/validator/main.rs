@@ -10,6 +10,7 @@ mod double_signing;
 mod flow_control;
 mod format;
 mod full_disk;
+mod known_issues;
 mod lookups;
 mod partial_votes;
 mod prefixed_votes;
