@@ -24,6 +24,7 @@ the watermark's number or on a recovery's attestations. The guarantee again cove
 | The second round keeps the first round's reports. | Two certificates: `new_range_must_get_new_reports`. |
 | The watermark records the second announcement. | Two certificates: `announcement_outside_the_watermarks_range_must_not_be_recorded`. |
 | One round for a host without a watermark. | Case 2: `reports_must_precede_the_choice_of_a_range`. Searches with 4 switches and 1 loss, or 6 and none, missed it. |
+| The second announcement follows the last report at once. | The simulator's seed 881 halted for good: an early reporter had lost its disk, and the log could no longer return. The announcement now waits for q new attestations: `log_resumes_if_a_reporter_loses_its_disk_before_the_first_round_ends`. |
 | One rate limit for both announcements. | Two relay tests that require a recovery within 1 s failed. Each round now has its own. |
 
 **Model.** No state violates an invariant. With old watermarks, a loss may restore any incarnation that was ever announced.
@@ -48,6 +49,6 @@ that they still cover the round that decides.
 
 **Cost.** Lock pages are fetched twice. Each recovery uses 1,000 of the 2^32 incarnations. No message or stored format changes. A log cannot
 return once others hold the second announcement: if reporters fail during that round, the validator counts as one that has lost its disk
-(`known_issue_log_that_returns_in_the_second_round`).
+(`known_issue_log_that_returns_in_the_second_round`). The simulator therefore counts it among the f faults from the start of that round.
 
 **Not fixed.** A second `validator init` is a rollback to genesis, [which has no fix](bug-limits-of-the-fault-model.md).

@@ -54,6 +54,18 @@ fn recovery_acknowledges_no_certificate_that_a_returning_log_lacks() {
 }
 
 #[test]
+fn log_resumes_if_a_reporter_loses_its_disk_before_the_first_round_ends() {
+    let mut cluster = Cluster::start(4, 1);
+    let images = cluster.save_images(0);
+    cluster.wipe_and_announce(0, &[1, 2]);
+    cluster.deliver_reports(0, &[1]);
+    cluster.wipe_node(1);
+    cluster.deliver_reports(0, &[3, 2]);
+
+    assert_eq!(restart_with_images(&mut cluster, &images[..2], 2), Phase::Active);
+}
+
+#[test]
 fn log_does_not_resume_after_the_recovery_has_completed() {
     let mut cluster = Cluster::start(4, 1);
     let images = cluster.save_images(0);

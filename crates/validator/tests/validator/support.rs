@@ -294,6 +294,7 @@ impl Cluster {
             let Some(Response::Report(page)) = response else { panic!("expected a page") };
             self.submit_input(subject, RecoveryInput::Page(page));
         }
+        self.deliver_attestations(subject, attesters);
         let (second_challenge, mut announcements) = self.get_challenge(subject);
         assert_ne!(second_challenge, challenge);
         announcements.pop().expect("the subject has announced")
@@ -382,8 +383,8 @@ impl Cluster {
 
     /// Completes the recovery of `subject` from `reporters` and the Byzantine validators.
     pub fn recover_node(&mut self, subject: usize, reporters: &[usize]) -> Incarnation {
-        self.deliver_attestations(subject, reporters);
         for _ in 0..2 {
+            self.deliver_attestations(subject, reporters);
             self.deliver_byzantine_reports(subject);
             self.deliver_reports(subject, reporters);
         }

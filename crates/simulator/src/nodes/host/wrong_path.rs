@@ -11,9 +11,6 @@ use quorumpay_storage::CommitPosition;
 use super::{Crash, Host};
 use crate::{Counter, checker::DiskState, environment::Environment};
 
-/// The second round of a recovery announces a multiple of this.
-const RANGE_LENGTH: u32 = 1000;
-
 /// What the checker requires of a log if it returns, which it can while the watermark is unchanged.
 pub(super) struct LostLog {
     pub watermark: CommitPosition,
@@ -33,12 +30,6 @@ impl Host {
                 state,
             });
         }
-    }
-
-    /// From its second round, a recovery must complete, so the validator counts among the f faults.
-    pub(super) fn check_second_round(&mut self) {
-        self.is_recovery_due |= self.misplaced.is_some()
-            && self.highest_announced.0 / RANGE_LENGTH > self.active_incarnation.0 / RANGE_LENGTH;
     }
 
     fn can_log_return(&self) -> bool {

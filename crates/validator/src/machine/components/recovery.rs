@@ -8,7 +8,8 @@
 //! ```text
 //! start, disk intact --> Checking --- q - 1 attestations, none with a later own signature --> Active
 //!                           | a later own signature, here or in any other phase                ^
-//! start, disk lost ----> Attesting -- q active validators --> Reporting -- q reports, twice ---'
+//! start, disk lost ----> Attesting -- q active validators --> Reporting -- q reports ----------'
+//!                           ^----------- after the first round ---'
 //! ```
 //!
 //! The first round of reports brings the state, and shows that no later range of incarnations is in
@@ -17,7 +18,7 @@
 //! The watermark names the lost log until the recovery completes. If that log returns before the second
 //! round, it takes the first path, on which the announcements of the abandoned recovery are expected.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_ledger::Ledger;
@@ -54,7 +55,7 @@ const MAX_LOADED_ID_COUNT: u64 = 2_000_000;
 
 enum Stage {
     Active,
-    /// The start-up check, or the first step of a recovery if the incarnation table says so.
+    /// The start-up check, or the start of a recovery's round if the incarnation table says so.
     Attesting(AttestationRound),
     Reporting {
         challenge: Challenge,
@@ -73,6 +74,8 @@ struct AppliedRecordIds {
 
 pub(crate) struct Recovery {
     stage: Stage,
+    /// The reports of the first round, from its end until the second announcement.
+    first_reports: Option<BTreeMap<ValidatorIndex, Report>>,
     range: IncarnationRange,
     has_been_active: bool,
     duplicate_marker: Arc<DuplicateMarker>,
@@ -93,6 +96,7 @@ impl Recovery {
     ) -> Self {
         let mut recovery = Self {
             stage: Stage::Active,
+            first_reports: None,
             range: IncarnationRange { recorded: recorded_incarnation },
             has_been_active: false,
             duplicate_marker,
@@ -254,7 +258,7 @@ impl Recovery {
         Some((reports.get_mut(&reporter)?, &self.applied.as_ref()?.ids))
     }
 
-    /// Starts the start-up check, or a new attempt to recover if the incarnation table says so.
+    /// Starts the start-up check, or a round of a recovery if the incarnation table says so.
     fn start_attempt(&mut self, context: &mut Context) {
         let round = AttestationRound::start(context.now, context.signer.index, &mut context.rng);
         self.stage = Stage::Attesting(round);
@@ -346,17 +350,30 @@ impl Recovery {
 
     fn announce_incarnation(&mut self, context: &mut Context, challenge: Challenge) {
         let previous = context.ledger.get_incarnations().get_incarnation(context.signer.index);
-        if record_own_announcement(context, self.range.choose_incarnation(previous)) {
-            let reports =
-                iter_others(context).map(|reporter| (reporter, Report::default())).collect();
-            self.stage = Stage::Reporting { challenge, reports, is_first_round: true };
-        }
+        let is_first_round = self.first_reports.is_none();
+        let incarnation = match is_first_round {
+            true => self.range.choose_incarnation(previous),
+            false => compute_next_range_start(previous),
+        };
+        let Some(incarnation) = incarnation else {
+            // A reused incarnation would not fence the forgotten votes, so the recovery never ends.
+            return tracing::error!(
+                incarnation = previous.0,
+                "the validator's key has signed the highest incarnation; it is compromised"
+            );
+        };
+        tracing::info!(incarnation = incarnation.0, "announcing a new incarnation");
+        context.ledger.record_announcement(context.signer.sign_statement(&(), incarnation));
+        let mut reports = self.first_reports.take().unwrap_or_default();
+        iter_others(context)
+            .for_each(|reporter| reports.entry(reporter).or_default().restart_pages());
+        self.stage = Stage::Reporting { challenge, reports, is_first_round };
     }
 
     /// Discards each report whose signer has a later incarnation, which leaves the reports
     /// pairwise compatible, restarts stalled ones, and ends the round if a quorum is complete.
     fn review_reports(&mut self, context: &mut Context) {
-        let Stage::Reporting { challenge, reports, is_first_round } = &mut self.stage else {
+        let Stage::Reporting { reports, is_first_round, .. } = &mut self.stage else {
             return;
         };
         for (reporter, report) in reports.iter_mut() {
@@ -371,11 +388,9 @@ impl Recovery {
         if !*is_first_round {
             return self.become_active(context);
         }
-        let first = context.ledger.get_incarnations().get_incarnation(context.signer.index);
-        if record_own_announcement(context, compute_next_range_start(first)) {
-            (challenge.nonce, *is_first_round) = (context.rng.random(), false);
-            reports.values_mut().for_each(Report::restart_pages);
-        }
+        // The second announcement keeps a log from returning, so it too waits until q others are active.
+        self.first_reports = Some(mem::take(reports));
+        self.start_attempt(context);
     }
 
     fn become_active(&mut self, Context { ledger, signer, .. }: &mut Context) {
@@ -413,20 +428,6 @@ impl Recovery {
         };
         context.outbox.queue_reply_after_commit(permit, Response::Task(task));
     }
-}
-
-/// Signs and records `incarnation`, and returns whether there is one.
-fn record_own_announcement(context: &mut Context, incarnation: Option<Incarnation>) -> bool {
-    let Some(incarnation) = incarnation else {
-        // A reused incarnation would not fence the forgotten votes, so the recovery never ends.
-        tracing::error!(
-            "the validator's key has signed the highest incarnation; it is compromised"
-        );
-        return false;
-    };
-    tracing::info!(incarnation = incarnation.0, "announcing a new incarnation");
-    context.ledger.record_announcement(context.signer.sign_statement(&(), incarnation));
-    true
 }
 
 /// Returns whether `vote` is this validator's own, from after the end of its log.
