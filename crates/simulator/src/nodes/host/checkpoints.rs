@@ -38,7 +38,10 @@ impl Host {
         denominator: u32,
         counter: Counter,
     ) {
-        let may_crash = environment.is_fault_period() && !environment.scenario.is_directed;
+        // Nearly all installations follow the fault period.
+        let may_crash = (environment.is_fault_period()
+            || matches!(counter, Counter::CrashesInInstallation))
+            && !environment.scenario.is_directed;
         let random = &mut environment.scheduler.random;
         if may_crash && random.random_ratio(1, denominator) {
             let downtime = random.draw_ms(1..100);
