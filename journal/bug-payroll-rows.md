@@ -9,7 +9,7 @@ would pay none of its rows.
 - The search for swallowed rows skipped a cell's first line, and rows up to the header were not examined.
 - Text after a number, or an amount before the address, disabled the search for split numbers.
 - The timeout of the balance query counted the earlier payments as the payroll's.
-- A formula's stored text `0`, Thai built-in formats and conditional number formats were taken at face value.
+- A formula's stored text `0`, Asian built-in formats and conditional number formats were taken at face value.
 - A repeated `Amount` cell was an error even in a row or sheet that was no payroll.
 
 ## Fix

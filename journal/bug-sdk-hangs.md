@@ -9,7 +9,7 @@ A model that tested the SDKs found each of these on a test network.
 - One gateway's cookie made the others answer 431.
 - A read of many recipients exceeded the usual size of a reply, so it waited for every gateway, silent ones too.
 - At 64 kbit/s, a restore's 32 requests each had the time for their own bytes only.
-- 32 blocked signers occupied the thread pool of all wallets.
+- 32 blocked signers occupied the thread pool of all wallets, and 32 blocked name lookups that of all stores.
 - A deeply nested argument threw while the WebAssembly engine was borrowed, and the next timer ended Node.js.
 - Python's errors could not be unpickled, which hangs a `multiprocessing.Pool`.
 - An unlisted gateway forwards one signed query to all validators, so their clocks had to agree within 30 minutes.
@@ -22,7 +22,8 @@ A model that tested the SDKs found each of these on a test network.
 - The size limit of `signed-reads` grows with addresses times validators.
 - A timeout grows with the bytes of concurrent requests to that server, up to an equal share each. Counting all of a client's
   bytes would hide a silent gateway behind a busy one.
-- Each call of a signer has its own thread. Stores no longer share a pool with the name resolver.
+- Each call of a signer has its own thread. Stores no longer share a pool with the name resolver, and concurrent
+  lookups of one name share one thread.
 - Arguments are parsed before the borrow. TypeScript also refuses deep nesting and detached buffers at every entry, because
   an exception skips Rust's destructors.
 - Errors have `__reduce__`.

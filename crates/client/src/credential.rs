@@ -82,6 +82,10 @@ pub fn sign_delegation(
 }
 
 pub fn write_delegation_file(path: &Path, delegation: &Delegation) -> io::Result<()> {
+    fs::write(path, format_delegation_file(delegation)?)
+}
+
+pub fn format_delegation_file(delegation: &Delegation) -> io::Result<String> {
     let Delegation { signer, body: DelegationBody { public_key, expires_at }, signature } =
         *delegation;
     let file = DelegationFile {
@@ -91,5 +95,5 @@ pub fn write_delegation_file(path: &Path, delegation: &Delegation) -> io::Result
         expires_at,
         signature,
     };
-    fs::write(path, toml::to_string(&file).map_err(io::Error::other)?)
+    toml::to_string(&file).map_err(io::Error::other)
 }

@@ -38,8 +38,8 @@ mod version;
 pub use client::{Client, IntoSequence};
 pub use config::{ClientConfig, Route};
 pub use credential::{
-    CredentialError, DelegateCredential, get_delegation_path, sign_delegation,
-    write_delegation_file,
+    CredentialError, DelegateCredential, format_delegation_file, get_delegation_path,
+    sign_delegation, write_delegation_file,
 };
 pub use pipeline::Pipeline;
 pub use quorumpay_driver::{

@@ -5,21 +5,29 @@ Prints the address of the wallet in DIRECTORY. With an order, pays it and verifi
 
 import os
 import sys
-from functools import partial
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 
 import quorumpay as qp
 
 network_file, directory, *order = sys.argv[1:]
 network = qp.Network.load(network_file)
 
-# A real backend keeps the seed in its secret manager.
+# A real backend keeps the seed in its secret manager. It must be durable before it gets funds.
 Path(directory).mkdir(mode=0o700, exist_ok=True)
 seed_path = Path(directory, "seed")
 is_new = not seed_path.exists()
 if is_new:
-    with open(seed_path, "xb", opener=partial(os.open, mode=0o600)) as file:
+    with NamedTemporaryFile(dir=directory) as file:
         file.write(qp.SigningKey.generate().seed)
+        file.flush()
+        os.fsync(file.fileno())
+        os.link(file.name, seed_path)
+if os.name == "posix":
+    for path in (directory, Path(directory, "..")):
+        descriptor = os.open(path, os.O_RDONLY)
+        os.fsync(descriptor)
+        os.close(descriptor)
 key = qp.SigningKey(seed_path.read_bytes())
 
 store = qp.SqliteStore(Path(directory, "wallet.sqlite"))

@@ -203,9 +203,21 @@ def test_history_query_is_signed_for_no_later_time_than_that_of_the_gateways(
         proxy.response_headers = {"date": formatdate(claimed_time, usegmt=True)}
         with pytest.raises(qp.GatewayError, match="unauthorized"):
             qp.Client(devnet.build_network(indexers=[proxy.url])).fetch_certificate(key, 0)
-        expiry_time = int(proxy.request_headers[-1]["authorization"].split()[1].split(".")[0])
         expected = min(claimed_time, start_time + max(offset_s, 0))
-        assert expected < expiry_time < expected + 3600
+        assert expected < get_expiry_time(proxy) < expected + 3600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no time over HTTP is signed")
+def test_known_issue_indexer_and_gateways_obtain_a_future_query(devnet, key, proxy):
+    proxy.status, proxy.intercept = 401, lambda *_: {"code": "unauthorized", "detail": ""}
+    proxy.response_headers = {"date": formatdate(time.time() + 60 * DAY_S, usegmt=True)}
+    with suppress(qp.GatewayError):
+        qp.Client(devnet.build_network(indexers=[proxy.url]), [proxy.url]).fetch_certificate(key, 0)
+    assert get_expiry_time(proxy) < time.time() + DAY_S
+
+
+def get_expiry_time(proxy):
+    return int(proxy.request_headers[-1]["authorization"].split()[1].split(".")[0])
 
 
 def test_cookies_are_not_stored(devnet, payment, proxy):

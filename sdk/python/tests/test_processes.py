@@ -1,13 +1,19 @@
 """What a forked child inherits, and what the wallets of one process share."""
 
+import os
+import runpy
+import socket
+import sqlite3
 import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
+from pathlib import Path
 from types import SimpleNamespace
 
+import pytest
 from conftest import BALANCE, TIMEOUT_S, expect_error, wait_until
 
 import quorumpay as qp
@@ -128,3 +134,41 @@ def test_requests_to_a_silent_gateway_block_no_other_gateway(devnet, key, proxy,
             pool.submit(read_balance, key)
         wait_until(lambda: len(paths) == request_count)
         assert pool.submit(read_balance, other_key).result(TIMEOUT_S) == 0
+
+
+def test_blocked_name_lookup_delays_no_other_host(monkeypatch, devnet, open_wallet, payment):
+    release, resolve_name = threading.Event(), socket.getaddrinfo
+
+    def resolve_slowly(host, *arguments):
+        if "silent" in str(host):
+            release.wait()
+            raise socket.gaierror
+        return resolve_name("127.0.0.1", *arguments)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_slowly)
+    monkeypatch.setenv("no_proxy", "*")
+    url, request_count = devnet.network.gateway_urls[0], 40
+    client = qp.Client(devnet.network, [url.replace("127.0.0.1", "silent.invalid")], timeout_s=1)
+    with ThreadPoolExecutor(request_count) as pool, ExitStack() as resources:
+        resources.callback(release.set)
+        reads = [pool.submit(client.read_account, payment.recipient) for _ in range(request_count)]
+        assert all(each.exception().code == "unreachable" for each in reads)
+        with open_wallet(urls=[url.replace("127.0.0.1", "healthy.invalid")]) as wallet:
+            assert wallet.pay(payment, TIMEOUT_S).output_index == 0
+
+
+def test_empty_path_is_no_temporary_store(monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(sqlite3.OperationalError):
+        qp.SqliteStore("")
+
+
+def test_example_syncs_its_seed_before_it_prints_the_address(monkeypatch, devnet, tmp_path):
+    events, directory = [], tmp_path / "wallet"
+    monkeypatch.setattr(os, "fsync", lambda descriptor: events.append(os.fstat(descriptor).st_ino))
+    monkeypatch.setattr(sys, "argv", ["", devnet.network_path, str(directory)])
+    with pytest.raises(SystemExit):
+        runpy.run_path(
+            str(Path(__file__).parents[1] / "examples/pay_order.py"), {"print": sys.exit}
+        )
+    assert events == [path.stat().st_ino for path in (directory / "seed", directory, tmp_path)]

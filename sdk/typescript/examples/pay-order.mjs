@@ -3,7 +3,17 @@
 // Prints the address of the wallet in DIRECTORY. With an order, pays it and verifies the payment.
 
 import assert from "node:assert";
-import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import {
+  closeSync,
+  existsSync,
+  fsyncSync,
+  linkSync,
+  mkdirSync,
+  openSync,
+  readFileSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
 
 import * as qp from "quorumpay";
 import { FileStore } from "quorumpay/node";
@@ -12,14 +22,25 @@ const [networkFile, directory, orderId, recipient, amountText] = process.argv.sl
 assert(networkFile && directory);
 const network = qp.Network.parse(readFileSync(networkFile, "utf8"));
 
-// A real backend keeps the seed in its secret manager.
+/** @type {(path: string, flags: string) => void} */
+const syncPath = (path, flags) => {
+  const descriptor = openSync(path, flags);
+  fsyncSync(descriptor);
+  closeSync(descriptor);
+};
+
+// A real backend keeps the seed in its secret manager. It must be durable before it gets funds.
 mkdirSync(directory, { recursive: true, mode: 0o700 });
 const isNew = !existsSync(`${directory}/seed`);
 if (isNew) {
-  writeFileSync(`${directory}/seed`, qp.SigningKey.generate().exportSeed(), {
-    flag: "wx",
-    mode: 0o600,
-  });
+  const temporaryPath = `${directory}/seed.${crypto.randomUUID()}`;
+  writeFileSync(temporaryPath, qp.SigningKey.generate().exportSeed(), { mode: 0o600 });
+  syncPath(temporaryPath, "r+");
+  linkSync(temporaryPath, `${directory}/seed`);
+  rmSync(temporaryPath);
+}
+if (process.platform !== "win32") {
+  for (const path of [directory, `${directory}/..`]) syncPath(path, "r");
 }
 const key = new qp.SigningKey(readFileSync(`${directory}/seed`));
 

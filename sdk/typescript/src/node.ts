@@ -10,6 +10,7 @@ import {
   readdir,
   readFile,
   realpath,
+  rm,
   stat,
 } from "node:fs/promises";
 import { createServer, type Server } from "node:net";
@@ -17,6 +18,7 @@ import { createServer, type Server } from "node:net";
 import { ClassicLevel } from "classic-level";
 
 import { WalletError } from "./errors.js";
+import { hasTable } from "./manifest.js";
 import type { Batch, Store } from "./store.js";
 import { verifyTable } from "./tables.js";
 
@@ -60,9 +62,12 @@ export class FileStore implements Store {
       );
       if (process.platform === "linux") await lockFile(countFile, path);
       const expectedCount = Number(await countFile.readFile("utf8")) || 0;
+      await removeUnfinishedDatabase(path);
       await verifyTables(path);
       database = new ClassicLevel(path, { createIfMissing: expectedCount === 0 });
       await database.open();
+      await syncDirectory(path);
+      await syncDirectory(`${path}/..`);
       const commitCount = Number((await database.get(COMMIT_COUNT)) ?? 0);
       if (!(commitCount >= expectedCount)) {
         throw buildCorruptStore(`${path} has ${commitCount} of ${expectedCount} commits`);
@@ -143,8 +148,38 @@ async function verifyTables(directory: string): Promise<void> {
     try {
       verifyTable(table);
     } catch (error) {
-      throw buildCorruptStore(`${directory}/${name}: ${String(error)}`);
+      // LevelDB syncs a table before its manifest names it, and deletes any other table.
+      if (await isTableInManifest(directory, name).catch(() => true)) {
+        throw buildCorruptStore(`${directory}/${name}: ${String(error)}`);
+      }
     }
+  }
+}
+
+async function isTableInManifest(directory: string, name: string): Promise<boolean> {
+  const manifestName = (await readFile(`${directory}/CURRENT`, "utf8")).trim();
+  return hasTable(await readFile(`${directory}/${manifestName}`), parseInt(name, 10));
+}
+
+/** LevelDB never syncs its first manifest, and replaces it before the first commit. */
+async function removeUnfinishedDatabase(directory: string): Promise<void> {
+  const names = await readdir(directory);
+  if (!names.includes("CURRENT")) return;
+  if ((await readFile(`${directory}/CURRENT`, "utf8")) !== "MANIFEST-000001\n") return;
+  for (const name of names.filter((each) => each === COMMIT_COUNT || /\.(ldb|log)$/.test(each))) {
+    if ((await stat(`${directory}/${name}`)).size > 0) return;
+  }
+  await rm(`${directory}/CURRENT`);
+}
+
+/** Skips a directory that cannot be opened, such as an unreadable one. Windows syncs none. */
+async function syncDirectory(directory: string): Promise<void> {
+  if (process.platform === "win32") return;
+  const handle = await open(directory).catch(() => undefined);
+  try {
+    await handle?.sync();
+  } finally {
+    await handle?.close();
   }
 }
 

@@ -12,7 +12,7 @@ const MAGIC_NUMBER = 0xdb4775248b80fb57n;
 /** LevelDB stores a checksum rotated right by 15 bits, plus this. */
 const CHECKSUM_MASK_DELTA = 0xa282ead8;
 
-class Cursor {
+export class Cursor {
   constructor(
     private readonly bytes: Buffer,
     public offset: number,

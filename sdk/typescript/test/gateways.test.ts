@@ -190,11 +190,12 @@ for (const offsetMinutes of [-31, 31]) {
 
 test("concurrent replies that share a slow link complete", async (context) => {
   const [packetBytes, bytesPerMs] = [250, 16];
-  let link = Promise.resolve();
+  let linkEndTime: number | undefined;
   async function* transmitReply(path = "") {
     const body = (await (await fetch(firstUrl + path)).text()).padEnd(4000);
     for (let offset = 0; offset < body.length; offset += packetBytes) {
-      await (link = link.then(() => sleep(packetBytes / bytesPerMs)));
+      linkEndTime = (linkEndTime ?? performance.now()) + packetBytes / bytesPerMs;
+      await sleep(Math.max(0, linkEndTime - performance.now()));
       yield body.slice(offset, offset + packetBytes);
     }
   }

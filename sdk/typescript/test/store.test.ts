@@ -3,8 +3,17 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { createHash } from "node:crypto";
-import { cpSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import {
+  cpSync,
+  mkdtempSync,
+  readdirSync,
+  readFileSync,
+  rmSync,
+  statSync,
+  writeFileSync,
+} from "node:fs";
 import { test, type TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
 
 import * as qp from "../src/index.js";
 import { FileStore } from "../src/node.js";
@@ -88,6 +97,53 @@ test("table that is corrupted after a crash is an error", async (context) => {
       "corrupt_store",
     );
   }
+});
+
+test("table that a power loss tore before LevelDB recorded it is ignored", async (context) => {
+  const directory = mkdtempSync(`${devnet.directory}/store-`);
+  const getErrorCode = await fillStore(context, () => FileStore.open(directory));
+  const name = readdirSync(directory).find((each) => each.endsWith(".ldb")) ?? "";
+  writeFileSync(`${directory}/000099.ldb`, readFileSync(`${directory}/${name}`).fill(0, 0, 512));
+  assert.equal(await getErrorCode(() => FileStore.open(directory)), "intact");
+});
+
+test("corrupt table is an error if its record spans blocks of the manifest", async () => {
+  const directory = mkdtempSync(`${devnet.directory}/store-`);
+  for (const key of ["a".repeat(50_000), "b", "c"]) {
+    const store = await FileStore.open(directory);
+    await store.commitBatch(new Map([[key, ""]]));
+    await store.close();
+  }
+  const names = readdirSync(directory).filter((each) => each.endsWith(".ldb"));
+  assert.equal(names.length, 2);
+  for (const name of names) {
+    await assert.rejects(openDamagedCopy(directory, name, 1), /fails its checksum/);
+  }
+  cpSync(`${directory}-copy/${names[1] ?? ""}`, `${directory}/000099.ldb`);
+  await (await FileStore.open(directory)).close();
+});
+
+test("store whose creation a power loss interrupted opens", async () => {
+  const directory = mkdtempSync(`${devnet.directory}/store-`);
+  writeFileSync(`${directory}/CURRENT`, "MANIFEST-000001\n");
+  writeFileSync(`${directory}/MANIFEST-000001`, "");
+  const store = await FileStore.open(directory);
+  assert.deepEqual(await store.listKeys().finally(() => store.close()), []);
+});
+
+test("example syncs its seed before it prints the address", () => {
+  const parent = mkdtempSync(`${devnet.directory}/example-`);
+  const preload = `data:text/javascript,import fs from "node:fs"; import module from "node:module";
+    fs.fsyncSync = (descriptor) => console.log(String(fs.fstatSync(descriptor).ino));
+    module.syncBuiltinESMExports();`;
+  const example = fileURLToPath(new URL("../../examples/pay-order.mjs", import.meta.url));
+  const command = ["--import", preload, example, devnet.networkPath, `${parent}/wallet`];
+  const lines = String(spawnSync(process.execPath, command).stdout).split("\n");
+  const paths = [`${parent}/wallet/seed`, `${parent}/wallet`, parent];
+  assert.deepEqual(
+    lines.slice(0, 3),
+    paths.map((path) => String(statSync(path).ino)),
+  );
 });
 
 test("second writer sends no transfer", async (context) => {

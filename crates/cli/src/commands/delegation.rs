@@ -2,8 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::Context;
-use quorumpay_client::{get_delegation_path, sign_delegation, write_delegation_file};
+use quorumpay_client::{format_delegation_file, get_delegation_path, sign_delegation};
 use quorumpay_protocol::Network;
 use quorumpay_service::{load_key_file, load_or_generate_key_file};
 use serde_json::json;
@@ -11,7 +10,7 @@ use serde_json::json;
 use crate::{
     console::Console,
     error::{CommandError, CommandResult, ErrorKind},
-    output_file::check_output_path,
+    output_file::{check_output_path, write_output_file},
 };
 
 #[derive(clap::Subcommand)]
@@ -83,7 +82,7 @@ fn write_delegation(arguments: &SignArguments, console: Console) -> CommandResul
         })?;
     check_output_path(output)?;
     let path = output.display();
-    write_delegation_file(output, &delegation).with_context(|| format!("cannot write {path}"))?;
+    write_output_file(output, format_delegation_file(&delegation)?)?;
     let document = json!({ "expires_at": delegation.body.expires_at });
     Ok(console.print_result(&document, format_args!("wrote {path}, valid for {days} days"))?)
 }

@@ -42,8 +42,7 @@ impl CellFormat {
         // Each computer displays these date formats in its own way, so they become ISO 8601.
         let code = match (format_id, lowercase.as_str()) {
             // `calamine` reports the built-in formats of East Asia and Thailand as `General`.
-            (Some(32..=35), "general") => "hh:mm:ss",
-            (Some(id @ 59..=81), "general") => {
+            (Some(id @ (27..=36 | 50..=81)), "general") => {
                 return Some(Self { code: format!("number {id}"), parsed: None, date_system });
             }
             (_, "" | "general" | "@") => return None,

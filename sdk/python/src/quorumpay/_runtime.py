@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -25,13 +26,27 @@ class _ThreadPool(ThreadPoolExecutor):
         return future
 
 
+class _ResolverPool(_ThreadPool):
+    """Concurrent lookups of one name share one thread, so a silent name server delays no other."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._lookups: dict[object, Future[Any]] = {}
+
+    def submit(self, function: Callable[..., T], /, *arguments: Any, **options: Any) -> Future[T]:
+        if function is not socket.getaddrinfo:
+            return super().submit(function, *arguments, **options)
+        if arguments not in self._lookups or self._lookups[arguments].done():
+            self._lookups[arguments] = start_thread(lambda: function(*arguments))
+        return self._lookups[arguments]
+
+
 class Runtime:
     def __init__(self) -> None:
-        # An application's callback may wait for a wallet, and so for its store. The loop's own pool
-        # resolves host names, which may block too.
+        # An application's callback may wait for a wallet, and so for its store.
         self.store_pool, self.callback_pool = _ThreadPool(), _ThreadPool()
         self.loop = asyncio.new_event_loop()
-        self.loop.set_default_executor(_ThreadPool())
+        self.loop.set_default_executor(_ResolverPool())
         threading.Thread(target=self.loop.run_forever, name="quorumpay", daemon=True).start()
 
 

@@ -55,7 +55,7 @@ class SqliteStore:
             # backup does. This lock belongs to its own descriptor.
             lock = filelock.FileLock(f"{self._path}.lock", timeout=0, thread_local=False)
             resources.enter_context(lock)
-            self._connection = sqlite3.connect(path, timeout=0, check_same_thread=False)
+            self._connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
             resources.callback(self._connection.close)
             self._connection.text_factory = bytes.decode
             # SQLite silently discards a write-ahead log from its first corrupt frame. With a

@@ -1,0 +1,34 @@
+# A power loss destroyed an example's key, or blocked a Node.js store
+
+A model that tested the clients shut ext4 down without a flush. Both `pay_order` examples then had an empty seed for a funded
+address, and a `FileStore` whose creation was interrupted never opened. A simulated torn table made an intact store fail with
+`corrupt_store`. The model also found that `SqliteStore("")` lost its payments at `close`.
+
+## Cause
+
+- The examples never synced the seed.
+- LevelDB's `NewDB` syncs `CURRENT`, but not the manifest that it names.
+- The store verified every table, even one that LevelDB had not synced or recorded yet.
+- SQLite takes an empty path for a temporary database.
+
+## Fix
+
+- The examples sync a temporary file, link it, and sync the directory and its parent.
+- `FileStore` removes a `CURRENT` that names the first manifest, if no table, log or commit count has a byte. It syncs its
+  directory and the parent after opening.
+- A table that fails its checksums is an error only if the manifest names it, or cannot be read. Letting LevelDB open first, and
+  delete the table itself, could start a compaction of a corrupt table, which aborts the process.
+- `SqliteStore` opens the resolved path.
+
+Two faults remain. `classic-level` has no option to verify checksums on reads, so a table that is damaged while its store is open
+can abort Node.js. A store of a release before 0.3.0 has no checksum, so its migration cannot detect a changed value.
+
+## Tests
+
+In `store.test.ts`, the two tests with "power loss" in their names and "example syncs its seed before it prints the address".
+`test_example_syncs_its_seed_before_it_prints_the_address` and `test_empty_path_is_no_temporary_store`. The expected failures are
+"known issue: table that is corrupted while its store is open aborts the process" and `test_known_issue_damaged_format_1_is_migrated`.
+
+## Cost
+
+Two directory syncs at each `FileStore.open`. `SqliteStore(":memory:")` now names a file.
