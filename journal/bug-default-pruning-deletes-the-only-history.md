@@ -9,7 +9,7 @@ A payer whose reply was lost then got `outcome_unknown` for ever.
 
 **Fix.** Unless `archive_limit_bytes` is set, only records that all `history_keys` have acknowledged are deleted. The existing alert fires at a quarter of the volume, and
 the log and `/ready` name both remedies. Two more changes make these work on a disk that is already full: the validator writes the snapshot that pruning waits for,
-and it prunes below `min_free_bytes` even if the archives are small beside that.
+and it prunes below twice `min_free_bytes` even if the archives are small beside that.
 
 **Tests.** `by_default_a_full_disk_keeps_all_records_until_a_consumer_acknowledges_them` and `explicit_limit_frees_a_disk_that_unacknowledged_records_have_filled`.
 An explicit limit still deletes the only copies, as it must: `known_issue_explicit_limit_deletes_the_only_copies_of_a_certificate`.

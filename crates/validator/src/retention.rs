@@ -160,7 +160,8 @@ impl Retention {
 
         // A history that is small beside `min_free_bytes` must not keep the validator from voting either.
         let is_dispensable = self.limit_bytes.is_none_or(|limit_bytes| used_bytes > limit_bytes);
-        let is_nearly_full = is_nearly_full || (is_dispensable && free_bytes < self.min_free_bytes);
+        let is_nearly_full =
+            is_nearly_full || (is_dispensable && free_bytes / 2 < self.min_free_bytes);
         if (used_bytes > limit_bytes || is_nearly_full) && self.records.prune(end, checkpoint.0)? {
             return Ok(true);
         }
