@@ -45,7 +45,8 @@ no counterexample any more (1 misplacement, 2 switches): the unrecorded second a
 
 **Tests.** `recovery_fences_a_resumed_incarnation_that_no_other_validator_has_seen` and
 `outdated_attestations_do_not_make_a_recovery_reuse_an_incarnation`. The tests of the reports' rules now pass an empty first round, so
-that they still cover the round that decides.
+that they still cover the round that decides. The simulator's seed 1527 reported a lost lock where a recovery on an intact log had turned that lock into an
+abstention. Its check now accepts an abstention, in which a validator votes for nothing.
 
 **Cost.** Lock pages are fetched twice. Each recovery uses 1,000 of the 2^32 incarnations. No message or stored format changes. A log cannot
 return once others hold the second announcement: if reporters fail during that round, the validator counts as one that has lost its disk

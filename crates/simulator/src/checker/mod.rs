@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use foldhash::HashMap;
 use quorumpay_driver::CertifiedTransfer;
-use quorumpay_ledger::{AccountIndex, Ledger, RecordConverter, SlotLocation};
+use quorumpay_ledger::{AccountIndex, Ledger, RecordConverter, SlotLocation, TransferLocation};
 use quorumpay_protocol::{
     Address, Certificate, IncarnationVector, LogPosition, Memo, Network, Record, Sequence,
     Signature, Signed, SignedTransfer, Slot, Transfer, TransferId, ValidatorIndex, Vote,
@@ -342,10 +342,13 @@ impl Checker {
         let slots: Vec<Slot> = accepted.iter().map(|(transfer, _)| *transfer.get_slot()).collect();
         for (slot, location) in slots.iter().zip(ledger.get_locks().locate_slots(&slots)) {
             require!(
-                matches!(
-                    location,
-                    SlotLocation::Applied | SlotLocation::Open { lock: Some(_), .. }
-                ),
+                match location {
+                    SlotLocation::Applied | SlotLocation::Open { lock: Some(_), .. } => true,
+                    // A recovery on an intact log has found a conflicting lock.
+                    SlotLocation::Open { proof: Some([_, second]), .. } =>
+                        is_abstention(ledger, &second),
+                    _ => false,
+                },
                 OneVotePerSlot,
                 "validator {validator} has lost its lock on {slot:?}"
             );
@@ -439,4 +442,14 @@ pub fn has_accepted_leaves(request: &Request, vote: &Vote) -> bool {
 fn count_stored_transfers(ledger: &Ledger) -> u64 {
     let counts = ledger.get_counts();
     counts.applied_transfers + counts.deferred_transfers
+}
+
+/// Returns whether the proof that ends with `second` is that of a slot in which `ledger` votes for nothing.
+fn is_abstention(ledger: &Ledger, second: &TransferLocation) -> bool {
+    use TransferLocation::Archive;
+    let (locks, _) =
+        ledger.get_locks().list_locks(AccountIndex(0), usize::MAX, LogPosition(u64::MAX));
+    locks
+        .iter()
+        .any(|(_, pair)| matches!((&pair[..], second), ([_, Archive(a)], Archive(b)) if a == b))
 }
