@@ -11,6 +11,9 @@ pub struct DriverConfig {
     pub batch_delay: Duration,
     /// The time after which an operation is answered with `pending` or a failure.
     pub timeout: Duration,
+    /// The time that one output can take to reach all validators, by which it extends its batch's
+    /// lifetime. It is zero on a server's link.
+    pub output_upload_time: Duration,
     /// The outputs of recent final transfers that are kept for resubmissions, at about 270 bytes
     /// each.
     pub cached_outputs: usize,
@@ -34,6 +37,7 @@ impl Default for DriverConfig {
             batch_delay: Duration::from_millis(5),
             // A client can try a second gateway within the 5 s in which every payment must finish.
             timeout: Duration::from_secs(2),
+            output_upload_time: Duration::ZERO,
             cached_outputs: 16_384,
             coordinate_hints: false,
             truncates_addresses: false,

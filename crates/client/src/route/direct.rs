@@ -1,6 +1,6 @@
 //! The direct route: the client runs its own quorum driver.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use quorumpay_driver::{Driver, DriverConfig};
 use quorumpay_protocol::Network;
@@ -11,6 +11,9 @@ use crate::{
     ClientConfig, Completion, Operation, Outcome, Reply, ValidatorLinks, stream::TaggedOperation,
     verify_operations,
 };
+
+/// The largest output, of 107 bytes, at 256 kbit/s.
+const OUTPUT_UPLOAD_TIME: Duration = Duration::from_micros(3350);
 
 #[derive(Clone)]
 struct Tag {
@@ -28,7 +31,11 @@ pub struct DirectBackend {
 
 impl DirectBackend {
     pub fn new(network: Arc<Network>, config: &ClientConfig) -> Self {
-        let driver_config = DriverConfig { timeout: config.timeout, ..DriverConfig::default() };
+        let driver_config = DriverConfig {
+            timeout: config.timeout,
+            output_upload_time: OUTPUT_UPLOAD_TIME * network.get_committee().get_size() as u32,
+            ..DriverConfig::default()
+        };
         let driver = Driver::new(network.clone(), driver_config, rand::random());
         let links = ValidatorLinks::start(&network, config.identity.as_ref());
         Self { network, driver, links, unverified: Vec::new(), open_count: 0 }

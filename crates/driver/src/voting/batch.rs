@@ -35,6 +35,8 @@ use crate::{
 const LEAVES_PER_REMAINDER: usize = 8;
 /// It allows a batch at most eight such records.
 const RECORD_BACKOFF: Backoff = Backoff::new(Duration::from_millis(32), REQUEST_LIFETIME);
+/// A connection closes if one frame takes longer.
+const MAX_UPLOAD_TIME: Duration = Duration::from_secs(60);
 
 /// An open transfer of which at most f validators say that its slot is applied, and at most f that it
 /// is locked.
@@ -68,6 +70,8 @@ pub struct OpenBatch {
     pub leaves: Leaves,
     pub tally: Tally,
     pub start_time: Duration,
+    /// When its unanswered requests count as lost.
+    pub expiry_time: Duration,
     round: Round,
     /// Partial requests have the same id.
     request: WholeRequest,
@@ -91,13 +95,18 @@ impl OpenBatch {
         context: &mut Context<T>,
         candidates: Vec<Candidate>,
         sends_hints: bool,
+        output_upload_time: Duration,
     ) -> Self {
+        let output_count: usize =
+            candidates.iter().map(|each| each.transfer.transfer.get_outputs().len()).sum();
+        let upload_time = MAX_UPLOAD_TIME.min(output_upload_time * output_count as u32);
         context.peers.deposit_retries(candidates.len());
         let (request, leaves) = WholeRequest::new(context, candidates, sends_hints);
         let mut batch = Self {
             tally: Tally::new(leaves.tree.get_batch_id(), leaves.get_count()),
             leaves,
             start_time: context.get_time(),
+            expiry_time: context.get_time() + upload_time + REQUEST_LIFETIME,
             round: Round::new(RequestClass::Vote),
             request,
             pending_resends: ValidatorSet::default(),

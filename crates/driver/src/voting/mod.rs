@@ -24,10 +24,7 @@ use views::Announcements;
 
 use crate::{
     BatchStatistics, CertifiedTransfer, DriverConfig, TransferClass, ValidatorSet,
-    batcher::Batcher,
-    candidate::Candidate,
-    context::Context,
-    peers::{Peers, REQUEST_LIFETIME},
+    batcher::Batcher, candidate::Candidate, context::Context, peers::Peers,
 };
 
 /// Settled batches whose late votes are still assessed: over half a second of them.
@@ -56,6 +53,7 @@ impl SettledBatch {
 
 pub struct Voting {
     sends_coordinate_hints: bool,
+    output_upload_time: Duration,
     batcher: Batcher<Candidate>,
     announcements: Announcements,
     /// Both by request id, and so oldest first. A batch with a few open transfers is in both.
@@ -69,6 +67,7 @@ impl Voting {
     pub fn new(network: Arc<Network>, config: &DriverConfig) -> Self {
         Self {
             sends_coordinate_hints: config.coordinate_hints,
+            output_upload_time: config.output_upload_time,
             batcher: Batcher::new(RequestClass::Vote, config.batch_delay),
             announcements: Announcements::default(),
             batches: BTreeMap::new(),
@@ -148,9 +147,7 @@ impl Voting {
         let mut batches = std::mem::take(&mut self.batches);
         batches.retain(|_, batch| {
             batch.evaluate_votes(context, &self.announcements, &mut self.results);
-            if batch.leaves.get_open_count() > 0
-                && context.timer.poll_deadline(batch.start_time + REQUEST_LIFETIME)
-            {
+            if batch.leaves.get_open_count() > 0 && context.timer.poll_deadline(batch.expiry_time) {
                 batch.expire_transfers(&mut self.results);
             }
             if batch.poll_settled(context) {
@@ -178,8 +175,13 @@ impl Voting {
         for candidates in
             self.batcher.poll_batches(context, open_batches.map(|batch| batch.start_time))
         {
-            let batch = OpenBatch::start(context, candidates, self.sends_coordinate_hints);
-            context.timer.arm_timeout(batch.start_time + REQUEST_LIFETIME);
+            let batch = OpenBatch::start(
+                context,
+                candidates,
+                self.sends_coordinate_hints,
+                self.output_upload_time,
+            );
+            context.timer.arm_timeout(batch.expiry_time);
             self.batches.insert(batch.get_request_id(), batch.into());
         }
         disputes

@@ -1,6 +1,6 @@
 //! Delay never creates work: the requests for a load are the same however slow a needed validator is.
 
-use quorumpay_driver::{Operation, Outcome, PendingReason, Reply};
+use quorumpay_driver::{DriverConfig, Operation, Outcome, PendingReason, Reply};
 use quorumpay_protocol::{
     Sequence, ValidatorIndex, codec,
     message::{RefusalReason, Request},
@@ -163,4 +163,20 @@ fn validator_that_waits_for_its_window_receives_no_transfer_twice() {
         validators.contains(ValidatorIndex(3)) && matches!(request, Request::Apply(_))
     });
     assert_eq!(records.count(), 0);
+}
+
+#[test]
+fn slow_upload_is_not_repeated_for_resubmissions() {
+    let config = DriverConfig { output_upload_time: to_duration(200), ..DriverConfig::default() };
+    let mut simulation = Simulation::with_config(4, config);
+    simulation.set_queueing_delay(0..4, 25_000);
+    let transfer = simulation.sign_transfer(0, 0, &[(1, 1); 100]);
+    for _ in 0..12 {
+        simulation.submit_transfer(&transfer);
+        simulation.run_for(2000);
+    }
+    let resubmission = simulation.submit_transfer(&transfer);
+    simulation.run_for(2000);
+    assert_eq!(count_honest_votes(&simulation), [1; 3]);
+    assert_eq!(simulation.get_certificate(resubmission).transfer, transfer.transfer);
 }
