@@ -74,6 +74,7 @@ fn large_reply_is_requested_once() {
 #[test]
 fn large_signed_read_is_requested_once() {
     let (mut model, test) = (create_slow_model(), TestNetwork::new(4, &[1]));
+    model.bytes_per_milli = 16;
     let addresses = (0..MAX_SIGNED_READ_ADDRESSES).map(TestNetwork::derive_address).collect();
     let request = ReadRequest { nonce: [0; 16], addresses };
     let account = AccountState {
@@ -95,5 +96,5 @@ fn large_signed_read_is_requested_once() {
     let tag = model.submit_operation(Operation::ReadSignedBatch(request));
     model.run_until_idle();
     let latency = model.get_latency(tag);
-    assert!((3000..4000).contains(&latency), "{latency}");
+    assert!((6000..7000).contains(&latency), "{latency}");
 }
