@@ -9,7 +9,8 @@
 | A device's dry run needed a restore. | It took any later sequence for a newer copy. | Devices skip that comparison. | `two_devices_make_equal_payments_without_a_restore` |
 | A device's payroll saw an old balance. | A query that found a lock counted as complete. | Another one follows. | `balance_is_fresh_after_a_query_that_finds_the_lock_of_another_device` |
 | A dry run passed although unfinished payments needed the funds. | It used the whole balance. | It subtracts their amounts, but not their fees, which are not quoted. | `dry_run_reserves_the_funds_of_unfinished_payments` |
+| `resume` of an outdated backup printed an old sequence. | It awaited no state query. | It does, and so needs the network. | `outdated_copy_and_exported_key_pay_only_after_a_restore` |
 
 Queuing the superseded payments again was rejected: the user may have paid them under a new key by then.
 
-**Cost.** None. Keys that 0.3.0 has stored as indeterminate stay so, because the store does not say which were never signed.
+Keys that 0.3.0 has stored as indeterminate stay so, because the store does not say which were never signed.

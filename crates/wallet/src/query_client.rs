@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
-use quorumpay_client::{Client, Route, VALIDATOR_OPTIONS, ValidatorConnection};
+use quorumpay_client::{Client, Failure, Route, VALIDATOR_OPTIONS, ValidatorConnection};
 use quorumpay_protocol::{
     Network, Sequence, Slot, ValidatorIndex,
     access::{QueryScope, SlotProof, SlotQuery},
@@ -67,10 +67,17 @@ pub(crate) async fn collect_replies(
     let is_direct = client.get_config().route == Route::Direct;
     let query_timeout = if is_direct { DIRECT_QUERY_TIMEOUT } else { QUERY_TIMEOUT };
     let replies = query_validators(network, &proofs, state_query, query_timeout).await;
-    let forwarded = try_join(
-        client.read_signed_accounts(slot.sender, slot.sequence, read.nonce),
-        client.query_signed_slot(*slot, proof, read.nonce),
-    );
+    let forwarded =
+        try_join(client.read_signed_accounts(slot.sender, slot.sequence, read.nonce), async {
+            let report = client.query_signed_slot(*slot, proof, read.nonce).await;
+            if let Err(Failure::InvalidProof(error)) = report
+                && let Some(time) = error.get_verifier_time()
+                && let Ok(proof) = proofs.sign_once(slot.sequence, Some(time)).await
+            {
+                return client.query_signed_slot(*slot, proof, read.nonce).await;
+            }
+            report
+        });
     if replies.len() < network.get_committee().get_quorum()
         && !is_direct
         && let Ok((reads, mut report)) = forwarded.await

@@ -214,6 +214,11 @@ async fn wallet_signs_queries_for_a_private_indexer() {
     let history =
         run_with_passphrase(&format!("wallet history --wallet payee --indexer {}", urls[0]));
     assert_eq!(history["entries"][0]["amount"], "0.000001");
+    let mut skewed = shell.build_skewed_command(
+        "+2h",
+        &format!("wallet history --wallet payee --indexer {}", urls[0]),
+    );
+    expect_exit_code(skewed.env("QUORUMPAY_PASSPHRASE", PASSPHRASE), 0);
     let public = shell.run_command(&format!("wallet history --wallet payee --indexer {}", urls[1]));
     assert_eq!(public["entries"][0]["transfer_id"], history["entries"][0]["transfer_id"]);
 

@@ -1,6 +1,6 @@
 //! Edited payroll files under a run id that was paid, and the runs of release 0.1.0.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, path::Path};
 
 use quorumpay_protocol::{Amount, Network, Output, testing::TestNetwork};
 use quorumpay_wallet::{KeyFile, Payment, PaymentStatus, WalletDirectory};
@@ -115,11 +115,8 @@ fn row_that_was_paid_separately_needs_confirmation() {
 fn repeat_is_found_although_the_local_clock_is_ahead() {
     let (shell, ana, _) = start_firm();
     shell.run_command(&prepare_payroll(&shell, &[(&ana, "100,May")], "may"));
-    let repeat = shell.build_command(&prepare_payroll(&shell, &[(&ana, "100,May")], "mai"));
-    let mut command = Command::new("faketime");
-    command.args(["--exclude-monotonic", "-f", "+30d"]).arg(repeat.get_program());
-    command.args(repeat.get_args()).args(["--network", "devnet/network.toml"]);
-    expect_exit_code(command.current_dir(shell.get_path("")), 11);
+    let repeat = prepare_payroll(&shell, &[(&ana, "100,May")], "mai");
+    expect_exit_code(&mut shell.build_skewed_command("+30d", &repeat), 11);
 }
 
 #[test]

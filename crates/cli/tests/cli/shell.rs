@@ -86,6 +86,13 @@ impl Shell {
         self.configure_command(command, arguments)
     }
 
+    /// Builds a command whose clock is wrong by `offset`, such as `+2h`.
+    pub fn build_skewed_command(&self, offset: &str, arguments: &str) -> Command {
+        let mut command = Command::new("faketime");
+        command.args(["--exclude-monotonic", "-f", offset, EXECUTABLE]);
+        self.configure_command(command, arguments)
+    }
+
     fn configure_command(&self, mut command: Command, arguments: &str) -> Command {
         command.arg("--json").args(arguments.split_whitespace()).current_dir(self.directory.path());
         command.env("QUORUMPAY_NETWORK", "devnet/network.toml").env_remove("QUORUMPAY_PASSPHRASE");

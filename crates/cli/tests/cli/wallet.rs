@@ -160,11 +160,13 @@ fn outdated_copy_and_exported_key_pay_only_after_a_restore() {
     shell.create_funded_wallet("alice", 100);
     let pay = format!("wallet pay --to {} --amount 1 --wallet", shell.create_wallet("bob"));
     copy_wallet(&shell, "alice", "copy");
+    copy_wallet(&shell, "alice", "idle");
     shell.run_command(&format!("{pay} alice"));
     shell.run_command(&format!("{pay} alice"));
 
     shell.expect_error(9, &format!("{pay} copy"));
     shell.expect_error(9, "wallet resume --wallet copy");
+    shell.expect_error(9, "wallet resume --wallet idle");
     assert_eq!(shell.run_command("wallet restore --wallet copy --yes")["next_sequence"], 2);
     shell.expect_error(11, &format!("{pay} copy"));
     assert_eq!(shell.run_command(&format!("{pay} copy --allow-repeat"))["sequence"], 2);
@@ -405,4 +407,33 @@ fn dry_run_reserves_the_funds_of_unfinished_payments() {
     shell.run_command(dry_run);
     enqueue_payments(&shell, "alice", &shell.create_wallet("bob"), &["a"]);
     shell.expect_error(5, dry_run);
+}
+
+#[test]
+fn command_fails_once_if_the_wallet_refuses_an_earlier_payment() {
+    let shell = Shell::start_devnet();
+    let bob = shell.create_wallet("bob");
+    shell.run_command(&format!(
+        "wallet pay --wallet devnet/wallets/treasury --to {bob} --amount 0.000004"
+    ));
+    enqueue_payments(&shell, "bob", &bob, &["a"]);
+    shell.write_file("may.csv", format!("address,amount\n{bob},0.000001\n"));
+    let payroll = "wallet payroll may.csv --run-id may --yes --wallet bob";
+    assert!(shell.expect_error(1, payroll).contains("refused 1 payment(s)"));
+    assert_eq!(shell.run_command(payroll)["already_paid"]["row_count"], 1);
+}
+
+#[test]
+fn wallet_with_a_wrong_clock_pays_through_a_gateway() {
+    let shell = Shell::start_devnet();
+    let alice = shell.create_funded_wallet("alice", 10);
+    let mut file =
+        Network::load(&shell.get_path("devnet/network.toml")).unwrap().get_file().clone();
+    // The handshake fails there.
+    file.validators
+        .iter_mut()
+        .for_each(|validator| validator.endpoint = file.gateways[0].endpoint.clone());
+    shell.write_file("gateways.toml", file.to_toml());
+    let pay = format!("wallet pay --wallet alice --network gateways.toml --to {alice} --amount 1");
+    expect_exit_code(&mut shell.build_skewed_command("-2h", &pay), 0);
 }

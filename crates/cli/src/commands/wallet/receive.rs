@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use quorumpay_wallet::WalletError;
 use serde_json::json;
 
-use super::session::{Session, SessionArguments};
+use super::{
+    resume::run_with_earlier_payments,
+    session::{Session, SessionArguments},
+};
 use crate::{commands::certificate::read_certificate_file, console::Console, error::CommandResult};
 
 #[derive(clap::Args)]
@@ -20,7 +23,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let file = read_certificate_file(&arguments.file)?;
     let session = Session::open(&arguments.session)?;
     let transfer_id = file.verify(&session.network).map_err(WalletError::from)?;
-    session.run_wallet(session.open_machine()?, async |wallet| {
+    run_with_earlier_payments(&session, session.open_machine()?, console, async |wallet| {
         let receive_file =
             async || session.wait_for(wallet, wallet.receive_certificate(file.clone())).await;
         match receive_file().await? {

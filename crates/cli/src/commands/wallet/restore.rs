@@ -14,6 +14,7 @@ use serde_json::json;
 
 use super::{
     keys::EncryptionArguments,
+    resume::run_with_earlier_payments,
     session::{Session, SessionArguments},
 };
 use crate::{
@@ -59,7 +60,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     arguments.encryption.encrypt_wallet(&session.directory)?;
     let mut machine = session.open_machine()?;
     arguments.device.map(|number| machine.set_device(number)).transpose()?;
-    let progress = session.run_wallet(machine, async |wallet| {
+    // Otherwise a backup could sign its queued payments first.
+    machine.request_restore(RestorePolicy::AllValidators);
+    let progress = run_with_earlier_payments(&session, machine, console, async |wallet| {
         let import_history = async || match wallet
             .import_history(&session.network.get_file().indexers)
             .await

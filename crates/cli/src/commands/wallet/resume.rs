@@ -2,9 +2,12 @@
 
 use std::fmt;
 
+use anyhow::anyhow;
+use futures::FutureExt;
 use quorumpay_protocol::{Amount, Network, Sequence, TransferId};
 use quorumpay_wallet::{
-    IdempotencyKey, Payment, PaymentStatus, Receipt, RestoreState, Wallet, WalletError,
+    FileStore, IdempotencyKey, Payment, PaymentStatus, Receipt, RestoreState, Wallet, WalletError,
+    WalletMachine,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -59,6 +62,10 @@ impl PaymentView {
         let output = OutputView::new(network, &payment.output);
         Self { idempotency_key: payment.key.clone(), output, status }
     }
+
+    fn is_final(&self) -> bool {
+        matches!(self.status, Status::Final { .. })
+    }
 }
 
 impl fmt::Display for PaymentView {
@@ -104,7 +111,7 @@ pub fn describe_resumed_payments(
         pairs.map(|(payment, result)| PaymentView::new(network, payment, result)).collect();
     let mut text =
         format!("resumed {} payment(s) that an earlier command left unfinished", views.len());
-    for view in views.iter().take(MAX_LISTED_PAYMENTS) {
+    for view in iter_listed_views(&views) {
         text += &format!("\n{view}");
     }
     if views.len() > MAX_LISTED_PAYMENTS {
@@ -113,11 +120,58 @@ pub fn describe_resumed_payments(
     (views, text)
 }
 
+/// Returns the views that text lists, failures first.
+fn iter_listed_views(views: &[PaymentView]) -> impl Iterator<Item = &PaymentView> {
+    let failures = views.iter().filter(|view| !view.is_final());
+    failures.chain(views.iter().filter(|view| view.is_final())).take(MAX_LISTED_PAYMENTS)
+}
+
+/// Like [`Session::run_wallet`], for a repeatable command whose result does not list earlier payments. A
+/// running wallet makes those too, so the command fails if it refuses one.
+pub fn run_with_earlier_payments<T>(
+    session: &Session,
+    machine: WalletMachine<FileStore>,
+    console: Console,
+    operation: impl AsyncFnOnce(&Wallet) -> CommandResult<T>,
+) -> CommandResult<T> {
+    let (payments, mut handles) = (Vec::from_iter(machine.iter_unfinished().cloned()), Vec::new());
+    let result = session.run_wallet(machine, async |wallet| {
+        handles = wallet.enqueue(payments.clone()).await?;
+        operation(wallet).await
+    });
+    let results = handles.into_iter().map(|handle| handle.wait_for_receipt().now_or_never());
+    let (failed, errors): (Vec<_>, Vec<_>) = (payments.into_iter().zip(results))
+        .filter_map(|(payment, result)| Some((payment, result?)))
+        .filter(|(_, result)| {
+            use WalletError::{Indeterminate, InsufficientFunds, InvalidRecipient};
+            matches!(result, Err(Indeterminate(_) | InsufficientFunds { .. } | InvalidRecipient))
+        })
+        .unzip();
+    if failed.is_empty() {
+        return result;
+    }
+    console.print_notice(describe_resumed_payments(&session.network, &failed, &errors).1);
+    // The key of an indeterminate payment keeps that status, but a refused one leaves no trace.
+    let refused_count =
+        errors.iter().filter(|error| !matches!(error, Err(WalletError::Indeterminate(_)))).count();
+    let message = format!(
+        "the wallet has refused {refused_count} payment(s) of an earlier command, and will not make them"
+    );
+    match result {
+        result if refused_count == 0 => result,
+        Ok(_) => {
+            Err(anyhow!("{message}. This command's own work is done; repeat it for its result")
+                .into())
+        }
+        Err(error) => Err(error.with_note(message)),
+    }
+}
+
 /// Returns the keys of the payments that the output of `views` shows as final.
 pub fn list_printed_keys(views: &[PaymentView], console: Console) -> Vec<IdempotencyKey> {
     let printed =
-        views.iter().take(if console.is_json { views.len() } else { MAX_LISTED_PAYMENTS });
-    let finals = printed.filter(|view| matches!(view.status, Status::Final { .. }));
+        if console.is_json { Vec::from_iter(views) } else { iter_listed_views(views).collect() };
+    let finals = printed.into_iter().filter(|view| view.is_final());
     finals.map(|view| view.idempotency_key.clone()).collect()
 }
 
@@ -136,7 +190,11 @@ pub fn run(arguments: SessionArguments, console: Console) -> CommandResult {
     session.run_wallet(machine, async |wallet| {
         let results = complete_payments(&session, wallet, &payments).await?;
         session.deliver_certificates(wallet, console).await;
-        let progress = wallet.get_progress()?;
+        // Without a payment, only a state query shows that this copy is outdated.
+        let progress = match payments.is_empty() {
+            true => session.wait_for(wallet, wallet.synchronize()).await??,
+            false => wallet.get_progress()?,
+        };
 
         let (views, mut text) = describe_resumed_payments(&session.network, &payments, &results);
         if let Some(error) = results.into_iter().find_map(Result::err) {

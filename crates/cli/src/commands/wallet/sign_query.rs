@@ -1,6 +1,9 @@
 //! `quorumpay wallet sign-query`. It needs neither a connection nor the wallet's lock.
 
-use std::{path::PathBuf, time::UNIX_EPOCH};
+use std::{
+    path::PathBuf,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use quorumpay_indexer::Credential;
 use quorumpay_protocol::{
@@ -25,7 +28,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let network = Network::load(&arguments.network)?;
     let key = read_key(&WalletDirectory::open(&arguments.wallet)?)?;
-    let query = sign_history_query(&network, &key)?;
+    let query = sign_history_query(&network, &key, UNIX_EPOCH.elapsed()?);
     let value = Credential::Query(query).to_string();
     let document = json!({ "authorization": value, "expires_at": query.expires_at });
     Ok(console.print_result(&document, value)?)
@@ -37,6 +40,10 @@ pub fn read_key(directory: &WalletDirectory) -> CommandResult<SigningKey> {
     Ok(file.decode_key(read_passphrase(&file)?.as_deref())?)
 }
 
-pub fn sign_history_query(network: &Network, key: &SigningKey) -> CommandResult<AccountQuery> {
-    Ok(AccountQuery::sign(network.get_id(), key, QueryScope::History, UNIX_EPOCH.elapsed()?))
+pub fn sign_history_query(
+    network: &Network,
+    key: &SigningKey,
+    unix_time: Duration,
+) -> AccountQuery {
+    AccountQuery::sign(network.get_id(), key, QueryScope::History, unix_time)
 }

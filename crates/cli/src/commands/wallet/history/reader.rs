@@ -11,6 +11,7 @@ use quorumpay_indexer::{
     http::schema::{Gap, MAX_PAGE_LENGTH},
 };
 use quorumpay_protocol::{AccountState, SigningKey};
+use quorumpay_service::read_unix_time;
 use tokio::runtime::Runtime;
 
 use super::{row::Row, verifier::HistoryVerifier};
@@ -62,6 +63,8 @@ pub struct HistoryReader<'a> {
     gap: Option<Gap>,
     /// Read when an indexer first demands a signed query, so a public one needs no passphrase.
     key: Option<SigningKey>,
+    /// The validators' Unix time, and when it was read, if an indexer has refused the local clock's.
+    validator_time: Option<(Duration, Instant)>,
     runtime: Runtime,
 }
 
@@ -76,6 +79,7 @@ impl<'a> HistoryReader<'a> {
             accepts_gap: false,
             gap: None,
             key: None,
+            validator_time: None,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
         })
     }
@@ -217,12 +221,18 @@ impl<'a> HistoryReader<'a> {
     ) -> Result<T, ReadError> {
         loop {
             if let Some(key) = &self.key {
-                let query = sign_history_query(&self.session.network, key)?;
+                let now = self
+                    .validator_time
+                    .map_or_else(read_unix_time, |(time, start)| time + start.elapsed());
+                let query = sign_history_query(&self.session.network, key, now);
                 client.set_credential(Credential::Query(query));
             }
             match self.runtime.block_on(send(client, &self.address)) {
                 Err(ClientError::Problem { status: 401, .. }) if self.key.is_none() => {
                     self.key = Some(read_key(&self.session.directory)?);
+                }
+                Err(ClientError::Problem { status: 401, .. }) if self.validator_time.is_none() => {
+                    self.validator_time = Some((self.session.fetch_time()?, Instant::now()));
                 }
                 result => return Ok(result?),
             }

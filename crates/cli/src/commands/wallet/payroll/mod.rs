@@ -29,6 +29,7 @@ use serde::Serialize;
 
 use super::{
     repeats::confirm_repeats,
+    resume::run_with_earlier_payments,
     session::{Session, SessionArguments},
 };
 use crate::{
@@ -126,7 +127,9 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let outcome = if arguments.dry_run {
         run.check_account(&machine)
     } else {
-        session.run_wallet(machine, async |wallet| run.pay_rows(wallet, console).await)
+        run_with_earlier_payments(&session, machine, console, async |wallet| {
+            run.pay_rows(wallet, console).await
+        })
     };
     // A run that queued nothing leaves an earlier results file in place.
     if outcome.is_err() && run.results.iter().all(|result| result.status == RowStatus::Unpaid) {
