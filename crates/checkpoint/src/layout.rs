@@ -28,9 +28,9 @@ pub(crate) struct Footer {
 }
 
 impl Footer {
-    pub fn write_at(&self, file: &dyn File, offset: u64) -> Result<()> {
-        let bytes = [&encode_envelope(MAGIC, self)[..], &offset.to_le_bytes()].concat();
-        Ok(file.write_all_at(&bytes, offset)?)
+    /// Returns the end of a file whose chunks end at `offset`.
+    pub fn encode(&self, offset: u64) -> Vec<u8> {
+        [&encode_envelope(MAGIC, self)[..], &offset.to_le_bytes()].concat()
     }
 
     pub fn read_from(file: &dyn File, name: &str) -> Result<Self> {
@@ -38,12 +38,12 @@ impl Footer {
         let end = file.get_length()?.saturating_sub(offset_bytes.len() as u64);
         let new_corrupt = || StorageError::Corrupt { file: name.into(), offset: end };
         if end > 0 {
-            file.read_exact_at(&mut offset_bytes, end)?;
+            file.read_exact_at(&mut offset_bytes, end).map_err(StorageError::from_read_error)?;
         }
         let offset = u64::from_le_bytes(offset_bytes);
         let length = end.checked_sub(offset).filter(|length| *length <= MAX_FOOTER_BYTES);
         let mut bytes = vec![0; length.ok_or_else(new_corrupt)? as usize];
-        file.read_exact_at(&mut bytes, offset)?;
+        file.read_exact_at(&mut bytes, offset).map_err(StorageError::from_read_error)?;
         let footer: Self = decode_envelope(MAGIC, name, &bytes)?;
         let is_inside =
             |chunk: &ChunkEntry| chunk.offset.saturating_add(chunk.length.into()) <= offset;

@@ -14,9 +14,11 @@ use quorumpay_protocol::{
     Committee, StateRoot,
     checkpoint::{CheckpointCertificate, Chunk},
 };
-use quorumpay_storage::{Disk, OpenMode, remove_if_present};
+use quorumpay_storage::{Disk, OpenMode, overwrite_damaged_bytes, remove_if_present};
 
-use crate::{CheckpointError, CheckpointFile, CheckpointWriter, Result, UncertifiedFile};
+use crate::{
+    CheckpointError, CheckpointFile, CheckpointWriter, Result, UncertifiedFile, layout::Footer,
+};
 
 const NAME_PREFIX: &str = "checkpoint.";
 const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -30,13 +32,15 @@ pub struct CheckpointStore {
     files: Mutex<Vec<Arc<CheckpointFile>>>,
     /// Held during the I/O of an insertion.
     insertion: Mutex<()>,
+    /// The files that were damaged at the start.
+    damaged_names: Vec<String>,
     writer_count: AtomicU64,
 }
 
 impl CheckpointStore {
     /// Removes unfinished files, and skips those that are damaged or belong to another network.
     pub fn open(disk: Arc<dyn Disk>, committee: &Committee) -> io::Result<Self> {
-        let mut files = Vec::new();
+        let (mut files, mut damaged_names) = (Vec::new(), Vec::new());
         for name in disk.list_files()?.iter().filter(|name| name.starts_with(NAME_PREFIX)) {
             if name.ends_with(TEMPORARY_SUFFIX) {
                 disk.remove_file(name)?;
@@ -44,7 +48,10 @@ impl CheckpointStore {
             }
             match CheckpointFile::open(&*disk, name, committee) {
                 Ok(file) => files.push(Arc::new(file)),
-                Err(error) => tracing::warn!(name, %error, "ignoring an unusable checkpoint file"),
+                Err(error) => {
+                    tracing::warn!(name, %error, "ignoring an unusable checkpoint file");
+                    damaged_names.extend(is_damage(&error).then(|| name.clone()));
+                }
             }
         }
         if !files.is_empty() {
@@ -52,7 +59,13 @@ impl CheckpointStore {
             disk.sync_directory()?;
         }
         files.sort_by_key(|file| Reverse(file.get_checkpoint().transfer_count));
-        Ok(Self { disk, files: files.into(), insertion: Mutex::default(), writer_count: 0.into() })
+        Ok(Self {
+            disk,
+            files: files.into(),
+            insertion: Mutex::default(),
+            damaged_names,
+            writer_count: 0.into(),
+        })
     }
 
     /// Returns the durable checkpoints, newest first.
@@ -76,7 +89,28 @@ impl CheckpointStore {
         let verified = chunk.verify(stored.get_checkpoint());
         verified.map_err(|error| CheckpointError::InvalidChunk { index, error })?;
         let file = self.disk.open_file(&stored.name, OpenMode::Write)?;
-        file.write_all_at(&chunk.rows.0, stored.footer.chunks[index as usize].offset)?;
+        overwrite_damaged_bytes(
+            &*file,
+            &chunk.rows.0,
+            stored.footer.chunks[index as usize].offset,
+        )?;
+        Ok(true)
+    }
+
+    /// Rewrites the footer of the file with `root` from memory if it is damaged, and returns whether it was.
+    pub fn scrub_footer(&self, root: &StateRoot) -> Result<bool> {
+        let _insertion = self.insertion.lock();
+        let Some(stored) = self.find_file(root) else { return Ok(false) };
+        match Footer::read_from(&*stored.file, &stored.name) {
+            Err(error) if is_damage(&error) => {}
+            result => return result.map(|_| false),
+        }
+        let ends = stored.footer.chunks.iter().map(|chunk| chunk.offset + u64::from(chunk.length));
+        let offset = ends.max().unwrap_or(0);
+        let (file, bytes) =
+            (self.disk.open_file(&stored.name, OpenMode::Write)?, stored.footer.encode(offset));
+        overwrite_damaged_bytes(&*file, &bytes, offset)?;
+        file.set_length(offset + bytes.len() as u64)?;
         file.sync()?;
         Ok(true)
     }
@@ -105,8 +139,17 @@ impl CheckpointStore {
         let mut files: Vec<_> = others.chain([&file]).cloned().collect();
         files.sort_by_key(|file| Reverse(file.get_checkpoint().transfer_count));
         let obsolete = files.split_off(files.len().min(RETAINED_COUNT));
+        let oldest_name =
+            files.get(RETAINED_COUNT - 1).map(|file| file.name.clone()).unwrap_or_default();
         *self.files.lock() = files;
-        obsolete.iter().try_for_each(|file| remove_if_present(&*self.disk, &file.name))?;
+        let damaged = self.damaged_names.iter().filter(|name| **name < oldest_name);
+        for name in obsolete.iter().map(|file| &file.name).chain(damaged) {
+            remove_if_present(&*self.disk, name)?;
+        }
         Ok(file)
     }
+}
+
+fn is_damage(error: &CheckpointError) -> bool {
+    matches!(error, CheckpointError::Storage(error) if error.is_data_loss())
 }

@@ -104,7 +104,7 @@ impl UncertifiedFile {
         let Self { writer, chunks, .. } = self;
         let footer = Footer { certificate, chunks };
         let tree = footer.build_certified_tree()?;
-        footer.write_at(&*writer.file, writer.file_length)?;
+        writer.file.write_all_at(&footer.encode(writer.file_length), writer.file_length)?;
         writer.file.sync()?;
         writer.disk.rename_file(&writer.temporary_name, &name)?;
         writer.disk.sync_directory()?;

@@ -148,3 +148,28 @@ fn power_loss_at_any_operation_leaves_only_complete_files() {
         }
     }
 }
+
+#[test]
+fn damaged_footer_is_rewritten_or_its_file_is_removed_after_two_newer_ones() {
+    let fixture = Fixture::new(1);
+    let store = fixture.open_store();
+    let stored = fixture.insert_rows(&store, &build_rows(1)).unwrap();
+    let (name, root) = (stored.get_name(), stored.get_checkpoint().root);
+    let read_contents = || quorumpay_storage::read_file(&*fixture.disk, name).unwrap();
+    let (expected, file) =
+        (read_contents(), fixture.disk.open_file(name, OpenMode::Write).unwrap());
+    let damage_footer =
+        |distance| file.write_all_at(b"damage", file.get_length().unwrap() - distance).unwrap();
+    for distance in [0, 6, 100] {
+        damage_footer(distance);
+        assert_eq!([(); 2].map(|()| store.scrub_footer(&root).unwrap()), [true, false]);
+        assert_eq!(read_contents(), expected);
+    }
+
+    damage_footer(100);
+    let store = fixture.open_store();
+    for (row_count, is_kept) in [(2, true), (3, false)] {
+        fixture.insert_rows(&store, &build_rows(row_count)).unwrap();
+        assert_eq!(read_contents().is_some(), is_kept);
+    }
+}

@@ -84,3 +84,10 @@ pub fn encode_lock_entry(transfer: &SignedTransfer) -> Vec<u8> {
 pub fn decode_lock_entry(payload: &[u8]) -> Result<SignedTransfer, LoadError> {
     Ok(codec::decode(strip_version(payload)?)?)
 }
+
+/// Returns the length of the entry of the lock archive with which `bytes` start.
+pub fn measure_lock_entry(bytes: &[u8]) -> Result<usize, LoadError> {
+    let mut rest = strip_version(bytes)?;
+    SignedTransfer::deserialize(&mut rest)?;
+    Ok(bytes.len() - rest.len())
+}

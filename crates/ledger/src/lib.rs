@@ -43,7 +43,7 @@ pub use crate::{
     converter::{RecordConverter, encode_archived_record},
     cut::{CutError, CutState, RowSorter},
     error::{Inconsistency, LoadError},
-    format::decode_lock_entry,
+    format::{decode_lock_entry, measure_lock_entry},
     importer::{ImportError, RecordImporter},
     installation::InstallationPlan,
     ledger::{Counts, Ledger},

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quorumpay_follower::PAGE_LENGTH;
 use quorumpay_protocol::{
-    ArchivePosition, CheckpointRank, RecordId, StateRoot, ValidatorIndex,
+    ArchivePosition, ChainHash, CheckpointRank, RecordId, StateRoot, ValidatorIndex,
     message::{RecordIds, Request, Response},
     repair::{Damage, Replacement},
 };
@@ -22,34 +22,78 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::fr
 /// covers half a million records on either side of that position.
 const MAX_SEARCHED_PAGES: u64 = 256;
 
+type NextRequest = (ValidatorIndex, (Request, RequestKind));
+
 pub(crate) enum RequestKind {
     /// With the damage that the request's replacement is for.
     Repair(Option<Damage>),
+    /// These three ask the own validator for the neighbors of a record whose id is lost.
+    PreviousChain(RecordLocation),
+    NextRecord(RecordLocation, ChainHash),
+    NextChain(RecordLocation, ChainHash, RecordId),
     Search(RecordSearch),
     FetchRecord(RecordSearch),
     FetchChunk(StateRoot, u32),
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct RecordSearch {
+pub(crate) struct RecordLocation {
     position: ArchivePosition,
-    id: RecordId,
     /// The number of records from `position` to the end of the own archive.
     distance: u64,
+}
+
+#[derive(Clone, Copy)]
+enum SearchKey {
+    Id(RecordId),
+    /// The chain hashes before the record, and after its successor.
+    Neighbors {
+        previous_chain: ChainHash,
+        next_id: RecordId,
+        next_chain: ChainHash,
+    },
+}
+
+impl SearchKey {
+    fn matches_id(&self, id: &RecordId) -> bool {
+        match self {
+            Self::Id(expected) => id == expected,
+            Self::Neighbors { previous_chain, next_id, next_chain } => {
+                previous_chain.extend(id).extend(next_id) == *next_chain
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RecordSearch {
+    location: RecordLocation,
+    key: SearchKey,
     /// The number of the first page, once the end of the peer's archive is known.
     first_page: Option<u64>,
     page_count: u64,
 }
 
 impl RecordSearch {
+    /// Returns the first request of a search at a random peer.
+    fn start<K>(
+        context: &mut Context<K>,
+        location: RecordLocation,
+        key: SearchKey,
+    ) -> Option<NextRequest> {
+        let search = Self { location, key, first_page: None, page_count: 0 };
+        Some((choose_peer(context)?, (build_list_request(0, 0), RequestKind::Search(search))))
+    }
+
     /// Returns the request that follows `list`. Pages alternate between both sides of the first.
     fn handle_list(mut self, list: &RecordIds) -> Option<(Request, RequestKind)> {
-        if let Some(offset) = list.ids.iter().position(|id| *id == self.id) {
+        if let Some(offset) = list.ids.iter().position(|id| self.key.matches_id(id)) {
             let request = Request::FetchRecords(vec![list.start.position + offset as u64]);
             return Some((request, RequestKind::FetchRecord(self)));
         }
         let (end, length) = (list.archive_end.0, PAGE_LENGTH as u64);
-        let first_page = *self.first_page.get_or_insert(end.saturating_sub(self.distance) / length);
+        let first_page =
+            *self.first_page.get_or_insert(end.saturating_sub(self.location.distance) / length);
         while self.page_count < MAX_SEARCHED_PAGES {
             self.page_count += 1;
             let page = match self.page_count % 2 {
@@ -108,13 +152,40 @@ impl RepairClient {
                 };
                 Some(first)
             }
+            (RequestKind::PreviousChain(location), Some(Response::RecordIds(list))) => {
+                let request = Request::FetchRecords(vec![location.position + 1]);
+                Some((
+                    own_validator,
+                    (request, RequestKind::NextRecord(location, list.start.chain)),
+                ))
+            }
+            (RequestKind::NextRecord(location, chain), Some(Response::Records(mut records))) => {
+                records.pop().and_then(|record| {
+                    let hashed =
+                        record.decode().ok()?.compute_hashes(context.network.get_id()).ok()?;
+                    let kind = RequestKind::NextChain(location, chain, hashed.compute_id());
+                    Some((own_validator, (build_list_request(location.position.0 + 2, 0), kind)))
+                })
+            }
+            (
+                RequestKind::NextChain(location, previous_chain, next_id),
+                Some(Response::RecordIds(list)),
+            ) => {
+                let key =
+                    SearchKey::Neighbors { previous_chain, next_id, next_chain: list.start.chain };
+                RecordSearch::start(context, location, key)
+            }
             (RequestKind::Search(search), Some(Response::RecordIds(list))) => {
                 search.handle_list(&list).map(|request| (validator, request))
             }
             (RequestKind::FetchRecord(search), Some(Response::Records(mut records))) => {
-                let damage = Damage::Record { position: search.position, id: Some(search.id) };
+                let id = if let SearchKey::Id(id) = search.key { Some(id) } else { None };
+                let position = search.location.position;
                 records.pop().and_then(|record| {
-                    submit_copy(damage, Replacement::Record(search.position, record))
+                    submit_copy(
+                        Damage::Record { position, id },
+                        Replacement::Record(position, record),
+                    )
                 })
             }
             (RequestKind::FetchChunk(root, index), Some(Response::Chunk(Some(chunk)))) => {
@@ -132,25 +203,39 @@ impl RepairClient {
 }
 
 /// Returns the first request for one item of the own validator's `response`, if it has any.
-fn start_attempt<K>(
-    context: &mut Context<K>,
-    response: Response,
-) -> Option<(ValidatorIndex, (Request, RequestKind))> {
-    let Response::Damage { mut items, archive_end } = response else { return None };
-    items.retain(|damage| !matches!(damage, Damage::Record { id: None, .. }));
-    let request = match *items.choose(&mut context.random)? {
+fn start_attempt<K>(context: &mut Context<K>, response: Response) -> Option<NextRequest> {
+    let Response::Damage { items, archive_end } = response else { return None };
+    // Only the intact index records of both neighbors identify a record.
+    let runs = items.chunk_by(|left, right| match *left {
+        Damage::Record { position, id: None } => {
+            *right == Damage::Record { position: position + 1, id: None }
+        }
+        _ => false,
+    });
+    let repairable = Vec::from_iter(runs.filter(|run| run.len() == 1));
+    match repairable.choose(&mut context.random)?[0] {
         Damage::Record { position, id } => {
             let distance = position.count_records_until(archive_end);
-            let search =
-                RecordSearch { position, id: id?, distance, first_page: None, page_count: 0 };
-            (build_list_request(0, 0), RequestKind::Search(search))
+            let location = RecordLocation { position, distance };
+            match id {
+                Some(id) => RecordSearch::start(context, location, SearchKey::Id(id)),
+                None => {
+                    let request = build_list_request(position.0, 0);
+                    Some((context.own_validator, (request, RequestKind::PreviousChain(location))))
+                }
+            }
         }
         Damage::Chunk { root, index } => {
-            (Request::FetchChunk { root, index }, RequestKind::FetchChunk(root, index))
+            let request =
+                (Request::FetchChunk { root, index }, RequestKind::FetchChunk(root, index));
+            Some((choose_peer(context)?, request))
         }
-    };
+    }
+}
+
+fn choose_peer<K>(context: &mut Context<K>) -> Option<ValidatorIndex> {
     let peers = Vec::from_iter(context.iter_peers().filter(|peer| context.is_connected(*peer)));
-    Some((*peers.choose(&mut context.random)?, request))
+    peers.choose(&mut context.random).copied()
 }
 
 fn build_list_request(start: u64, limit: usize) -> Request {

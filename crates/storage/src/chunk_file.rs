@@ -124,7 +124,7 @@ impl ChunkFileReader {
         magic: Magic,
     ) -> Result<(Self, T)> {
         let mut bytes = [0; HEADER_SIZE];
-        if !try_read_at(&*file, &mut bytes, 0)? {
+        if !try_read_at(&*file, &mut bytes, 0).map_err(StorageError::from_read_error)? {
             return Err(StorageError::new_corrupt(&name, 0));
         }
         let header = decode_envelope(magic, &name, &bytes)?;
@@ -144,7 +144,9 @@ impl ChunkFileReader {
                 return Err(self.build_corruption_error());
             }
             self.chunk.resize(size, 0);
-            self.file.read_exact_at(&mut self.chunk, start)?;
+            self.file
+                .read_exact_at(&mut self.chunk, start)
+                .map_err(StorageError::from_read_error)?;
             if chain_checksum(self.checksum, length, &self.chunk) != checksum {
                 return Err(self.build_corruption_error());
             }
@@ -179,7 +181,9 @@ impl ChunkFileReader {
 
     fn read_chunk_header(&self) -> Result<(u32, u64)> {
         let mut header = [0; CHUNK_HEADER_SIZE];
-        if !try_read_at(&*self.file, &mut header, self.offset)? {
+        if !try_read_at(&*self.file, &mut header, self.offset)
+            .map_err(StorageError::from_read_error)?
+        {
             return Err(self.build_corruption_error());
         }
         Ok(borsh::from_slice(&header)?)

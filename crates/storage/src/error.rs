@@ -3,6 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
+use crate::disk::is_unreadable;
+
 /// The result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -24,6 +26,9 @@ pub enum StorageError {
     /// Stored bytes are truncated or fail their checksum.
     #[error("file {file} is corrupt or truncated at offset {offset}")]
     Corrupt { file: String, offset: u64 },
+    /// The device cannot read a block of an archive or a snapshot.
+    #[error("{0}")]
+    Unreadable(io::Error),
     /// An intact file has a format version that this release cannot read.
     #[error("file {file} has format version {actual}, expected {expected}")]
     UnsupportedVersion { file: String, expected: u32, actual: u32 },
@@ -65,6 +70,7 @@ impl StorageError {
             self,
             Self::Missing(_)
                 | Self::Corrupt { .. }
+                | Self::Unreadable(_)
                 | Self::LogTooShort { .. }
                 | Self::ArchiveTooShort { .. }
                 | Self::ArchiveTooNew { .. }
@@ -75,6 +81,11 @@ impl StorageError {
     pub fn is_disk_full(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+
+    /// Converts the error of [`crate::File::read_exact_at`], counting an unreadable block as damage.
+    pub fn from_read_error(error: io::Error) -> Self {
+        if is_unreadable(&error) { Self::Unreadable(error) } else { Self::Io(error) }
     }
 
     pub(crate) fn new_corrupt(file: &str, offset: u64) -> Self {

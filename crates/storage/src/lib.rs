@@ -44,8 +44,8 @@ mod snapshot;
 pub use archive::{Archive, ArchiveEntry, ArchiveReader, ArchiveStart, EntryState, Segment};
 pub use backup::{BackupSource, BackupSummary, EntryCounter, create_backup, restore_backup};
 pub use disk::{
-    BLOCK_SIZE, Disk, File, FileLock, OpenMode, OsDisk, OverlayDisk, read_file, remove_if_present,
-    replace_file,
+    BLOCK_SIZE, Disk, File, FileLock, OpenMode, OsDisk, OverlayDisk, overwrite_damaged_bytes,
+    read_file, remove_if_present, replace_file,
 };
 #[cfg(feature = "testing")]
 pub use disk::{DiskImage, MemoryDisk, MemoryMachine};

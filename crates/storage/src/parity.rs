@@ -5,7 +5,8 @@
 
 use std::{io, sync::Arc};
 
-use crate::{BLOCK_SIZE, File, disk::visit_contents};
+use crate::disk::{SYNC_STEP_SIZE, read_with_zeroed_blocks};
+use crate::{BLOCK_SIZE, File};
 
 /// The XOR of a file's blocks.
 #[derive(Clone)]
@@ -16,12 +17,14 @@ impl Parity {
         Self(Box::new([0; BLOCK_SIZE]))
     }
 
+    /// An unreadable block counts as zeros.
     pub fn from_file(file: &dyn File) -> io::Result<Self> {
-        let mut parity = Self::new();
-        visit_contents(file, file.get_length()?, |bytes, offset| {
-            parity.add_bytes(bytes, offset);
-            Ok(())
-        })?;
+        let (mut parity, length) = (Self::new(), file.get_length()?);
+        for offset in (0..length).step_by(SYNC_STEP_SIZE) {
+            let mut bytes = vec![0; (length - offset).min(SYNC_STEP_SIZE as u64) as usize];
+            read_with_zeroed_blocks(file, &mut bytes, offset, |_| true)?;
+            parity.add_bytes(&bytes, offset);
+        }
         Ok(parity)
     }
 
@@ -65,7 +68,7 @@ impl CorrectedFile {
 
 impl File for CorrectedFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)?;
+        read_with_zeroed_blocks(&*self.file, buffer, offset, |block| block == self.block_offset)?;
         let start = offset.max(self.block_offset);
         if let Some(target) = buffer.get_mut((start - offset) as usize..)
             && let Some(source) = self.error_pattern.0.get((start - self.block_offset) as usize..)

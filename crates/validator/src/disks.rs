@@ -5,8 +5,8 @@ use std::{io, sync::Arc};
 use quorumpay_ledger::{ChangeLog, LedgerLoader, LoadError};
 use quorumpay_protocol::ChainHash;
 use quorumpay_storage::{
-    Archive, BackupSource, BackupSummary, CommitPosition, Disk, EntryState, Inspection, Integrity,
-    Log, LogDisks, OverlayDisk, RetainedFiles, SnapshotReader, StorageError, repair_log,
+    Archive, BackupSource, BackupSummary, CommitPosition, Disk, Inspection, Integrity, Log,
+    LogDisks, OverlayDisk, RetainedFiles, SnapshotReader, StorageError, repair_log,
     repair_snapshot,
 };
 
@@ -124,18 +124,8 @@ impl Disks {
         let log = LedgerLoader::read_snapshot_log(snapshot.read_chunk()?.unwrap_or_default());
         let mut is_corrected = false;
         for (name, end, _) in list_archive_ends(&log.map_err(io::Error::other)?) {
-            if end == 0 {
-                continue;
-            }
-            let archive = Archive::open_unverified(self.archive.clone(), name, end)?;
-            for number in archive.get_start().number.max(end.saturating_sub(entry_count))..end {
-                match archive.scrub_entry(number)? {
-                    EntryState::Intact { .. } => {}
-                    EntryState::Corrected => is_corrected = true,
-                    // This error names the file.
-                    EntryState::Damaged => drop(archive.read_entry(number)?),
-                }
-            }
+            let entries = end.saturating_sub(entry_count)..end;
+            is_corrected |= Archive::scrub_entries(&self.archive, name, entries)?;
         }
         Ok(is_corrected)
     }
@@ -259,7 +249,11 @@ impl Disks {
         let reader = Archive::open_unverified(self.archive.clone(), RECORD_ARCHIVE, 1);
         let archived = match reader.and_then(|reader| reader.read_entry(0)) {
             // An unreadable archive is also safer set aside than truncated.
-            Err(StorageError::ArchiveTooNew { .. } | StorageError::Io(_)) => return Ok(true),
+            Err(
+                StorageError::ArchiveTooNew { .. }
+                | StorageError::Io(_)
+                | StorageError::Unreadable(_),
+            ) => return Ok(true),
             // It is empty, or a power loss has torn it.
             Err(error) if error.is_data_loss() => return Ok(false),
             result => result?.map(|entry| entry.payload),

@@ -3,16 +3,13 @@
 //! | data | local repair | otherwise |
 //! | --- | --- | --- |
 //! | snapshot | one block of each file | a new snapshot |
-//! | header of the log or of an archive | from memory | |
+//! | header of the log or of an archive, footer of a checkpoint | from memory | |
 //! | log frame | none | a new snapshot |
-//! | record | one bit | another validator's copy |
-//! | archived lock | one bit | none |
+//! | record | one bit, or the index record | another validator's copy |
+//! | archived lock | one bit, or the index record | none |
 //! | checkpoint chunk | none | another validator's copy |
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::Ordering::SeqCst},
-};
+use std::sync::{Arc, atomic::Ordering::SeqCst};
 
 use metrics::{counter, gauge};
 use quorumpay_protocol::{ArchivePosition, RecordId, limits::MAX_LIST_LENGTH, repair::Damage};
@@ -47,7 +44,6 @@ pub struct Scrubber {
     log: LogScrubber,
     store_status: Arc<StoreStatus>,
     archives: Archives,
-    damaged_locks: BTreeSet<u64>,
 }
 
 impl Scrubber {
@@ -57,7 +53,7 @@ impl Scrubber {
         archives: Archives,
     ) -> Result<Self, StorageError> {
         let log = LogScrubber::open(data.clone())?;
-        Ok(Self { data, log, store_status, archives, damaged_locks: BTreeSet::new() })
+        Ok(Self { data, log, store_status, archives })
     }
 
     /// Verifies everything once: first what a restart needs, then the history from new to old.
@@ -75,22 +71,42 @@ impl Scrubber {
         for kind in [ArchiveKind::Locks, ArchiveKind::Records] {
             let archive = self.get_archive(kind);
             let Some(start) = archive.take_failed_read() else { continue };
-            for number in (start..archive.get_length()).take(MAX_LIST_LENGTH) {
+            let mut entries = start..archive.get_length();
+            for number in entries.by_ref().take(MAX_LIST_LENGTH) {
                 let Some(byte_count) = self.scrub_entry(kind, number) else { break };
                 host.pace_read(byte_count)?;
             }
+            self.scrub_until_intact(kind, entries, host)?;
+            self.scrub_until_intact(kind, (archive.get_start().number..start).rev(), host)?;
         }
-        let count = self.archives.list_damage().len() + self.damaged_locks.len();
+        let count = self.archives.list_damage().len() + self.archives.damage.locks.lock().len();
         gauge!("quorumpay_validator_damaged_items").set(count as f64);
         Ok(())
     }
 
+    /// One damaged block spans many entries.
+    fn scrub_until_intact(
+        &self,
+        kind: ArchiveKind,
+        numbers: impl Iterator<Item = u64>,
+        host: &mut impl ScrubHost,
+    ) -> Result<(), Stopped> {
+        let numbers = numbers.take(MAX_LIST_LENGTH);
+        let mut damaged = numbers.take_while(|number| self.scrub_entry(kind, *number).is_none());
+        damaged.try_for_each(|_| host.pace_read(0))
+    }
+
     fn scrub_headers(&self) {
-        for (owner, result) in [
+        let headers = [
             ("log", self.log.scrub_header()),
             ("record archive", self.archives.records.scrub_header()),
             ("lock archive", self.archives.locks.scrub_header()),
-        ] {
+        ];
+        let checkpoints = &self.archives.checkpoints;
+        let footers = (checkpoints.list_files().into_iter())
+            .map(|file| ("checkpoint", checkpoints.scrub_footer(&file.get_checkpoint().root)));
+        let headers = headers.map(|(owner, result)| (owner, result.map_err(Into::into)));
+        for (owner, result) in headers.into_iter().chain(footers) {
             match result {
                 Ok(false) => continue,
                 Ok(true) => tracing::warn!(owner, "rewrote a damaged header; check the disk"),
@@ -182,11 +198,11 @@ impl Scrubber {
     }
 
     /// Returns the size of the entry if it was intact.
-    fn scrub_entry(&mut self, kind: ArchiveKind, number: u64) -> Option<usize> {
+    fn scrub_entry(&self, kind: ArchiveKind, number: u64) -> Option<usize> {
         let (archive, position) = (self.get_archive(kind), ArchivePosition(number));
         // The search for a flipped bit is too slow to repeat.
         let is_known = match kind {
-            ArchiveKind::Locks => self.damaged_locks.contains(&number),
+            ArchiveKind::Locks => self.archives.damage.locks.lock().contains(&number),
             ArchiveKind::Records => self.archives.damage.contains_record(position),
         };
         match (!is_known).then(|| archive.scrub_entry(number))? {
@@ -209,7 +225,7 @@ impl Scrubber {
                     "an archive entry is damaged; check the disk"
                 );
                 match kind {
-                    ArchiveKind::Locks => self.damaged_locks.extend([number]),
+                    ArchiveKind::Locks => self.archives.damage.locks.lock().extend([number]),
                     ArchiveKind::Records => {
                         let id = archive.read_index(number, 1).ok().map(|ids| RecordId(ids[0].0));
                         self.archives.damage.insert_damage(Damage::Record { position, id });

@@ -8,7 +8,7 @@ use std::{mem, time::Duration};
 use quorumpay_follower::{ArchiveFollower, PAGE_LENGTH};
 use quorumpay_protocol::{
     CheckpointRank, RecordId,
-    message::{RecordIds, Request, Response},
+    message::{RecordIds, Rejection, Request, Response},
     recovery::ArchiveCursor,
 };
 use quorumpay_sansio::Timer;
@@ -113,6 +113,11 @@ impl OwnArchive {
         reply: RequestResult,
     ) -> Result<(), ArchiveRebuilt> {
         self.is_listing = false;
+        if reply.response == Some(Response::Rejected(Rejection::Unreadable)) {
+            // The window only saves fetches. Past the cursor, damage hides whether the archive is the same.
+            let Phase::Loading(cursor) = &mut self.phase else { return Err(ArchiveRebuilt) };
+            cursor.position += PAGE_LENGTH as u64;
+        }
         let Some(Response::RecordIds(RecordIds { start, ids, archive_end, .. })) = reply.response
         else {
             self.acknowledged.extend(acknowledged);
@@ -121,7 +126,10 @@ impl OwnArchive {
         };
         let is_continuous = match self.phase {
             // Pruning moves `start`. That is harmless unless it hides the chain hash of the cursor.
-            Phase::Loading(cursor) => start.position >= cursor.position,
+            // A skipped page may extend beyond the archive's end.
+            Phase::Loading(cursor) => {
+                start.position >= cursor.position.min(archive_end.max(self.cursor.position))
+            }
             Phase::Verifying if self.cursor == ArchiveCursor::default() => true,
             Phase::Verifying | Phase::Following(_) => start == self.cursor,
         };

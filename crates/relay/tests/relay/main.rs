@@ -9,5 +9,6 @@ mod double_signing;
 mod faulty_peers;
 mod pruning;
 mod recovery;
+mod repair;
 mod server;
 mod slow_link;

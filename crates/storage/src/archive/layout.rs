@@ -30,7 +30,7 @@ impl ArchiveStart {
     pub(super) fn read(disk: &dyn Disk, names: &ArchiveNames) -> Result<Self> {
         let file = open_required(disk, &names.head, OpenMode::Read)?;
         let mut header = vec![0; file.get_length()?.min(RECORD_SIZE as u64) as usize];
-        file.read_exact_at(&mut header, 0)?;
+        file.read_exact_at(&mut header, 0).map_err(StorageError::from_read_error)?;
         decode_header(&header, |header| match header.starts_with(&START_MAGIC) {
             true => decode_envelope(START_MAGIC, &names.head, header),
             false => decode_envelope(MAGIC, &names.head, header).map(|()| Self::default()),

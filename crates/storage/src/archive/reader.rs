@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use super::index::{ArchiveNames, IndexRecord, MAGIC, RECORD_SIZE, get_record_offset};
 use super::layout::{ArchiveStart, Layout, Segment};
 use crate::disk::{SYNC_STEP_SIZE, ignore_absence, open_required, try_read_at};
+use crate::error::ignore_data_loss;
 use crate::format::{compute_checksum, encode_envelope};
 use crate::{Disk, File, OpenMode, Result, StorageError};
 
@@ -161,26 +162,35 @@ impl ArchiveReader {
     }
 
     /// Deletes the oldest segment if all its entries are below `end`, stores `tag` in the new start,
-    /// and returns whether it did. Only one thread prunes an archive.
+    /// and returns whether it did. Only one thread prunes an archive. The start needs the chain in a
+    /// segment's last index record, so a segment in which that is damaged is deleted with the next.
     ///
     /// Entry `end` must be durable, and counted by each later [`Archive::open`](super::Archive::open).
     pub fn prune(&self, end: u64, tag: u64) -> Result<bool> {
         let ArchiveState { disk, names, layout, index_cache, data_cache, .. } = &*self.0;
-        let oldest = layout.lock().segments.front().cloned();
-        let is_prunable = |segment: &Segment| segment.entries.end <= end && end < self.get_length();
-        let Some(segment) = oldest.filter(is_prunable) else { return Ok(false) };
-        let number = segment.entries.end;
-        let start = ArchiveStart { number, chain: self.read_records(number - 1, 1)?[0].chain, tag };
+        let mut segments = Vec::new();
+        let start = loop {
+            let oldest = layout.lock().segments.get(segments.len()).cloned();
+            let is_prunable =
+                |segment: &Segment| segment.entries.end <= end && end < self.get_length();
+            let Some(segment) = oldest.filter(is_prunable) else { return Ok(false) };
+            let number = segment.entries.end;
+            segments.push(segment);
+            if let Some(chain) = ignore_data_loss(self.read_chain(number))? {
+                break ArchiveStart { number, chain, tag };
+            }
+        };
         {
             let _header_guard = self.0.header_lock.lock();
             start.write(&**disk, names)?;
             let mut layout = layout.lock();
             layout.start = start;
-            layout.segments.pop_front();
+            layout.segments.drain(..segments.len());
         }
         // An open handle would keep the space allocated.
         let _handles = [index_cache, data_cache].map(|cache| cache.0.lock().take());
-        for name in segment.iter_file_names(names).filter(|name| *name != names.head) {
+        let file_names = segments.iter().flat_map(|segment| segment.iter_file_names(names));
+        for name in file_names.filter(|name| *name != names.head) {
             ignore_absence(disk.remove_file(&name))?;
         }
         Ok(true)
@@ -305,7 +315,9 @@ impl ArchiveReader {
         let index = index_cache.open_file(&**disk, entries.start, get_name)?;
         let mut records = vec![[0; RECORD_SIZE]; (end.min(entries.end) - start) as usize];
         let offset = get_record_offset(start - entries.start);
-        if !try_read_at(&*index, records.as_flattened_mut(), offset)? {
+        if !try_read_at(&*index, records.as_flattened_mut(), offset)
+            .map_err(StorageError::from_read_error)?
+        {
             return Err(new_corrupt(start));
         }
         for (bytes, number) in records.iter().zip(start..) {
@@ -336,7 +348,7 @@ impl ArchiveReader {
             self.0.data_cache.open_file(&*self.0.disk, start.file_number.into(), get_name)?;
         let new_corrupt = |offset| StorageError::new_corrupt(&get_name(), offset);
         let mut bytes = vec![0; records.iter().map(|record| record.payload_length as usize).sum()];
-        if !try_read_at(&*file, &mut bytes, start.offset)? {
+        if !try_read_at(&*file, &mut bytes, start.offset).map_err(StorageError::from_read_error)? {
             return Err(new_corrupt(start.offset));
         }
         for (record, payload) in split_payloads(records, &bytes) {

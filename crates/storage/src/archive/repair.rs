@@ -1,14 +1,24 @@
 //! Finds damaged entries, and repairs them in place. An interrupted repair leaves the entry damaged.
 
+use std::cell::Cell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::index::{ArchiveNames, DataLocation, IndexRecord, RECORD_SIZE, get_record_offset};
 use super::layout::Layout;
-use super::{Archive, ArchiveEntry, ArchiveReader};
-use crate::disk::{open_if_present, open_required, try_read_at};
+use super::{Archive, ArchiveEntry, ArchiveReader, repeat_while_pruning};
+use crate::disk::{
+    open_if_present, open_required, overwrite_damaged_bytes, read_with_zeroed_blocks, try_read_at,
+};
 use crate::error::ignore_data_loss;
 use crate::format::{compute_checksum, correct_flipped_bit};
-use crate::{Disk, OpenMode, Result, StorageError};
+use crate::{Disk, File, OpenMode, Result, StorageError};
+
+/// Fills the space that a shorter replacement leaves before the next payload. It is no value with
+/// which devices fill lost blocks.
+const PADDING_BYTE: u8 = 0xa5;
+/// The entries that [`Archive::scrub_entries`] verifies with one read of the index.
+const SCRUB_PAGE_LENGTH: u64 = 1024;
 
 /// The result of [`ArchiveReader::scrub_entry`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +45,30 @@ impl Archive {
         let layout = Layout::find_indexes(&*disk, name, durable_count)?;
         Ok(ArchiveReader::new(disk, ArchiveNames::new(name), layout, durable_count))
     }
+
+    /// Verifies those of the durable `entries` that are not pruned, and returns whether it has corrected
+    /// a flipped bit. Other damage is an error. The archive's writer may be running.
+    pub fn scrub_entries(disk: &Arc<dyn Disk>, name: &str, entries: Range<u64>) -> Result<bool> {
+        let (next_number, is_corrected) = (Cell::new(entries.start), Cell::new(false));
+        let scrub_remaining = || {
+            let reader = match Self::open_unverified(disk.clone(), name, entries.end) {
+                Err(StorageError::ArchiveTooNew { .. }) => return Ok(()),
+                result => result?,
+            };
+            while let start = next_number.get().max(reader.get_start().number)
+                && start < entries.end
+            {
+                let page = start..entries.end.min(start + SCRUB_PAGE_LENGTH);
+                is_corrected.set(reader.scrub_page(page.clone())? || is_corrected.get());
+                next_number.set(page.end);
+            }
+            Ok(())
+        };
+        if !entries.is_empty() {
+            repeat_while_pruning(&**disk, name, scrub_remaining)?;
+        }
+        Ok(is_corrected.get())
+    }
 }
 
 impl ArchiveReader {
@@ -49,7 +83,7 @@ impl ArchiveReader {
         let (name, expected) = (&self.0.names.head, self.get_start().encode());
         let file = open_required(&*self.0.disk, name, OpenMode::Read)?;
         let mut actual = vec![0; expected.len()];
-        if try_read_at(&*file, &mut actual, 0)? && actual == expected {
+        if read_intact_bytes(&*file, &mut actual, 0)? && actual == expected {
             return Ok(false);
         }
         self.write_durably(name, 0, &expected).map(|()| true)
@@ -83,22 +117,59 @@ impl ArchiveReader {
         Ok(if is_corrected { EntryState::Corrected } else { EntryState::Damaged })
     }
 
+    fn scrub_page(&self, page: Range<u64>) -> Result<bool> {
+        let limit = (page.end - page.start) as usize;
+        let mut is_corrected = false;
+        if self.visit_payloads::<StorageError>(page.start, limit, usize::MAX, |_| Ok(())).is_err() {
+            for number in page {
+                is_corrected |= self.scrub_entry(number)? == EntryState::Corrected;
+                // This error names the file.
+                self.read_entry(number)?;
+            }
+        }
+        Ok(is_corrected)
+    }
+
     /// Durably replaces the payload of the flushed entry `number`, and returns false if the new one is
     /// longer.
     pub fn replace_payload(&self, number: u64, payload: &[u8]) -> Result<bool> {
         let old = self.read_records(number, 1)?.remove(0);
-        if payload.len() > old.payload_length as usize {
+        let entry = ArchiveEntry { id: old.id, chain: old.chain, payload: payload.into() };
+        self.write_entry(number, old.start, old.payload_length.into(), &entry)
+    }
+
+    /// Durably replaces the payload and the index record of the flushed entry `number`, and returns
+    /// false if it does not fit. The index records on both sides are intact.
+    pub fn replace_entry(&self, number: u64, entry: &ArchiveEntry) -> Result<bool> {
+        let (start, file) = self.open_unindexed_payload(number)?;
+        let end = match self.read_records(number + 1, 1)?.pop() {
+            None => return Ok(false),
+            Some(next) if next.start.file_number == start.file_number => next.start.offset,
+            Some(_) => file.get_length()?,
+        };
+        self.write_entry(number, start, end.saturating_sub(start.offset), entry)
+    }
+
+    fn write_entry(
+        &self,
+        number: u64,
+        start: DataLocation,
+        capacity: u64,
+        entry: &ArchiveEntry,
+    ) -> Result<bool> {
+        let mut bytes = entry.payload.clone();
+        if bytes.len() as u64 > capacity {
             return Ok(false);
         }
-        let name = self.0.names.get_data_name(old.start.file_number);
-        self.write_durably(&name, old.start.offset, payload)?;
-        let entry = ArchiveEntry { id: old.id, chain: old.chain, payload: payload.into() };
-        self.write_index_record(number, old.start, &entry).map(|()| true)
+        bytes.resize(capacity as usize, PADDING_BYTE);
+        self.write_durably(&self.0.names.get_data_name(start.file_number), start.offset, &bytes)?;
+        self.write_index_record(number, start, entry).map(|()| true)
     }
 
     /// Durably rewrites the index record of the flushed entry `number`, whose predecessor's is intact.
     /// `parse_entry` gets the chain before the entry, and up to `max_length` bytes from its payload's
-    /// start. It must verify the payload by other means than a checksum.
+    /// start. It must verify the payload by other means than a checksum. A payload that starts with
+    /// the byte 0xa5 cannot be found.
     pub fn rebuild_index_record<E: From<StorageError>>(
         &self,
         number: u64,
@@ -115,17 +186,34 @@ impl ArchiveReader {
         number: u64,
         max_length: usize,
     ) -> Result<(DataLocation, Vec<u8>)> {
+        let (mut start, file) = self.open_unindexed_payload(number)?;
+        loop {
+            let length = file.get_length()?.saturating_sub(start.offset).min(max_length as u64);
+            let mut bytes = vec![0; length as usize];
+            read_with_zeroed_blocks(&*file, &mut bytes, start.offset, |_| true)?;
+            match bytes.iter().take_while(|byte| **byte == PADDING_BYTE).count() {
+                0 => return Ok((start, bytes)),
+                padding_length => start.offset += padding_length as u64,
+            }
+        }
+    }
+
+    /// Returns the end of the payload before entry `number`, and the data file there.
+    fn open_unindexed_payload(&self, number: u64) -> Result<(DataLocation, Box<dyn File>)> {
         let segment = self.0.layout.lock().find_segment(number)?.clone();
-        let start = match number == segment.entries.start {
+        let mut start = match number == segment.entries.start {
             true => DataLocation { file_number: segment.data_files.start, offset: 0 },
             false => self.read_records(number - 1, 1)?[0].get_end(),
         };
-        let name = self.0.names.get_data_name(start.file_number);
-        let file = open_required(&*self.0.disk, &name, OpenMode::Read)?;
-        let length = file.get_length()?.saturating_sub(start.offset).min(max_length as u64);
-        let mut bytes = vec![0; length as usize];
-        file.read_exact_at(&mut bytes, start.offset)?;
-        Ok((start, bytes))
+        loop {
+            let name = self.0.names.get_data_name(start.file_number);
+            let file = open_required(&*self.0.disk, &name, OpenMode::Read)?;
+            let file_number = start.file_number.saturating_add(1);
+            if start.offset < file.get_length()? || !segment.data_files.contains(&file_number) {
+                return Ok((start, file));
+            }
+            start = DataLocation { file_number, offset: 0 };
+        }
     }
 
     fn write_index_record(
@@ -145,9 +233,7 @@ impl ArchiveReader {
     }
 
     fn write_durably(&self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        let file = self.0.disk.open_file(name, OpenMode::Write)?;
-        file.write_all_at(bytes, offset)?;
-        Ok(file.sync()?)
+        Ok(overwrite_damaged_bytes(&*self.0.disk.open_file(name, OpenMode::Write)?, bytes, offset)?)
     }
 
     fn locate_index_record(&self, number: u64) -> Result<(String, u64)> {
@@ -167,10 +253,16 @@ impl ArchiveReader {
             return Ok(false);
         };
         let mut bytes = vec![0; length];
-        if !try_read_at(&*file, &mut bytes, offset)? {
+        if !read_intact_bytes(&*file, &mut bytes, offset)? {
             return Ok(false);
         }
         let Some(index) = correct_flipped_bit(&mut bytes, is_intact) else { return Ok(false) };
         self.write_durably(name, offset + index as u64, &bytes[index..=index]).map(|()| true)
     }
+}
+
+/// Fills `buffer` from `offset`. Returns false if the file ends first, or a block is unreadable.
+fn read_intact_bytes(file: &dyn File, buffer: &mut [u8], offset: u64) -> Result<bool> {
+    let result = try_read_at(file, buffer, offset).map_err(StorageError::from_read_error);
+    Ok(ignore_data_loss(result)?.unwrap_or(false))
 }

@@ -1,6 +1,11 @@
 //! The contents of a simulated file: what the page cache holds, and what the device holds.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use rand::Rng;
+
+use super::BLOCK_SIZE;
 
 const SECTOR_SIZE: usize = 512;
 
@@ -15,15 +20,21 @@ pub(super) struct Inode {
     cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    pub(super) unreadable_blocks: BTreeSet<usize>,
 }
 
 impl Inode {
     pub(super) fn new_durable(contents: &[u8]) -> Self {
-        Self { cached: contents.to_vec(), durable: contents.to_vec(), unsynced: Vec::new() }
+        Self { cached: contents.to_vec(), durable: contents.to_vec(), ..Self::default() }
     }
 
     pub(super) fn get_contents(&self) -> &[u8] {
         &self.cached
+    }
+
+    pub(super) fn is_readable(&self, offsets: Range<usize>) -> bool {
+        let blocks = offsets.start / BLOCK_SIZE..offsets.end.div_ceil(BLOCK_SIZE);
+        self.unreadable_blocks.range(blocks).next().is_none()
     }
 
     pub(super) fn write_at(&mut self, bytes: &[u8], offset: usize) {

@@ -203,6 +203,12 @@ impl MemoryDisk {
         }
     }
 
+    /// Fails each read and each partial write of the block with `offset`, until all of it is written.
+    pub fn make_block_unreadable(&self, name: &str, offset: u64) {
+        let block = offset as usize / BLOCK_SIZE;
+        self.lock_directory().cached[name].lock().unreadable_blocks.insert(block);
+    }
+
     /// Inverts a random byte of a random non-empty file, and returns the name and the offset.
     pub fn corrupt_random_byte(&self) -> Option<(String, u64)> {
         let state = &mut *self.machine.0.lock();
@@ -340,6 +346,9 @@ impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let _state = self.start_operation(Access::Read)?;
         let inode = self.inode.lock();
+        if !inode.is_readable(offset as usize..(offset as usize).saturating_add(buffer.len())) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "simulated unreadable block"));
+        }
         let mut rest = inode.get_contents().get(offset as usize..).unwrap_or_default();
         io::Read::read_exact(&mut rest, buffer)
     }
@@ -350,7 +359,14 @@ impl File for MemoryFile {
         if self.mode == OpenMode::Direct && !alignment.is_multiple_of(BLOCK_SIZE) {
             return Err(io::Error::new(ErrorKind::InvalidInput, "unaligned direct write"));
         }
-        self.inode.lock().write_at(bytes, offset as usize);
+        let (mut inode, offsets) =
+            (self.inode.lock(), offset as usize..offset as usize + bytes.len());
+        let whole_blocks = offsets.start.div_ceil(BLOCK_SIZE)..offsets.end / BLOCK_SIZE;
+        inode.unreadable_blocks.retain(|block| !whole_blocks.contains(block));
+        if !inode.is_readable(offsets) {
+            return Err(io::Error::other("simulated partial write of an unreadable block"));
+        }
+        inode.write_at(bytes, offset as usize);
         Ok(())
     }
 

@@ -10,6 +10,7 @@ mod inode;
 mod memory;
 mod os;
 mod overlay;
+mod unreadable;
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
@@ -19,6 +20,8 @@ use std::io;
 pub use memory::{DiskImage, MemoryDisk, MemoryMachine};
 pub use os::{FileLock, OsDisk};
 pub use overlay::OverlayDisk;
+pub use unreadable::overwrite_damaged_bytes;
+pub(crate) use unreadable::{is_unreadable, read_with_zeroed_blocks};
 
 use crate::format::parse_numbered_name;
 use crate::{Result, StorageError};
@@ -65,7 +68,8 @@ pub trait Disk: Debug + Send + Sync {
 
 /// An open file.
 pub trait File: Send + Sync {
-    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`]. A block that the
+    /// device cannot read gives [`io::ErrorKind::InvalidData`].
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Writes `bytes` at `offset`, extending the file if necessary.
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;

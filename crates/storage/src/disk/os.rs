@@ -139,7 +139,13 @@ struct OsFile {
 
 impl File for OsFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset).add_context("read", &self.path)
+        let result = self.file.read_exact_at(buffer, offset).map_err(|error| {
+            match rustix::io::Errno::from_io_error(&error) {
+                Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
+                _ => error,
+            }
+        });
+        result.add_context("read", &self.path)
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

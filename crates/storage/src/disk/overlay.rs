@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::{Disk, File, OpenMode, refuse_write};
+use super::{BLOCK_SIZE, Disk, File, OpenMode, read_with_zeroed_blocks, refuse_write};
 
 /// The offset and the bytes of each write to one file, in order.
 type Writes = Arc<Mutex<Vec<(u64, Vec<u8>)>>>;
@@ -66,8 +66,12 @@ struct OverlayFile {
 
 impl File for OverlayFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)?;
-        for (write_offset, bytes) in &*self.writes.lock() {
+        let writes = self.writes.lock();
+        let is_overwritten = |block_offset| {
+            writes.iter().any(|(start, bytes)| *start == block_offset && bytes.len() >= BLOCK_SIZE)
+        };
+        read_with_zeroed_blocks(&*self.file, buffer, offset, is_overwritten)?;
+        for (write_offset, bytes) in &*writes {
             let targets = buffer.iter_mut().skip(write_offset.saturating_sub(offset) as usize);
             let sources = bytes.iter().skip(offset.saturating_sub(*write_offset) as usize);
             targets.zip(sources).for_each(|(target, source)| *target = *source);

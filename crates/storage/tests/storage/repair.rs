@@ -95,3 +95,32 @@ fn sync_of_all_files_restores_an_earlier_segment_whose_sync_has_failed() {
     let reopened = Archive::open(fixture.disks.data.clone(), "a", 4).unwrap();
     assert_eq!(read_archive(&reopened.get_reader()).unwrap(), payloads);
 }
+
+#[test]
+fn unreadable_snapshot_block_is_repaired_and_does_not_prevent_a_new_snapshot() {
+    for offset in [0, 1, 2].map(|block| block * BLOCK_SIZE as u64) {
+        let (fixture, expected) = create_snapshot();
+        fixture.data.make_block_unreadable(SNAPSHOT_NAME, offset);
+        assert!(repair_snapshot(&fixture.data).unwrap());
+        assert!(fixture.data.save_image() == expected);
+        assert!(!repair_snapshot(&fixture.data).unwrap());
+    }
+    let fixture = Fixture::new(0);
+    let log = fixture.create_log(3);
+    write_snapshot(&log, &[vec![1]]).unwrap();
+    fixture.data.make_block_unreadable(SNAPSHOT_NAME, 0);
+    write_snapshot(&log, &[vec![1]]).unwrap();
+}
+
+#[test]
+fn segment_with_an_unreadable_index_is_pruned_together_with_the_next() {
+    let fixture = Fixture::new(0);
+    let (mut archive, payloads) = create_archive(&fixture);
+    append_payloads(&mut archive, &payloads).unwrap();
+    fixture.data.make_block_unreadable("archive.a.index", 0);
+    let reader = archive.get_reader();
+    assert!(!reader.prune(3, 0).unwrap());
+    assert!(reader.prune(7, 0).unwrap());
+    assert_eq!(reader.get_start().number, 4);
+    assert_eq!(fixture.data.list_files().unwrap().len(), reader.list_required_files().len());
+}

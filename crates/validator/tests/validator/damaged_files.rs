@@ -225,3 +225,12 @@ fn new_log_is_not_created_beside_existing_archives() {
     let error = LedgerStore::create(&node.get_disks(), 1).unwrap_err();
     assert_eq!(error.to_string(), "file archive.locks.index already exists");
 }
+
+#[test]
+fn unreadable_snapshot_block_needs_no_recovery() {
+    let cluster = start_with_every_file();
+    let data = &cluster.nodes[0].data;
+    data.make_block_unreadable(&list_snapshot_files(data).unwrap()[0], 0);
+    let status = open_store(&cluster).unwrap().validator.get_status();
+    assert_eq!((status.phase, status.record_count), (Phase::Checking, 1));
+}

@@ -5,14 +5,17 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use anyhow::Context;
 use parking_lot::Mutex;
-use quorumpay_ledger::{AccountFinder, RecordConverter, encode_archived_record};
+use quorumpay_ledger::{
+    AccountFinder, RecordConverter, decode_lock_entry, encode_archived_record, measure_lock_entry,
+};
 use quorumpay_protocol::{
-    ArchivePosition, ChainHash, Network,
+    ArchivePosition, ChainHash, LockPosition, Network, RecordId,
     limits::{MAX_FRAME_BYTES, MAX_LIST_LENGTH},
     repair::{Damage, Replacement},
 };
-use quorumpay_storage::ArchiveEntry;
+use quorumpay_storage::{ArchiveEntry, ArchiveReader};
 
 use super::archives::Archives;
 
@@ -23,6 +26,8 @@ const MAX_REBUILT_RECORDS: usize = 44;
 #[derive(Default)]
 pub(crate) struct DamageSet {
     items: Mutex<BTreeSet<Damage>>,
+    /// The numbers of the damaged entries of the lock archive.
+    pub locks: Mutex<BTreeSet<u64>>,
     /// Held during the I/O of a replacement.
     replacement: Mutex<()>,
     is_snapshot_damaged: AtomicBool,
@@ -38,13 +43,13 @@ impl DamageSet {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.items.lock().is_empty()
+        let has_locks = !self.locks.lock().is_empty();
+        !has_locks && self.items.lock().is_empty()
     }
 
     fn remove_repaired(&self, damage: Damage) {
         self.items.lock().remove(&damage);
-        tracing::warn!(?damage, "repaired damaged data");
-        metrics::counter!("quorumpay_validator_repairs_total").increment(1);
+        report_repair(damage);
     }
 
     pub fn contains_record(&self, position: ArchivePosition) -> bool {
@@ -62,6 +67,8 @@ impl DamageSet {
 impl Archives {
     /// Returns the damage of the data that is neither pruned nor repaired.
     pub fn list_damage(&self) -> Vec<Damage> {
+        let lock_start = self.locks.get_start().number;
+        self.damage.locks.lock().retain(|number| *number >= lock_start);
         let (start, mut items) = (self.records.get_start().number, self.damage.items.lock());
         items.retain(|damage| match damage {
             Damage::Record { position, .. } => position.0 >= start,
@@ -79,23 +86,45 @@ impl Archives {
         self.damage.items.lock().iter().rev().find_map(get_end).unwrap_or_default()
     }
 
-    /// Rebuilds damaged index records from their payloads, whose votes take the place of the checksum.
+    /// Rebuilds damaged index records from their payloads, whose signatures take the place of the checksum.
     pub fn rebuild_index(&self, network: &Network, converter: &RecordConverter) {
         let _replacement = self.damage.replacement.lock();
-        let parse_entry = |chain, mut payload: Vec<u8>| {
-            payload.truncate(converter.measure_record(&payload)?);
-            let id = converter.expand_record(&payload)?.verify(network)?.compute_id();
-            anyhow::Ok(ArchiveEntry { id: id.0, chain: ChainHash(chain).extend(&id).0, payload })
-        };
-        let positions = self.list_damage().into_iter().filter_map(|damage| match damage {
-            Damage::Record { position, id: None } => Some(position),
+        let records = self.list_damage().into_iter().filter_map(|damage| match damage {
+            Damage::Record { position, id: None } => Some(position.0),
             _ => None,
         });
-        for position in positions.take(MAX_REBUILT_RECORDS) {
-            if self.records.rebuild_index_record(position.0, MAX_FRAME_BYTES, parse_entry).is_ok() {
-                self.damage.remove_repaired(Damage::Record { position, id: None });
-            }
+        let identify_record = |payload: &mut Vec<u8>| {
+            payload.truncate(converter.measure_record(payload)?);
+            Ok(converter.expand_record(payload)?.verify(network)?.compute_id())
+        };
+        for number in rebuild_records(&self.records, records, identify_record) {
+            self.damage
+                .remove_repaired(Damage::Record { position: ArchivePosition(number), id: None });
         }
+        let locks = self.damage.locks.lock().clone();
+        let identify_lock = |payload: &mut Vec<u8>| {
+            payload.truncate(measure_lock_entry(payload)?);
+            let id = decode_lock_entry(payload)?.verify(network.get_id());
+            Ok(RecordId(id.context("the sender's signature is invalid")?.0))
+        };
+        for number in rebuild_records(&self.locks, locks.into_iter(), identify_lock) {
+            self.damage.locks.lock().remove(&number);
+            report_repair(LockPosition(number));
+        }
+    }
+
+    /// Replaces the record at `position`, whose id is lost, if `id` fits the next record's chain hash.
+    fn replace_unidentified(
+        &self,
+        position: ArchivePosition,
+        id: RecordId,
+        payload: Vec<u8>,
+    ) -> anyhow::Result<bool> {
+        let chain = ChainHash(self.records.read_chain(position.0)?).extend(&id);
+        let next = self.records.read_index(position.0 + 1, 1)?.pop();
+        let entry = ArchiveEntry { id: id.0, chain: chain.0, payload };
+        Ok(next.is_some_and(|(next_id, expected)| chain.extend(&RecordId(next_id)).0 == expected)
+            && self.records.replace_entry(position.0, &entry)?)
     }
 
     pub fn apply_replacement(
@@ -109,10 +138,17 @@ impl Archives {
         let repaired = match replacement {
             Replacement::Record(position, record) => {
                 let verified = record.decode()?.verify(network)?;
-                let damage = Damage::Record { position, id: Some(verified.compute_id()) };
+                let id = verified.compute_id();
                 let payload = encode_archived_record(finder, verified.record);
-                (is_damaged(damage) && self.records.replace_payload(position.0, &payload)?)
-                    .then_some(damage)
+                let [identified, unidentified] =
+                    [Some(id), None].map(|id| Damage::Record { position, id });
+                if is_damaged(identified) {
+                    self.records.replace_payload(position.0, &payload)?.then_some(identified)
+                } else {
+                    (is_damaged(unidentified)
+                        && self.replace_unidentified(position, id, payload)?)
+                    .then_some(unidentified)
+                }
             }
             Replacement::Chunk(root, chunk) => {
                 let damage = Damage::Chunk { root, index: chunk.index };
@@ -125,4 +161,25 @@ impl Archives {
         }
         Ok(())
     }
+}
+
+/// Returns those of `numbers` whose index record it has rebuilt. `identify_payload` verifies the
+/// payload with which its argument starts, and truncates the argument to that.
+fn rebuild_records(
+    archive: &ArchiveReader,
+    numbers: impl Iterator<Item = u64>,
+    identify_payload: impl Fn(&mut Vec<u8>) -> anyhow::Result<RecordId>,
+) -> Vec<u64> {
+    let parse_entry = |chain, mut payload| {
+        let id = identify_payload(&mut payload)?;
+        anyhow::Ok(ArchiveEntry { id: id.0, chain: ChainHash(chain).extend(&id).0, payload })
+    };
+    let rebuild_record =
+        |number: &u64| archive.rebuild_index_record(*number, MAX_FRAME_BYTES, parse_entry).is_ok();
+    numbers.filter(rebuild_record).take(MAX_REBUILT_RECORDS).collect()
+}
+
+fn report_repair(damage: impl std::fmt::Debug) {
+    tracing::warn!(?damage, "repaired damaged data");
+    metrics::counter!("quorumpay_validator_repairs_total").increment(1);
 }
