@@ -75,10 +75,20 @@ impl LedgerLoader {
 
     /// Returns what [`Self::get_log`] would after a snapshot that starts with `first_chunk`.
     pub fn read_snapshot_log(first_chunk: &[u8]) -> Result<ChangeLog, LoadError> {
-        match SnapshotItem::deserialize(&mut strip_version(first_chunk)?)? {
-            SnapshotItem::Header(header) => Ok(ChangeLog::from_end_positions(header.end_positions)),
-            _ => Err(std::io::Error::other("the snapshot does not start with its header").into()),
-        }
+        Ok(ChangeLog::from_end_positions(read_header(first_chunk)?.end_positions))
+    }
+
+    /// Returns the network of the snapshot that starts with `first_chunk`.
+    pub fn read_network_id(first_chunk: &[u8]) -> Result<NetworkId, LoadError> {
+        Ok(read_header(first_chunk)?.network_id)
+    }
+
+    /// Returns the network that a log payload names.
+    pub fn find_network_id(payload: &[u8]) -> Option<NetworkId> {
+        iter_entries(payload).find_map(|entry| match entry {
+            LogEntry::Network(id) => Some(id),
+            _ => None,
+        })
     }
 
     /// Returns the last checkpoint table in a log payload.
@@ -353,6 +363,13 @@ impl LedgerLoader {
             .deferred
             .insert_record(accounts, hashed.map_err(Inconsistency::InvalidDeferredRecord)?);
         Ok(())
+    }
+}
+
+fn read_header(first_chunk: &[u8]) -> Result<Box<Header>, LoadError> {
+    match SnapshotItem::deserialize(&mut strip_version(first_chunk)?)? {
+        SnapshotItem::Header(header) => Ok(header),
+        _ => Err(std::io::Error::other("the snapshot does not start with its header").into()),
     }
 }
 

@@ -7,7 +7,7 @@ use quorumpay_protocol::genesis::{GenesisError, read_genesis};
 use quorumpay_storage::{BackupSummary, Disk, Log, OsDisk, StorageError};
 
 use crate::{
-    Config, Disks, LedgerStore, OpenError,
+    Config, Directory, Disks, LedgerStore, OpenError,
     directories::{Directories, DirectoryLocks},
     machine::{DUPLICATE_MESSAGE, DuplicateMarker},
 };
@@ -33,8 +33,12 @@ pub fn check_directories(config: &Config) -> Result<StoredState> {
     {
         return Ok(StoredState::Absent);
     }
-    match disks.find_intact_files() {
-        Ok(_) => Ok(StoredState::Present),
+    match disks.verify_files(config.load_identity()?.0.get_id()) {
+        Ok(()) => Ok(StoredState::Present),
+        Err(OpenError::Storage(error)) if error.is_data_loss() => bail!(
+            "{}: {error}; the validator can start, and tries to repair that entry while it runs",
+            directories.describe_directory(Directory::Archive)
+        ),
         Err(OpenError::Incomplete { directory, reason }) => bail!(
             "{}: {reason}; correct the path or mount the volume, or else the validator needs a recovery",
             directories.describe_directory(directory)

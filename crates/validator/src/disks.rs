@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use quorumpay_ledger::{ChangeLog, LedgerLoader, LoadError};
-use quorumpay_protocol::ChainHash;
+use quorumpay_protocol::{ChainHash, NetworkId};
 use quorumpay_storage::{
     Archive, BackupSource, BackupSummary, CommitPosition, Disk, Inspection, Integrity, Log,
     LogDisks, OverlayDisk, RetainedFiles, SnapshotReader, StorageError, repair_log,
@@ -12,6 +12,8 @@ use quorumpay_storage::{
 
 pub(crate) const RECORD_ARCHIVE: &str = "records";
 pub(crate) const LOCK_ARCHIVE: &str = "locks";
+/// Bounds the checks of a running validator that a newer snapshot has made inconclusive.
+const MAX_CHECK_REPETITIONS: usize = 8;
 
 /// One of the [`Disks`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,12 +68,42 @@ impl Disks {
         .map_err(Into::into)
     }
 
+    /// Fails wherever a start in the network `network_id` would, and for any damaged archive entry. It
+    /// modifies nothing, and the validator may be running.
+    pub fn verify_files(&self, network_id: &NetworkId) -> Result<(), OpenError> {
+        let read_position = || Some(SnapshotReader::open_newest(&self.data).ok()??.get_position());
+        let mut repetitions = 0..MAX_CHECK_REPETITIONS;
+        let (view, _) = loop {
+            let (position, trial) = (read_position(), self.create_overlay());
+            match trial.find_intact_view().or_else(|error| trial.find_repaired_view().ok_or(error))
+            {
+                // Pruning may have passed the end of the snapshot that was read.
+                Err(_) if read_position() != position && repetitions.next().is_some() => {}
+                result => break result?,
+            }
+        };
+        let (inspection, logged_id) =
+            Log::inspect_payloads(&view.get_log_disks(), |id: &mut Option<_>, payload| {
+                *id = id.or_else(|| LedgerLoader::find_network_id(payload));
+            })?;
+        let snapshot_id = inspection.first_chunk.as_deref().map(LedgerLoader::read_network_id);
+        if let Some(actual) = snapshot_id.transpose()?.or(logged_id).filter(|id| id != network_id) {
+            return Err(LoadError::WrongNetwork { expected: *network_id, actual }.into());
+        }
+        // A view of retained files is read-only.
+        view.create_overlay().scrub_archives(u64::MAX).map(drop).map_err(OpenError::Storage)
+    }
+
     /// Succeeds if the directories hold the watermark's log and its archives, and returns those
     /// whose retained files are part of them. It modifies nothing, and the validator may be running.
     pub(crate) fn find_intact_files(&self) -> Result<Vec<Directory>, OpenError> {
-        let Some(watermark) = self.read_watermark()? else {
-            return self.check_files().map(|()| Vec::new());
-        };
+        self.find_intact_view().map(|(_, directories)| directories)
+    }
+
+    /// [`Self::find_intact_files`], with a view of those files.
+    fn find_intact_view(&self) -> Result<(Self, Vec<Directory>), OpenError> {
+        let check_present_files = || self.check_files().map(|()| (self.clone(), Vec::new()));
+        let Some(watermark) = self.read_watermark()? else { return check_present_files() };
         let [log, archives] = self.get_retained_files();
         let (data, archive) =
             (log.open_view(Some(watermark))?, archives.open_view(Some(watermark))?);
@@ -87,10 +119,10 @@ impl Disks {
         for (disks, directories) in candidates {
             match disks.check_files() {
                 Err(OpenError::Incomplete { .. }) => {}
-                result => return result.map(|()| directories),
+                result => return result.map(|()| (disks, directories)),
             }
         }
-        self.check_files().map(|()| Vec::new())
+        check_present_files()
     }
 
     /// Repeats [`Self::find_intact_files`], which has failed with `error`, after a repair. It
@@ -98,23 +130,36 @@ impl Disks {
     pub(crate) fn repair_files(&self, error: OpenError) -> Result<Vec<Directory>, OpenError> {
         let OpenError::Incomplete { reason, .. } = &error else { return Err(error) };
         // After a failed repair, as in an absent directory, `error` describes the cause.
-        let try_repair = |disks: &Self| {
-            let is_snapshot_repaired = repair_snapshot(&*disks.data).unwrap_or(false);
-            let is_log_repaired = repair_log(&disks.get_log_disks()).unwrap_or(false);
-            // A start verifies only the last entry of each archive.
-            disks.scrub_archives(1).unwrap_or(false) || is_snapshot_repaired || is_log_repaired
-        };
-        let create_overlay = |disk: &Arc<dyn Disk>| Arc::new(OverlayDisk::new(disk.clone()));
-        let (data, archive) = (create_overlay(&self.data), create_overlay(&self.archive));
-        let trial = Self { data, archive, ..self.clone() };
-        if !(try_repair(&trial) && trial.find_intact_files().is_ok()) {
+        if self.create_overlay().find_repaired_view().is_none() {
             return Err(error);
         }
-        if !try_repair(self) {
+        if !self.try_repair() {
             return Err(io::Error::other(format!("cannot write the repair: {reason}")).into());
         }
         tracing::warn!(reason, "repaired a damaged file; check the disk");
         self.find_intact_files()
+    }
+
+    /// Returns a view whose repairs stay in memory.
+    fn create_overlay(&self) -> Self {
+        let create_overlay = |disk: &Arc<dyn Disk>| Arc::new(OverlayDisk::new(disk.clone()));
+        Self {
+            data: create_overlay(&self.data),
+            archive: create_overlay(&self.archive),
+            ..self.clone()
+        }
+    }
+
+    fn find_repaired_view(&self) -> Option<(Self, Vec<Directory>)> {
+        self.try_repair().then(|| self.find_intact_view())?.ok()
+    }
+
+    /// Returns whether it has repaired anything that a start reads.
+    fn try_repair(&self) -> bool {
+        let is_snapshot_repaired = repair_snapshot(&*self.data).unwrap_or(false);
+        let is_log_repaired = repair_log(&self.get_log_disks()).unwrap_or(false);
+        // A start verifies only the last entry of each archive.
+        self.scrub_archives(1).unwrap_or(false) || is_snapshot_repaired || is_log_repaired
     }
 
     /// Verifies the last `entry_count` entries that the snapshot counts in each archive, and returns

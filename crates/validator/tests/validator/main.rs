@@ -22,5 +22,6 @@ mod scrub;
 mod shares;
 mod standby;
 mod support;
+mod verification;
 mod withheld_accounts;
 mod workers;
