@@ -6,6 +6,7 @@
 
 mod collection;
 mod query;
+mod retries;
 mod schedule;
 
 use std::{
@@ -17,13 +18,14 @@ use quorumpay_driver::{Driver, DriverConfig, Operation, Outcome, verify_operatio
 use quorumpay_protocol::{
     EquivocationProof, SignedTransfer, Slot, codec,
     limits::{MAX_BATCH_OUTPUTS, TARGET_LIST_BYTES},
-    message::{Request, Response},
+    message::{Rejection, Request, Response},
 };
-use rand::Rng;
+use rand::{Rng, seq::SliceRandom};
 
 use self::{
     collection::{Collection, QuorumLock},
     query::Query,
+    retries::{LockRange, ProvenSlotRetries, RetryStep},
     schedule::{DueSlot, ListKind, Schedule},
 };
 use crate::context::{Context, OutgoingFrame, RequestResult};
@@ -38,6 +40,8 @@ const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// equivocations with a third of the relays down. Each slot costs every validator a read, and an
 /// overloaded network has far more old locks than that, most of which their gateways will finish.
 const MAX_NETWORK_QUERY_SLOTS: usize = 12_800;
+/// The retries of proven slots add at most one part in this many to that load.
+const RETRY_LOAD_DIVISOR: usize = 10;
 /// Enough for queries that all wait for a silent peer.
 const MAX_QUERIES: usize = 4;
 /// The due slots fill at most this many queries, or four seconds. A slot beyond that waits for its
@@ -49,6 +53,8 @@ const MAX_COMPLETING_OUTPUTS: usize = 4 * MAX_BATCH_OUTPUTS;
 pub(crate) enum RequestKind {
     ListLocks(ListKind),
     QueryOwn(Vec<DueSlot>),
+    ListProven(LockRange),
+    QueryOwnProven(Vec<Slot>),
     QueryPeer {
         query_id: u64,
         offset: usize,
@@ -66,6 +72,7 @@ pub(crate) struct StaleLockResolver {
     /// The output count of each transfer in the driver.
     completing: BTreeMap<Slot, usize>,
     schedule: Schedule,
+    retries: ProvenSlotRetries,
     due_slots: VecDeque<DueSlot>,
     /// `None` while the own validator is being queried.
     query_time: Option<Duration>,
@@ -83,6 +90,7 @@ impl StaleLockResolver {
             driver: Driver::new(context.network.clone(), config, context.random.random()),
             completing: BTreeMap::new(),
             schedule: Schedule::new(&context.network, context.own_validator, context.timer.now),
+            retries: ProvenSlotRetries::default(),
             due_slots: VecDeque::new(),
             query_time: Some(Duration::ZERO),
             queries: BTreeMap::new(),
@@ -95,6 +103,7 @@ impl StaleLockResolver {
     pub(crate) fn restart<K>(&mut self, context: &Context<K>) {
         self.schedule = Schedule::new(&context.network, context.own_validator, context.timer.now);
         self.query_time = Some(context.timer.now);
+        self.retries = ProvenSlotRetries::default();
         self.due_slots.clear();
         self.queries.clear();
         self.collections.clear();
@@ -112,13 +121,27 @@ impl StaleLockResolver {
         };
         let finished: Vec<_> = self.queries.extract_if(.., is_finished).collect();
         for (query_id, mut query) in finished {
+            if query.is_retry {
+                self.retries.finish_query(&query.list_resolved_slots(committee));
+            }
             submit_proofs(context, query.take_proofs());
             let locks = query.list_quorum_locks(committee, context.own_validator);
             self.start_collection(context, query_id, locks);
             self.complete_transfers(context, query.into_abandoned(committee));
         }
+        let max_retry_slots = get_max_query_slots(context) / RETRY_LOAD_DIVISOR;
+        match self.retries.poll_step(&mut context.timer, max_retry_slots) {
+            Some(RetryStep::List(request, range)) => {
+                context.send_own_request(&request, RequestKind::ListProven(range));
+            }
+            Some(RetryStep::Query(slots)) => {
+                let request = build_slot_request(slots.iter().copied());
+                context.send_own_request(&request, RequestKind::QueryOwnProven(slots));
+            }
+            None => {}
+        }
         if !self.due_slots.is_empty()
-            && self.queries.len() < MAX_QUERIES
+            && self.queries.values().filter(|query| !query.is_retry).count() < MAX_QUERIES
             && self.driver.get_connected_validators().len() >= committee.get_quorum()
             && self.query_time.is_some_and(|time| context.timer.poll_deadline(time))
         {
@@ -171,8 +194,17 @@ impl StaleLockResolver {
         reply: RequestResult,
     ) {
         let due = match kind {
-            RequestKind::ListLocks(kind) => {
-                self.schedule.handle_list(kind, reply.response, context.timer.now)
+            RequestKind::ListLocks(kind) => self.schedule.handle_list(
+                kind,
+                reply.response,
+                context.timer.now,
+                &mut self.retries.ranges,
+            ),
+            RequestKind::ListProven(range) => {
+                return self.retries.handle_list(context.timer.now, range, reply.response);
+            }
+            RequestKind::QueryOwnProven(slots) => {
+                return self.start_retry(context, slots, reply.response);
             }
             RequestKind::QueryOwn(due) => self.start_query(context, due, reply.response),
             RequestKind::QueryPeer { query_id, offset } => {
@@ -197,7 +229,11 @@ impl StaleLockResolver {
         response: Option<Response>,
     ) -> Vec<DueSlot> {
         self.query_time = Some(context.timer.now + MIN_QUERY_INTERVAL);
-        let Some(Response::Slots(statuses)) = response else { return due };
+        let statuses = match response {
+            Some(Response::Slots(statuses)) => statuses,
+            Some(Response::Rejected(Rejection::Unreadable)) => return due.split_off(1),
+            _ => return due,
+        };
         let unanswered = due.split_off(statuses.len().min(due.len()));
         let query = Query::new(&due, statuses, context.iter_peers().count(), context.timer.now);
         let slot_count = query.get_slots(0).len();
@@ -207,6 +243,26 @@ impl StaleLockResolver {
         context.statistics.queried_slot_count += slot_count as u64;
         self.send_query(context, query);
         unanswered
+    }
+
+    /// A slot without a status stays unresolved, and so gets another attempt.
+    fn start_retry(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        mut slots: Vec<Slot>,
+        response: Option<Response>,
+    ) {
+        let statuses = match response {
+            Some(Response::Slots(statuses)) => statuses,
+            _ => Vec::new(),
+        };
+        self.retries.requeue_slots(slots.split_off(statuses.len().clamp(1, slots.len())));
+        let query =
+            Query::new_retry(&slots, statuses, context.iter_peers().count(), context.timer.now);
+        if query.get_slots(0).is_empty() {
+            self.retries.finish_query(&[]);
+        }
+        self.send_query(context, query);
     }
 
     fn send_query(&mut self, context: &mut Context<impl From<RequestKind>>, query: Query) {
@@ -229,9 +285,11 @@ impl StaleLockResolver {
         &mut self,
         context: &mut Context<impl From<RequestKind>>,
         query_id: u64,
-        locks: Vec<QuorumLock>,
+        mut locks: Vec<QuorumLock>,
     ) {
         if !locks.is_empty() {
+            // Transfers that never get their votes must not fill the batch of every attempt.
+            locks.shuffle(&mut context.random);
             let (collection, requests) = Collection::start(&context.network, locks);
             self.collections.insert(query_id, collection);
             for (holder, request) in requests {
@@ -267,9 +325,11 @@ impl StaleLockResolver {
         let Some(query) = self.queries.get_mut(&query_id) else { return };
         let statuses = match reply.response {
             Some(Response::Slots(statuses)) if !statuses.is_empty() => statuses,
+            // The peer cannot read the first slot, and is asked for the others.
+            Some(Response::Rejected(Rejection::Unreadable)) => Vec::new(),
             _ => return query.finish_peer(false),
         };
-        let end = offset + statuses.len();
+        let end = offset + statuses.len().max(1);
         let result =
             query.record_statuses(context.network.get_id(), reply.validator, offset, statuses);
         if query.has_full_proof_list() {

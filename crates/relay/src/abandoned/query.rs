@@ -16,6 +16,8 @@ use super::{collection::QuorumLock, schedule::DueSlot};
 
 /// How long a query waits for the validators beyond a quorum: over three wide-area round trips.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same for a retry, so that fast liars cannot hide a slow holder: three request timeouts.
+const RETRY_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(9);
 
 struct StaleLock {
     /// The peers' statuses. Its first transfer is the own validator's lock.
@@ -42,6 +44,7 @@ impl StaleLock {
 pub(super) struct InvalidTransfer;
 
 pub(super) struct Query {
+    pub(super) is_retry: bool,
     slots: Vec<StaleLock>,
     start_time: Duration,
     /// Validators that have answered for every slot, the own one included.
@@ -74,6 +77,7 @@ impl Query {
             _ => None,
         });
         Self {
+            is_retry: false,
             slots: slots.collect(),
             start_time: now,
             answered_count: 1,
@@ -81,6 +85,30 @@ impl Query {
             proofs: Vec::new(),
             proof_bytes: 0,
         }
+    }
+
+    /// Starts a query for those of `slots` that the own validator's `statuses` show as locked and proven.
+    pub(super) fn new_retry(
+        slots: &[Slot],
+        statuses: Vec<SlotStatus>,
+        peer_count: usize,
+        now: Duration,
+    ) -> Self {
+        let (due, statuses): (Vec<_>, _) = (slots.iter())
+            .map(|slot| DueSlot { slot: *slot, needs_quorum_of_locks: true, is_first_round: true })
+            .zip(statuses)
+            .filter(|(_, status)| matches!(status, SlotStatus::Open { proof: Some(_), .. }))
+            .unzip();
+        Self { is_retry: true, ..Self::new(&due, statuses, peer_count, now) }
+    }
+
+    /// Returns the slots for which f + 1 peers have answered without the own validator's lock. One of them
+    /// is honest. If it has applied the slot, catch-up follows, and if it takes that lock later, its relay does.
+    pub(super) fn list_resolved_slots(&self, committee: &Committee) -> Vec<Slot> {
+        let resolved = self.slots.iter().filter(|lock| {
+            lock.evidence.reply_count - lock.holders[0].len() > committee.get_max_faulty()
+        });
+        resolved.map(|lock| lock.evidence.slot).collect()
     }
 
     pub(super) fn get_slots(&self, offset: usize) -> Vec<Slot> {
@@ -119,7 +147,8 @@ impl Query {
         if self.awaited_count == 0 {
             return Some(self.start_time);
         }
-        (self.answered_count >= committee.get_quorum()).then(|| self.start_time + STRAGGLER_TIMEOUT)
+        let timeout = if self.is_retry { RETRY_STRAGGLER_TIMEOUT } else { STRAGGLER_TIMEOUT };
+        (self.answered_count >= committee.get_quorum()).then(|| self.start_time + timeout)
     }
 
     /// Returns whether the proofs fill a request. One reply adds at most a frame to them.
@@ -158,7 +187,7 @@ impl Query {
         let abandoned = self.slots.into_iter().filter_map(|mut lock| {
             let own = lock.evidence.transfers.remove(0);
             let is_abandoned = !lock.is_proven
-                && self.answered_count >= quorum
+                && self.answered_count.min(1 + lock.evidence.reply_count) >= quorum
                 && lock.evidence.applied_count <= committee.get_max_faulty()
                 && (1 + own.lock_count >= quorum || !lock.needs_quorum_of_locks);
             is_abandoned.then_some(own.signed)

@@ -4,9 +4,9 @@
 //! the slots for which this relay's rank is below `2^r`. So one relay acts first, and a lock that a
 //! single validator holds is reached within `log2(n)` rounds. Before each later round the page is
 //! listed again from its cursor, which drops the slots that were applied or proven meanwhile.
-//! A slot that had a proof from the start gets the first round only.
+//! A slot that had a proof from the start gets the first round only. [`super::retries`] follows the rounds.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_protocol::{
@@ -15,9 +15,11 @@ use quorumpay_protocol::{
 };
 use quorumpay_sansio::Timer;
 
+use super::retries::{LockRange, MIN_LIST_INTERVAL, RangeQueue};
+
 const LIST_INTERVAL: Duration = Duration::from_millis(500);
-/// The interval between pages of the scan that starts over at the end, for slots that failed.
-const RESCAN_INTERVAL: Duration = Duration::from_secs(10);
+/// Each slot that repeats its rounds delays the next page of the rescan: 10 s for a full page.
+const RESCAN_DELAY_PER_SLOT: Duration = Duration::from_millis(5);
 /// The interval while there is a backlog: ten times the rate of 5,000 equivocations/s.
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(20);
 /// Covers the first relay's list interval, its query and the delivery of its result.
@@ -39,22 +41,16 @@ pub(crate) struct DueSlot {
 }
 
 pub(crate) struct Page {
-    cursor: LockPosition,
+    range: LockRange,
     slots: Vec<Slot>,
     round: u32,
 }
 
 /// What a `ListLocks` request is for.
 pub(crate) enum ListKind {
-    Scan { is_rescan: bool },
+    Scan,
+    Rescan(LockRange),
     NextRound(Page),
-}
-
-#[derive(Clone, Copy)]
-struct Scan {
-    cursor: LockPosition,
-    /// `None` while a request is in flight.
-    list_time: Option<Duration>,
 }
 
 pub(super) struct Schedule {
@@ -62,8 +58,13 @@ pub(super) struct Schedule {
     /// fail together, so ranks do not follow indexes.
     position: u64,
     validator_count: u64,
-    /// The scan of new locks, and the rescan.
-    scans: [Scan; 2],
+    /// The start of the new locks.
+    cursor: LockPosition,
+    /// `None` while a request is in flight, like `rescan_time`.
+    scan_time: Option<Duration>,
+    /// The ranges with slots that had no proof in their last round.
+    rescan_ranges: RangeQueue,
+    rescan_time: Option<Duration>,
     /// Ascending by the time of the next round.
     pages: VecDeque<(Duration, Page)>,
     relisting_count: usize,
@@ -76,8 +77,10 @@ impl Schedule {
         Self {
             position: validators.iter().filter(|entry| entry.public_key < own_key).count() as u64,
             validator_count: validators.len() as u64,
-            scans: [now, now + RESCAN_INTERVAL]
-                .map(|time| Scan { cursor: LockPosition::ZERO, list_time: Some(time) }),
+            cursor: LockPosition::ZERO,
+            scan_time: Some(now),
+            rescan_ranges: RangeQueue::default(),
+            rescan_time: Some(now),
             pages: VecDeque::new(),
             relisting_count: 0,
         }
@@ -88,51 +91,57 @@ impl Schedule {
         if self.pages.front().is_some_and(|(time, _)| timer.poll_deadline(*time)) {
             let (_, page) = self.pages.pop_front()?;
             self.relisting_count += 1;
-            let request = Request::ListLocks { cursor: page.cursor, includes_proven: false };
+            let request = Request::ListLocks { cursor: page.range.start, includes_proven: false };
             return Some((request, ListKind::NextRound(page)));
         }
         if self.pages.len() + self.relisting_count >= MAX_PAGES {
             return None;
         }
-        for (scan, is_rescan) in self.scans.iter_mut().zip([false, true]) {
-            if scan.list_time.is_some_and(|time| timer.poll_deadline(time)) {
-                scan.list_time = None;
-                let request =
-                    Request::ListLocks { cursor: scan.cursor, includes_proven: !is_rescan };
-                return Some((request, ListKind::Scan { is_rescan }));
-            }
+        if self.scan_time.take_if(|time| timer.poll_deadline(*time)).is_some() {
+            let request = Request::ListLocks { cursor: self.cursor, includes_proven: true };
+            return Some((request, ListKind::Scan));
         }
-        None
+        self.rescan_time.filter(|time| timer.poll_deadline(*time))?;
+        let range = self.rescan_ranges.poll_range(timer)?;
+        self.rescan_time = None;
+        let request = Request::ListLocks { cursor: range.start, includes_proven: false };
+        Some((request, ListKind::Rescan(range)))
     }
 
-    /// Returns the listed slots that this relay queries now.
+    /// Returns the listed slots that this relay queries now. Each range of new locks also goes to
+    /// `proven_ranges`, because its slots may get a proof at any time.
     pub(super) fn handle_list(
         &mut self,
         kind: ListKind,
         response: Option<Response>,
         now: Duration,
+        proven_ranges: &mut RangeQueue,
     ) -> Vec<DueSlot> {
-        match kind {
-            ListKind::Scan { is_rescan } => self.handle_scan(is_rescan, response, now),
-            ListKind::NextRound(page) => self.handle_relist(page, response, now),
-        }
-    }
-
-    fn handle_scan(
-        &mut self,
-        is_rescan: bool,
-        response: Option<Response>,
-        now: Duration,
-    ) -> Vec<DueSlot> {
-        let scan = &mut self.scans[usize::from(is_rescan)];
-        scan.list_time = Some(now + if is_rescan { RESCAN_INTERVAL } else { LIST_INTERVAL });
-        let Some(Response::Locks { slots, cursor, has_more }) = response else { return Vec::new() };
-        let page = Page { cursor: scan.cursor, slots, round: 0 };
-        scan.cursor = if is_rescan && !has_more { LockPosition::ZERO } else { cursor };
-        if has_more && !is_rescan {
-            scan.list_time = Some(now + BACKLOG_INTERVAL);
-        }
-        self.run_round(page, now)
+        let (slots, range) = match kind {
+            ListKind::Scan => {
+                self.scan_time = Some(now + LIST_INTERVAL);
+                let Some(Response::Locks { slots, cursor, has_more }) = response else {
+                    return Vec::new();
+                };
+                if has_more {
+                    self.scan_time = Some(now + BACKLOG_INTERVAL);
+                }
+                let range = mem::replace(&mut self.cursor, cursor)..cursor;
+                if !slots.is_empty() {
+                    proven_ranges.push_range(now, range.clone());
+                }
+                (slots, range)
+            }
+            ListKind::Rescan(range) => {
+                let (slots, range) =
+                    self.rescan_ranges.handle_list(now, range, response).unwrap_or_default();
+                let delay = MIN_LIST_INTERVAL.max(RESCAN_DELAY_PER_SLOT * slots.len() as u32);
+                self.rescan_time = Some(now + delay);
+                (slots, range)
+            }
+            ListKind::NextRound(page) => return self.handle_relist(page, response, now),
+        };
+        self.run_round(Page { range, slots, round: 0 }, now)
     }
 
     fn handle_relist(
@@ -163,6 +172,8 @@ impl Schedule {
         if !page.slots.is_empty() && rank_limit < self.validator_count {
             page.round += 1;
             self.pages.push_back((now + ROUND_INTERVAL, page));
+        } else if !page.slots.is_empty() {
+            self.rescan_ranges.push_range(now, page.range);
         }
         due
     }

@@ -4,10 +4,11 @@ use std::{ops::Range, time::Duration};
 
 use quorumpay_protocol::{
     EquivocationProof, SignedTransfer,
+    limits::MAX_OUTPUTS,
     message::{Rejection, Request, Response, SlotStatus},
 };
 use quorumpay_testkit::{
-    MAX_RECENT_LOCK_AGE,
+    MAX_RECENT_LOCK_AGE, build_vote_request,
     byzantine::{ReadMutation, ResponseMutator},
 };
 
@@ -103,15 +104,24 @@ fn flood_of_equivocations_is_queried_once_in_few_requests() {
         cluster.lock_transfers(2..4, &sign_transfers(&cluster, senders, 2));
         cluster.run_for(SECOND / 10);
     }
-    wait_until_proven(&mut cluster, MAX_RECENT_LOCK_AGE + 2 * SECOND, SLOT_COUNT as u64);
+    let count_queries = |cluster: &Cluster| {
+        let requests =
+            cluster.requests.iter().filter(|sent| (sent.relay, sent.validator) == (0, 1));
+        requests.filter(|sent| matches!(sent.request, Request::QuerySlots(_))).count()
+    };
+    cluster.run_for(MAX_RECENT_LOCK_AGE + 2 * SECOND);
+    let query_count = count_queries(&cluster);
+    wait_until_proven(&mut cluster, Duration::ZERO, SLOT_COUNT as u64);
     assert_eq!(
         cluster.sum_statistics(|statistics| statistics.queried_slot_count),
         SLOT_COUNT as u64
     );
-    let requests = cluster.requests.iter().filter(|sent| (sent.relay, sent.validator) == (0, 1));
-    let query_count =
-        requests.filter(|sent| matches!(sent.request, Request::QuerySlots(_))).count();
     assert!(query_count <= 6, "{query_count} queries for 4 s of equivocations");
+    // Each holder's retry finds the split, at 320 slots per query, and ends the attempts.
+    cluster.run_for(60 * SECOND);
+    let retry_count = count_queries(&cluster) - query_count;
+    let page_count = (2 * SLOT_COUNT).div_ceil(2048);
+    assert!(retry_count <= SLOT_COUNT / 320 + page_count, "{retry_count} queries for retries");
 }
 
 #[test]
@@ -184,7 +194,7 @@ fn transfer_locked_at_a_quorum_is_completed_despite_a_conflict() {
 }
 
 #[test]
-fn false_lock_reports_add_no_lock_to_an_equivocation_and_cause_one_attempt() {
+fn false_lock_reports_add_no_lock_to_an_equivocation_and_cause_few_attempts() {
     let mut cluster = Cluster::start(10);
     let transfers = sign_transfers(&cluster, 0..1, 1);
     cluster.lock_transfers(0..5, &transfers);
@@ -194,12 +204,90 @@ fn false_lock_reports_add_no_lock_to_an_equivocation_and_cause_one_attempt() {
         let status = SlotStatus::Open { lock: Some(transfers[0].clone().into()), proof: None };
         cluster.set_mutation(index, ReadMutation::ReplaceSlots(status));
     }
-    cluster.run_for(40 * SECOND);
-    let request_count =
-        cluster.requests.iter().filter(|sent| sent.request.get_batch().is_some()).count();
-    assert_eq!(request_count, 7);
+    // One relay makes the first attempt, and then each of the five honest holders one every 10 s. The
+    // holder of the other transfer makes one.
+    for (seconds, attempt_count) in [(14, 1), (26, 1 + 5 * 3 + 1)] {
+        cluster.run_for(seconds * SECOND);
+        let requests = cluster.requests.iter().filter(|sent| sent.request.get_batch().is_some());
+        assert_eq!(requests.count(), 7 * attempt_count);
+    }
     for index in 5..7 {
         let status = cluster.get_status(index);
         assert_eq!((status.lock_count, status.applied_count, status.proof_count), (0, 0, 1));
     }
+}
+
+/// Locks the transfers of `senders` at exactly three of four validators, and proves them equivocated at all.
+fn lock_proven_transfers(cluster: &mut Cluster, senders: Range<usize>) {
+    cluster.lock_transfers(0..3, &sign_transfers(cluster, senders.clone(), 1));
+    let request = build_vote_request(sign_transfers(cluster, senders, 2));
+    (0..4).for_each(|index| cluster.submit_request(index, request.clone()));
+}
+
+#[test]
+fn proven_transfer_locked_at_a_quorum_is_completed_by_any_holders_relay() {
+    let mut cluster = Cluster::start(4);
+    lock_proven_transfers(&mut cluster, 0..30);
+    (1..4).for_each(|index| _ = cluster.stop_relay(index));
+    cluster.wait_until_applied(20 * SECOND, 0..1, 30);
+}
+
+#[test]
+fn proven_transfer_locked_at_a_quorum_is_completed_after_a_holders_outage() {
+    let mut cluster = Cluster::start(4);
+    lock_proven_transfers(&mut cluster, 0..30);
+    cluster.stop_relay(0);
+    cluster.nodes[0].interceptor = Some(Box::new(|_, _| None));
+    cluster.run_for(60 * SECOND);
+    cluster.nodes[0].interceptor = None;
+    cluster.wait_until_applied(20 * SECOND, 1..4, 30);
+}
+
+#[test]
+fn proven_transfers_beyond_one_batch_are_completed() {
+    let mut cluster = Cluster::start(4);
+    for sender in 0..24 {
+        let transfer = cluster.test.sign_transfer(sender, 0, &vec![(0, 1); MAX_OUTPUTS]);
+        cluster.lock_transfers(0..3, &[transfer]);
+    }
+    cluster.lock_transfers(3..4, &sign_transfers(&cluster, 0..24, 2));
+    cluster.wait_until_applied(60 * SECOND, 0..4, 24);
+}
+
+#[test]
+fn retry_does_not_wait_for_the_settled_entries_of_the_lock_archive() {
+    const SETTLED_COUNT: usize = 10_000;
+    let mut cluster = Cluster::start_with_accounts(4, SETTLED_COUNT + 1);
+    for transfers in sign_transfers(&cluster, 0..SETTLED_COUNT, 1).chunks(2500) {
+        cluster.lock_transfers(0..4, transfers);
+    }
+    cluster.wait_until_applied(20 * SECOND, 0..4, SETTLED_COUNT as u64);
+    cluster.lock_transfers(0..1, &sign_transfers(&cluster, SETTLED_COUNT..SETTLED_COUNT + 1, 1));
+    cluster.start_relay(0, &Default::default());
+    for index in 2..4 {
+        cluster.nodes[index].interceptor =
+            Some(Box::new(|_, _| Some(Response::Rejected(Rejection::Overloaded))));
+    }
+    cluster.run_for(15 * SECOND);
+    cluster.nodes[2].interceptor = None;
+    cluster.wait_until_applied(15 * SECOND, 0..3, SETTLED_COUNT as u64 + 1);
+}
+
+#[test]
+fn damaged_lock_entries_hide_no_other_lock() {
+    let mut cluster = Cluster::start(4);
+    (0..4).for_each(|index| _ = cluster.stop_relay(index));
+    cluster.stop_validator(3);
+    cluster.lock_transfers(0..3, &sign_transfers(&cluster, 0..20, 1));
+    cluster.run_for(MAX_RECENT_LOCK_AGE + SECOND);
+    // Validator 0 lists the locks, and validator 1 is needed for every query's quorum.
+    for index in 0..2 {
+        let disk = &cluster.nodes[index].archive;
+        let image = disk.save_image();
+        let (name, _) =
+            image.iter().find(|(name, _)| name.starts_with("archive.locks.data")).unwrap();
+        (8..16).for_each(|offset| disk.corrupt_byte(name, 1000 * index as u64 + offset));
+    }
+    cluster.start_relay(0, &Default::default());
+    cluster.wait_until(10 * SECOND, |cluster| cluster.get_status(0).applied_count >= 18);
 }

@@ -42,7 +42,7 @@ pub(crate) enum Task {
     FilterLocks {
         permit: AdmissionPermit,
         start: LockPosition,
-        slots: Vec<Slot>,
+        slots: Vec<Option<Slot>>,
         includes_proven: bool,
     },
     /// For each proof, its verified transfers other than the slot's lock.

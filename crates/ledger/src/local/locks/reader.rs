@@ -60,10 +60,12 @@ impl LockReader<'_> {
     pub fn filter_pending_locks(
         &self,
         start: LockPosition,
-        slots: &[Slot],
+        slots: &[Option<Slot>],
         includes_proven: bool,
     ) -> Vec<Slot> {
-        let entries = (0..).map(|offset| start + offset).zip(slots).zip(self.find_senders(slots));
+        let readable =
+            (0..).zip(slots).filter_map(|(offset, slot)| Some((start + offset, slot.as_ref()?)));
+        let entries = readable.zip(self.find_senders(slots.iter().flatten()));
         let pending = entries.filter_map(|((position, slot), sender)| {
             let sender = sender.filter(|sender| includes_proven || !self.has_proof(*sender))?;
             let archived = self.locks.get_archived_slot(self.accounts, sender)?;

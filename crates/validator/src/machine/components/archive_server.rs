@@ -16,7 +16,7 @@ use crate::machine::{
     durable::{CommitBarrier, CommitToken, ImmediateResponse},
     group_commit::GroupCommit,
     job::{Job, JobResult},
-    work::archives::{Archives, MeteredArchives},
+    work::archives::{Archives, MeteredArchives, report_read_error},
 };
 
 type QueryJob = Box<dyn FnOnce(AdmissionPermit, &mut MeteredArchives) -> JobResult + Send>;
@@ -130,8 +130,7 @@ fn report_error(error: anyhow::Error) -> Rejection {
             Rejection::Overloaded
         }
         Err(error) => {
-            tracing::error!(%error, "cannot read the archive");
-            metrics::counter!("quorumpay_validator_archive_read_errors_total").increment(1);
+            report_read_error(&error);
             Rejection::Unreadable
         }
     }

@@ -47,7 +47,11 @@ pub(crate) fn query_slots(
         check_proofs()?;
         let (mut statuses, mut byte_count) = (Vec::new(), 0);
         for location in locations {
-            let status = archives.read_slot(location)?;
+            let status = match archives.read_slot(location) {
+                // The response is a prefix, so a rejection is always about the first slot.
+                Err(_) if !statuses.is_empty() => break,
+                result => result?,
+            };
             byte_count += get_encoded_length(&status);
             statuses.push(status);
             if byte_count >= TARGET_LIST_BYTES {
@@ -91,7 +95,7 @@ pub(crate) fn list_locks(
     }
     server.queue_query(
         permit,
-        move |archives| archives.read_locked_slots(cursor),
+        move |archives| Ok(archives.read_locked_slots(cursor)),
         move |permit, slots| {
             JobResult::Resume(Task::FilterLocks { permit, start: cursor, slots, includes_proven })
         },
@@ -104,7 +108,7 @@ pub(crate) fn filter_locks(
     server: &ArchiveServer,
     permit: AdmissionPermit,
     start: LockPosition,
-    slots: &[Slot],
+    slots: &[Option<Slot>],
     includes_proven: bool,
 ) {
     let cursor = start + slots.len() as u64;

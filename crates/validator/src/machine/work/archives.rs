@@ -37,6 +37,11 @@ impl Archives {
     }
 }
 
+pub(crate) fn report_read_error(error: &anyhow::Error) {
+    tracing::error!(%error, "cannot read the archive");
+    metrics::counter!("quorumpay_validator_archive_read_errors_total").increment(1);
+}
+
 /// The archives for one job, with the number of payload bytes that it has read.
 pub(crate) struct MeteredArchives {
     archives: Archives,
@@ -65,20 +70,30 @@ impl MeteredArchives {
         Ok(transfer)
     }
 
-    /// Returns the slots of one page of the lock archive, from entry `start`.
-    pub fn read_locked_slots(&mut self, start: LockPosition) -> anyhow::Result<Vec<Slot>> {
+    /// Returns the slots of one page of the lock archive, from entry `start`. An unreadable entry is
+    /// `None`, so that it hides no other.
+    pub fn read_locked_slots(&mut self, start: LockPosition) -> Vec<Option<Slot>> {
         let mut slots = Vec::new();
-        self.archives.locks.visit_payloads(
+        let result = self.archives.locks.visit_payloads(
             start.0,
             MAX_LISTED_ENTRIES,
             TARGET_LIST_BYTES,
             |payload| {
                 self.read_bytes += payload.len();
-                slots.push(*decode_lock_entry(payload)?.transfer.get_slot());
+                slots.push(Some(*decode_lock_entry(payload)?.transfer.get_slot()));
                 anyhow::Ok(())
             },
-        )?;
-        Ok(slots)
+        );
+        let end = self.archives.get_lock_archive_end().min(start + MAX_LISTED_ENTRIES as u64);
+        while result.is_err()
+            && start + (slots.len() as u64) < end
+            && self.read_bytes < TARGET_LIST_BYTES
+        {
+            let signed = self.read_transfer(TransferLocation::Archive(start + slots.len() as u64));
+            let signed = signed.inspect_err(report_read_error).ok();
+            slots.push(signed.map(|signed| *signed.transfer.get_slot()));
+        }
+        slots
     }
 
     /// Returns `None` if the record is pruned or not yet written.
