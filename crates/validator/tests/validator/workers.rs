@@ -1,7 +1,7 @@
-//! Statements that a worker signs while the state machine moves on.
+//! Jobs that a worker runs while the state machine moves on.
 
 use quorumpay_protocol::{
-    CheckpointRank, Incarnation, ValidatorIndex,
+    ArchivePosition, CheckpointRank, Incarnation, ValidatorIndex,
     message::{Envelope, Rejection, Request, Response},
 };
 use quorumpay_validator::{Action, Effect, Event, RequestSource, Role, ValidatorComponents};
@@ -88,4 +88,31 @@ fn report_is_withheld_after_its_signer_starts_to_recover() {
 
     let response = delay_signing_job(&mut cluster, request, own_announcement);
     assert_eq!(response, Response::Rejected(Rejection::NotActive));
+}
+
+/// A checkpoint may be installed in between, and the list could not name it.
+#[test]
+fn delayed_list_has_no_record_from_after_its_request() {
+    let mut cluster = Cluster::start(4, 1);
+    let record = cluster.test.certify_batch(&[cluster.sign_transfer(0, 1)]);
+    let (now, node) = (cluster.now, cluster.get_node(1));
+    let body = Request::ListRecords {
+        start: ArchivePosition::ZERO,
+        limit: 9,
+        checkpoint: CheckpointRank::ZERO,
+    };
+    node.submit_request(CLIENT, Envelope { id: 0, body });
+    let validator = &mut node.get_components().validator;
+    let job = loop {
+        match validator.poll_effect(now) {
+            Some(Effect::Action(Action::Job(job))) => break job,
+            effect => assert!(effect.is_none() && validator.run_step(now), "expected only a job"),
+        }
+    };
+    node.send_request(Role::Gateway, Request::Apply(vec![record.encode()]));
+    assert_eq!(node.get_status().applied_count, 1);
+    node.get_components().validator.handle_event(now, Event::Completed(job.run()));
+    let response = node.wait_for_replies().remove(0).response.body;
+    let Response::RecordIds(list) = response else { panic!("expected a list, got {response:?}") };
+    assert_eq!((list.ids.len(), list.archive_end), (0, ArchivePosition::ZERO));
 }

@@ -61,13 +61,13 @@ pub(crate) fn list_records(
 ) {
     let checkpoints = *ledger.get_checkpoints();
     let limit = usize::from(limit).min(MAX_LIST_LENGTH);
+    // A later record may follow an installation that `checkpoints` does not name.
+    let end = ledger.get_log().get_archive_cursor().position;
     let read = move |archives: &mut MeteredArchives| {
-        Ok(ImmediateResponse::RecordIds(archives.read_record_ids(
-            &checkpoints,
-            start,
-            limit,
-            checkpoint,
-        )?))
+        let mut list = archives.read_record_ids(&checkpoints, start, limit, checkpoint)?;
+        list.archive_end = list.archive_end.min(end.max(list.start.position));
+        list.ids.truncate(list.start.position.count_records_until(end) as usize);
+        Ok(ImmediateResponse::RecordIds(list))
     };
     server.queue_query(permit, read, JobResult::Immediate);
 }
