@@ -123,3 +123,16 @@ fn oversized_pem_file_is_refused_with_its_limit() {
         assert!(message.contains(&expected), "{message}");
     }
 }
+
+#[test]
+fn unit_of_each_history_store_waits_for_its_volume() {
+    for (role, keys) in [("exporter", &["store", "location"][..]), ("indexer", &["data_directory"])]
+    {
+        let config: toml::Value =
+            toml::from_str(&super::read_repository_file(&format!("deploy/config/{role}.toml")))
+                .unwrap();
+        let path = keys.iter().fold(&config, |value, key| &value[key]).as_str().unwrap();
+        let unit = super::read_repository_file(&format!("deploy/systemd/quorumpay-{role}.service"));
+        assert!(unit.contains(&format!("\nRequiresMountsFor={path}\n")), "{role}");
+    }
+}
