@@ -199,6 +199,9 @@ impl ObjectStore {
     }
 
     async fn put_object(&self, name: &str, payload: PutPayload, mode: PutMode) -> Result<()> {
+        // The library would create the directory again, on whatever volume is there now.
+        let is_present = self.get_directory().is_none_or(|directory| directory.is_dir());
+        ensure!(is_present, "the directory {} no longer exists", self.location);
         let result = self.objects.put_opts(&name.into(), payload, mode.into()).await;
         result.map(drop).with_context(|| self.describe_failure("write", name))
     }

@@ -55,7 +55,7 @@ impl GapTracker {
         loop {
             let result = async {
                 let is_outdated = self.sources.store.get_log().load_comparison()?.is_outdated
-                    && self.sources.is_current();
+                    && self.sources.are_sources_current();
                 let outdated_rank = is_outdated.then(|| self.sources.get_omissions().compared_rank);
                 if let Some(rank) = self.sources.find_uncompared_rank().or(outdated_rank) {
                     return self.count_missing_payments(rank).await;
@@ -63,7 +63,7 @@ impl GapTracker {
                 if let start_time = Instant::now()
                     && start_time >= claim_check_time
                     && let Some(rank) = self.sources.find_claimed_rank()
-                    && self.sources.is_current()
+                    && self.sources.are_sources_current()
                 {
                     let result = self.count_missing_payments(rank).await;
                     claim_check_time =
@@ -100,7 +100,7 @@ impl GapTracker {
         while !self.sources.has_followed_past(download_time, |_| true) {
             // A comparison that leaves the indexer ready must not stop the retention unnoticed.
             ensure!(
-                self.sources.is_current() || self.sources.find_uncompared_rank().is_some(),
+                self.sources.are_sources_current() || self.sources.find_uncompared_rank().is_some(),
                 "too few sources are current for a comparison"
             );
             sleep(POLL_INTERVAL).await;

@@ -124,8 +124,12 @@ impl Sources {
     /// Returns whether the store or its gaps have every transfer that a quorum had applied
     /// [`CURRENT_DURATION`] ago. With fewer sources than a quorum, it refers to all of theirs.
     pub fn is_current(&self) -> bool {
+        self.are_sources_current() && self.find_claimed_rank().is_none()
+    }
+
+    /// Like [`Self::is_current`], whatever the sources have omitted.
+    pub fn are_sources_current(&self) -> bool {
         self.list_times.lock().count_current(Instant::now()) >= self.complete_count
-            && self.find_uncompared_rank().is_none()
     }
 
     /// Records the result of one attempt to reach the end of the archive of `source`.
@@ -143,9 +147,13 @@ impl Sources {
                 self.publish_readiness();
             }
         };
-        let publish_incomplete_count = async {
+        let inspect_log = |store: &HistoryStore| {
+            store.get_log().check_files()?;
+            store.get_log().load_comparison()
+        };
+        let monitor_store = async {
             loop {
-                match self.store.run_blocking(|store| store.get_log().load_comparison()).await {
+                match self.store.run_blocking(inspect_log).await {
                     Ok(Comparison { incomplete_account_count: count, .. }) => {
                         gauge!("quorumpay_indexer_incomplete_accounts").set(count as f64)
                     }
@@ -154,7 +162,7 @@ impl Sources {
                 sleep(READINESS_INTERVAL).await;
             }
         };
-        tokio::select! { error = publish_readiness => error, error = publish_incomplete_count => error }
+        tokio::select! { error = publish_readiness => error, error = monitor_store => error }
     }
 
     fn publish_readiness(&self) {

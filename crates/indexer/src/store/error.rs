@@ -35,6 +35,8 @@ pub enum StoreError {
          `data_directory`, or start with an empty one"
     )]
     LostRecord(u64),
+    #[error("files in {0} have been deleted or replaced")]
+    RemovedFiles(PathBuf),
     #[error("`indexes` has a format version before 4")]
     OutdatedIndexes,
     #[error("the store is corrupt: {0}")]

@@ -9,6 +9,7 @@ use quorumpay_protocol::{Address, Slot, codec, recovery::ArchiveCursor};
 
 use super::{
     Position, Result, StoreError,
+    journal::recover_journals,
     log::LogEntry,
     options::{ExpiryFilter, get_paged_options},
     read_value,
@@ -53,6 +54,8 @@ pub struct Indexes {
 
 impl Indexes {
     pub fn open(directory: &Path, cache_bytes: u64, expiry_filter: &ExpiryFilter) -> Result<Self> {
+        // The replay of the log makes up for any commit that is lost here.
+        recover_journals(directory, Some(ArchiveCursor::default()))?;
         let tables = &["ids", "debits", "credits", DATED_CREDITS];
         let builder = expiry_filter.configure_database(directory, tables)?;
         let database = builder.cache_size(cache_bytes).worker_threads(COMPACTION_THREADS).open()?;

@@ -17,6 +17,7 @@ mod cursor;
 mod error;
 mod filter;
 mod indexes;
+mod journal;
 mod log;
 mod lookups;
 mod options;

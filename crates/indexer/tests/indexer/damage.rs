@@ -3,8 +3,9 @@
 use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 
 use itertools::Itertools;
+use quorumpay_protocol::recovery::ArchiveCursor;
 
-use crate::support::Fixture;
+use crate::support::{Fixture, wait_until};
 
 /// Commits three records, and stops the indexer. Returns the journal, its contents, and the offset
 /// after each of those commits.
@@ -35,8 +36,10 @@ fn assert_is_refused(fixture: &Fixture, expected: &str) {
 async fn damaged_framing_of_a_synced_commit_is_refused_and_nothing_is_cut() {
     let mut fixture = Fixture::start();
     let (path, intact, ends) = write_journal(&mut fixture).await;
-    // Trailers, an end tag, a start tag, an item's tag, and the high byte of a key's length.
-    for offset in [ends[0] - 1, ends[2] - 1, ends[2] - 13, ends[1], ends[1] + 13, ends[1] + 25] {
+    // Trailers, an end tag, a start tag, an item's tag, the high byte of a key's length, and a value.
+    for offset in
+        [ends[0] - 1, ends[2] - 1, ends[2] - 13, ends[1], ends[1] + 13, ends[1] + 25, ends[2] - 20]
+    {
         let mut damaged = intact.clone();
         damaged[offset] ^= 0x40;
         fs::write(&path, &damaged).unwrap();
@@ -76,5 +79,41 @@ async fn new_and_existing_stores_are_private() {
             0o700,
             "{name}"
         );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unsynced_commit_with_intact_framing_and_torn_contents_is_dropped() {
+    let mut fixture = Fixture::start();
+    let (path, _, ends) = write_journal(&mut fixture).await;
+    // A source's cursor can have the same chain hash as the log.
+    let mut cursor = ArchiveCursor::default();
+    fixture.archives[0].lock().entries.iter().for_each(|(id, _)| cursor.advance(id));
+    for (path, length) in [(path, Some(ends[2])), (fixture.get_path("data/indexes/0.jnl"), None)] {
+        let bytes = fs::read(&path).unwrap();
+        let first = &bytes[..bytes.windows(4).position(|bytes| bytes == b"FJL\x03").unwrap() + 4];
+        let mut torn = first.to_vec();
+        torn[first.len() - 23..first.len() - 13].fill(0);
+        fs::write(
+            &path,
+            [&bytes[..length.unwrap_or(first.len())], &torn, &cursor.chain.0, first].concat(),
+        )
+        .unwrap();
+    }
+    fixture.restart_indexer();
+    assert_eq!(fixture.read_feed(None).await.0, [1, 2, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexer_whose_files_are_removed_fails_and_acknowledges_nothing() {
+    for name in ["data/log", "data/log/0.jnl", "data/log/keyspaces"] {
+        let mut fixture = Fixture::start();
+        fixture.stop_indexer().await;
+        let indexer = fixture.open_indexer().unwrap();
+        fs::rename(fixture.get_path(name), fixture.get_path("removed")).unwrap();
+        fixture.append_payments(0..1);
+        let acknowledgment = wait_until(|| fixture.archives[0].lock().acknowledged_count > 0);
+        let message = format!("{:#}", indexer.run_until(acknowledgment).await.unwrap_err());
+        assert!(message.contains("deleted or replaced"), "{message}");
     }
 }

@@ -201,3 +201,19 @@ async fn unreadable_last_segment_stops_neither_the_exporter_nor_the_indexer() {
     fixture.restart_indexer();
     fixture.wait_for_credits(12, 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exporter_whose_directory_disappears_acknowledges_nothing_more() {
+    let fixture = export_payments().await;
+    fixture
+        .run_exporter(async |readiness| {
+            let certificate =
+                fixture.get_path(&format!("export/checkpoints/{:020}/certificate", 9));
+            wait_until(|| readiness.get_not_ready_reason().is_none() && certificate.exists()).await;
+            fs::rename(fixture.get_path("export"), fixture.get_path("unmounted")).unwrap();
+            fixture.append_payments(9..10);
+            wait_for_failure(&readiness, "no longer exists").await;
+            assert!(fixture.archives[0].lock().acknowledged_count <= 9);
+        })
+        .await;
+}

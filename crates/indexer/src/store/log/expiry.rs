@@ -7,6 +7,9 @@ use super::{Position, RecordLog, Result, START_KEY, StoreError};
 
 /// One step then needs 70 MB, and writes a run of up to 40 MB.
 const STEP_PAYMENTS: usize = 1 << 18;
+/// Sorts before every record. The database keeps all journals from the first whose last write to a
+/// keyspace is newer than that keyspace's tables, and a compaction can drop a deletion from those.
+const SENTINEL_KEY: [u8; 1] = [0];
 const MARK_PREFIX: &str = "arrival/";
 const CLOCK_KEY: &str = "retention_clock";
 const DELETED_COUNT_KEY: &str = "deleted";
@@ -125,6 +128,7 @@ impl RecordLog {
             for item in keyspace.range(first.to_be_bytes()..end.to_be_bytes()) {
                 batch.remove(keyspace, &item.key()?[..]);
             }
+            batch.insert(keyspace, SENTINEL_KEY, []);
         }
         batch.insert(&self.metadata, DELETED_COUNT_KEY, codec::encode(&numbers[1]));
         self.expiry_filter.set_deleted_count(numbers[1]);
@@ -134,4 +138,32 @@ impl RecordLog {
 
 fn build_mark_key(time_ms: u64) -> String {
     format!("{MARK_PREFIX}{time_ms:020}")
+}
+
+#[cfg(test)]
+mod tests {
+    use fjall::AbstractTree;
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use crate::store::tests::open_store;
+
+    /// Otherwise the database would delete neither the journal with the deletion nor any later one.
+    #[test]
+    fn tables_keep_the_sequence_number_of_a_deletion_after_its_compaction() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let record = keys.certify_batch(&[keys.sign_transfer(0, 0, &[(1, 1); 100])]);
+        let store = open_store(directory.path());
+        store.commit_records(vec![record.verify(&keys.network).unwrap()]).unwrap();
+        let log = store.get_log();
+        assert!(log.expire_records(1).unwrap());
+        let expected = log.segments.tree.get_highest_seqno();
+        log.segments.rotate_memtable_and_wait().unwrap();
+        // Tombstones are dropped only below the sequence number of the oldest possible snapshot.
+        for number in 0..1000_u64 {
+            log.save_metadata("later", &number).unwrap();
+        }
+        log.metadata.rotate_memtable_and_wait().unwrap();
+        log.segments.major_compact().unwrap();
+        assert_eq!(log.segments.tree.get_highest_persisted_seqno(), expected);
+    }
 }

@@ -5,7 +5,6 @@
 mod chunk;
 mod expiry;
 mod gaps;
-mod journal;
 mod migration;
 mod reads;
 
@@ -21,13 +20,11 @@ use quorumpay_protocol::{
     TransferId, ValidatorIndex, VoteList, codec, recovery::ArchiveCursor,
 };
 
+use self::chunk::{CHUNK_LENGTH, build_chunks, iter_segments};
 pub use self::gaps::{AccountGap, Comparison, GapFill};
-use self::{
-    chunk::{CHUNK_LENGTH, build_chunks, iter_segments},
-    journal::{SyncedEnd, check_journals},
-};
 use super::{
     Position, RecordNumbers, Result, StoreError,
+    journal::{SyncedEnd, build_commit_tag, recover_journals},
     options::{ExpiryFilter, get_paged_options},
     read_required, read_value,
 };
@@ -37,6 +34,7 @@ use crate::vote_time::{SortedVotes, to_timestamp};
 /// shared refused sets and expiry, and its decoders read the values of version 2. Version 4 adds the
 /// unexpired sequences, the synced end and the index of credits by date.
 const FORMAT_VERSION: u8 = 4;
+const COMMIT_TAG_KEY: &str = "commit_tag";
 const IDENTITY_KEY: &str = "identity";
 /// Distinguishes the position of a stored record in [`RecordLog::record_ids`].
 const STORED_OUTPUT: usize = 1;
@@ -140,7 +138,7 @@ impl RecordLog {
         expiry_filter: ExpiryFilter,
     ) -> Result<Self> {
         let expected_end = SyncedEnd::read_end(directory)?;
-        check_journals(directory, expected_end)?;
+        recover_journals(directory, expected_end)?;
         let builder = expiry_filter.configure_database(directory, &["record_ids"])?;
         let database = builder.cache_size(cache_bytes).open()?;
         let open_keyspace = |name| database.keyspace(name, get_paged_options);
@@ -171,7 +169,7 @@ impl RecordLog {
             start,
             gap_lock: Mutex::default(),
             synced_end: SyncedEnd::open(directory)?,
-            expected_count: expected_end.get_record_count(),
+            expected_count: expected_end.map_or(0, |end| end.get_record_count()),
             expiry_filter,
         };
         if version == 1 {
@@ -191,6 +189,11 @@ impl RecordLog {
         let has_later_record = self.headers.range(actual.to_be_bytes()..).next().is_some();
         if actual < self.expected_count || has_later_record {
             return Err(StoreError::LostRecord(actual));
+        }
+        // Commits have no tag up to format version 3.
+        if self.load_metadata::<[u8; 32]>(COMMIT_TAG_KEY)? != build_commit_tag(end) {
+            self.save_metadata(COMMIT_TAG_KEY, &build_commit_tag(end))?;
+            self.database.persist(PersistMode::SyncData)?;
         }
         self.synced_end.write_end(end)
     }
@@ -230,6 +233,9 @@ impl RecordLog {
             batch.insert(&self.headers, number.to_be_bytes(), codec::encode(&header));
             self.insert_transfers(&mut batch, number, hashed);
         }
+        if !entries.is_empty() {
+            batch.insert(&self.metadata, COMMIT_TAG_KEY, build_commit_tag(end));
+        }
         let changes_gaps = !fill.transfers.is_empty() || fill.needs_comparison;
         let _gap_lock = changes_gaps.then(|| self.gap_lock.lock());
         if changes_gaps {
@@ -239,7 +245,12 @@ impl RecordLog {
         if !entries.is_empty() {
             self.synced_end.write_end(end)?;
         }
-        Ok(end)
+        self.check_files().map(|()| end)
+    }
+
+    /// Fails if the log's files have been deleted or replaced, which makes no write fail.
+    pub fn check_files(&self) -> Result<()> {
+        self.synced_end.check_files()
     }
 
     /// Adds the chunks and the segments of the record `number` to `batch`.

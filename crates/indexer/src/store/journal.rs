@@ -1,0 +1,152 @@
+//! Tells damage in a database's journals from an interrupted write.
+//!
+//! The database truncates a journal at the first entry that it cannot parse, even in a synced commit,
+//! and refuses a wrong checksum, even in an unsynced one. So the log's end is stored outside the
+//! database too, and the journals are checked before it opens.
+
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Read},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use borsh::BorshDeserialize;
+use parking_lot::Mutex;
+use quorumpay_protocol::recovery::ArchiveCursor;
+use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Result, StoreError};
+
+const END_NAME: &str = "synced_end";
+const END_MAGIC: Magic = *b"QPIE";
+const START_TAG: u8 = 1;
+const ITEM_TAG: u8 = 2;
+const END_TAG: u8 = 3;
+const TRAILER: [u8; 4] = *b"FJL\x03";
+
+/// The file with the end of the last commit that a response may have shown.
+pub struct SyncedEnd {
+    file: File,
+    directory: PathBuf,
+    /// The highest journal number that the directory has had.
+    journal_number: Mutex<u64>,
+}
+
+impl SyncedEnd {
+    pub fn open(directory: &Path) -> Result<Self> {
+        let mut options = File::options();
+        let file =
+            options.write(true).create(true).truncate(false).open(directory.join(END_NAME))?;
+        File::open(directory)?.sync_all()?;
+        Ok(Self { file, directory: directory.into(), journal_number: Mutex::default() })
+    }
+
+    /// Returns `None` if the file is absent, as before format version 4, or damaged.
+    pub fn read_end(directory: &Path) -> Result<Option<ArchiveCursor>> {
+        let mut bytes = Vec::new();
+        match File::open(directory.join(END_NAME)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => 0,
+            file => file?.read_to_end(&mut bytes)?,
+        };
+        Ok(decode_envelope(END_MAGIC, END_NAME, &bytes).ok())
+    }
+
+    /// The log must be durable up to `end`.
+    pub fn write_end(&self, end: ArchiveCursor) -> Result<()> {
+        self.file.write_all_at(&encode_envelope(END_MAGIC, &end), 0)?;
+        Ok(self.file.sync_data()?)
+    }
+
+    /// Fails if the next start would not find the files that this process writes.
+    pub fn check_files(&self) -> Result<()> {
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let actual = self.directory.join(END_NAME).metadata().map(get_identity).ok();
+        let mut journal_number = self.journal_number.lock();
+        if actual == Some(get_identity(self.file.metadata()?))
+            && ["keyspaces", "version"].iter().all(|name| self.directory.join(name).exists())
+        {
+            // A listing can miss both journals of a concurrent rotation, but not twice.
+            for _ in 0..2 {
+                if let Some((number, _)) = list_journals(&self.directory)?.pop()
+                    && number >= *journal_number
+                {
+                    *journal_number = number;
+                    return Ok(());
+                }
+            }
+        }
+        Err(StoreError::RemovedFiles(self.directory.clone()))
+    }
+}
+
+/// Returns the number and the path of each journal. The last one is active.
+fn list_journals(directory: &Path) -> Result<Vec<(u64, PathBuf)>> {
+    let mut journals = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let stem = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".jnl"));
+        journals.extend(stem.and_then(|stem| stem.parse().ok()).zip(Some(path.clone())));
+    }
+    journals.sort_unstable();
+    Ok(journals)
+}
+
+/// Removes a torn write after `synced_end` from the active journal in `directory`, and fails if an
+/// earlier commit is damaged. Without `synced_end`, the active journal is left to the database.
+pub fn recover_journals(directory: &Path, synced_end: Option<ArchiveCursor>) -> Result<()> {
+    let journals = list_journals(directory)?;
+    for (index, (_, path)) in journals.iter().enumerate() {
+        let bytes = fs::read(path)?;
+        let mut rest = &bytes[..];
+        while let Some(next) = skip_commit(rest) {
+            rest = next;
+        }
+        let offset = bytes.len() - rest.len();
+        // A new journal is filled with zeros.
+        let Some(last_index) = rest.iter().rposition(|byte| *byte != 0) else { continue };
+        // A journal is synced before the next one is created.
+        let is_sealed = index + 1 < journals.len();
+        if is_sealed || synced_end.is_some_and(|end| contains_tag(&rest[..=last_index], end)) {
+            return Err(StoreError::DamagedJournal { path: path.clone(), offset });
+        } else if synced_end.is_some() {
+            let file = File::options().write(true).open(path)?;
+            file.set_len(offset as u64)?;
+            file.sync_all()?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the value that identifies the commit with `end` in a journal. The chain hash itself would
+/// not, because a source's cursor in a later commit can have it too.
+pub fn build_commit_tag(end: ArchiveCursor) -> [u8; 32] {
+    end.chain.0.map(|byte| !byte)
+}
+
+/// Either half of the tag suffices, since the other may be the damaged part.
+fn contains_tag(bytes: &[u8], end: ArchiveCursor) -> bool {
+    let tag = build_commit_tag(end);
+    let (halves, _) = tag.as_chunks::<16>();
+    end.get_record_count() > 0
+        && bytes.windows(16).any(|window| halves.iter().any(|half| half == window))
+}
+
+/// Returns what follows the first commit in `bytes`, if that is intact in the format of fjall 3.
+fn skip_commit(mut bytes: &[u8]) -> Option<&[u8]> {
+    let (START_TAG, item_count, _sequence) = <(u8, u32, u64)>::deserialize(&mut bytes).ok()? else {
+        return None;
+    };
+    let items = bytes;
+    for _ in 0..item_count {
+        // An uncompressed value or tombstone.
+        let [ITEM_TAG, 0 | 1, 0] = <[u8; 3]>::deserialize(&mut bytes).ok()? else { return None };
+        let (_keyspace, key_length, value_length, stored_length) =
+            <(u64, u16, u32, u32)>::deserialize(&mut bytes).ok()?;
+        let rest = bytes.get(usize::from(key_length) + value_length as usize..);
+        bytes = rest.filter(|_| stored_length == value_length)?;
+    }
+    let expected = (END_TAG, xxh3_64(&items[..items.len() - bytes.len()]), TRAILER);
+    (<(u8, u64, [u8; 4])>::deserialize(&mut bytes).ok()? == expected).then_some(bytes)
+}
