@@ -10,6 +10,7 @@
 | A device's payroll saw an old balance. | A query that found a lock counted as complete. | Another one follows. | `balance_is_fresh_after_a_query_that_finds_the_lock_of_another_device` |
 | A dry run passed although unfinished payments needed the funds. | It used the whole balance. | It subtracts their amounts, but not their fees, which are not quoted. | `dry_run_reserves_the_funds_of_unfinished_payments` |
 | `resume` of an outdated backup printed an old sequence. | It awaited no state query. | It does, and so needs the network. | `outdated_copy_and_exported_key_pay_only_after_a_restore` |
+| `restore` succeeded with its transfer pending and no device number (found by a model that tested the clients). | A query counted as complete while a transfer was pending. | Another one follows, as above. | `restore_ends_after_its_own_pending_transfer_and_sets_the_device` |
 
 Queuing the superseded payments again was rejected: the user may have paid them under a new key by then.
 

@@ -13,6 +13,9 @@ the certificate. One gateway's claim counted while the others were silent. A sig
 - Unsigned payments stay queued, and a stored count blocks them until the missing transfers are imported, accepted or confirmed.
 - A signer's timeout ends only payments that have their own timeout.
 
+A model that tested the clients got the same loss from a forging indexer that was listed before an honest one. The Rust wallet took the
+first unverified answer, and now verifies before it chooses: `forging_indexer_does_not_hide_an_honest_one`.
+
 **Rejected.** Applying `check_repeats` at signing would block confirmed payments after a restart, because confirmations are not stored.
 Never reporting `Indeterminate` would hang programs that restore on that error.
 

@@ -70,7 +70,7 @@ async fn indexer_that_is_behind_is_skipped_or_reported() {
 }
 
 /// Returns the URL of a proxy of `indexer_url` that passes each path and response body to `falsify_body`.
-fn start_lying_indexer(
+pub fn start_lying_indexer(
     indexer_url: String,
     falsify_body: impl Fn(&str, &mut Vec<u8>) + Send + 'static,
 ) -> String {

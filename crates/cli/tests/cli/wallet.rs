@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
+    history::start_lying_indexer,
     network::TestCluster,
     shell::{Shell, expect_exit_code},
 };
@@ -336,8 +337,11 @@ fn payment_without_a_key_is_retried_until_a_command_has_printed_it() {
 }
 
 /// Returns the payee, after the device `phone` has missed two transfers. Validators serve only the last.
-/// `outage.toml` lists the indexer that `build_indexer_url` derives from the real one.
-fn leave_device_behind(shell: &Shell, build_indexer_url: impl FnOnce(&str) -> String) -> String {
+/// `outage.toml` lists the indexers that `build_indexer_urls` derives from the real one.
+fn leave_device_behind(
+    shell: &Shell,
+    build_indexer_urls: impl FnOnce(&str) -> Vec<String>,
+) -> String {
     shell.create_funded_wallet("phone", 100);
     let shop = shell.create_wallet("shop");
     copy_wallet(shell, "phone", "laptop");
@@ -349,7 +353,7 @@ fn leave_device_behind(shell: &Shell, build_indexer_url: impl FnOnce(&str) -> St
     }
     let mut file =
         Network::load(&shell.get_path("devnet/network.toml")).unwrap().get_file().clone();
-    file.indexers = vec![build_indexer_url(&file.indexers[0])];
+    file.indexers = build_indexer_urls(&file.indexers[0]);
     shell.write_file("outage.toml", file.to_toml());
     shop
 }
@@ -357,7 +361,7 @@ fn leave_device_behind(shell: &Shell, build_indexer_url: impl FnOnce(&str) -> St
 #[test]
 fn device_makes_its_stored_payment_after_an_indexer_outage() {
     let shell = Shell::start_devnet();
-    let shop = leave_device_behind(&shell, |url| url.replace("http:", "https:"));
+    let shop = leave_device_behind(&shell, |url| vec![url.replace("http:", "https:")]);
     enqueue_payments(&shell, "phone", &shop, &["a"]);
     shell.expect_error(6, "wallet resume --wallet phone --network outage.toml --timeout 3");
     assert_eq!(shell.run_command("wallet resume --wallet phone")["resumed"][0]["sequence"], 2);
@@ -367,7 +371,7 @@ fn device_makes_its_stored_payment_after_an_indexer_outage() {
 fn confirmed_payment_of_a_device_does_not_need_a_silent_indexer() {
     let (shell, listener) = (Shell::start_devnet(), TcpListener::bind("127.0.0.1:0").unwrap());
     let shop =
-        leave_device_behind(&shell, |_| format!("http://{}", listener.local_addr().unwrap()));
+        leave_device_behind(&shell, |_| vec![format!("http://{}", listener.local_addr().unwrap())]);
     shell.run_command(&format!(
         "wallet pay --wallet phone --network outage.toml --to {shop} --amount 1 --allow-repeat --timeout 55"
     ));
@@ -436,4 +440,17 @@ fn wallet_with_a_wrong_clock_pays_through_a_gateway() {
     shell.write_file("gateways.toml", file.to_toml());
     let pay = format!("wallet pay --wallet alice --network gateways.toml --to {alice} --amount 1");
     expect_exit_code(&mut shell.build_skewed_command("-2h", &pay), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forging_indexer_does_not_hide_an_honest_one() {
+    let shell = Shell::start_devnet();
+    let shop = leave_device_behind(&shell, |url| {
+        let forger_url = start_lying_indexer(url.into(), |_, body| {
+            *body = String::from_utf8_lossy(body).replace("1.000000", "2.000000").into();
+        });
+        vec![forger_url, url.into()]
+    });
+    enqueue_payments(&shell, "phone", &shop, &["a"]);
+    assert_eq!(shell.run_command("wallet resume --wallet phone")["resumed"][0]["sequence"], 2);
 }

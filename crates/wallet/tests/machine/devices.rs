@@ -221,3 +221,17 @@ fn known_issue_simultaneous_devices_lock_the_account() {
     let memos = model.get_paid_memos();
     assert_eq!(memos, ["a", "a"], "known issue: simultaneous devices lock the account");
 }
+
+#[test]
+fn restore_ends_after_its_own_pending_transfer_and_sets_the_device() {
+    let mut model = Model::new(100);
+    let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+    model.sign_payments(&mut machine, &[build_payment("a", 40)]);
+    machine.set_device(0).unwrap();
+    machine.request_restore(RestorePolicy::AllValidators);
+    while !machine.get_progress().is_state_queried {
+        model.run_actions(&mut machine, 1).unwrap();
+    }
+    assert_eq!(machine.get_progress().proven_balance.0, 60);
+    assert!(machine.is_following_devices());
+}
