@@ -57,15 +57,14 @@ fn latency_recovers_from_a_stall_with_every_liar() {
     });
 }
 
+fn build_congestion_scenario() -> Scenario {
+    let disturbance = Disturbance::NarrowLinks(SECOND);
+    Scenario { disturbance, has_mixed_traffic: true, ..Scenario::new(&[Behavior::Down; 3], 0.7) }
+}
+
 #[test]
 fn replays_do_not_sustain_the_congestion_of_a_link() {
-    let disturbance = Disturbance::NarrowLinks(SECOND);
-    let scenario = Scenario {
-        disturbance,
-        has_mixed_traffic: true,
-        ..Scenario::new(&[Behavior::Down; 3], 0.7)
-    };
-    let recovery_time = check_scenario(scenario).recovery_time;
+    let recovery_time = check_scenario(build_congestion_scenario()).recovery_time;
     assert!(!recovery_time.is_zero(), "the links were never congested");
 }
 
@@ -94,4 +93,65 @@ fn window_follows_a_tenfold_step_and_equal_scenarios_give_equal_results() {
     let (first, second) =
         rayon::join(|| check_scenario(scenario.clone()), || run_scenario(&scenario));
     assert_eq!(first, second);
+}
+
+#[test]
+#[should_panic(expected = "known issue: seed")]
+fn known_issue_some_drawn_scenarios_miss_a_limit() {
+    let is_failing = |seed: &u64| !run_scenario(&Scenario::draw(*seed)).is_within_limits();
+    let seed = [21, 31, 128, 136, 155, 179, 188].into_par_iter().find_any(is_failing);
+    assert!(seed.is_none(), "known issue: seed {seed:?} misses a limit");
+}
+
+/// Returns the lowest share of the possible payments in any 2 s from `start_s`. Unlike `goodput_ratio`, it
+/// deducts no time for applying records.
+fn measure_plain_goodput(scenario: &Scenario, start_s: usize) -> f64 {
+    let timeline = run_scenario(scenario).timeline;
+    let count = timeline[start_s..].windows(2).map(|pair| pair[0].0 + pair[1].0).min().unwrap();
+    count as f64 / (2.0 * scenario.get_capacity() * scenario.load_factor.min(1.0))
+}
+
+#[test]
+#[should_panic(expected = "known issue: goodput")]
+fn known_issue_applying_records_takes_the_capacity_of_a_slow_validator() {
+    let scenario = Scenario::new(&[Behavior::Mixed], 2.0);
+    let has_goodput =
+        |seed| measure_plain_goodput(&Scenario { seed, ..scenario.clone() }, 2) >= 0.9;
+    assert!((0..24).all(has_goodput), "known issue: goodput is below 90% in some seeds");
+}
+
+#[test]
+#[should_panic(expected = "known issue: goodput")]
+fn known_issue_goodput_is_low_just_after_a_stall() {
+    let disturbance = Disturbance::Stall(3 * SECOND);
+    let scenario = Scenario { disturbance, ..Scenario::new(&[Behavior::Mixed], 0.7) };
+    let end_s = scenario.get_outage().unwrap().end.as_secs() as usize;
+    let has_goodput =
+        |seed| measure_plain_goodput(&Scenario { seed, ..scenario.clone() }, end_s) >= 0.9;
+    assert!((0..24).all(has_goodput), "known issue: goodput is below 90% in some seeds");
+}
+
+#[test]
+#[should_panic(expected = "known issue: goodput")]
+fn known_issue_mixed_traffic_cuts_the_goodput_under_overload() {
+    for behavior in Behavior::FAULTS.into_iter().rev() {
+        let run =
+            run_scenario(&Scenario { has_mixed_traffic: true, ..Scenario::new(&[behavior], 2.0) });
+        assert!(run.vote_amplification <= 1.2, "{behavior:?}: {run}");
+        assert!(run.goodput_ratio >= 0.9, "known issue: {run}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: recovery")]
+fn known_issue_congested_link_takes_over_5_s_to_recover() {
+    let recovery_time = check_scenario(build_congestion_scenario()).recovery_time;
+    assert!(recovery_time <= 5 * SECOND, "known issue: recovery takes {recovery_time:?}");
+}
+
+#[test]
+fn mixed_traffic_continues_on_a_longer_route() {
+    let scenario = Scenario::new(&[Behavior::RefuseEverything, Behavior::Down], 0.7);
+    let disturbance = Disturbance::LongerRoute(Duration::from_millis(600));
+    check_scenario(Scenario { disturbance, has_mixed_traffic: true, ..scenario });
 }

@@ -79,7 +79,9 @@ fn long_run_of_later_locks_does_not_hide_the_locks_behind_it() {
 
     let (mut locks, mut next) = ledger.get_locks().list_locks(AccountIndex(0), 10, cutoff);
     assert!(locks.is_empty());
-    while locks.is_empty() {
+    // Each page scans 8,192 slots.
+    for _ in 0..LATER_COUNT / 8192 {
+        assert!(locks.is_empty());
         (locks, next) = ledger.get_locks().list_locks(next.unwrap(), 10, cutoff);
     }
     let listed = Vec::from_iter(locks.iter().map(|(account, _)| account.0 as usize));

@@ -1,0 +1,24 @@
+# Tests that were relaxed after they had failed
+
+**Found by** a model that read the journal and the commit history. A model that had relaxed none of them then reviewed each.
+
+| test | relaxation | result |
+| --- | --- | --- |
+| Overload simulation | Capacity omits the time for applying records; goodput omits the second after a stall; a congested link may take 10 s, not 5; mixed traffic only below the capacity | Each original measure is restored as an expected failure. They miss only on speed: the worst goodputs were 79%, 88% and 80%, and the link took 5.4 s |
+| | No mixed traffic on a longer route | Restored, and passes |
+| | A replay is new work at each gateway | Stands: a gateway that has not seen a transfer cannot know its state without a request |
+| | Only passing scenarios ran | Failing seeds are expected failures. The `Mixed` scenario passed for 10 of 24 seeds, and now runs all of them |
+| `long_run_of_later_locks_does_not_hide_the_locks_behind_it` | Any number of empty pages | Restored: exactly the pages that the scan limit implies |
+| `peers_that_serve_unknown_prefixes_...` | No failure is counted | As strict: an honest peer can serve an unknown prefix, and the test requires exactly one such request to each peer. A wrong prefix must still count |
+| The late recovery in `workloads.rs` | Unfinished attacks count like refused ones | As strict: both only establish that no quorum existed. The assertion that every slot is certified once is unchanged |
+| The SDKs' lock fixtures | The payee has an account | Stricter: they now wait for a quorum of locks |
+| `overload_is_refused_and_loses_nothing`, the pending payment in `wallet.rs`, `run_shards` | More time | As strict on results. The earlier limits measured the machine |
+| `transfers_of_one_batch_share_one_message` | 64 payments, not 100 | As strict: 64 is one batch |
+| Checker: `sequences_never_decrease` | Equivocators were exempt across a disk loss | Restored, with the fix of that bug |
+| Checker: `outcome_unknown` for an honest sender | Allowed after two checkpoints | Stands: only with an explicit archive limit, only for a final slot, and an indexer must then return the certificate |
+| Checker: `checkpoints_are_current` | Skips reads from before the signer's disk loss | Stands, as a limit: a recovered signer may hold such a transfer only as a lock, and withholds that account's reads. The last checkpoint must still have everything |
+
+## Safety paths without a check
+
+CI now runs the checker with `--pruning`, and the three crates with `unsafe` code on a payment's path under AddressSanitizer, which found nothing.
+Miri and ThreadSanitizer have not run, so data races in the account table remain unchecked.
