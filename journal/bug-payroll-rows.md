@@ -31,6 +31,7 @@ In `crates/cli/src/table/tests`: `open_quotation_mark_drops_no_row`, `address_ab
 `unquoted_number_with_commas_is_ambiguous`, `conditional_format_that_changes_a_value_is_an_error` and
 `repeated_column_matters_only_in_a_sheet_with_addresses`. `payroll_behind_an_unfinished_payment_is_not_sent` shows the exit
 code. A test had required that `4,200,ADDRESS` pays 4; it now requires the error.
+`known_issue_amount_in_a_narrow_column` is an expected failure.
 
 ## Cost
 

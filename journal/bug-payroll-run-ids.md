@@ -29,6 +29,7 @@ In `payroll_runs.rs`: `run_id_matches_in_any_spelling`, `row_that_was_paid_separ
 `repeat_is_found_although_the_local_clock_is_ahead`, `paid_row_with_a_new_address_needs_confirmation`, and the expected
 failure `known_issue_payroll_with_another_run_id_and_other_memos`.
 `ids_that_earlier_releases_stored_match_in_other_spellings` covers old keys.
+`known_issue_repeat_with_a_wrong_clock_and_only_gateways` shows the remaining use of the local clock.
 
 ## Cost
 

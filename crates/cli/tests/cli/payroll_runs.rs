@@ -6,10 +6,7 @@ use quorumpay_protocol::{Amount, Network, Output, testing::TestNetwork};
 use quorumpay_wallet::{KeyFile, Payment, PaymentStatus, WalletDirectory};
 use rustix::process::Signal;
 
-use crate::{
-    network::TestCluster,
-    shell::{Shell, expect_exit_code},
-};
+use crate::{network::TestCluster, shell::Shell};
 
 /// Writes `rows` to a file, and returns the command that pays it with `--run-id` and `options`.
 fn prepare_payroll(shell: &Shell, rows: &[(&str, &str)], options: &str) -> String {
@@ -111,12 +108,35 @@ fn row_that_was_paid_separately_needs_confirmation() {
     shell.expect_error(11, &prepare_payroll(&shell, &[(&ana, "100,May")], "may"));
 }
 
-#[test]
-fn repeat_is_found_although_the_local_clock_is_ahead() {
+/// Returns the exit code of a payroll that is repeated under another id, 30 days ahead.
+fn repeat_with_wrong_clock(can_reach_validators: bool) -> Option<i32> {
     let (shell, ana, _) = start_firm();
     shell.run_command(&prepare_payroll(&shell, &[(&ana, "100,May")], "may"));
-    let repeat = prepare_payroll(&shell, &[(&ana, "100,May")], "mai");
-    expect_exit_code(&mut shell.build_skewed_command("+30d", &repeat), 11);
+    if !can_reach_validators {
+        let path = "devnet/network.toml";
+        let mut file = Network::load(&shell.get_path(path)).unwrap().get_file().clone();
+        // Each handshake then fails, because the peer has another key.
+        let endpoints = Vec::from_iter(file.validators.iter().map(|entry| entry.endpoint.clone()));
+        file.validators
+            .iter_mut()
+            .rev()
+            .zip(endpoints)
+            .for_each(|(entry, other)| entry.endpoint = other);
+        shell.write_file(path, file.to_toml());
+    }
+    let repeat = prepare_payroll(&shell, &[(&ana, "100,May")], "mai --dry-run");
+    shell.build_skewed_command("+30d", &repeat).output().unwrap().status.code()
+}
+
+#[test]
+fn repeat_is_found_although_the_local_clock_is_ahead() {
+    assert_eq!(repeat_with_wrong_clock(true), Some(11));
+}
+
+#[test]
+#[should_panic(expected = "known issue: gateways report no time")]
+fn known_issue_repeat_with_a_wrong_clock_and_only_gateways() {
+    assert_ne!(repeat_with_wrong_clock(false), Some(0), "known issue: gateways report no time");
 }
 
 #[test]
@@ -141,7 +161,7 @@ fn known_issue_payroll_with_another_run_id_and_other_memos() {
 
 #[test]
 fn payroll_behind_an_unfinished_payment_is_not_sent() {
-    let (shell, ana, ben) = start_firm();
+    let (mut shell, ana, ben) = start_firm();
     shell.run_command(&format!("wallet pay --wallet firm --to {ana} --amount 1"));
     let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
     let recipient = network.parse_address(&ben).unwrap();
@@ -152,11 +172,10 @@ fn payroll_behind_an_unfinished_payment_is_not_sent() {
     machine.commit_changes().unwrap();
     drop(machine);
 
-    shell.signal_processes("validator", Signal::STOP);
+    shell.stop_devnet(Signal::TERM);
     let command = prepare_payroll(&shell, &[(&ana, "100,May")], "may");
-    let status = shell.build_command(&format!("{command} --timeout 1")).output().unwrap().status;
-    shell.signal_processes("validator", Signal::CONT);
-    assert_eq!(status.code(), Some(14));
+    shell.expect_error(14, &format!("{command} --timeout 1"));
+    shell.run_devnet();
     assert_eq!(shell.run_command(&command)["paid"]["row_count"], 1);
 }
 

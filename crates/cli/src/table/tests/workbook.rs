@@ -269,3 +269,11 @@ fn conditional_format_that_changes_a_value_is_an_error() {
         assert_eq!(parse_with_rule(range, format_index).unwrap().len(), 1);
     }
 }
+
+/// A spreadsheet displays `#` for it.
+#[test]
+#[should_panic(expected = "known issue: an illegible amount is paid")]
+fn known_issue_amount_in_a_narrow_column() {
+    let result = parse_sheet("$A|<c><v>4200</v></c>~<cols><col min='2' max='2' width='1'/></cols>");
+    assert!(result.is_err(), "known issue: an illegible amount is paid");
+}
