@@ -4,6 +4,7 @@ import io
 import json
 import math
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -39,6 +40,10 @@ class Devnet:
         for name, process_id in self._process_ids.items():
             if name.startswith(name_prefixes):
                 os.kill(process_id, signal_number)
+                # The other threads keep running until the main thread takes the signal.
+                path = Path(f"/proc/{process_id}/stat")
+                if signal_number == signal.SIGSTOP and path.exists():
+                    wait_until(lambda path=path: ") T " in path.read_text())
 
     def build_network(self, **changes):
         lines = Path(self.network_path).read_text().splitlines()

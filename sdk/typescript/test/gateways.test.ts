@@ -28,10 +28,10 @@ import { MemoryStore, startServer, WAIT, waitUntil } from "./support.js";
  */
 async function lockTransfer(context: TestContext, key: qp.SigningKey, signed: qp.SignedTransfer) {
   context.after(() => devnet.signalProcesses(/./, "SIGCONT"));
-  devnet.signalProcesses(/relay|validator-[23]/, "SIGSTOP");
+  await devnet.signalProcesses(/relay|validator-[23]/, "SIGSTOP");
   await assert.rejects(createClient([secondUrl]).submitTransfer(signed));
-  devnet.signalProcesses(/gateway-1/, "SIGSTOP");
-  devnet.signalProcesses(/validator/, "SIGCONT");
+  await devnet.signalProcesses(/gateway-1/, "SIGSTOP");
+  await devnet.signalProcesses(/validator/, "SIGCONT");
   const client = createClient([firstUrl]);
   await waitUntil(async () => (await client.querySlot(key, 0n)).unlockedCount <= network.maxFaulty);
 }

@@ -44,6 +44,11 @@ export class MemoryStore implements qp.Store {
   }
 }
 
+/** The other threads keep running until the main thread is scheduled and takes the signal. */
+function isStopped(pid: number): boolean {
+  return process.platform !== "linux" || readFileSync(`/proc/${pid}/stat`, "utf8").includes(") T ");
+}
+
 /** Starts a devnet that ends with the test file. */
 export async function startDevnet() {
   const binary = process.env.QUORUMPAY_BINARY;
@@ -62,8 +67,11 @@ export async function startDevnet() {
     string,
   ];
   const { processes } = JSON.parse(line) as { processes: { name: string; pid: number }[] };
-  const signalProcesses = (pattern: RegExp, signal: NodeJS.Signals) => {
-    for (const { name, pid } of processes) if (pattern.test(name)) process.kill(pid, signal);
+  const signalProcesses = async (pattern: RegExp, signal: NodeJS.Signals) => {
+    for (const { pid } of processes.filter(({ name }) => pattern.test(name))) {
+      process.kill(pid, signal);
+      if (signal === "SIGSTOP") await waitUntil(() => isStopped(pid));
+    }
   };
   const networkPath = `${directory}/network.toml`;
   const network = qp.Network.parse(readFileSync(networkPath, "utf8"));
