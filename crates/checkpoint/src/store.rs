@@ -2,11 +2,13 @@
 
 use std::{
     cmp::Reverse,
+    collections::BTreeMap,
     io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -24,12 +26,31 @@ const NAME_PREFIX: &str = "checkpoint.";
 const TEMPORARY_SUFFIX: &str = ".tmp";
 /// A download that starts just before a new checkpoint is certified has an interval to finish.
 const RETAINED_COUNT: usize = 2;
+/// A download has ended after this long without a request. At 2 Mbit/s, a relay asks each of 39 peers every 100 s.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_mins(4);
+
+/// What lets a download continue after its file is removed.
+#[derive(Default)]
+struct Downloads {
+    now: Duration,
+    /// By transfer count, when a chunk of that checkpoint was last requested.
+    request_times: BTreeMap<u64, Duration>,
+    /// The open handle keeps its blocks on the disk.
+    removed_file: Option<Arc<CheckpointFile>>,
+}
+
+impl Downloads {
+    fn get_request_time(&self, file: &CheckpointFile) -> Option<Duration> {
+        self.request_times.get(&file.get_checkpoint().transfer_count).copied()
+    }
+}
 
 /// The files `checkpoint.TRANSFER_COUNT` of one disk. Any thread may use it, and finding a file needs no I/O.
 pub struct CheckpointStore {
     disk: Arc<dyn Disk>,
     /// Newest first.
     files: Mutex<Vec<Arc<CheckpointFile>>>,
+    downloads: Mutex<Downloads>,
     /// Held during the I/O of an insertion.
     insertion: Mutex<()>,
     /// The files that were damaged at the start.
@@ -62,6 +83,7 @@ impl CheckpointStore {
         Ok(Self {
             disk,
             files: files.into(),
+            downloads: Mutex::default(),
             insertion: Mutex::default(),
             damaged_names,
             writer_count: 0.into(),
@@ -75,6 +97,35 @@ impl CheckpointStore {
 
     pub fn find_file(&self, root: &StateRoot) -> Option<Arc<CheckpointFile>> {
         self.files.lock().iter().find(|file| file.get_checkpoint().root == *root).cloned()
+    }
+
+    /// [`Self::find_file`] for a client's download, which also finds the one removed file that is still open.
+    pub fn find_file_to_serve(&self, root: &StateRoot) -> Option<Arc<CheckpointFile>> {
+        let Downloads { now, request_times, removed_file } = &mut *self.downloads.lock();
+        let removed = removed_file.as_ref().filter(|file| file.get_checkpoint().root == *root);
+        let file = self.find_file(root).or_else(|| removed.cloned())?;
+        request_times.insert(file.get_checkpoint().transfer_count, *now);
+        Some(file)
+    }
+
+    /// Advances the monotonic time by which downloads time out.
+    pub fn set_time(&self, now: Duration) {
+        let mut downloads = self.downloads.lock();
+        downloads.now = now;
+        downloads.request_times.retain(|_, time| now < *time + DOWNLOAD_TIMEOUT);
+    }
+
+    pub fn is_serving_removed_file(&self) -> bool {
+        let downloads = self.downloads.lock();
+        downloads
+            .removed_file
+            .as_ref()
+            .is_some_and(|file| downloads.get_request_time(file).is_some())
+    }
+
+    /// Stops serving the removed file. Dropping the result frees its blocks.
+    pub fn take_removed_file(&self) -> Option<Arc<CheckpointFile>> {
+        self.downloads.lock().removed_file.take()
     }
 
     pub fn get_free_bytes(&self) -> io::Result<u64> {
@@ -124,7 +175,8 @@ impl CheckpointStore {
     }
 
     /// Durably stores `rows` with their `certificate`, which the caller has verified, in place of any
-    /// file with the same rows. It then removes all but the two newest files.
+    /// file with the same rows. It then removes all but the two newest files. Of the removed files
+    /// that are being downloaded, the one with the latest request stays open.
     pub fn insert_file(
         &self,
         rows: UncertifiedFile,
@@ -141,7 +193,14 @@ impl CheckpointStore {
         let obsolete = files.split_off(files.len().min(RETAINED_COUNT));
         let oldest_name =
             files.get(RETAINED_COUNT - 1).map(|file| file.name.clone()).unwrap_or_default();
+        let mut downloads = self.downloads.lock();
+        let removed_earlier = downloads.removed_file.take();
+        downloads.removed_file = (obsolete.iter().chain(&removed_earlier))
+            .filter_map(|file| Some((downloads.get_request_time(file)?, file)))
+            .max_by_key(|(request_time, _)| *request_time)
+            .map(|(_, file)| file.clone());
         *self.files.lock() = files;
+        drop(downloads);
         let damaged = self.damaged_names.iter().filter(|name| **name < oldest_name);
         for name in obsolete.iter().map(|file| &file.name).chain(damaged) {
             remove_if_present(&*self.disk, name)?;

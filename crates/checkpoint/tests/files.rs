@@ -1,6 +1,6 @@
 //! Checkpoint files on a memory disk.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use quorumpay_checkpoint::{CheckpointError, CheckpointFile, CheckpointStore, Result};
 use quorumpay_protocol::{
@@ -172,4 +172,31 @@ fn damaged_footer_is_rewritten_or_its_file_is_removed_after_two_newer_ones() {
         fixture.insert_rows(&store, &build_rows(row_count)).unwrap();
         assert_eq!(read_contents().is_some(), is_kept);
     }
+}
+
+#[test]
+fn removed_file_is_served_only_while_it_is_being_downloaded() {
+    let fixture = Fixture::new(1);
+    let store = fixture.open_store();
+    let insert_checkpoint = |row_count| {
+        fixture.insert_rows(&store, &build_rows(row_count)).unwrap().get_checkpoint().root
+    };
+    let [downloaded, unused] = [1, 2].map(insert_checkpoint);
+    store.find_file_to_serve(&downloaded).unwrap();
+    for row_count in 3..6 {
+        insert_checkpoint(row_count);
+        assert_eq!(
+            store.find_file_to_serve(&downloaded).unwrap().read_rows(0).unwrap(),
+            build_rows(1)
+        );
+    }
+    assert!(store.find_file_to_serve(&unused).is_none());
+    assert_eq!(
+        (list_transfer_counts(&store), fixture.disk.list_files().unwrap().len()),
+        (vec![5, 4], 2)
+    );
+
+    assert!(store.is_serving_removed_file());
+    store.set_time(Duration::from_mins(4));
+    assert!(!store.is_serving_removed_file());
 }

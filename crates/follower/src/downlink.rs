@@ -6,6 +6,9 @@
 use std::time::Duration;
 
 use quorumpay_protocol::ValidatorIndex;
+use quorumpay_sansio::Timer;
+
+use crate::MAX_RESPONSE_DURATION;
 
 /// A source is sending for this long after its last bytes. With 40 sources on 2 Mbit/s, each gets
 /// four packets in this time.
@@ -16,13 +19,17 @@ const RESPONSE_START_TIMEOUT: Duration = Duration::from_millis(200);
 const MIN_WINDOW: usize = 2;
 /// A slower fetch halves the window. The largest chunk takes this long at 4 Mbit/s.
 const TARGET_FETCH_DURATION: Duration = Duration::from_secs(2);
+/// The same for responses that no other waits for. A window can triple before one of them is this slow.
+const TARGET_BULK_DURATION: Duration = Duration::from_secs(8);
 /// Twice the time of the smallest window's chunks at 2 Mbit/s.
 const MAX_TRANSFER_DELAY: Duration = Duration::from_secs(16);
 /// Each further copy in transit multiplies the hedge delay by this. Two slow copies suggest a slow
 /// link and not a slow source, and a fourth copy starts after 15 s.
 const HEDGE_DELAY_FACTOR: u32 = 8;
 
-pub(crate) struct Downlink {
+/// A window of requests with large responses.
+pub struct Downlink {
+    target_duration: Duration,
     /// By validator index, when part of a response last arrived.
     progress_times: Vec<Option<Duration>>,
     /// The source and the send time of each unanswered fetch.
@@ -34,8 +41,13 @@ pub(crate) struct Downlink {
 }
 
 impl Downlink {
-    pub(crate) fn new(validator_count: usize) -> Self {
+    pub(crate) fn for_records(validator_count: usize) -> Self {
+        Self { target_duration: TARGET_FETCH_DURATION, ..Self::new(validator_count) }
+    }
+
+    pub fn new(validator_count: usize) -> Self {
         Self {
+            target_duration: TARGET_BULK_DURATION,
             progress_times: vec![None; validator_count],
             fetches: Vec::new(),
             window: MIN_WINDOW,
@@ -43,7 +55,7 @@ impl Downlink {
         }
     }
 
-    pub(crate) fn record_progress(&mut self, time: Duration, source: ValidatorIndex) {
+    pub fn record_progress(&mut self, time: Duration, source: ValidatorIndex) {
         self.progress_times[usize::from(source)] = Some(time);
     }
 
@@ -53,11 +65,29 @@ impl Downlink {
 
     /// Returns whether another fetch may start, other than for the head of a queue.
     pub(crate) fn has_capacity(&self, now: Duration) -> bool {
+        self.fetches.len() < self.window || self.count_active_fetches(now) < self.window
+    }
+
+    /// Returns whether another fetch may start. A window that stays full grows by one, so that
+    /// sources that send slowly cannot occupy it.
+    pub fn poll_capacity(&mut self, timer: &mut Timer) -> bool {
+        if self.has_capacity(timer.now) {
+            return true;
+        }
+        let delay = TARGET_FETCH_DURATION * self.window as u32;
+        if self.fetches.iter().all(|(_, send_time)| timer.now >= *send_time + delay) {
+            self.window = self.count_active_fetches(timer.now) + 1;
+            return true;
+        }
+        timer.arm_timeout(timer.now + RESPONSE_START_TIMEOUT);
+        false
+    }
+
+    fn count_active_fetches(&self, now: Duration) -> usize {
         let is_active = |(source, send_time): &&(ValidatorIndex, Duration)| {
             now < *send_time + RESPONSE_START_TIMEOUT || self.is_sending(now, *source)
         };
-        self.fetches.len() < self.window
-            || self.fetches.iter().filter(is_active).count() < self.window
+        self.fetches.iter().filter(is_active).count()
     }
 
     /// Returns how long after its last request a record that `servers` owe is requested again.
@@ -80,12 +110,12 @@ impl Downlink {
         self.fetches.iter().any(|(server, _)| *server == source)
     }
 
-    pub(crate) fn start_fetch(&mut self, now: Duration, source: ValidatorIndex) {
+    pub fn start_fetch(&mut self, now: Duration, source: ValidatorIndex) {
         self.fetches.push((source, now));
     }
 
     /// A fetch that lost to a hedge is not `is_useful`, and measures its source instead of the link.
-    pub(crate) fn finish_fetch(
+    pub fn finish_fetch(
         &mut self,
         now: Duration,
         source: ValidatorIndex,
@@ -95,14 +125,32 @@ impl Downlink {
         let duration = now - send_time;
         if is_useful {
             self.transfer_delay = MAX_TRANSFER_DELAY.min(2 * duration);
-            if duration > TARGET_FETCH_DURATION {
-                self.window = MIN_WINDOW.max(self.window / 2);
-            } else if 2 * self.fetches.len() >= self.window {
-                self.window += 2;
-            }
+        }
+        // With a window that is far too large, every fetch times out.
+        let max_duration = if is_useful { self.target_duration } else { MAX_RESPONSE_DURATION / 2 };
+        if duration > max_duration {
+            self.window = MIN_WINDOW.max(self.window / 2);
+        } else if is_useful && 2 * self.fetches.len() >= self.window {
+            self.window += 2;
         }
         if let Some(index) = self.fetches.iter().position(|fetch| *fetch == (source, send_time)) {
             self.fetches.swap_remove(index);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sources_that_send_slowly_do_not_keep_the_window_full() {
+        let (mut downlink, sources) = (Downlink::new(7), [0, 1].map(ValidatorIndex));
+        sources.iter().for_each(|source| downlink.start_fetch(Duration::ZERO, *source));
+        let has_capacity = [1, 3, 4].map(Duration::from_secs).map(|now| {
+            sources.iter().for_each(|source| downlink.record_progress(now, *source));
+            downlink.poll_capacity(&mut Timer::new(now))
+        });
+        assert_eq!(has_capacity, [false, false, true]);
     }
 }

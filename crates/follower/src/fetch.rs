@@ -62,7 +62,7 @@ pub(crate) struct Fetcher {
     chunk_length: usize,
     pause_end_time: Duration,
     /// When the token bucket for duplicate bytes is full again.
-    duplicate_refill_time: Duration,
+    pub(crate) duplicate_refill_time: Duration,
     /// Bytes of useful records that exempt as many duplicate bytes from the rate limit. At the end
     /// of a catch-up, gateways can deliver every buffered record first.
     credit_bytes: usize,
@@ -112,6 +112,17 @@ impl Fetcher {
         self.duplicate_refill_time > now + DUPLICATE_BURST
     }
 
+    /// Returns whether the source is within its rate of duplicates, or within one burst of the
+    /// `honest_refill_time` of an honest source. Any sender can make honest archives differ in their ids.
+    pub(crate) fn poll_duplicate_budget(
+        &self,
+        timer: &mut Timer,
+        honest_refill_time: Duration,
+    ) -> bool {
+        let budget_time = self.duplicate_refill_time.saturating_sub(DUPLICATE_BURST);
+        budget_time <= honest_refill_time || timer.poll_deadline(budget_time)
+    }
+
     /// Returns the next chunk and its positions, if one is due. `head_position` is the first of the
     /// source's records that is neither sent nor applied, and `sync_time` is the sink's.
     pub(crate) fn poll_chunk(
@@ -124,10 +135,9 @@ impl Fetcher {
         sync_time: Duration,
     ) -> Option<(Chunk, Vec<ArchivePosition>)> {
         let source = listing.source;
-        let budget_time = self.duplicate_refill_time.saturating_sub(DUPLICATE_BURST);
         if self.available_fetch_count == 0
             || !listing.is_connected
-            || !timer.poll_deadline(self.pause_end_time.max(budget_time))
+            || !timer.poll_deadline(self.pause_end_time)
         {
             return None;
         }

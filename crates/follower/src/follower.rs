@@ -46,6 +46,9 @@ pub struct ArchiveFollower {
     /// By validator index. An entry that is not in `rotation` stays empty.
     sources: Vec<Source>,
     rotation: Vec<usize>,
+    max_faulty: usize,
+    /// The (f + 1)-th latest refill time of the sources' buckets for duplicates.
+    honest_refill_time: Duration,
     next_list_turn: usize,
     next_fetch_turn: usize,
     rotation_time: Duration,
@@ -80,9 +83,11 @@ impl ArchiveFollower {
         }
         Self {
             missing: MissingRecords::new(sources.len(), rotation.len()),
-            downlink: Downlink::new(sources.len()),
+            downlink: Downlink::for_records(sources.len()),
             sources,
             rotation,
+            max_faulty: committee.get_max_faulty(),
+            honest_refill_time: Duration::ZERO,
             next_list_turn: 0,
             next_fetch_turn: 0,
             rotation_time: Duration::ZERO,
@@ -182,6 +187,9 @@ impl ArchiveFollower {
             self.pipeline.poll(timer, missing, listing, head_position, |records, batch| {
                 self.effects.push(Effect::Apply { records, batch });
             });
+            if !fetcher.poll_duplicate_budget(timer, self.honest_refill_time) {
+                continue;
+            }
             let chunk = fetcher.poll_chunk(
                 timer,
                 missing,
@@ -340,6 +348,10 @@ impl ArchiveFollower {
             fetcher.record_useful(record.byte_count);
         } else if fetcher.record_duplicate(record.byte_count, now) {
             self.effects.push(Effect::DuplicateLimitReached { source: record.server });
+            let fetchers = self.rotation.iter().map(|index| &self.sources[*index].fetcher);
+            let mut times = Vec::from_iter(fetchers.map(|fetcher| fetcher.duplicate_refill_time));
+            let index = times.len().saturating_sub(self.max_faulty + 1);
+            self.honest_refill_time = *times.select_nth_unstable(index).1;
         }
     }
 

@@ -17,7 +17,7 @@
 //! | serves other bytes, or a non-causal order | one drain of the pipeline, and is then suspended |
 //! | lists endless unknown ids | one full queue |
 //! | lists endless known ids | one page in each of its turns, once it is past twice the sink's length |
-//! | serves valid duplicates | as many bytes as it served usefully, 1 MiB, and then 128 KiB/s |
+//! | serves valid duplicates | as many bytes as it served usefully, 1 MiB, and then 128 KiB/s or as much as f others |
 //! | keeps changing its chain hash | one reset of its cursor in each backoff delay |
 //!
 //! A sink that lacks pruned records first obtains a checkpoint through a [`CheckpointDownload`].
@@ -35,6 +35,7 @@ mod pipeline;
 pub use config::{
     FollowerConfig, MAX_RESPONSE_DURATION, PAGE_INTERVAL, PAGE_LENGTH, RecordForm, SinkState,
 };
+pub use downlink::Downlink;
 pub use download::{CheckpointDownload, ChunkFetch};
 pub use effect::{Effect, SourceFault};
 pub use fetch::Chunk;

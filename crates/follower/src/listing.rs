@@ -118,6 +118,10 @@ impl Listing {
         self.needed_checkpoint > self.checkpoint
     }
 
+    pub fn is_request_pending(&self) -> bool {
+        self.is_request_pending
+    }
+
     pub fn has_queued_records(&self) -> bool {
         !self.queue.is_empty()
     }
@@ -166,7 +170,8 @@ impl Listing {
         self.request_time = now;
         Request::ListRecords {
             start: self.cursor.position,
-            limit: PAGE_LENGTH as u16,
+            // The ids would be discarded, and would delay the checkpoint's download.
+            limit: if self.needs_checkpoint() { 0 } else { PAGE_LENGTH as u16 },
             checkpoint: self.checkpoint,
         }
     }

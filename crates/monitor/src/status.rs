@@ -1,8 +1,8 @@
 //! What each validator says about itself, and what that means for the network.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use quorumpay_client::{ConnectionError, ValidatorConnection};
 use quorumpay_protocol::{
@@ -15,10 +15,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Covers an intercontinental round trip and a slow commit many times over.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The transport's limit for one frame.
+const MAX_CHUNK_DURATION: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(20);
 
-/// Returns the response to `request`, which is resent while the validator sheds load.
+/// Returns the response to `request`, which is resent while the validator sheds load. A chunk is
+/// awaited while it keeps arriving.
 pub async fn query_validator(
     connection: &ValidatorConnection,
     request: Request,
@@ -32,8 +35,19 @@ pub async fn query_validator(
             }
         }
     };
-    let result = timeout(REQUEST_TIMEOUT, exchange).await.ok();
-    result.with_context(|| format!("no response within {REQUEST_TIMEOUT:?}"))?
+    let (mut exchange, start_time) = (pin!(exchange), Instant::now());
+    loop {
+        if let Ok(result) = timeout(REQUEST_TIMEOUT, &mut exchange).await {
+            return result;
+        }
+        let is_arriving =
+            matches!(request, Request::FetchChunk { .. }) && connection.take_response_progress();
+        ensure!(is_arriving, "no response within {REQUEST_TIMEOUT:?}");
+        ensure!(
+            start_time.elapsed() < MAX_CHUNK_DURATION,
+            "a chunk is incomplete after {MAX_CHUNK_DURATION:?}"
+        );
+    }
 }
 
 /// Asks a validator for its status over an open connection.

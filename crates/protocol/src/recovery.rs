@@ -152,6 +152,7 @@ pub enum RecoveryInput {
     Poll,
     Attestation(Box<Signed<Attestation>>),
     Page(Box<Signed<ReportPage>>),
+    /// Without `ids`, this is a keepalive: the report waits for the relay's link, and has not stalled.
     Chain {
         reporter: ValidatorIndex,
         start: ArchivePosition,

@@ -22,6 +22,8 @@ pub(crate) const FIRST_REQUEST_ID: u64 = 1 << 63;
 const OWN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait for a peer's response, or for the next bytes of a large one.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The link counts as busy for this long after part of a frame has arrived.
+const RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The parameters of a [`crate::Relay`].
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +83,7 @@ pub(crate) struct Context<K> {
     pub(crate) timer: Timer,
     pub(crate) frames: Vec<OutgoingFrame>,
     is_connected: Vec<bool>,
+    receive_end_time: Duration,
     next_request_id: u64,
     /// Each component bounds its own requests.
     requests: RequestTable<ValidatorIndex, RequestState<K>>,
@@ -100,6 +103,7 @@ impl<K> Context<K> {
             statistics: Statistics { peer_failure_counts, ..Statistics::default() },
             timer: Timer::default(),
             frames: Vec::new(),
+            receive_end_time: Duration::ZERO,
             next_request_id: FIRST_REQUEST_ID,
             requests: RequestTable::default(),
         }
@@ -154,8 +158,16 @@ impl<K> Context<K> {
         self.requests.insert_request(id, validator, deadline, state);
     }
 
+    /// Returns whether a large response from any peer is in transit.
+    pub(crate) fn is_receiving(&self) -> bool {
+        self.timer.now < self.receive_end_time
+    }
+
     /// Records that part of a response from `validator` has arrived.
     pub(crate) fn postpone_deadlines(&mut self, validator: ValidatorIndex) {
+        if validator != self.own_validator {
+            self.receive_end_time = self.timer.now + RECEIVE_TIMEOUT;
+        }
         let deadline = self.timer.now + PEER_TIMEOUT;
         self.requests.update_deadlines(validator, |request| {
             let limit = request.state.send_time + MAX_RESPONSE_DURATION;

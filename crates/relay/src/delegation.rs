@@ -18,7 +18,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum DelegationEffect {
     Send(ValidatorIndex, Box<Envelope<Request>>),
-    /// The validator will serve any later request on its link.
+    /// The validator will serve any later request on its link. Until this holds for the own validator,
+    /// the relay asks only for statuses, which need no delegation.
     Authorized(ValidatorIndex),
 }
 
@@ -30,7 +31,7 @@ pub(crate) struct DelegationClient {
     connected: BTreeSet<ValidatorIndex>,
     /// The links on which the current delegation was sent.
     presented: BTreeSet<ValidatorIndex>,
-    /// The links on which any delegation was sent.
+    /// The links for which [`DelegationEffect::Authorized`] was returned.
     authorized: BTreeSet<ValidatorIndex>,
 }
 
@@ -106,6 +107,13 @@ impl DelegationClient {
                 }
             }
             self.presented.clone_from(&self.connected);
+        } else if self.delegation.is_none() {
+            let peers = self.connected.iter().copied().filter(|peer| *peer != self.own_validator);
+            effects.extend(
+                peers
+                    .filter(|peer| self.authorized.insert(*peer))
+                    .map(DelegationEffect::Authorized),
+            );
         }
         effects
     }
@@ -143,13 +151,13 @@ mod tests {
         let (mut client, start) = (DelegationClient::new(OWN, [1; 32]), Duration::ZERO);
         client.handle_connected(PEER);
         client.handle_response(start, PEER, build_response(9));
-        assert!(describe_effects(&mut client, start).is_empty());
+        assert_eq!(describe_effects(&mut client, start), ["authorized 1"]);
 
         client.handle_connected(OWN);
         assert_eq!(describe_effects(&mut client, start), ["request from 0"]);
         assert_eq!(describe_effects(&mut client, RETRY_INTERVAL), ["request from 0"]);
         client.handle_response(start, OWN, build_response(10));
-        let expected = ["send 10 to 0", "authorized 0", "send 10 to 1", "authorized 1"];
+        let expected = ["send 10 to 0", "authorized 0", "send 10 to 1"];
         assert_eq!(describe_effects(&mut client, start), expected);
 
         assert!(client.handle_disconnected(PEER));

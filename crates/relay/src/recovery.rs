@@ -10,14 +10,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use foldhash::HashSet;
-use quorumpay_follower::{ApplyBatch, ArchiveFollower, Chunk, Effect, FollowerConfig};
+use quorumpay_follower::{ApplyBatch, ArchiveFollower, Chunk, Downlink, Effect, FollowerConfig};
 use quorumpay_protocol::{
     ArchivePosition, CheckpointRank, ValidatorIndex,
-    limits::MAX_LIST_LENGTH,
+    codec::get_encoded_length,
+    limits::{MAX_LIST_LENGTH, TARGET_LIST_BYTES},
     message::{ApplyResult, RecordIds, Rejection, Request, Response},
     recovery::{ArchiveCursor, RecoveryInput, RecoveryTask, ReportStep},
 };
 use quorumpay_sansio::{Backoff, BackoffTimer};
+use rand::seq::SliceRandom;
 
 use crate::context::{Context, RequestResult};
 
@@ -26,9 +28,12 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Each submission also returns the task, so this matters only while no peer answers.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const JOB_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
+/// A third of the time without progress after which the validator requests a report's page again.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(crate) enum RequestKind {
     Poll,
+    Keepalive,
     /// An attestation, a report page or chain ids, from a peer.
     FetchInput(Step),
     /// The same input, to the own validator. `list` holds the chain ids, if any.
@@ -52,10 +57,26 @@ pub(crate) enum Step {
 struct RetryState {
     is_busy: bool,
     backoff: BackoffTimer,
+    /// The steps without progress since the last with it. An honest peer's missing records cause one.
+    failure_count: u32,
+    request_time: Duration,
+    /// The checkpoint that the peer's last page has named.
+    checkpoint: CheckpointRank,
 }
 
 impl RetryState {
-    const IDLE: Self = Self { is_busy: false, backoff: BackoffTimer::new(JOB_BACKOFF) };
+    const IDLE: Self = Self {
+        is_busy: false,
+        backoff: BackoffTimer::new(JOB_BACKOFF),
+        failure_count: 0,
+        request_time: Duration::ZERO,
+        checkpoint: CheckpointRank::ZERO,
+    };
+
+    fn record_failure(&mut self, now: Duration) {
+        self.backoff.record_failure(now);
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
 }
 
 pub(crate) struct RecoveryClient {
@@ -64,6 +85,11 @@ pub(crate) struct RecoveryClient {
     /// `None` while a poll is in flight.
     poll_time: Option<Duration>,
     jobs: Vec<RetryState>,
+    /// Pages and id lists have a window each, because fast lists do not show that pages would be fast.
+    page_window: Downlink,
+    list_window: Downlink,
+    max_page_bytes: usize,
+    keepalive_time: Duration,
     follower: ArchiveFollower,
     /// The highest checkpoint that a report has named.
     reported_checkpoint: CheckpointRank,
@@ -80,6 +106,10 @@ impl RecoveryClient {
             reported_checkpoint: CheckpointRank::ZERO,
             poll_time: Some(Duration::ZERO),
             jobs: committee.iter_indexes().map(|_| RetryState::IDLE).collect(),
+            page_window: Downlink::new(committee.get_size()),
+            list_window: Downlink::new(committee.get_size()),
+            max_page_bytes: 0,
+            keepalive_time: Duration::ZERO,
             follower: ArchiveFollower::new(now, config, committee, sources),
         }
     }
@@ -114,14 +144,20 @@ impl RecoveryClient {
 
     /// Returns whether a report names a checkpoint that the recovering validator lacks.
     pub(crate) fn needs_checkpoint(&self) -> bool {
-        matches!(self.task, Some(RecoveryTask::Report { checkpoint, .. }) if checkpoint < self.reported_checkpoint)
+        self.lacks_checkpoint(self.reported_checkpoint)
+    }
+
+    fn lacks_checkpoint(&self, rank: CheckpointRank) -> bool {
+        matches!(self.task, Some(RecoveryTask::Report { checkpoint, .. }) if checkpoint < rank)
     }
 
     /// Sends the requests that are due. `is_catching_up(peer, position)` tells whether catch-up is
     /// still fetching the peer's records below `position`, which must not be fetched twice.
+    /// `is_downloading` tells whether state sync is fetching a checkpoint.
     pub(crate) fn poll(
         &mut self,
         context: &mut Context<impl From<RequestKind>>,
+        is_downloading: bool,
         is_catching_up: impl Fn(ValidatorIndex, ArchivePosition) -> bool,
     ) {
         if self.poll_time.is_some_and(|time| context.timer.poll_deadline(time)) {
@@ -138,7 +174,12 @@ impl RecoveryClient {
                 Step::Chain { start, end } => {
                     !is_catching_up(peer, start + u64::from(get_list_limit(start, end)))
                 }
-                Step::Attestation | Step::Page { .. } => true,
+                // The validator would ignore the page.
+                Step::Page { .. } => {
+                    !(is_downloading
+                        && self.lacks_checkpoint(self.jobs[usize::from(peer)].checkpoint))
+                }
+                Step::Attestation => true,
             };
             match self.find_step(peer).filter(is_ready) {
                 Some(step) => steps.push((peer, step)),
@@ -147,16 +188,53 @@ impl RecoveryClient {
         }
         self.follower.poll_records(&mut context.timer);
         self.execute_effects(context);
+        // After a download, new pages name fewer records.
+        if context.is_receiving()
+            && !is_downloading
+            && context.timer.poll_deadline(self.keepalive_time)
+        {
+            self.send_keepalives(context);
+        }
+        steps.shuffle(&mut context.random);
+        steps.sort_by_key(|(peer, _)| self.jobs[usize::from(*peer)].request_time);
         for (peer, step) in steps {
             let job = &self.jobs[usize::from(peer)];
             if !job.is_busy
                 && context.is_connected(peer)
                 && !self.follower.get_listing(peer).has_queued_records()
                 && context.timer.poll_deadline(job.backoff.get_end_time())
+                && self
+                    .find_window(step)
+                    .is_none_or(|window| window.poll_capacity(&mut context.timer))
                 && let Some(request) = self.build_request(step)
             {
-                self.jobs[usize::from(peer)].is_busy = true;
+                let job = &mut self.jobs[usize::from(peer)];
+                (job.is_busy, job.request_time) = (true, context.timer.now);
+                if let Some(window) = self.find_window(step) {
+                    window.start_fetch(context.timer.now, peer);
+                }
                 context.send_request(peer, &request, RequestKind::FetchInput(step));
+            }
+        }
+    }
+
+    fn find_window(&mut self, step: Step) -> Option<&mut Downlink> {
+        match step {
+            Step::Attestation => None,
+            Step::Page { .. } => Some(&mut self.page_window),
+            Step::Chain { .. } => Some(&mut self.list_window),
+        }
+    }
+
+    /// Tells the validator which reports wait for the relay's link, and not for their signer.
+    fn send_keepalives(&mut self, context: &mut Context<impl From<RequestKind>>) {
+        self.keepalive_time = context.timer.now + KEEPALIVE_INTERVAL;
+        for reporter in context.iter_peers() {
+            if let Some(Step::Chain { start, .. }) = self.find_step(reporter)
+                && self.jobs[usize::from(reporter)].failure_count <= 1
+            {
+                let input = RecoveryInput::Chain { reporter, start, ids: Vec::new() };
+                context.send_own_request(&Request::Recover(input), RequestKind::Keepalive);
             }
         }
     }
@@ -210,7 +288,7 @@ impl RecoveryClient {
                 // The job lists the ids again, because the peer may have rebuilt its archive.
                 Effect::Fault { source, .. } => {
                     self.discard_queue(source);
-                    self.jobs[usize::from(source)].backoff.record_failure(context.timer.now);
+                    self.jobs[usize::from(source)].record_failure(context.timer.now);
                 }
                 Effect::List { .. }
                 | Effect::Fetched { .. }
@@ -220,6 +298,8 @@ impl RecoveryClient {
     }
 
     pub(crate) fn handle_progress(&mut self, now: Duration, peer: ValidatorIndex) {
+        self.page_window.record_progress(now, peer);
+        self.list_window.record_progress(now, peer);
         self.follower.handle_progress(now, peer);
     }
 
@@ -237,9 +317,18 @@ impl RecoveryClient {
                 let interval = if is_active { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL };
                 self.poll_time = Some(context.timer.now + interval);
             }
+            (RequestKind::Keepalive, _) => {}
             (RequestKind::FetchInput(step), response) => {
+                let mut measures_link = matches!(response, Some(Response::RecordIds(_)));
                 if let Some(Response::Report(page)) = &response {
+                    self.jobs[usize::from(peer)].checkpoint = page.body.checkpoint;
+                    let byte_count = get_encoded_length(page).min(TARGET_LIST_BYTES);
+                    self.max_page_bytes = self.max_page_bytes.max(byte_count);
+                    measures_link = 2 * byte_count >= self.max_page_bytes;
                     self.reported_checkpoint = self.reported_checkpoint.max(page.body.checkpoint);
+                }
+                if let Some(window) = self.find_window(step) {
+                    window.finish_fetch(now, peer, reply.send_time, measures_link);
                 }
                 let list = match &response {
                     Some(Response::RecordIds(list)) => Some(list.clone()),
@@ -299,11 +388,12 @@ impl RecoveryClient {
 
     fn finish_step(&mut self, now: Duration, peer: ValidatorIndex, has_progress: bool) {
         let job = &mut self.jobs[usize::from(peer)];
+        job.is_busy = false;
         if has_progress {
-            *job = RetryState::IDLE;
+            job.backoff.reset();
+            job.failure_count = 0;
         } else {
-            job.is_busy = false;
-            job.backoff.record_failure(now);
+            job.record_failure(now);
         }
     }
 
@@ -336,7 +426,7 @@ fn build_input(peer: ValidatorIndex, step: Step, response: Response) -> Option<R
         }
         (Step::Chain { start, end }, Response::RecordIds(list))
             if list.start.position == start
-                && list.ids.len() <= get_list_limit(start, end).into() =>
+                && (1..=get_list_limit(start, end).into()).contains(&list.ids.len()) =>
         {
             Some(RecoveryInput::Chain { reporter: peer, start, ids: list.ids })
         }

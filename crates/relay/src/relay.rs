@@ -1,6 +1,6 @@
 //! The relay's state machine, which routes inputs to its components.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Network, ValidatorIndex,
@@ -19,6 +19,9 @@ use crate::{
     repair::{self, RepairClient},
     state_sync::{self, Backlog, StateSync},
 };
+
+/// A status waits behind a large response, so the previous one stays valid for this long after each part.
+const STATUS_DELAY: Duration = Duration::from_secs(3);
 
 /// The component that sent a request, and what that component needs to handle the reply.
 enum RequestKind {
@@ -44,6 +47,7 @@ pub struct Relay {
     checkpoints: CheckpointCollector,
     state_sync: StateSync,
     repair: RepairClient,
+    status_deadlines: BTreeMap<ValidatorIndex, Duration>,
 }
 
 impl Relay {
@@ -57,6 +61,7 @@ impl Relay {
             checkpoints: CheckpointCollector::default(),
             state_sync: StateSync::new(&context),
             repair: RepairClient::default(),
+            status_deadlines: BTreeMap::new(),
             resolver: StaleLockResolver::new(&mut context),
             context,
         }
@@ -78,6 +83,7 @@ impl Relay {
         self.context.timer.now = now;
         self.context.set_connected(validator, false);
         self.catch_up.set_connected(validator, false);
+        self.status_deadlines.remove(&validator);
         self.resolver.driver.handle_disconnected(now, validator);
         self.fail_requests();
         self.state_sync.handle_disconnected(&self.context, validator);
@@ -104,6 +110,10 @@ impl Relay {
         self.context.postpone_deadlines(validator);
         self.catch_up.handle_progress(now, validator);
         self.recovery.handle_progress(now, validator);
+        self.state_sync.handle_progress(now, validator);
+        if self.iter_active_validators().any(|active| active == validator) {
+            self.status_deadlines.insert(validator, now + STATUS_DELAY);
+        }
     }
 
     /// Returns the frames to send, in order.
@@ -114,16 +124,17 @@ impl Relay {
         if context.is_connected(context.own_validator) {
             self.double_signing.poll(context);
             self.catch_up.set_active_validators(self.resolver.driver.get_active_validators(now));
-            let max_faulty = context.network.get_committee().get_max_faulty();
             let backlog = match self.recovery.needs_checkpoint() {
                 true => Backlog::Pruned,
-                false => self.catch_up.classify_backlog(max_faulty),
+                false => self.catch_up.classify_backlog(context.network.get_committee(), now),
             };
-            self.state_sync.poll(context, backlog);
+            self.state_sync.poll(context, backlog, self.recovery.is_validator_active());
             let is_paused = self.state_sync.replaces_catch_up();
             self.catch_up.poll(context, is_paused);
-            self.recovery.poll(context, |peer, end| {
-                is_paused || self.catch_up.is_approaching(peer, end, now)
+            let (is_receiving, is_downloading) =
+                (context.is_receiving(), self.state_sync.count_missing_chunks() > 0);
+            self.recovery.poll(context, is_downloading, |peer, end| {
+                is_paused || self.catch_up.is_approaching(peer, end, now, is_receiving)
             });
             if self.recovery.is_validator_active() {
                 self.resolver.poll_locks(context);
@@ -154,7 +165,17 @@ impl Relay {
 
     /// Returns the number of validators whose recent status says that they vote.
     pub fn get_active_count(&self) -> usize {
-        self.resolver.driver.get_active_validators(self.context.timer.now).len()
+        self.iter_active_validators().count()
+    }
+
+    fn iter_active_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
+        let now = self.context.timer.now;
+        let active = self.resolver.driver.get_active_validators(now);
+        let delayed = self
+            .status_deadlines
+            .iter()
+            .filter(move |(validator, deadline)| now < **deadline && !active.contains(**validator));
+        active.iter().chain(delayed.map(|(validator, _)| *validator))
     }
 
     /// Returns the number of peers whose archive the relay has recently covered, or advanced in.

@@ -65,10 +65,15 @@ pub fn run(config: Config) -> Result<(), ServerError> {
     init_logging(&config.log)?;
     abort_on_panic();
     lower_thread_priority(NICENESS);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime
-        .map_err(ServerError::Runtime)?
-        .block_on(async { serve(config, wait_for_shutdown()).await })
+    run_future(async { serve(config, wait_for_shutdown()).await }).map_err(ServerError::Runtime)?
+}
+
+fn run_future<T>(future: impl Future<Output = T>) -> io::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let output = runtime.block_on(future);
+    // Dropping the runtime would wait for name lookups.
+    runtime.shutdown_background();
+    Ok(output)
 }
 
 /// Runs a relay in the current runtime until `shutdown` completes.
@@ -255,5 +260,25 @@ fn send_frame(
 fn close_link(links: &Links, index: usize) {
     if let Some(sender) = links.get_sender(index) {
         sender.close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn exit_does_not_wait_for_a_blocking_task_such_as_a_name_lookup() {
+        let (sender, receiver) = mpsc::sync_channel(0);
+        let start_task = async {
+            tokio::task::spawn_blocking(move || {
+                while receiver.recv_timeout(Duration::from_secs(30)).is_ok() {}
+            });
+            sender.send(())
+        };
+        run_future(start_task).unwrap().unwrap();
+        assert!(sender.send(()).is_ok(), "the exit has waited for the task");
     }
 }

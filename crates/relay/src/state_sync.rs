@@ -1,16 +1,17 @@
 //! State sync: hands the own validator the newest certified checkpoint, if it needs pruned records or is
-//! so far behind that this is faster than catch-up. The validator verifies everything.
+//! so far behind that this is faster than catch-up, or has lost the checkpoint's file. The validator
+//! verifies everything.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use quorumpay_follower::{CheckpointDownload, ChunkFetch};
+use quorumpay_follower::{CheckpointDownload, ChunkFetch, MAX_RESPONSE_DURATION};
 use quorumpay_protocol::{
-    CheckpointRank, ValidatorIndex,
+    CheckpointRank, StateRoot, ValidatorIndex,
     checkpoint::{Checkpoint, CheckpointCertificate, SyncInput, SyncStatus},
     message::{Rejection, Request, Response},
 };
 use quorumpay_sansio::{Backoff, BackoffTimer};
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::context::{Context, RequestResult};
 
@@ -53,6 +54,8 @@ struct Source {
     list_time: Option<Duration>,
     /// They are verified.
     certificates: Vec<Arc<CheckpointCertificate>>,
+    /// A checkpoint that it has listed during its download, and may serve although it lists newer ones.
+    served_root: Option<StateRoot>,
 }
 
 impl Source {
@@ -64,6 +67,8 @@ impl Source {
 pub(crate) struct StateSync {
     min_skipped_transfer_count: u64,
     status: Option<SyncStatus>,
+    /// The checkpoint of the first status. A restore omits its file, whereas a later one has just been stored.
+    initial_checkpoint: Option<CheckpointRank>,
     /// When the last poll was answered, or `None` before the first.
     poll_time: Option<Duration>,
     is_polling: bool,
@@ -84,6 +89,7 @@ impl StateSync {
         Self {
             min_skipped_transfer_count: context.min_skipped_transfer_count,
             status: None,
+            initial_checkpoint: None,
             poll_time: None,
             is_polling: false,
             sources: vec![Source::default(); context.network.get_committee().get_size()],
@@ -115,12 +121,24 @@ impl StateSync {
         context: &Context<K>,
         validator: ValidatorIndex,
     ) {
-        self.sources[usize::from(validator)] = Source::default();
+        let source = &mut self.sources[usize::from(validator)];
+        *source = Source { served_root: source.served_root, ..Source::default() };
         self.update_available(context);
     }
 
-    pub(crate) fn poll(&mut self, context: &mut Context<impl From<RequestKind>>, backlog: Backlog) {
-        let is_needed = backlog == Backlog::Pruned || self.is_far_behind();
+    pub(crate) fn poll(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        backlog: Backlog,
+        is_validator_active: bool,
+    ) {
+        let lacks_file = is_validator_active && self.lacks_file(context.own_validator);
+        let is_needed = backlog == Backlog::Pruned || self.is_far_behind() || lacks_file;
+        let own_rank = self.get_own_checkpoint();
+        let is_useful = |certificate: &Arc<CheckpointCertificate>| {
+            let rank = certificate.checkpoint.get_rank();
+            own_rank.is_some_and(|own| rank > own || (lacks_file && rank == own))
+        };
         let is_busy = is_needed || backlog == Backlog::Long || self.download.is_some();
         let interval = match &self.download {
             Some(download) if download.count_missing_chunks() == 0 => INSTALLATION_POLL_INTERVAL,
@@ -146,12 +164,12 @@ impl StateSync {
                 context.send_request(index, &Request::ListCheckpoints, RequestKind::List);
             }
         }
-        self.poll_download(context);
+        self.poll_download(context, self.available.as_ref().is_some_and(is_useful));
         if is_needed
             && self.download.is_none()
             && !(self.is_starting || self.is_polling)
             && context.timer.poll_deadline(self.start_backoff.get_end_time())
-            && let Some(certificate) = self.choose_target(context)
+            && let Some(certificate) = self.choose_target(context, is_useful)
         {
             self.is_starting = true;
             self.start_backoff.record_failure(context.timer.now);
@@ -161,35 +179,53 @@ impl StateSync {
     }
 
     /// Without an available checkpoint, any listed one may be the one that an honest validator holds.
-    fn choose_target<K>(&self, context: &mut Context<K>) -> Option<Arc<CheckpointCertificate>> {
-        let listed = self.iter_certificates().filter(|each| self.is_newer(each));
-        let available = self.available.as_ref().filter(|available| self.is_newer(available));
+    fn choose_target<K>(
+        &self,
+        context: &mut Context<K>,
+        is_useful: impl Fn(&Arc<CheckpointCertificate>) -> bool,
+    ) -> Option<Arc<CheckpointCertificate>> {
+        let listed = self.iter_certificates().filter(|each| is_useful(each));
+        let available = self.available.as_ref().filter(|available| is_useful(available));
         available.or_else(|| listed.choose(&mut context.random)).cloned()
     }
 
-    fn poll_download(&mut self, context: &mut Context<impl From<RequestKind>>) {
-        let has_alternative =
-            self.available.as_ref().is_some_and(|available| self.is_newer(available));
+    fn poll_download(
+        &mut self,
+        context: &mut Context<impl From<RequestKind>>,
+        has_alternative: bool,
+    ) {
         let Some(download) = &mut self.download else { return };
         let committee = context.network.get_committee();
-        let holders = Vec::from_iter(committee.iter_indexes().filter(|index| {
-            self.sources[usize::from(*index)].has_checkpoint(download.get_checkpoint())
+        let timeout = if context.is_receiving() { MAX_RESPONSE_DURATION } else { PROGRESS_TIMEOUT };
+        let (checkpoint, mut listing_count) = (*download.get_checkpoint(), 0);
+        for source in self.sources.iter_mut().filter(|source| source.has_checkpoint(&checkpoint)) {
+            source.served_root = Some(checkpoint.root);
+            listing_count += 1;
+        }
+        let mut holders = Vec::from_iter(committee.iter_indexes().filter(|index| {
+            self.sources[usize::from(*index)].served_root == Some(checkpoint.root)
         }));
-        if holders.len() <= committee.get_max_faulty()
+        if listing_count <= committee.get_max_faulty()
             && download.count_missing_chunks() > 0
-            && (has_alternative
-                || context.timer.poll_deadline(self.progress_time + PROGRESS_TIMEOUT))
+            && ((has_alternative && holders.len() <= committee.get_max_faulty())
+                || context.timer.poll_deadline(self.progress_time + timeout))
         {
             return self.replace_download(None);
         }
-        for source in holders {
-            while let Some((request, fetch)) = download.poll_fetch(&mut context.timer, source) {
-                context.send_request(
-                    source,
-                    &request,
-                    RequestKind::Fetch(self.download_serial, fetch),
-                );
-            }
+        holders.retain(|holder| context.is_connected(*holder));
+        holders.shuffle(&mut context.random);
+        while let Some((request, fetch)) = download.poll_fetch(&mut context.timer, &holders) {
+            context.send_request(
+                fetch.source,
+                &request,
+                RequestKind::Fetch(self.download_serial, fetch),
+            );
+        }
+    }
+
+    pub(crate) fn handle_progress(&mut self, now: Duration, validator: ValidatorIndex) {
+        if let Some(download) = &mut self.download {
+            download.handle_progress(now, validator);
         }
     }
 
@@ -217,6 +253,11 @@ impl StateSync {
             }
             RequestKind::Fetch(serial, _) | RequestKind::Submit(serial, _)
                 if serial != self.download_serial => {}
+            RequestKind::Fetch(_, fetch) if response == Some(Response::Chunk(None)) => {
+                self.sources[usize::from(fetch.source)].served_root = None;
+                context.record_peer_failure(fetch.source);
+                self.finish_fetch(context.timer.now, fetch, false);
+            }
             RequestKind::Fetch(serial, fetch) => match fetch.extract_chunk(response) {
                 Some(chunk) => {
                     send_input(context, SyncInput::Chunk(chunk), RequestKind::Submit(serial, fetch))
@@ -275,8 +316,13 @@ impl StateSync {
         self.sources.iter().flat_map(|source| &source.certificates)
     }
 
-    fn is_newer(&self, certificate: &CheckpointCertificate) -> bool {
-        self.get_own_checkpoint().is_some_and(|own| certificate.checkpoint.get_rank() > own)
+    /// Returns whether the own validator's reports name a checkpoint that it cannot serve.
+    fn lacks_file(&self, own_validator: ValidatorIndex) -> bool {
+        let own = &self.sources[usize::from(own_validator)];
+        let stored = own.certificates.first().map(|newest| newest.checkpoint.get_rank());
+        own.list_time.is_some()
+            && self.get_own_checkpoint() == self.initial_checkpoint
+            && self.initial_checkpoint > stored.or(Some(CheckpointRank::ZERO))
     }
 
     /// Ends a download that is no longer the validator's target. Returns whether `response` is a status.
@@ -286,6 +332,7 @@ impl StateSync {
             self.start_backoff.reset();
         }
         self.status = Some(status);
+        self.initial_checkpoint.get_or_insert(status.checkpoint);
         let rank = self.download.as_ref().map(|download| download.get_checkpoint().get_rank());
         if rank.is_some() && rank != status.target {
             self.replace_download(None);

@@ -145,6 +145,7 @@ impl LedgerStore {
             locks: store.locks.get_reader(),
             checkpoints: CheckpointStore::open(disks.archive.clone(), network.get_committee())?
                 .into(),
+            covered_ends: Arc::default(),
             damage: Arc::default(),
         };
         let scrubber = Scrubber::new(disks.data.clone(), store.status.clone(), archives.clone())?;

@@ -3,7 +3,9 @@
 use std::fs;
 
 use quorumpay_harness::cluster::ClusterOptions;
-use quorumpay_protocol::{Amount, testing::TestNetwork};
+use quorumpay_monitor::checkpoints::{ChunkClient, list_checkpoints};
+use quorumpay_protocol::{Amount, Network, checkpoint::CHUNK_ROWS, testing::TestNetwork};
+use quorumpay_testkit::SlowLink;
 use serde_json::json;
 
 use crate::{
@@ -102,4 +104,24 @@ async fn exactly_a_quorum_certifies_balances_that_export_and_verify_offline() {
     }
     run_tool(&test, &format!("checkpoint export {table} --from {copy}.altered"), 4).await;
     assert_eq!(fs::read_to_string(&table).unwrap(), "");
+}
+
+#[tokio::test]
+async fn chunk_that_keeps_arriving_outlasts_the_request_timeout() {
+    let test = TestCluster::start_with_options(4, &[100; CHUNK_ROWS], |options| ClusterOptions {
+        validator_settings: toml::toml! { checkpoint_interval_s = 4 },
+        ..options
+    })
+    .await;
+    test.settle_transfer(test.keys.sign_transfer(0, 0, &[(1, 1)])).await;
+    let listed = wait_until(async || list_checkpoints(test.get_network()).await.ok()?.pop()).await;
+
+    // The chunk takes at least 7 s.
+    let (link, mut file) = (SlowLink::new(80_000), test.get_network().get_file().clone());
+    for entry in &mut file.validators {
+        entry.endpoint = link.start_proxy(entry.endpoint.parse().unwrap()).to_string();
+    }
+    let credential = test.cluster.load_auditor_credential().unwrap();
+    let client = ChunkClient::connect(&Network::new(file).unwrap(), &credential, &listed).await;
+    assert_eq!(client.fetch_chunk(0).await.unwrap().1.len(), CHUNK_ROWS);
 }

@@ -17,6 +17,8 @@ use quorumpay_sansio::Timer;
 
 /// The distance, in pages, from the previous match within which the next match is expected.
 const ALIGNED_PAGE_RANGE: u64 = 2;
+/// How long a search pauses its peer. A sender can cause searches of the whole archive, for all peers.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// One peer's position in the old part of the own archive.
 pub(super) struct ArchiveSearch {
@@ -30,6 +32,7 @@ pub(super) struct ArchiveSearch {
 
 struct Search {
     unmatched_ids: HashSet<RecordId>,
+    pause_end_time: Option<Duration>,
     page: u64,
     /// Where the search ends if nothing has matched. After a match, it ends at a page without one.
     last_page: u64,
@@ -42,7 +45,12 @@ impl ArchiveSearch {
         Self { peer, search: None, aligned_page: None, searched_end: ArchivePosition::ZERO }
     }
 
-    /// The peer is neither listed nor fetched from during a search.
+    /// Returns whether the peer is neither listed nor fetched from, because a search has just started.
+    pub(super) fn poll_pause(&mut self, timer: &mut Timer) -> bool {
+        let Some(search) = &mut self.search else { return false };
+        !timer.poll_deadline(*search.pause_end_time.get_or_insert(timer.now + MAX_PAUSE))
+    }
+
     pub(super) fn is_running(&self) -> bool {
         self.search.is_some()
     }
@@ -72,8 +80,13 @@ impl ArchiveSearch {
 
     fn start_search(&mut self, listing: &Listing, page: u64, last_page: u64) {
         let unmatched_ids = listing.iter_queued_ids().collect();
-        self.search =
-            Some(Search { unmatched_ids, page, last_page, read_time: Some(Duration::ZERO) });
+        self.search = Some(Search {
+            unmatched_ids,
+            pause_end_time: None,
+            page,
+            last_page,
+            read_time: Some(Duration::ZERO),
+        });
         self.aligned_page = None;
     }
 

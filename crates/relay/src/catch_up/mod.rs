@@ -13,10 +13,10 @@ use std::time::Duration;
 use quorumpay_driver::ValidatorSet;
 use quorumpay_follower::{
     ApplyBatch, ArchiveFollower, Chunk, Effect, FollowerConfig, ListOutcome, Listing,
-    PAGE_INTERVAL, PAGE_LENGTH, SinkState,
+    MAX_RESPONSE_DURATION, PAGE_INTERVAL, PAGE_LENGTH, SinkState,
 };
 use quorumpay_protocol::{
-    ArchivePosition, CheckpointRank, RecordId, ValidatorIndex,
+    ArchivePosition, CheckpointRank, Committee, RecordId, ValidatorIndex,
     compact::CompactRecord,
     message::{ApplyResult, Response},
 };
@@ -102,11 +102,17 @@ impl CatchUp {
         (checkpoint == self.checkpoint).then_some(()).ok_or(ArchiveRebuilt)
     }
 
-    pub(crate) fn classify_backlog(&self, max_faulty: usize) -> Backlog {
+    pub(crate) fn classify_backlog(&self, committee: &Committee, now: Duration) -> Backlog {
         let pruned_count =
             self.iter_listings().filter(|listing| listing.needs_checkpoint()).count();
+        // Half of the timeout, so that a short download ends before the relay is unready.
+        let followed_count = (self.searches.iter())
+            .filter(|search| self.is_following(search.peer, now + FOLLOW_TIMEOUT / 2))
+            .count();
         // Otherwise an honest peer still has every missing record.
-        if pruned_count > max_faulty {
+        if pruned_count > committee.get_max_faulty()
+            || (pruned_count > 0 && followed_count < committee.get_quorum() - 1)
+        {
             Backlog::Pruned
         } else if pruned_count > 0
             || self.iter_listings().any(|listing| listing.get_lag() > PAGE_LENGTH as u64)
@@ -127,16 +133,22 @@ impl CatchUp {
         self.follower.get_missing_count()
     }
 
-    /// Returns whether `peer`'s queue is advancing, and has not reached `position` yet.
+    /// Returns whether `peer`'s queue is advancing, and has not reached `position` yet. While the
+    /// relay `is_receiving`, the ids or the records that advance it may be in transit.
     pub(crate) fn is_approaching(
         &self,
         peer: ValidatorIndex,
         position: ArchivePosition,
         now: Duration,
+        is_receiving: bool,
     ) -> bool {
         let listing = self.follower.get_listing(peer);
+        let is_waiting = listing.has_queued_records()
+            || (listing.is_request_pending() && !listing.needs_checkpoint());
+        let timeout =
+            if is_receiving && is_waiting { MAX_RESPONSE_DURATION } else { PROGRESS_TIMEOUT };
         listing.get_covered_cursor().position < position
-            && now < listing.get_progress_time() + PROGRESS_TIMEOUT
+            && now < listing.get_progress_time() + timeout
     }
 
     pub(crate) fn is_following(&self, peer: ValidatorIndex, now: Duration) -> bool {
@@ -171,7 +183,8 @@ impl CatchUp {
         self.update_sink_state();
         let search_count = self.searches.iter().filter(|search| search.is_running()).count();
         for search in &mut self.searches {
-            self.follower.set_paused(search.peer, is_paused || search.is_running());
+            self.follower
+                .set_paused(search.peer, is_paused || search.poll_pause(&mut context.timer));
         }
         self.follower.poll_records(&mut context.timer);
         self.follower.poll_lists(&mut context.timer, self.polling.get_rotation_interval());

@@ -27,7 +27,11 @@ fn start_cluster(validator_count: usize) -> Cluster {
 }
 
 fn start_cluster_with_interval(validator_count: usize, interval: Duration) -> Cluster {
-    let mut cluster = Cluster::start(validator_count);
+    configure_cluster(Cluster::start(validator_count), interval)
+}
+
+fn configure_cluster(mut cluster: Cluster, interval: Duration) -> Cluster {
+    let validator_count = cluster.nodes.len();
     for index in 0..validator_count {
         cluster.nodes[index].settings.checkpoint_interval = interval;
         restart_validator(&mut cluster, index);
@@ -286,4 +290,91 @@ fn validator_without_room_for_the_file_writes_none_and_keeps_voting() {
     cluster.run_for(TURN);
     assert_eq!((get_newest(&mut cluster, 0), cluster.get_status(0).is_disk_full), (None, false));
     assert!(get_progress(&mut cluster, 0).certificate.is_some());
+}
+
+fn get_newest_count(cluster: &mut Cluster, index: usize) -> u64 {
+    get_newest(cluster, index).map_or(0, |newest| newest.transfer_count)
+}
+
+#[test]
+fn checkpoint_from_clocks_that_were_ahead_gets_a_successor() {
+    let mut cluster = start_cluster(4);
+    cluster.clock_offsets.extend((0..4).map(|index| (index, Duration::from_hours(20))));
+    cluster.run_for(INTERVAL + TURN);
+    assert!(get_newest(&mut cluster, 0).unwrap().time_s > cluster.now.as_secs());
+
+    cluster.clock_offsets.values_mut().for_each(|offset| *offset = Duration::ZERO);
+    cluster.apply_records(0..4, &[certify_payment(&cluster, 1, 0, 2)]);
+    cluster.run_for(INTERVAL + TURN);
+    assert_eq!(get_newest_count(&mut cluster, 0), 2);
+}
+
+#[test]
+fn validator_that_started_with_its_clock_ahead_signs_the_first_checkpoint() {
+    let mut cluster = start_cluster(4);
+    cluster.clock_offsets.insert(0, Duration::from_hours(20));
+    restart_validator(&mut cluster, 0);
+    cluster.clock_offsets.insert(0, Duration::ZERO);
+    cluster.stop_validator(3);
+    cluster.run_for(INTERVAL + TURN);
+    assert_eq!(get_newest_count(&mut cluster, 0), 1);
+}
+
+#[test]
+fn turn_keeps_its_length_when_accounts_are_opened_during_it() {
+    // One more account lengthens the turns.
+    let mut cluster = Cluster::start_with_accounts(4, (1 << 16) - 1);
+    // By then, turns of the two lengths start in different seconds.
+    cluster.run_for(5 * INTERVAL);
+    let mut cluster = configure_cluster(cluster, INTERVAL);
+    run_to_next_interval(&mut cluster);
+    let start_s = cluster.now.as_secs();
+    cluster.run_for(PUBLISHING_DELAY / 2);
+    cluster.apply_records(0..4, &[certify_payment(&cluster, 1, 0, 1 << 16)]);
+    cluster.run_for(TURN - PUBLISHING_DELAY / 2);
+    let newest = get_newest(&mut cluster, 0).map(|newest| (newest.time_s, newest.row_count));
+    assert_eq!(newest, Some((start_s, 1 << 16)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: lying publishers delay a checkpoint beyond its interval")]
+fn known_issue_lying_publishers_delay_a_checkpoint_beyond_its_interval() {
+    let mut cluster = start_cluster(7);
+    let publisher = run_to_next_interval(&mut cluster);
+    for index in list_successors(&cluster, publisher, 0..2) {
+        publish_records(&mut cluster, index, &[], 0);
+    }
+    cluster.run_for(INTERVAL);
+    assert_eq!(
+        get_newest_count(&mut cluster, (publisher + 2) % 7),
+        1,
+        "known issue: lying publishers delay a checkpoint beyond its interval"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a signer that is slower than a turn stops checkpoints")]
+fn known_issue_required_signer_that_is_slower_than_a_turn_stops_checkpoints() {
+    let mut cluster = start_cluster(4);
+    cluster.stop_validator(3);
+    cluster.step_intervals.insert(2, TURN / 2);
+    cluster.run_for(16 * TURN);
+    assert_eq!(
+        get_newest_count(&mut cluster, 0),
+        1,
+        "known issue: a signer that is slower than a turn stops checkpoints"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: checkpoints need a quorum of synchronized clocks")]
+fn known_issue_more_than_f_wrong_clocks_stop_checkpoints() {
+    let mut cluster = start_cluster(4);
+    cluster.clock_offsets.extend([2, 3].map(|index| (index, Duration::from_hours(1))));
+    cluster.run_for(16 * TURN);
+    assert_eq!(
+        get_newest_count(&mut cluster, 0),
+        1,
+        "known issue: checkpoints need a quorum of synchronized clocks"
+    );
 }

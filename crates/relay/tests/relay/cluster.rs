@@ -8,7 +8,7 @@ use std::{
 };
 
 use quorumpay_protocol::{
-    Record, Sequence, SignedTransfer, Slot, ValidatorIndex, codec,
+    Memo, Output, Record, Sequence, SignedTransfer, Slot, Transfer, ValidatorIndex, codec,
     message::{Envelope, Request, Response},
     recovery::Phase,
     testing::TestNetwork,
@@ -50,6 +50,10 @@ pub struct Cluster {
     pub id_window_length: Option<usize>,
     /// The bandwidth of each relay, which its sending peers share equally.
     pub bytes_per_second: Option<usize>,
+    /// By validator, how far its system clock is ahead.
+    pub clock_offsets: BTreeMap<usize, Duration>,
+    /// By validator, the time between its steps if that is longer than a tick.
+    pub step_intervals: BTreeMap<usize, Duration>,
     start_count: u64,
 }
 
@@ -85,6 +89,8 @@ impl Cluster {
             test_responses: Vec::new(),
             id_window_length: None,
             bytes_per_second: None,
+            clock_offsets: BTreeMap::new(),
+            step_intervals: BTreeMap::new(),
             start_count: 0,
         };
         for index in 0..validator_count {
@@ -110,6 +116,7 @@ impl Cluster {
         self.nodes[index].stop();
         for host in self.relays.iter_mut().flatten() {
             host.responses.retain(|(validator, _)| *validator != index);
+            host.downloads.remove(&index);
             host.relay.handle_disconnected(self.validators.now, ValidatorIndex(index as u8));
             host.needs_poll = true;
         }
@@ -214,8 +221,13 @@ impl Cluster {
     }
 
     fn run_validator(&mut self, index: usize) {
-        if !self.nodes[index].is_running() {
+        let interval = self.step_intervals.get(&index).unwrap_or(&TICK);
+        let is_due = self.now.as_millis() % interval.as_millis() < TICK.as_millis();
+        if !self.nodes[index].is_running() || !is_due {
             return;
+        }
+        if let Some(time) = self.clock_offsets.get(&index).map(|offset| self.now + *offset) {
+            self.nodes[index].get_components().validator.set_unix_time(time);
         }
         for reply in self.get_node(index).poll_replies() {
             if reply.connection == TEST_CONNECTION {
@@ -268,6 +280,20 @@ impl Cluster {
         self.relays.iter().flatten().map(|host| get_count(host.relay.get_statistics())).sum()
     }
 
+    /// Returns a transfer with `output_count` outputs of about 100 bytes each.
+    pub fn sign_large_transfer(
+        &self,
+        sender: usize,
+        sequence: u64,
+        output_count: usize,
+    ) -> SignedTransfer {
+        let small = self.test.sign_transfer(sender, sequence, &[(0, 1)]).transfer;
+        let output =
+            Output { memo: Memo::new(&[7; 64]).unwrap(), ..small.get_outputs()[0].clone() };
+        let transfer = Transfer::new(*small.get_slot(), vec![output; output_count]).unwrap();
+        transfer.sign(self.test.network.get_id(), &TestNetwork::derive_account_key(sender))
+    }
+
     /// Returns one record for each sequence, with a transfer of `output_count` outputs from
     /// `sender`. Each record depends on the previous one.
     pub fn build_records(
@@ -291,7 +317,7 @@ impl Cluster {
         let outputs = vec![first.get_outputs()[0].clone(); output_count];
         let build_record = |sequence| {
             let slot = Slot { sequence, ..*first.get_slot() };
-            let transfer = quorumpay_protocol::Transfer::new(slot, outputs.clone()).unwrap();
+            let transfer = Transfer::new(slot, outputs.clone()).unwrap();
             // A record omits the sender's signature.
             self.test.certify_batch(&[SignedTransfer { transfer, signature: [0; 64] }])
         };

@@ -26,7 +26,7 @@ const GENESIS_BALANCE: u64 = 1 << 40;
 const BUSY_ACCOUNT: usize = 9;
 
 /// Starts validators that delete each record as soon as they may.
-fn start_cluster(validator_count: usize, account_count: usize) -> Cluster {
+pub fn start_cluster(validator_count: usize, account_count: usize) -> Cluster {
     let mut cluster = Cluster::start_with_accounts(validator_count, account_count);
     for index in 0..validator_count {
         let settings = &mut cluster.nodes[index].settings;
@@ -40,11 +40,11 @@ fn start_cluster(validator_count: usize, account_count: usize) -> Cluster {
 }
 
 #[track_caller]
-fn wait_until_active(cluster: &mut Cluster, index: usize) {
+pub fn wait_until_active(cluster: &mut Cluster, index: usize) {
     cluster.wait_until(TIMEOUT, |cluster| cluster.get_status(index).phase == Phase::Active);
 }
 
-fn wipe_validator(cluster: &mut Cluster, index: usize) {
+pub fn wipe_validator(cluster: &mut Cluster, index: usize) {
     cluster.stop_validator(index);
     cluster.nodes[index].data.wipe();
     cluster.nodes[index].archive.wipe();
@@ -52,7 +52,7 @@ fn wipe_validator(cluster: &mut Cluster, index: usize) {
 }
 
 /// Returns the newest checkpoint that a validator includes, and the last one that it has installed.
-fn get_ranks(cluster: &mut Cluster, index: usize) -> (u64, u64) {
+pub fn get_ranks(cluster: &mut Cluster, index: usize) -> (u64, u64) {
     let table = cluster.nodes[index].get_components().validator.get_ledger().get_checkpoints();
     (table.get_newest().0, table.get_last_installation().checkpoint.0)
 }
@@ -64,7 +64,7 @@ fn read_states(cluster: &mut Cluster, index: usize) -> Vec<AccountState> {
     ledger.get_accounts().read_states(&addresses)
 }
 
-fn add_records(cluster: &mut Cluster, validators: Range<usize>, record_count: u64) {
+pub fn add_records(cluster: &mut Cluster, validators: Range<usize>, record_count: u64) {
     let first = read_states(cluster, validators.start)[BUSY_ACCOUNT].next_sequence.0;
     cluster.apply_records(
         validators,
@@ -73,7 +73,7 @@ fn add_records(cluster: &mut Cluster, validators: Range<usize>, record_count: u6
 }
 
 /// Has `validators` certify `checkpoint_count` checkpoints, each after three new records.
-fn add_checkpoints(cluster: &mut Cluster, validators: Range<usize>, checkpoint_count: usize) {
+pub fn add_checkpoints(cluster: &mut Cluster, validators: Range<usize>, checkpoint_count: usize) {
     for _ in 0..checkpoint_count {
         add_records(cluster, validators.clone(), 3);
         let applied_count = cluster.get_status(validators.start).applied_count;
@@ -91,7 +91,7 @@ fn prune_archive(cluster: &mut Cluster, index: usize) {
     while retention.prune_segment().unwrap() {}
 }
 
-fn get_archive_start(cluster: &mut Cluster, index: usize) -> u64 {
+pub fn get_archive_start(cluster: &mut Cluster, index: usize) -> u64 {
     let request = Request::ListRecords {
         start: ArchivePosition::ZERO,
         limit: 0,
@@ -431,6 +431,8 @@ fn download_moves_to_a_newer_checkpoint_when_its_own_is_deleted() {
         (Phase::Recovering, 0)
     );
 
+    // Until its restart, each source still serves the deleted file.
+    (0..3).for_each(|index| restart_validator(&mut cluster, index));
     cluster.nodes.iter_mut().for_each(|node| node.interceptor = None);
     wait_until_active(&mut cluster, 3);
     assert_eq!(get_ranks(&mut cluster, 3), (12, 12));

@@ -1,4 +1,4 @@
-//! Catch-up over 2 Mbit/s for all peers together, and a relay that cannot catch up.
+//! Catch-up and recovery over 2 Mbit/s for all peers together, and a relay that cannot catch up.
 
 use std::time::Duration;
 
@@ -6,9 +6,13 @@ use quorumpay_protocol::{
     Memo, Output, Record, SignedTransfer, Transfer,
     limits::MAX_OUTPUTS,
     message::{Rejection, Response},
+    recovery::Phase,
 };
 
-use crate::cluster::{ACCOUNT_COUNT, Cluster};
+use crate::{
+    cluster::{ACCOUNT_COUNT, Cluster},
+    pruning::wipe_validator,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BYTES_PER_SECOND: usize = 250_000;
@@ -77,4 +81,30 @@ fn peers_that_refuse_lists_or_records_are_not_followed() {
         cluster.nodes.iter_mut().for_each(|node| node.interceptor = None);
         cluster.wait_until(SECOND, |cluster| cluster.get_relay(0).count_followed_peers() == 3);
     }
+}
+
+#[track_caller]
+fn check_recovery(cluster: &mut Cluster, bytes_per_second: usize, timeout: Duration) {
+    (1..cluster.nodes.len()).for_each(|index| _ = cluster.stop_relay(index));
+    cluster.bytes_per_second = Some(bytes_per_second);
+    wipe_validator(cluster, 0);
+    cluster.wait_until(timeout, |cluster| cluster.get_status(0).phase == Phase::Active);
+}
+
+#[test]
+fn recovery_completes_although_the_report_pages_together_take_over_a_minute() {
+    let mut cluster = Cluster::start(19);
+    cluster.apply_records(0..19, &cluster.build_records(4, 0..10, 1));
+    let transfers = [1, 2, 3].map(|sender| cluster.sign_large_transfer(sender, 0, 3300));
+    cluster.lock_transfers(1..19, &transfers);
+    // The 18 pages take 75 s in each of the two rounds.
+    check_recovery(&mut cluster, BYTES_PER_SECOND, 170 * SECOND);
+}
+
+#[test]
+fn recovery_completes_although_the_id_lists_together_outlast_the_timeout_of_a_report() {
+    let mut cluster = Cluster::start(10);
+    cluster.apply_records(1..10, &cluster.build_records(1, 0..2000, 1));
+    // The lists take 14 s, as they would with 40 validators at 2 Mbit/s, and the records 30 s.
+    check_recovery(&mut cluster, 40_000, 90 * SECOND);
 }

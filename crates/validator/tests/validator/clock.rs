@@ -8,7 +8,7 @@ use quorumpay_protocol::{
     message::{Request, Response},
     testing::TestNetwork,
 };
-use quorumpay_testkit::{Cluster, Role};
+use quorumpay_testkit::{Cluster, Role, build_vote_request};
 
 #[test]
 fn delegations_and_slot_proofs_follow_the_clock_in_both_directions() {
@@ -33,5 +33,17 @@ fn delegations_and_slot_proofs_follow_the_clock_in_both_directions() {
             delegation.check_access(network.get_committee(), &public_key, late).is_ok(),
             time == late
         );
+    }
+}
+
+#[test]
+fn vote_timestamps_follow_the_clock_in_both_directions() {
+    let mut cluster = Cluster::start(TestNetwork::new(4, &[1; 3]));
+    for (sender, time) in [1000, 1020, 980].map(Duration::from_hours).into_iter().enumerate() {
+        let request = build_vote_request(vec![cluster.test.sign_transfer(sender, 0, &[(0, 1)])]);
+        cluster.nodes[0].get_components().validator.set_unix_time(time);
+        let response = cluster.send_request(0, Role::Gateway, request);
+        let Response::Vote(reply) = response else { panic!("{response:?}") };
+        assert_eq!(Duration::from_millis(reply.vote.body.timestamp_ms), time);
     }
 }

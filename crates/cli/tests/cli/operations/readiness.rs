@@ -57,3 +57,12 @@ async fn validator_is_not_ready_while_a_sync_hangs() {
     wait_until(fetch_readiness).await;
     payments.finish(&deployment).await;
 }
+
+#[tokio::test]
+async fn relay_that_starts_while_its_validator_is_down_counts_the_other_validators() {
+    let mut deployment = Deployment::install().start().await;
+    deployment.stop_process(0, "relay");
+    deployment.stop_process(0, "validator");
+    deployment.start_process(0, "relay");
+    deployment.wait_for_metric(0, "relay", "quorum_margin", |margin| margin == 0.0).await;
+}

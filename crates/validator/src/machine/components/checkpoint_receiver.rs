@@ -64,14 +64,20 @@ impl CheckpointReceiver {
         input: SyncInput,
     ) {
         let newest = context.ledger.get_checkpoints().get_newest();
+        // A restore omits the file, which a peer's recovery then needs.
+        let is_useful = |checkpoint: &Checkpoint| {
+            checkpoint.get_rank() > newest
+                || (checkpoint.get_rank() == newest
+                    && self.archives.checkpoints.find_file(&checkpoint.root).is_none())
+        };
         if self.download.as_ref().is_some_and(|download| {
-            download.get_checkpoint().get_rank() <= newest
+            !is_useful(&download.get_checkpoint())
                 || context.now >= download.chunk_time + CHUNK_TIMEOUT
         }) {
             drop_on_worker(context, self.download.take());
         }
         match (input, &self.download) {
-            (SyncInput::Start(certificate), _) if certificate.checkpoint.get_rank() > newest => {
+            (SyncInput::Start(certificate), _) if is_useful(&certificate.checkpoint) => {
                 let (store, network) =
                     (self.archives.checkpoints.clone(), context.signer.network.clone());
                 start_job(context, permit, move || {

@@ -43,7 +43,7 @@ struct CatchUp {
     target: ArchiveCursor,
     locks: Vec<SignedTransfer>,
     missing: IndexSet,
-    /// When the page arrived, or `applied_prefix` last advanced.
+    /// When the page or the relay's last keepalive arrived, or `applied_prefix` last advanced.
     progress_time: Duration,
 }
 
@@ -159,12 +159,13 @@ impl Report {
         if start != self.applied_prefix.position {
             return;
         }
+        let is_keepalive = ids.is_empty();
         let remaining = start.count_records_until(catch_up.target.position);
         let ids = &ids[..remaining.min(ids.len() as u64) as usize];
         let (prefix, rest) =
             ids.split_at(ids.iter().take_while(|id| applied_ids.contains(id)).count());
         prefix.iter().for_each(|id| self.applied_prefix.advance(id));
-        if !prefix.is_empty() {
+        if is_keepalive || !prefix.is_empty() {
             catch_up.progress_time = context.now;
         }
         catch_up.missing =

@@ -82,7 +82,10 @@ impl ReportServer {
         let announcements = ledger.get_incarnations().get_announcements();
         let (archive, checkpoints) =
             (ledger.get_log().get_archive_cursor(), *ledger.get_checkpoints());
-        let prefix = checkpoints.find_prefix(checkpoint).unwrap_or(checkpoints.get_oldest_prefix());
+        let prefix = server
+            .get_archives()
+            .find_prefix(&checkpoints, checkpoint)
+            .unwrap_or(checkpoints.get_oldest_prefix());
         // The subject could not fetch a damaged record that no other validator has.
         let damage_end = server.get_archives().find_damage_end();
         let newest = checkpoints.find_prefix(checkpoints.get_newest());

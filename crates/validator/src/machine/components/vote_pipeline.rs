@@ -191,7 +191,7 @@ impl VotePipeline {
         let incarnations = context.ledger.get_incarnations();
         let body = VoteBody {
             refused,
-            timestamp_ms: context.now.as_millis() as u64,
+            timestamp_ms: context.get_unix_time().as_millis() as u64,
             log_position: context.ledger.get_log().get_position(),
             view: incarnations.get_view(),
         };

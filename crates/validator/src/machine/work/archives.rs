@@ -1,7 +1,8 @@
 //! Reads the archives, and counts the bytes that one job reads.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
+use parking_lot::Mutex;
 use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{
     CheckpointTable, CoveredPrefix, SlotLocation, TransferLocation, decode_lock_entry,
@@ -21,6 +22,8 @@ use super::damage::DamageSet;
 
 /// Entries of the lock archive that one `ListLocks` reads: a few milliseconds of a worker.
 const MAX_LISTED_ENTRIES: usize = 2048;
+/// Four hours of checkpoints at the default interval: twice a download of 40 million accounts at 2 Mbit/s.
+const MAX_COVERED_END_COUNT: usize = 48;
 
 /// Readers for jobs. They see an entry once the commit that holds it is durable.
 #[derive(Clone)]
@@ -28,12 +31,39 @@ pub(crate) struct Archives {
     pub records: ArchiveReader,
     pub locks: ArchiveReader,
     pub checkpoints: Arc<CheckpointStore>,
+    /// The prefixes of more checkpoints than the ledger stores, for a peer whose download was slow.
+    pub covered_ends: Arc<Mutex<BTreeMap<CheckpointRank, ArchivePosition>>>,
     pub damage: Arc<DamageSet>,
 }
 
 impl Archives {
     pub fn get_lock_archive_end(&self) -> LockPosition {
         LockPosition(self.locks.get_length())
+    }
+
+    pub fn record_newest_prefix(&self, checkpoints: &CheckpointTable) {
+        let newest = checkpoints.find_prefix(checkpoints.get_newest());
+        let Some(prefix) = newest.filter(|prefix| prefix.checkpoint > CheckpointRank::ZERO) else {
+            return;
+        };
+        let mut covered_ends = self.covered_ends.lock();
+        covered_ends.insert(prefix.checkpoint, prefix.end);
+        if covered_ends.len() > MAX_COVERED_END_COUNT {
+            covered_ends.pop_first();
+        }
+    }
+
+    /// Returns the longest prefix that `checkpoint` is known to cover.
+    pub fn find_prefix(
+        &self,
+        checkpoints: &CheckpointTable,
+        checkpoint: CheckpointRank,
+    ) -> Option<CoveredPrefix> {
+        checkpoints.find_prefix(checkpoint).or_else(|| {
+            let covered_ends = self.covered_ends.lock();
+            let (&checkpoint, &end) = covered_ends.range(..=checkpoint).next_back()?;
+            Some(CoveredPrefix { checkpoint, end })
+        })
     }
 }
 
@@ -107,7 +137,7 @@ impl MeteredArchives {
     }
 
     pub fn read_chunk(&mut self, root: &StateRoot, index: u32) -> anyhow::Result<Option<Chunk>> {
-        let file = self.archives.checkpoints.find_file(root);
+        let file = self.archives.checkpoints.find_file_to_serve(root);
         let file = file.filter(|file| index < file.get_checkpoint().get_chunk_count());
         let chunk = file.map(|file| file.read_chunk(index)).transpose()?;
         self.read_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.0.len());
@@ -147,7 +177,10 @@ impl MeteredArchives {
         checkpoint: CheckpointRank,
     ) -> Result<RecordIds, StorageError> {
         let archive = &self.archives.records;
-        let skipped = checkpoints.find_prefix(checkpoint).filter(|prefix| prefix.end > requested);
+        let skipped = self
+            .archives
+            .find_prefix(checkpoints, checkpoint)
+            .filter(|prefix| prefix.end > requested);
         let unskipped = CoveredPrefix { checkpoint: CheckpointRank::ZERO, end: requested };
         let (start, mut checkpoint) = self.read_suffix_start(skipped.unwrap_or(unskipped))?;
         let installation = checkpoints.get_last_installation();

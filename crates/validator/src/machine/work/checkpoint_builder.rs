@@ -166,6 +166,9 @@ impl Builder {
                 interval = ARCHIVE_STEP_INTERVAL;
             }
             Stage::Redoing { .. } => {
+                if archives.checkpoints.get_free_bytes()? < *required_free_bytes {
+                    drop(archives.checkpoints.take_removed_file());
+                }
                 let (free_bytes, required_bytes) =
                     (archives.checkpoints.get_free_bytes()?, *required_free_bytes);
                 ensure!(

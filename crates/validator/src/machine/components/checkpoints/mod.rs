@@ -45,12 +45,14 @@ pub(crate) struct CheckpointSigner {
     interval: Duration,
     min_free_bytes: u64,
     step_time: Duration,
-    /// The Unix time of the first step. A network without a checkpoint counts intervals from it.
+    /// The earliest Unix time of a step. A network without a checkpoint counts intervals from it.
     start_time: Option<Duration>,
     /// Since when the newest stored checkpoint has needed a successor.
     outdated_since: Option<Duration>,
     /// The last turn in which the validator took a base, and its incarnation then.
     joined: Option<(Turn, Incarnation)>,
+    /// The last turn that it joined before the publishing time. New accounts do not change its length.
+    fixed_turn: Option<Turn>,
     attempt: Option<Attempt>,
     attempt_serial: u64,
     /// The rows of `progress.vote`.
@@ -68,6 +70,7 @@ impl CheckpointSigner {
             start_time: None,
             outdated_since: None,
             joined: None,
+            fixed_turn: None,
             attempt: None,
             attempt_serial: 0,
             signed_rows: None,
@@ -86,6 +89,7 @@ impl CheckpointSigner {
     pub fn run_step(&mut self, context: &mut Context, availability: Availability) {
         if context.now >= self.step_time {
             self.follow_schedule(context, availability);
+            self.support_slow_downloads(context, availability);
         } else if let Some(attempt) = &mut self.attempt
             && let Some(builder) =
                 attempt.run_step(context.now, &context.ledger, &self.archives, self.min_free_bytes)
@@ -164,7 +168,7 @@ impl CheckpointSigner {
     /// Ends the attempt of a past turn, joins the current one, and publishes a cut.
     fn follow_schedule(&mut self, context: &mut Context, availability: Availability) {
         let (unix_time, turn) = (context.get_unix_time(), self.find_turn(context));
-        self.start_time.get_or_insert(unix_time);
+        self.start_time = Some(self.start_time.map_or(unix_time, |time| time.min(unix_time)));
         let newest_file = self.archives.checkpoints.list_files().into_iter().next();
         if let Some(file) = &newest_file {
             self.record_certificate(context, file.get_certificate());
@@ -186,6 +190,7 @@ impl CheckpointSigner {
         if is_due && availability.can_write() {
             if !has_joined {
                 self.joined = Some((turn, get_own_incarnation(context)));
+                self.fixed_turn = (unix_time < turn.publishing_time).then_some(turn);
                 self.attempt = Some(Attempt::new(turn, &context.ledger));
                 self.attempt_serial += 1;
             }
@@ -201,14 +206,23 @@ impl CheckpointSigner {
             context.now + turn.get_time_to_next_event(unix_time).min(MAX_STEP_INTERVAL);
     }
 
+    /// Keeps what a peer needs to finish a download that has outlasted two checkpoints, unless the disk is full.
+    fn support_slow_downloads(&self, context: &mut Context, availability: Availability) {
+        self.archives.record_newest_prefix(context.ledger.get_checkpoints());
+        let store = &self.archives.checkpoints;
+        store.set_time(context.now);
+        if !store.is_serving_removed_file() || !availability.can_write() {
+            drop_on_worker(context, store.take_removed_file());
+        }
+    }
+
     fn find_turn(&self, context: &Context) -> Turn {
         let validator_count = context.signer.network.get_committee().get_size();
-        Turn::new(
-            context.get_unix_time(),
-            self.interval,
-            context.ledger.get_counts().accounts,
-            validator_count,
-        )
+        let (unix_time, account_count) =
+            (context.get_unix_time(), context.ledger.get_counts().accounts);
+        self.fixed_turn
+            .filter(|turn| (turn.start..turn.end).contains(&unix_time))
+            .unwrap_or_else(|| Turn::new(unix_time, self.interval, account_count, validator_count))
     }
 
     fn record_metrics(&mut self, context: &Context, turn: Turn, stored: Option<Checkpoint>) {
@@ -228,13 +242,16 @@ impl CheckpointSigner {
         self.get_certified().map_or(0, |newest| newest.transfer_count)
     }
 
-    /// Returns whether `newest` lacks a transfer, and is from an earlier interval than `turn`.
+    /// Returns whether `newest` lacks a transfer, and is from an earlier interval than `turn`. A time
+    /// after the end of `turn` counts as earlier, because it is from clocks that were ahead.
     fn is_outdated(&self, newest: Option<Checkpoint>, context: &Context, turn: Turn) -> bool {
         let last_time = newest.map(|newest| Duration::from_secs(newest.time_s)).or(self.start_time);
         let count_intervals = |time: Duration| time.as_nanos() / self.interval.as_nanos();
         context.ledger.get_counts().applied_transfers
             > newest.map_or(0, |newest| newest.transfer_count)
-            && last_time.is_some_and(|time| count_intervals(time) < count_intervals(turn.start))
+            && last_time.is_some_and(|time| {
+                count_intervals(time) < count_intervals(turn.start) || time > turn.end
+            })
     }
 
     /// Ends an attempt whose base a recovery has outdated, or that would write to a full disk.

@@ -1,0 +1,147 @@
+//! Checkpoint downloads that are slow, or that a validator with every transfer needs.
+
+use std::time::Duration;
+
+use quorumpay_protocol::{
+    ArchivePosition,
+    checkpoint::CHUNK_ROWS,
+    message::{Request, Response},
+};
+use quorumpay_storage::Disk;
+
+use crate::{
+    cluster::{ACCOUNT_COUNT, Cluster},
+    pruning::{
+        add_checkpoints, add_records, get_archive_start, get_ranks, start_cluster,
+        wait_until_active, wipe_validator,
+    },
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Starts four validators that prune nothing.
+fn start_cluster_with_history(account_count: usize) -> Cluster {
+    let mut cluster = start_cluster(4, account_count);
+    for node in &mut cluster.nodes {
+        node.get_components().maintenance.get_retention().add_consumer("export");
+    }
+    cluster
+}
+
+#[test]
+fn validator_that_was_restored_without_checkpoint_files_downloads_the_newest() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    add_checkpoints(&mut cluster, 0..4, 2);
+    for index in 0..3 {
+        cluster.stop_validator(index);
+        let disk = &cluster.nodes[index].archive;
+        for name in disk.list_files().unwrap().iter().filter(|name| name.starts_with("checkpoint."))
+        {
+            disk.remove_file(name).unwrap();
+        }
+        cluster.start_validator(index);
+        cluster.run_for(SECOND);
+    }
+    wipe_validator(&mut cluster, 3);
+    wait_until_active(&mut cluster, 3);
+    assert_eq!([0, 3].map(|index| get_ranks(&mut cluster, index)), [(6, 0), (6, 6)]);
+}
+
+#[test]
+fn checkpoint_that_one_peer_has_installed_is_downloaded_once_that_peer_is_required() {
+    let mut cluster = start_cluster_with_history(ACCOUNT_COUNT);
+    let cursors = cluster.stop_relay(3);
+    add_checkpoints(&mut cluster, 0..3, 4);
+    cluster.run_for(2 * SECOND);
+    cluster.start_relay(3, &cursors);
+    cluster.wait_until_applied(SECOND, 0..4, 12);
+    wipe_validator(&mut cluster, 1);
+    wait_until_active(&mut cluster, 1);
+    cluster.run_for(20 * SECOND);
+    assert_eq!([1, 3].map(|index| get_ranks(&mut cluster, index)), [(12, 12), (0, 0)]);
+
+    cluster.stop_validator(0);
+    for _ in 0..45 {
+        cluster.run_for(SECOND);
+        assert!(cluster.get_relay(3).count_followed_peers() >= 2);
+    }
+}
+
+#[test]
+fn download_uses_most_of_a_slow_link_and_its_sources_count_as_active() {
+    let (mut cluster, bytes_per_second) = (start_cluster(10, 4 * CHUNK_ROWS), 125_000);
+    cluster.stop_validator(0);
+    add_checkpoints(&mut cluster, 1..10, 2);
+    (1..10).for_each(|index| _ = cluster.stop_relay(index));
+    // Each list of a peer has these ids.
+    add_records(&mut cluster, 1..10, 500);
+    cluster.bytes_per_second = Some(bytes_per_second);
+    cluster.start_validator(0);
+    cluster.run_for(5 * SECOND);
+    // One copy of the checkpoint takes 21 s.
+    cluster.wait_until(35 * SECOND, |cluster| {
+        assert_eq!(cluster.get_relay(0).get_active_count(), 10);
+        get_ranks(cluster, 0) == (6, 6)
+    });
+}
+
+/// Has validator 3 start a download of about 25 s. The others prune no record after `max_pruned_count`.
+fn start_slow_download(max_pruned_count: u64) -> Cluster {
+    let mut cluster = start_cluster(4, 4 * CHUNK_ROWS);
+    for node in &mut cluster.nodes {
+        let retention = node.get_components().maintenance.get_retention();
+        retention.add_consumer("export").set(ArchivePosition(max_pruned_count));
+    }
+    cluster.stop_validator(3);
+    add_checkpoints(&mut cluster, 0..3, 2);
+    cluster.bytes_per_second = Some(100_000);
+    cluster.start_validator(3);
+    cluster.wait_until(5 * SECOND, |cluster| cluster.get_statistics(3).missing_chunk_count == 4);
+    cluster
+}
+
+#[test]
+fn download_that_outlasts_many_checkpoints_suffices_while_peers_have_the_later_records() {
+    let mut cluster = start_slow_download(6);
+    // 40 s.
+    add_checkpoints(&mut cluster, 0..3, 20);
+    assert_eq!(get_archive_start(&mut cluster, 0), 6);
+    assert_eq!((get_ranks(&mut cluster, 3).1, cluster.get_status(3).applied_count), (6, 66));
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: peers prune the records after a checkpoint during its download"
+)]
+fn known_issue_validator_stays_behind_if_archive_limits_hold_less_than_a_download() {
+    let mut cluster = start_slow_download(u64::MAX);
+    let mut min_lag = u64::MAX;
+    for _ in 0..40 {
+        add_checkpoints(&mut cluster, 0..3, 1);
+        min_lag =
+            min_lag.min(cluster.get_status(0).applied_count - cluster.get_status(3).applied_count);
+    }
+    assert!(
+        min_lag <= 3,
+        "known issue: peers prune the records after a checkpoint during its download"
+    );
+}
+
+#[test]
+fn download_moves_to_a_newer_checkpoint_once_its_sources_answer_that_they_lack_it() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    cluster.stop_validator(3);
+    add_checkpoints(&mut cluster, 0..3, 2);
+    for node in &mut cluster.nodes[..3] {
+        let mut deleted_root = None;
+        node.interceptor = Some(Box::new(move |request, response| match request {
+            Request::FetchChunk { root, .. } if deleted_root.get_or_insert(*root) == root => {
+                Some(Response::Chunk(None))
+            }
+            _ => Some(response),
+        }));
+    }
+    cluster.start_validator(3);
+    add_checkpoints(&mut cluster, 0..3, 2);
+    cluster.wait_until(4 * SECOND, |cluster| get_ranks(cluster, 3) == (12, 12));
+}

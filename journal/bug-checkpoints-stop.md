@@ -1,0 +1,40 @@
+# Checkpoints stopped, and with them pruning and recoveries
+
+## After a clock correction
+
+**Found by** three models, which tested storage, history and stress. A checkpoint was due only if the newest one, or the validator's start, was
+in an earlier interval. After clocks that were 20 hours ahead, none was due for 20 hours, and `checkpoint_overdue_seconds` stayed 0.
+
+A checkpoint with a time after the current turn now needs a successor too, and the start time follows the clock backwards.
+
+Tests: `checkpoint_from_clocks_that_were_ahead_gets_a_successor`, `validator_that_started_with_its_clock_ahead_signs_the_first_checkpoint`.
+
+## After restores
+
+**Found by** a model that tested the operator's tools. A backup has no checkpoint file, but its state names the checkpoint. After three host moves in
+an idle network, the fourth validator's recovery waited for a checkpoint that nobody held.
+
+The relay of an active validator now downloads a missing file. Certifying the same state again was not built: it would change when validators
+sign. If all files are lost at once, the next payment brings a new checkpoint. The cost is one download after each restore.
+
+Test: `validator_that_was_restored_without_checkpoint_files_downloads_the_newest`.
+
+## While accounts are opened
+
+**Found by** the model that built checkpoints, in a benchmark. A turn's length follows the account count, and a change ended the turn in progress.
+
+A turn that a validator joins before its publishing time now keeps its length. One that it joins later does not, since it would rarely succeed
+and would keep the validator from the next.
+
+Test: `turn_keeps_its_length_when_accounts_are_opened_during_it`. Its first version passed without the fix, because turns of both lengths started together.
+
+## Still open
+
+| cause | expected failure |
+| --- | --- |
+| Each lying publisher costs a turn | `known_issue_lying_publishers_delay_a_checkpoint_beyond_its_interval` |
+| A signer that the quorum needs is slower than every turn | `known_issue_required_signer_that_is_slower_than_a_turn_stops_checkpoints` |
+| More than f clocks are wrong | `known_issue_more_than_f_wrong_clocks_stop_checkpoints` |
+
+Validators pick one cut from their clocks alone, and compute one at a time. Turns that grow after each failure would help a slow signer, but would
+multiply what liars cost, and would differ from the turns of release 0.3.0 during an upgrade. No fix was attempted. None of the three loses data.
