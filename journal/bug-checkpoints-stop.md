@@ -38,3 +38,17 @@ Test: `turn_keeps_its_length_when_accounts_are_opened_during_it`. Its first vers
 
 Validators pick one cut from their clocks alone, and compute one at a time. Turns that grow after each failure would help a slow signer, but would
 multiply what liars cost, and would differ from the turns of release 0.3.0 during an upgrade. No fix was attempted. None of the three loses data.
+
+## Still open: liars that imitate a slow link
+
+**Found by** a model that checked the promises. Three liars of ten list a record first, and keep sending bytes without answering. The publisher's relay
+asks a fourth peer after 12.8 s, so the cut lacks a transfer that the signers had, and an honest publisher's turn fails too.
+
+| option | why it was not built |
+| --- | --- |
+| Count a source as sending only while the link delivers 2 Mbit/s | Liars can send 250 KB/s instead of 2. The reproduction would pass, and the attack would remain |
+| Ask f + 1 peers within 10 s | A list does not say how large a record is. 14 copies of the largest take about 90 s at 2 Mbit/s, so all would time out |
+| Give each further peer 500 ms, and close its connection to cancel the response | It would work, but would also end the pages and chunks in transit on an honest slow link |
+
+A fetch with a size limit would solve it, and needs a new request. Payments continue meanwhile.
+Expected failure: `known_issue_peers_that_list_a_record_first_and_imitate_a_slow_link_delay_it`.

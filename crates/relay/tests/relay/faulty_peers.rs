@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_protocol::{
-    Record, RecordId,
+    Record, RecordId, ValidatorIndex,
     limits::MAX_ARCHIVE_LENGTH,
     message::{Request, Response},
     testing::TestNetwork,
@@ -202,4 +202,31 @@ fn rebuilt_archive_of_the_same_length_is_followed_from_the_start() {
     cluster.wait_until_applied(SECOND, 0..1, 5);
     cluster.nodes[1].interceptor = Some(serve_records(&cluster, second.into_iter()));
     cluster.wait_until_applied(2 * SECOND, 0..1, 10);
+}
+
+#[test]
+#[should_panic(expected = "known issue: peers that imitate a slow link delay a record")]
+fn known_issue_peers_that_list_a_record_first_and_imitate_a_slow_link_delay_it() {
+    let mut cluster = Cluster::start(10);
+    (1..10).for_each(|index| _ = cluster.stop_relay(index));
+    let records = cluster.build_records(1, 0..1, 1);
+    for node in &mut cluster.nodes[1..4] {
+        node.interceptor = Some(Box::new(|_, response| {
+            (!matches!(response, Response::CompactRecords(_))).then_some(response)
+        }));
+    }
+    // A publisher has 10 s to fetch what any signer had at the start of the turn.
+    for (holders, duration_s) in [(1..4, 3), (4..10, 10)] {
+        cluster.apply_records(holders, &records);
+        for _ in 0..10 * duration_s {
+            let (now, host) = (cluster.now, cluster.relays[0].as_mut().unwrap());
+            (1..4).for_each(|peer| host.relay.handle_progress(now, ValidatorIndex(peer)));
+            cluster.run_for(SECOND / 10);
+        }
+    }
+    assert_eq!(
+        cluster.get_status(0).applied_count,
+        1,
+        "known issue: peers that imitate a slow link delay a record"
+    );
 }
