@@ -13,3 +13,5 @@ The runbook removes files only if that marker exists.
 **Tests.** `backup_of_a_damaged_log_fails_until_the_scrub_has_replaced_that_log` and `restore_is_undone_as_the_runbook_says_after_an_interruption_at_any_step`.
 
 **Cost.** An outdated data directory can no longer be backed up with its newer watermark in place.
+
+A restore from one of the validator's own directories also discarded the backup's files, and then failed. It is now refused first.

@@ -65,6 +65,51 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: quorumpay_ready{instance="bad"}
+        values: 0x20
+      - series: quorumpay_ready{instance="good"}
+        values: 0 0 1x20
+    alert_rule_test:
+      - {alertname: QuorumPayNotReady, eval_time: 4m}
+      - alertname: QuorumPayNotReady
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: The process runs, and cannot do its job.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_recovery_time_seconds{instance="bad"}
+        values: _x100 5990x70
+      - series: quorumpay_validator_recovery_time_seconds{instance="good"}
+        values: _x100 0x70
+    alert_rule_test:
+      - {alertname: QuorumPayValidatorRecovered, eval_time: 165m}
+      - alertname: QuorumPayValidatorRecovered
+        eval_time: 101m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The validator found an old or empty disk, or a later signature of its own.
+
+  - interval: 1m
+    input_series:
+      - series: quorumpay_validator_repair_time_seconds{instance="bad"}
+        values: _x100 5990x70
+      - series: quorumpay_validator_repair_time_seconds{instance="good"}
+        values: _x100 0x70
+    alert_rule_test:
+      - {alertname: QuorumPayArchiveUnreadable, eval_time: 165m}
+      - alertname: QuorumPayArchiveUnreadable
+        eval_time: 101m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations:
+              summary: The disk has damaged stored data.
+
+  - interval: 1m
+    input_series:
       - series: quorumpay_validator_disk_fault{instance="bad"}
         values: 0x4 1x5
     alert_rule_test:

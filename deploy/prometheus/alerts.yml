@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: The process does not answer scrapes.
 
+      - alert: QuorumPayNotReady
+        expr: quorumpay_ready == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The process runs, and cannot do its job.
+
       - alert: QuorumPayValidatorNotActive
         expr: quorumpay_validator_active == 0
         for: 5m
@@ -17,7 +24,9 @@ groups:
           summary: The validator does not vote, and counts as faulty.
 
       - alert: QuorumPayValidatorRecovered
-        expr: delta(quorumpay_validator_incarnation[1h]) > 0
+        expr: >-
+          delta(quorumpay_validator_incarnation[1h]) > 0
+          or time() - max_over_time(quorumpay_validator_recovery_time_seconds[1h]) < 3600
         labels: {severity: warning}
         annotations:
           summary: The validator found an old or empty disk, or a later signature of its own.
@@ -74,7 +83,9 @@ groups:
           summary: The p99 of a commit, with its two fdatasync calls, is above 10 ms.
 
       - alert: QuorumPayArchiveUnreadable
-        expr: quorumpay_validator_damaged_items > 0 or increase(quorumpay_validator_repairs_total[1h]) > 0
+        expr: >-
+          quorumpay_validator_damaged_items > 0 or increase(quorumpay_validator_repairs_total[1h]) > 0
+          or time() - max_over_time(quorumpay_validator_repair_time_seconds[1h]) < 3600
         labels: {severity: warning}
         annotations:
           summary: The disk has damaged stored data.

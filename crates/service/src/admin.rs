@@ -128,7 +128,11 @@ impl AdminServer {
         let add_address = |error| AdminError { address: config.listen, error };
         let (listener, local_address) = bind_socket(config.listen).map_err(add_address)?;
         let recorder = LazyLock::force(&RECORDER);
-        let get_metrics = async || ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], RECORDER.render());
+        let get_metrics = async |State(readiness): State<Readiness>| {
+            let is_ready = readiness.get_not_ready_reason().is_none();
+            metrics::gauge!("quorumpay_ready").set(u8::from(is_ready));
+            ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], RECORDER.render())
+        };
         let router = Router::new()
             .route("/metrics", get(get_metrics))
             .route("/health", get("ok\n"))

@@ -92,6 +92,11 @@ pub fn create_backup(config: &Config, destination: &Path) -> Result<BackupSummar
 /// Replaces the state of a stopped validator with a backup. Its next start is a recovery.
 pub fn restore_backup(config: &Config, backup: &Path) -> Result<BackupSummary> {
     ensure!(backup.is_dir(), "backup {} is not a directory", backup.display());
+    ensure!(
+        !Directories::new(config)?.list_existing()?.contains(&backup.canonicalize()?),
+        "backup {} is one of the validator's directories; move it elsewhere first",
+        backup.display()
+    );
     let (disks, _locks) = create_locked_disks(config)?;
     let (log_disks, archives) = (disks.get_log_disks(), disks.get_archives());
     quorumpay_storage::restore_backup(&OsDisk::open(backup)?, &log_disks, &archives)

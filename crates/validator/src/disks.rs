@@ -137,6 +137,7 @@ impl Disks {
             return Err(io::Error::other(format!("cannot write the repair: {reason}")).into());
         }
         tracing::warn!(reason, "repaired a damaged file; check the disk");
+        crate::scrub::record_repair();
         self.find_intact_files()
     }
 

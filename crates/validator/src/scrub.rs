@@ -22,6 +22,13 @@ use crate::{machine::Archives, store::StoreStatus};
 /// A pass checks for failed reads after this many entries: about a second of full batches.
 const CHECK_INTERVAL_ENTRIES: u64 = 256;
 
+/// The time also shows a repair that precedes the first scrape.
+pub(crate) fn record_repair() {
+    counter!("quorumpay_validator_repairs_total").increment(1);
+    gauge!("quorumpay_validator_repair_time_seconds")
+        .set(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+}
+
 /// The validator is stopping.
 pub struct Stopped;
 
@@ -114,7 +121,7 @@ impl Scrubber {
                     tracing::error!(owner, %error, "cannot repair a header; check the disk")
                 }
             }
-            counter!("quorumpay_validator_repairs_total").increment(1);
+            record_repair();
         }
     }
 
@@ -131,7 +138,7 @@ impl Scrubber {
             }
         };
         tracing::error!(%error, "the log is damaged, and a snapshot will replace it; check the disk");
-        counter!("quorumpay_validator_repairs_total").increment(1);
+        record_repair();
         host.request_snapshot();
         Ok(())
     }
@@ -157,7 +164,7 @@ impl Scrubber {
             },
         };
         tracing::error!(%error, "the snapshot is damaged, and is being repaired; check the disk");
-        counter!("quorumpay_validator_repairs_total").increment(1);
+        record_repair();
         if repair_snapshot(&*self.data).unwrap_or(false) {
             return self.scrub_snapshot(host);
         }
@@ -214,7 +221,7 @@ impl Scrubber {
                     number,
                     "corrected a flipped bit in an archive; check the disk"
                 );
-                counter!("quorumpay_validator_repairs_total").increment(1);
+                record_repair();
             }
             // An unreadable sector gives an I/O error.
             result @ (Ok(EntryState::Damaged) | Err(_)) => {

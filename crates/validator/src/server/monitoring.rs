@@ -1,6 +1,6 @@
 //! The validator's metrics and readiness.
 
-use std::sync::LazyLock;
+use std::{sync::LazyLock, time::UNIX_EPOCH};
 
 use metrics::{Counter, Histogram, counter, gauge};
 use quorumpay_protocol::{
@@ -19,7 +19,7 @@ use crate::{
 const DISK_FULL_MESSAGE: &str =
     "a disk has less than `min_free_bytes` free, or too little to install a checkpoint";
 
-/// Exports the counters of rare events as 0. Prometheus computes no increase from a series' first
+/// Exports the metrics of rare events as 0. Prometheus computes no increase from a series' first
 /// sample, so an alert would otherwise miss the first event.
 pub fn register_counters() {
     for name in [
@@ -34,6 +34,13 @@ pub fn register_counters() {
         "quorumpay_validator_votes_total",
     ] {
         counter!(name).increment(0);
+    }
+    for name in [
+        "quorumpay_validator_active",
+        "quorumpay_validator_recovery_time_seconds",
+        "quorumpay_validator_repair_time_seconds",
+    ] {
+        gauge!(name).set(0);
     }
     get_rejection_counter(Rejection::Overloaded).increment(0);
     for role in [Role::Gateway, Role::Public] {
@@ -129,6 +136,13 @@ pub fn record_status(status: &Status, disk_fault: Option<&str>, readiness: &Read
     gauge!("quorumpay_validator_duplicate").set(u8::from(status.phase == Phase::Duplicate));
     gauge!("quorumpay_validator_disk_full").set(u8::from(status.is_disk_full));
     gauge!("quorumpay_validator_disk_fault").set(u8::from(disk_fault.is_some()));
+    match status.phase {
+        // A standby has no state, and its zeros would look like changes.
+        Phase::Standby => return,
+        Phase::Recovering => gauge!("quorumpay_validator_recovery_time_seconds")
+            .set(UNIX_EPOCH.elapsed().unwrap_or_default()),
+        Phase::Checking | Phase::Active | Phase::Duplicate => {}
+    }
     gauge!("quorumpay_validator_incarnation").set(status.incarnation.0);
     gauge!("quorumpay_validator_accounts").set(status.account_count as f64);
     gauge!("quorumpay_validator_deferred_transfers").set(status.deferred_count as f64);

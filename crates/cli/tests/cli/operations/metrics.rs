@@ -13,8 +13,12 @@ use crate::network::wait_until;
 fn find_full_names(text: &str) -> BTreeSet<String> {
     let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
     let is_metric = |word: &&str| {
-        ROLES.iter().chain(&["network"]).any(|role| word.starts_with(&format!("quorumpay_{role}_")))
-            && !word.ends_with('_')
+        *word == "quorumpay_ready"
+            || ROLES
+                .iter()
+                .chain(&["network"])
+                .any(|role| word.starts_with(&format!("quorumpay_{role}_")))
+                && !word.ends_with('_')
     };
     words.filter(is_metric).map(|word| word.trim_end_matches("_bucket").into()).collect()
 }
@@ -81,4 +85,36 @@ fn runbook_has_every_alert() {
     for name in names {
         assert!(runbook.contains(&format!("`{name}`")), "the runbook lacks {name}");
     }
+}
+
+#[tokio::test]
+async fn standby_recovery_and_repair_show_without_an_earlier_scrape() {
+    const STATE_DIRECTORY: &str = "host0/var/lib/quorumpay-validator";
+    let mut deployment = Deployment::install().start().await;
+    let restart_after = |deployment: &mut Deployment, script| {
+        deployment.stop_process(0, "validator");
+        deployment.run_script(STATE_DIRECTORY, script);
+        deployment.start_process(0, "validator");
+    };
+    restart_after(&mut deployment, "mv archive moved");
+    deployment.wait_for_reason(0, "validator", "3 of 3 have").await;
+    let page = deployment.fetch_page(0, "validator", "/metrics").await.unwrap();
+    assert!(page.contains("\nquorumpay_ready 0\n") && !page.contains("_incarnation"), "{page}");
+
+    // This flips one bit of the first frame's magic.
+    let flip =
+        "printf P | dd of=data/log.segment.000000000001 bs=1 seek=8 conv=notrunc status=none";
+    let script = format!("mv moved archive && {flip}");
+    restart_after(&mut deployment, &script);
+    assert_eq!(deployment.fetch_incarnation(0).await, 0);
+    deployment.wait_for_metric(0, "validator", "repair_time_seconds", |time| time > 1e9).await;
+    deployment.wait_for_metric(0, "validator", "recovery_time_seconds", |time| time == 0.0).await;
+
+    restart_after(&mut deployment, "rm -r data");
+    deployment.wait_for_metric(0, "validator", "recovery_time_seconds", |time| time > 1e9).await;
+    wait_until(async || {
+        let page = deployment.fetch_page(0, "validator", "/metrics").await.ok()?;
+        page.contains("\nquorumpay_ready 1\n").then_some(())
+    })
+    .await;
 }

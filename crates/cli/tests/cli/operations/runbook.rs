@@ -71,6 +71,9 @@ async fn online_backup_is_restored_and_the_discarded_files_are_deleted() {
     assert!(message.contains("in use by another process"), "{message}");
 
     deployment.stop_process(0, "validator");
+    let command = format_validator_command(0, &format!("restore {STATE_DIRECTORY}/data"));
+    let message = deployment.shell.expect_error(1, &command);
+    assert!(message.contains("one of the validator's directories"), "{message}");
     assert_eq!(deployment.run_validator_command(0, "restore backup"), backup);
     deployment.start_process(0, "validator");
     assert_eq!(deployment.fetch_incarnation(0).await, 1000);

@@ -181,5 +181,5 @@ fn rebuild_records(
 
 fn report_repair(damage: impl std::fmt::Debug) {
     tracing::warn!(?damage, "repaired damaged data");
-    metrics::counter!("quorumpay_validator_repairs_total").increment(1);
+    crate::scrub::record_repair();
 }
