@@ -22,3 +22,12 @@ Delegates and the own relay have shares without a total. A public client that ov
 ## Cost
 
 A listed gateway can get `overloaded` for a long reply within its window, where it was disconnected before. A validator's public queue can reach 24 MiB instead of 14.
+
+## Open
+
+These were known from reading. Each but the last has an expected failure, and none has had an attempt at a fix.
+
+- A client that reconnects escapes its restriction. It then wastes votes, but other addresses' payments complete.
+- After a short absence, withheld certificates can keep a validator from voting for ten minutes. Deleting the refusal would fix it; its cost for catch-up is unmeasured.
+- As many busy addresses as a port has connections or handshakes exclude a newcomer.
+- A listed gateway's certificates are verified before admission.

@@ -10,7 +10,13 @@ use std::{
     process::{Command, Stdio},
 };
 
-use crate::shell::{EXECUTABLE, Shell};
+use quorumpay_protocol::Network;
+use rustix::process::Signal;
+
+use crate::{
+    network::wait_until,
+    shell::{EXECUTABLE, Shell},
+};
 
 #[test]
 fn access_page_runs() {
@@ -40,6 +46,23 @@ fn issuer_guide_runs() {
 #[test]
 fn merchant_guide_runs() {
     run_page("guides/merchant.md", &Shell::start_devnet());
+}
+
+#[tokio::test]
+async fn merchant_guide_runs_with_a_private_indexer() {
+    let (shell, path) = (Shell::start_devnet(), "devnet/indexer-0/config.toml");
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let address = shell.create_wallet("stranger");
+    let url = format!("{}/v1/accounts/{address}/feed", network.get_file().indexers[0]);
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let fetch_status = async || Some(client.get(&url).send().await.ok()?.status().as_u16());
+    shell.signal_processes("indexer", Signal::KILL);
+    wait_until(async || fetch_status().await.is_none().then_some(())).await;
+    let config = shell.read_file(path).replace("public = true", "public = false");
+    shell.write_file(path, config.replace("\"data\"", "\"private-data\""));
+    let _indexer = shell.spawn_command(&format!("indexer --config {path}"));
+    assert_eq!(wait_until(fetch_status).await, 401);
+    run_page("guides/merchant.md", &shell);
 }
 
 #[test]

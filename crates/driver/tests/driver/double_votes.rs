@@ -108,3 +108,21 @@ fn forged_vote_is_not_submitted_and_does_not_prevent_a_later_accusation() {
         assert_eq!(list_accused(&simulation), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: nobody")]
+fn known_issue_double_votes_at_different_gateways_are_not_reported() {
+    let mut simulation = Simulation::new(10);
+    let transfers = sign_equivocation(&simulation, 0);
+    simulation.lock_transfer(0..5, &transfers[0]);
+    simulation.lock_transfer(5..10, &transfers[1]);
+    let mut accused = Vec::new();
+    for transfer in transfers {
+        simulation = Simulation::from_cluster(simulation.cluster, Default::default());
+        simulation.set_behavior(0..1, Behavior::AcceptEverything);
+        simulation.submit_transfer(&transfer);
+        simulation.run_until_idle();
+        accused.extend(list_accused(&simulation));
+    }
+    assert_eq!(accused, [0], "known issue: nobody has both votes");
+}

@@ -271,3 +271,21 @@ fn failed_queries_for_large_slots_restrict_their_client_to_a_few_at_once() {
         .sum_requests(0, |request| matches!(request, Request::QuerySignedSlot { .. }).into());
     assert_eq!(query_count, 1 + 4);
 }
+
+#[test]
+#[should_panic(expected = "known issue: votes")]
+fn known_issue_new_connections_escape_the_restricted_share() {
+    let mut simulation = Simulation::new();
+    let tags = simulation.run_load(1000, |simulation, time_ms| {
+        for sequence in 1..=20 {
+            let transfer =
+                simulation.cluster.test.sign_transfer(ACCOUNT_COUNT + time_ms, sequence, &[(1, 1)]);
+            simulation
+                .submit_operation(ClientId::new(1, time_ms as u64), build_submission(transfer));
+        }
+    });
+    simulation.run_until_idle();
+    simulation.get_max_final_latency(&tags);
+    let refused_count = simulation.count_requested_votes(0) - tags.len();
+    assert!(refused_count <= 10_000, "known issue: votes on {refused_count} future sequences");
+}

@@ -162,3 +162,10 @@ async fn reads_wait_until_an_evicted_connection_has_freed_its_buffer() {
     assert!(poll!(&mut connection).is_ready());
     assert!(poll!(&mut memory).is_ready());
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the pool")]
+async fn known_issue_as_many_busy_addresses_as_connections_exclude_a_newcomer() {
+    let (pool, _meters) = fill_pool([1, 2, 3, 4]).await;
+    assert!(open_connection(&pool, 5).await.is_some(), "known issue: the pool admits nobody");
+}

@@ -132,6 +132,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: refusal")]
+    fn known_issue_withheld_certificates_prolong_the_refusal_after_a_short_absence() {
+        let mut timeline = Timeline::start();
+        timeline.run_seconds(10, &[], OLD, 0);
+        let seconds = timeline.run_seconds(3600, CONNECTED, OLD, 30_000);
+        // At this rate, what the peak load certifies in 10 s takes 67 s.
+        assert!(seconds <= 70, "known issue: refusal lasts {seconds} s");
+    }
+
+    #[test]
     fn slow_catch_up_causes_no_refusal_and_an_endless_one_is_cut_off() {
         for (rate, expected_seconds) in [(15_000, 0), (500_000, 601)] {
             let mut timeline = Timeline::start();
