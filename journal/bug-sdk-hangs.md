@@ -27,17 +27,18 @@ A model that tested the SDKs found each of these on a test network.
 - Arguments are parsed before the borrow. TypeScript also refuses deep nesting and detached buffers at every entry, because
   an exception skips Rust's destructors.
 - Errors have `__reduce__`.
-- Validators allow a day of clock offset for a slot query. Signing one query for each validator's clock would need a protocol
-  change.
+
+The validators' clocks are not fixed. Letting validators accept a slot query for another day made the wallet pay, but broke
+the promise that a query is valid for one hour, so we undid it. A query for each validator's clock needs a protocol change.
 
 ## Tests
 
 `test_processes.py`, `test_cookies_are_not_stored`, `test_read_of_many_recipients_needs_one_gateway`,
 `test_errors_can_be_pickled`, "concurrent replies that share a slow link complete", "malformed arguments leave the client
-usable" and `slot_query_opens_validators_whose_clocks_differ_by_a_day`.
+usable" and the expected failure
+`known_issue_slot_query_for_clocks_that_differ_by_an_hour`.
 
 ## Cost
 
-A leaked slot query opens its one slot at validators for a day longer; gateways, indexers and history queries keep the hour.
 TypeScript had no limit on concurrent requests. Concurrent uploads can delay the failover from a silent gateway by up to 32
 s.

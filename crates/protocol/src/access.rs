@@ -210,7 +210,7 @@ impl SlotProof {
         slot: &Slot,
         now: Duration,
     ) -> Result<(), AccessError> {
-        check_signatures(&[self.to_signed_digest(network_id, slot, now)?])
+        verify_slot_proofs(network_id, [(slot, self)], now)
     }
 
     fn to_signed_digest(
@@ -233,26 +233,14 @@ impl SlotProof {
     }
 }
 
-/// The most by which the clocks of a gateway and a validator may differ.
-pub const MAX_CLOCK_OFFSET: Duration = Duration::from_hours(24);
-
-/// Succeeds if every proof opens the slot beside it at a validator whose clock reads `now`.
-///
-/// A gateway forwards one query to all validators, so it suffices that the query is valid at some
-/// time within [`MAX_CLOCK_OFFSET`] of `now`.
+/// Succeeds if every proof opens the slot beside it.
 pub fn verify_slot_proofs<'a>(
     network_id: &NetworkId,
     proofs: impl IntoIterator<Item = (&'a Slot, &'a SlotProof)>,
     now: Duration,
 ) -> Result<(), AccessError> {
-    let signatures = proofs.into_iter().map(|(slot, proof)| {
-        proof.to_signed_digest(network_id, slot, now).or_else(|error| {
-            let SlotProof::Query(query) = proof else { return Err(error) };
-            let nearest_time = Duration::from_secs(query.expires_at.saturating_sub(1))
-                .clamp(now.saturating_sub(MAX_CLOCK_OFFSET), now + MAX_CLOCK_OFFSET);
-            proof.to_signed_digest(network_id, slot, nearest_time).or(Err(error))
-        })
-    });
+    let signatures =
+        proofs.into_iter().map(|(slot, proof)| proof.to_signed_digest(network_id, slot, now));
     check_signatures(&signatures.collect::<Result<Vec<_>, _>>()?)
 }
 
