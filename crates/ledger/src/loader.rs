@@ -151,6 +151,9 @@ impl LedgerLoader {
                     local.locks.set_archived_slot(accounts, check_index(account)?, slot);
                 }
                 SnapshotItem::FingerprintKey(key) => local.locks.fingerprint_key = key,
+                SnapshotItem::TruncatedSlot(account, slot) => {
+                    local.locks.set_archived_slot(accounts, check_index(account)?, slot.into());
+                }
                 SnapshotItem::ArchivedSlot(account, slot) => {
                     local.locks.set_archived_slot(accounts, check_index(account)?, slot);
                 }

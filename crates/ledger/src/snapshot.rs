@@ -21,7 +21,7 @@ use crate::{
         change_log::EndPositions,
         checkpoints::CheckpointTable,
         incarnations::IncarnationTable,
-        locks::{FingerprintKey, Format1Slot, LockTable, PackedSlot, RecentLock},
+        locks::{FingerprintKey, Format1Slot, LockTable, PackedSlot, RecentLock, TruncatedSlot},
     },
     replicated::{AccountStore, ROWS_PER_STEP, ScanProgress},
     table::{AccountTable, Flag},
@@ -49,9 +49,10 @@ pub enum SnapshotItem {
     Checkpoints(Box<CheckpointTable>),
     /// It precedes the archived slots.
     FingerprintKey(FingerprintKey),
-    ArchivedSlot(AccountIndex, PackedSlot),
+    TruncatedSlot(AccountIndex, TruncatedSlot),
     /// An account with [`Flag::MayBeStale`].
     Withheld(AccountIndex),
+    ArchivedSlot(AccountIndex, PackedSlot),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

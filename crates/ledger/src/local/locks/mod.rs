@@ -3,7 +3,7 @@
 //!
 //! Nearly every lock ends within milliseconds, so a **recent** lock only points into its batch. One
 //! that gets old, or meets a conflict, is **archived**: its transfer moves to the lock archive on
-//! disk, and memory keeps 32 bytes: a fingerprint of the transfer id, and the archive positions.
+//! disk, and memory keeps 48 bytes: a fingerprint of the transfer id, and the archive positions.
 
 mod archived;
 mod packed;
@@ -13,7 +13,7 @@ mod slot;
 mod table;
 
 pub use self::{
-    packed::{Format1Slot, PackedSlot},
+    packed::{Format1Slot, PackedSlot, TruncatedSlot},
     reader::{LockReader, SlotLocation},
     recent::MAX_RECENT_LOCK_AGE,
     slot::{FingerprintKey, LockedId, RecentLock, TransferLocation},

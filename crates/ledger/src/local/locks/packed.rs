@@ -1,4 +1,4 @@
-//! The 32 bytes of an archived slot, in memory and in a snapshot.
+//! The 48 bytes of an archived slot, in memory and in a snapshot.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{LockPosition, LogPosition, TransferId};
@@ -23,7 +23,7 @@ pub struct PackedSlot {
     bits: u128,
 }
 
-const _: () = assert!(size_of::<PackedSlot>() == 32);
+const _: () = assert!(size_of::<PackedSlot>() == 48);
 
 impl PackedSlot {
     /// Returns `None` if a position is too large, or the proof is neither the entry and another transfer,
@@ -67,6 +67,21 @@ impl PackedSlot {
 
     pub(super) fn get_next_free_key(self) -> usize {
         self.bits as usize
+    }
+}
+
+/// A [`PackedSlot`] in a snapshot of release 0.3.0, with half of its fingerprint.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct TruncatedSlot {
+    fingerprint: [u8; 16],
+    bits: u128,
+}
+
+impl From<TruncatedSlot> for PackedSlot {
+    fn from(truncated: TruncatedSlot) -> Self {
+        let mut fingerprint = Fingerprint::default();
+        fingerprint[..16].copy_from_slice(&truncated.fingerprint);
+        Self { fingerprint, bits: truncated.bits }
     }
 }
 
@@ -117,7 +132,7 @@ mod tests {
         ] {
             let slot = ArchivedSlot {
                 is_abstaining: proof.is_some(),
-                fingerprint: [7; 16],
+                fingerprint: [7; 32],
                 entry: entry.map(LockPosition),
                 proof: proof.map(|positions| positions.map(LockPosition)),
                 log_position: LogPosition(u64::MAX),

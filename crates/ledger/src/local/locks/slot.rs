@@ -41,9 +41,9 @@ impl<B: Borrow<Arc<HashedBatch>>> RecentLock<B> {
     }
 }
 
-/// A keyed hash of a transfer id. A sender cannot search for two transfers with one fingerprint, because
-/// the key is secret. With the key, that search takes 2^64 hashes, and deceives only this validator.
-pub type Fingerprint = [u8; 16];
+/// A keyed hash of a transfer id. For a lock that release 0.3.0 has stored, the second half is zeros.
+/// Finding another transfer for such an existing lock still takes 2^128 hashes.
+pub type Fingerprint = [u8; 32];
 
 /// Random for each ledger, and stored in its snapshots. No result depends on its value.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -55,7 +55,7 @@ impl FingerprintKey {
     }
 
     pub fn compute_fingerprint(&self, id: &TransferId) -> Fingerprint {
-        *quorumpay_crypto::sha256(&[&self.0, &id.0]).first_chunk().expect("a hash has 32 bytes")
+        quorumpay_crypto::sha256(&[&self.0, &id.0])
     }
 }
 
@@ -71,7 +71,9 @@ impl LockedId {
     pub fn matches(&self, id: &TransferId) -> bool {
         match self {
             Self::Recent(locked_id) => locked_id == id,
-            Self::Archived(key, fingerprint) => key.compute_fingerprint(id) == *fingerprint,
+            Self::Archived(key, fingerprint) => key
+                .compute_fingerprint(id)
+                .starts_with(fingerprint.strip_suffix(&[0; 16]).unwrap_or(fingerprint)),
         }
     }
 }
@@ -113,4 +115,21 @@ pub enum TransferLocation {
     Memory(RecentLock),
     /// A position in the lock archive.
     Archive(LockPosition),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_first_half_is_a_match_only_for_the_fingerprint_of_an_earlier_release() {
+        let (key, id) = (FingerprintKey([1; 16]), TransferId([2; 32]));
+        let mut fingerprint = key.compute_fingerprint(&id);
+        assert!(LockedId::Archived(key, fingerprint).matches(&id));
+        fingerprint[16..].fill(1);
+        assert!(!LockedId::Archived(key, fingerprint).matches(&id));
+        fingerprint[16..].fill(0);
+        assert!(LockedId::Archived(key, fingerprint).matches(&id));
+        assert!(!LockedId::Archived(key, fingerprint).matches(&TransferId([3; 32])));
+    }
 }
