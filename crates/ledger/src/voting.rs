@@ -26,7 +26,7 @@ pub struct PrecheckResult {
     pub resolved_accounts: ResolvedAccounts,
     /// For each transfer, the reason to refuse it without verifying its signature.
     refusals: Vec<Option<RefusalReason>>,
-    /// The transfers with a small-order recipient. The thread that verifies the signatures sets it.
+    /// The transfers with a recipient that is no valid key. The thread that verifies the signatures sets it.
     pub small_order_indexes: IndexSet,
     /// The transfers that are admitted whatever their recipients, because other validators have locked
     /// them. The same thread sets it.
@@ -61,10 +61,7 @@ fn precheck_resolved(
 ) -> PrecheckResult {
     let table = accounts.get_table();
     let precheck_transfer = |resolved: &ResolvedTransfer| {
-        let (sender, state) = resolved.read_sender(table);
-        let has_recent_lock =
-            sender.is_some_and(|sender| table[sender].annotations.has_flag(Flag::HasRecentLock));
-        precheck_vote(resolved.transfer, &state, has_recent_lock)
+        precheck_vote(resolved.transfer, &resolved.read_sender(table).1)
     };
     let transfers = batch.transfers.iter().map(|signed| &signed.transfer);
     let mut refusals = Vec::with_capacity(batch.transfers.len());
@@ -129,7 +126,19 @@ pub fn lock_batch(
                 resolved.push_compact(&mut logged.transfers);
                 logged.signatures.push(hashed.batch.transfers[index].signature);
             }
-            (None, VoteDecision::AcceptAgain) => {}
+            (None, VoteDecision::AcceptAgain) => {
+                // A recovery adopts even a liar's locks, and this vote would help to endorse them.
+                let is_inherited = sender.is_some_and(|sender| {
+                    accounts.get_annotations(sender).has_flag(Flag::MayBeStale)
+                });
+                if is_inherited
+                    && !precheck.endorsed_indexes.contains(index)
+                    && !opening_allowance.admit_transfer(now, fee, accounts.get_table(), resolved)
+                {
+                    refused.push(index);
+                    reasons.push(RefusalReason::OpeningFee);
+                }
+            }
             // A transfer that failed the precheck has no verified signature, so it stays refused. Only
             // `Applied` is brought up to date, because it says that the certificate is still served.
             (None | Some(RefusalReason::Applied), VoteDecision::Refuse(reason))

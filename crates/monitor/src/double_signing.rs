@@ -1,13 +1,16 @@
 //! Collects and verifies the validators' evidence of double signing.
 
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use futures::future::join_all;
-use quorumpay_client::ValidatorConnection;
+use quorumpay_client::{DelegateCredential, ValidatorConnection};
 use quorumpay_protocol::{
     Network, ValidatorIndex,
-    evidence::{Accusation, DoubleSigningRequest, Evidence, EvidenceKind},
+    evidence::{Accusation, DoubleSigningRequest, EvidenceKind},
     message::{Request, Response},
 };
 use serde::Serialize;
@@ -37,17 +40,19 @@ impl fmt::Display for DoubleSigner {
 }
 
 /// Asks all validators at once. One that answers with valid evidence suffices, and invalid evidence is
-/// ignored.
-pub async fn find_double_signers(network: &Network) -> Vec<DoubleSigner> {
-    let requests =
-        network.get_committee().iter_indexes().map(|index| fetch_evidence(network, index));
-    let lists = join_all(requests).await.into_iter().flatten();
+/// ignored. Without a `credential`, evidence of a double vote is private, and f + 1 must claim to have it.
+pub async fn find_double_signers(
+    network: &Network,
+    credential: Option<&DelegateCredential>,
+) -> Vec<DoubleSigner> {
+    let indexes = network.get_committee().iter_indexes();
+    let responses = join_all(indexes.map(|index| fetch_evidence(network, index, credential))).await;
     let describe = |Accusation { validator, kind }| DoubleSigner {
         index: validator,
         name: network.get_file().validators[usize::from(validator)].name.clone(),
         kind,
     };
-    verify_accusations(network, lists.flatten()).into_iter().map(describe).collect()
+    verify_accusations(network, responses.into_iter().flatten()).into_iter().map(describe).collect()
 }
 
 /// Returns whether so many validators have voted twice that two certificates for one slot may exist.
@@ -58,29 +63,52 @@ pub fn exceeds_fault_bound(network: &Network, signers: &[DoubleSigner]) -> bool 
 
 fn verify_accusations(
     network: &Network,
-    list: impl IntoIterator<Item = Evidence>,
+    responses: impl IntoIterator<Item = Response>,
 ) -> BTreeSet<Accusation> {
-    let mut proven = BTreeSet::new();
-    for evidence in list {
-        if !proven.contains(&evidence.get_accusation()) && evidence.verify(network) {
-            proven.insert(evidence.get_accusation());
+    let (mut proven, mut claim_counts) = (BTreeSet::new(), BTreeMap::new());
+    for response in responses {
+        match response {
+            Response::Evidence(list) => {
+                for evidence in list {
+                    if !proven.contains(&evidence.get_accusation()) && evidence.verify(network) {
+                        proven.insert(evidence.get_accusation());
+                    }
+                }
+            }
+            Response::Accusations(list) => {
+                for accusation in BTreeSet::from_iter(list) {
+                    *claim_counts.entry(accusation).or_insert(0) += 1;
+                }
+            }
+            _ => {}
         }
     }
+    claim_counts.retain(|_, count| *count > network.get_committee().get_max_faulty());
+    proven.extend(claim_counts.into_keys());
     proven
 }
 
-async fn fetch_evidence(network: &Network, validator: ValidatorIndex) -> Result<Vec<Evidence>> {
-    let connection = ValidatorConnection::connect(network, validator, None).await?;
-    let request = Request::DoubleSigning(DoubleSigningRequest::ListEvidence);
-    match query_validator(&connection, request).await? {
-        Response::Evidence(list) => Ok(list),
-        _ => bail!("the response to a request for evidence is no evidence"),
-    }
+async fn fetch_evidence(
+    network: &Network,
+    validator: ValidatorIndex,
+    credential: Option<&DelegateCredential>,
+) -> Result<Response> {
+    let connection = match credential {
+        Some(credential) => {
+            ValidatorConnection::connect_as_delegate(network, validator, credential).await?
+        }
+        None => ValidatorConnection::connect(network, validator, None).await?,
+    };
+    query_validator(&connection, Request::DoubleSigning(DoubleSigningRequest::ListEvidence)).await
 }
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::{BatchTree, VoteBody, evidence::Acceptance, testing::TestNetwork};
+    use quorumpay_protocol::{
+        BatchTree, VoteBody,
+        evidence::{Acceptance, Evidence},
+        testing::TestNetwork,
+    };
 
     use super::*;
 
@@ -99,6 +127,23 @@ mod tests {
         };
         let list = [accuse(0, 3), accuse(200, 3), accuse(3, 2), accuse(3, 3)];
         let expected = Accusation { validator: ValidatorIndex(3), kind: EvidenceKind::DoubleVote };
-        assert_eq!(verify_accusations(&test.network, list), BTreeSet::from([expected]));
+        assert_eq!(
+            verify_accusations(&test.network, [Response::Evidence(list.into())]),
+            BTreeSet::from([expected])
+        );
+    }
+
+    #[test]
+    fn accusation_without_evidence_needs_more_than_f_validators() {
+        let [framed, expected] = [0, 3].map(|index| Accusation {
+            validator: ValidatorIndex(index),
+            kind: EvidenceKind::DoubleVote,
+        });
+        let responses =
+            [vec![expected], vec![expected], vec![framed; 2]].map(Response::Accusations);
+        assert_eq!(
+            verify_accusations(&TestNetwork::new(4, &[100]).network, responses),
+            BTreeSet::from([expected])
+        );
     }
 }

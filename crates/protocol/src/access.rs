@@ -23,8 +23,9 @@ pub enum AccessError {
     )]
     Expired { expires_at: u64, now: u64 },
     #[error(
-        "the query expires at Unix time {expires_at}, more than {} s after the verifier's clock, {now}",
-        AccountQuery::MAX_LIFETIME.as_secs()
+        "the signature expires at Unix time {expires_at}, too long after the verifier's clock, {now}: a query may last {} s, and a delegation {} days",
+        AccountQuery::MAX_LIFETIME.as_secs(),
+        Delegation::MAX_LIFETIME_DAYS
     )]
     LifetimeTooLong { expires_at: u64, now: u64 },
 }
@@ -41,9 +42,15 @@ impl AccessError {
     }
 }
 
-fn check_expiry(expires_at: u64, now: Duration) -> Result<(), AccessError> {
+fn check_expiry(expires_at: u64, now: Duration, max_lifetime: Duration) -> Result<(), AccessError> {
     let now = now.as_secs();
-    (now < expires_at).then_some(()).ok_or(AccessError::Expired { expires_at, now })
+    match expires_at.saturating_sub(now) {
+        0 => Err(AccessError::Expired { expires_at, now }),
+        lifetime if lifetime > max_lifetime.as_secs() => {
+            Err(AccessError::LifetimeTooLong { expires_at, now })
+        }
+        _ => Ok(()),
+    }
 }
 
 fn check_signatures(signatures: &[SignedDigest]) -> Result<(), AccessError> {
@@ -119,10 +126,7 @@ impl AccountQuery {
         now: Duration,
     ) -> Result<SignedDigest, AccessError> {
         let Self { expires_at, signature } = self;
-        check_expiry(expires_at, now)?;
-        if expires_at > (now + Self::MAX_LIFETIME).as_secs() {
-            return Err(AccessError::LifetimeTooLong { expires_at, now: now.as_secs() });
-        }
+        check_expiry(expires_at, now, Self::MAX_LIFETIME)?;
         let digest = Self::compute_digest(network_id, address, scope, expires_at);
         Ok(SignedDigest { public_key: address.0, digest, signature })
     }
@@ -294,6 +298,9 @@ impl Statement for DelegationBody {
 }
 
 impl Delegation {
+    /// Bounds the use of a leaked key, because a delegation cannot be revoked.
+    pub const MAX_LIFETIME_DAYS: u64 = 366;
+
     /// Succeeds if the delegation grants access to `public_key` at `now`.
     pub fn check_access(
         &self,
@@ -304,6 +311,7 @@ impl Delegation {
         if self.body.public_key != *public_key || !self.verify(committee, &()) {
             return Err(AccessError::InvalidSignature);
         }
-        check_expiry(self.body.expires_at, now)
+        let max_lifetime = Duration::from_hours(24 * Self::MAX_LIFETIME_DAYS) + MAX_CLOCK_OFFSET;
+        check_expiry(self.body.expires_at, now, max_lifetime)
     }
 }

@@ -75,7 +75,19 @@ pub enum Evidence {
     DuplicateInstance(Box<[Signed<Heartbeat>; 2]>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum EvidenceKind {
     DoubleVote,
@@ -83,7 +95,19 @@ pub enum EvidenceKind {
 }
 
 /// What a piece of [`Evidence`] claims. A validator keeps one piece for each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 pub struct Accusation {
     pub validator: ValidatorIndex,
     pub kind: EvidenceKind,
@@ -133,5 +157,7 @@ pub enum DoubleSigningRequest {
     ExchangeHeartbeat(Signed<Heartbeat>),
     /// Stores valid evidence, unless the validator has evidence for the same [`Accusation`].
     SubmitEvidence(Evidence),
+    /// A double vote shows two transfers, so a validator that has one gives a public client only the
+    /// accusations.
     ListEvidence,
 }

@@ -20,7 +20,7 @@ use crate::{
     },
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
-    evidence::{DoubleSigningRequest, Evidence, Heartbeat},
+    evidence::{Accusation, DoubleSigningRequest, Evidence, Heartbeat},
     recovery::{
         ArchiveCursor, Attestation, Challenge, Phase, RecoveryInput, RecoveryTask, ReportPage,
     },
@@ -214,6 +214,8 @@ pub enum Response {
         items: Vec<Damage>,
         archive_end: ArchivePosition,
     },
+    /// The claims of evidence that the client may not read.
+    Accusations(#[borsh(deserialize_with = "read_list")] Vec<Accusation>),
 }
 
 impl CutQuery {
@@ -304,7 +306,7 @@ pub enum RefusalReason {
     AppliedEarlier,
     /// The transfer opens more accounts than its fee and the validator's allowance cover.
     OpeningFee,
-    /// A recipient has small order, so anyone could spend the payment.
+    /// A recipient has small order or is no curve point, so anyone or nobody could spend the payment.
     SmallOrderRecipient,
 }
 

@@ -61,7 +61,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let runtime = Runtime::new()?;
     let timeout = Duration::from_secs(arguments.timeout.into());
     let mut report = runtime.block_on(audit_network(&network, &credential, &validators, timeout));
-    let double_signers = runtime.block_on(find_double_signers(&network));
+    let double_signers = runtime.block_on(find_double_signers(&network, Some(&credential)));
 
     let (matching_count, quorum) = (report.matching.len(), network.get_committee().get_quorum());
     if report.verdict == Verdict::Passed && matching_count < quorum {

@@ -40,7 +40,7 @@ pub struct SignArguments {
     #[arg(long, value_name = "HEX", value_parser = |text: &str| <[u8; 32] as hex::FromHex>::from_hex(text))]
     public_key: [u8; 32],
     /// The days until the delegation expires.
-    #[arg(long, default_value_t = 90, value_parser = clap::value_parser!(u64).range(1..=366))]
+    #[arg(long, default_value_t = 90, value_parser = clap::value_parser!(u64).range(1..=quorumpay_protocol::access::Delegation::MAX_LIFETIME_DAYS))]
     days: u64,
     /// The delegation file to write. It holds no secret.
     #[arg(long, value_name = "FILE")]

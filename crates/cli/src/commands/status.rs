@@ -36,7 +36,7 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let queries = async {
         tokio::join!(
             fetch_network_status(&network),
-            find_double_signers(&network),
+            find_double_signers(&network, None),
             list_checkpoints(&network)
         )
     };

@@ -47,20 +47,19 @@ fn vote_rule_matches_its_decision_table() {
 }
 
 #[test]
-fn precheck_passes_the_next_slot_and_the_slot_after_a_recent_lock() {
+fn precheck_passes_the_next_slot_and_the_slot_after_a_possible_lock() {
     let cases = [
-        (5, 100, false, None),
-        (5, 100, true, None),
-        (5, 101, true, Some(InsufficientFunds)),
-        (6, 1, false, Some(SequenceGap)),
-        (6, 101, true, None),
-        (7, 1, true, Some(SequenceGap)),
-        (4, 1, true, Some(Applied)),
-        (0, 1, false, Some(AppliedEarlier)),
+        (SENDER, 5, 100, None),
+        (SENDER, 5, 101, Some(InsufficientFunds)),
+        (AccountState::default(), 1, 1, Some(SequenceGap)),
+        (SENDER, 6, 101, None),
+        (SENDER, 7, 1, Some(SequenceGap)),
+        (SENDER, 4, 1, Some(Applied)),
+        (SENDER, 0, 1, Some(AppliedEarlier)),
     ];
-    for case @ (sequence, amount, has_recent_lock, expected) in cases {
+    for case @ (sender, sequence, amount, expected) in cases {
         let transfer = create_transfer(sequence, &[amount]);
-        assert_eq!(precheck_vote(&transfer, &SENDER, has_recent_lock), expected, "{case:?}");
+        assert_eq!(precheck_vote(&transfer, &sender), expected, "{case:?}");
     }
 }
 

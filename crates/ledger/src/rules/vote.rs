@@ -2,7 +2,7 @@
 //! the slot is unlocked or locked on the same id, and its signature is valid. Accepting locks the
 //! slot; refusing never does. A sender without an account has the default state.
 
-use quorumpay_protocol::{AccountState, Transfer, message::RefusalReason};
+use quorumpay_protocol::{AccountState, Amount, Transfer, message::RefusalReason};
 
 /// The state of an account's next slot, relative to the offered transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,17 +40,15 @@ pub fn decide_vote(transfer: &Transfer, sender: &AccountState, lock: &LockState)
 /// Returns the reason, if any, to refuse `transfer` without verifying its signature.
 ///
 /// A conflict is no such reason, because an equivocation proof needs a verified signature. The
-/// transfer after a recent lock passes too: a busy sender's next transfer arrives right behind the
-/// certificate of the locked one, which is usually applied before [`decide_vote`] runs.
+/// transfer after a slot that may be locked passes too: a busy sender's next transfer arrives right behind
+/// the certificate of the locked one, which is usually applied before [`decide_vote`] runs. Only public
+/// state decides that, because a forged signature shows whether it was verified.
 #[inline]
-pub fn precheck_vote(
-    transfer: &Transfer,
-    sender: &AccountState,
-    has_recent_lock: bool,
-) -> Option<RefusalReason> {
+pub fn precheck_vote(transfer: &Transfer, sender: &AccountState) -> Option<RefusalReason> {
     let reason = find_account_refusal(transfer, sender)?;
-    let follows_lock = has_recent_lock && transfer.get_slot().sequence == sender.next_sequence + 1;
-    (!follows_lock).then_some(reason)
+    let may_follow_lock =
+        sender.balance > Amount::ZERO && transfer.get_slot().sequence == sender.next_sequence + 1;
+    (!may_follow_lock).then_some(reason)
 }
 
 #[inline]

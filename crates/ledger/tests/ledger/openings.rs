@@ -69,3 +69,19 @@ fn recovery_adopts_an_unpaid_lock_without_an_allowance() {
     assert_eq!(ledger.adopt_locks(&hash_batch(&ledger, &unpaid), Duration::ZERO), []);
     assert_eq!(vote_on(&mut ledger, &unpaid), [None]);
 }
+
+#[test]
+fn reported_lock_gets_no_vote_until_its_openings_are_admitted() {
+    let (network, mut ledger) = create_fixture(1, 1);
+    let reported = [0, 2].map(|sender| network.sign_transfer(sender, 0, &[(10 + sender, 1)]));
+    let hashed = hash_batch(&ledger, &reported);
+    ledger.set_recovering(true);
+    assert_eq!(ledger.adopt_locks(&hashed, Duration::ZERO), []);
+    ledger.set_recovering(false);
+    assert_eq!(vote_on(&mut ledger, &reported), [None, Some(OpeningFee)]);
+    assert_eq!(ledger.get_counts().locks, 2);
+
+    let mut precheck = ledger.precheck_batch(&hashed.batch);
+    precheck.endorsed_indexes = (0..2).collect();
+    assert_eq!(ledger.lock_batch(&hashed, &precheck, Duration::ZERO).1, []);
+}

@@ -142,3 +142,15 @@ fn only_reported_locks_that_can_change_the_state_are_new() {
     assert_eq!(selected.batch.transfers, new);
     assert_eq!(selected.ids, hash_batch(&ledger, &new).ids);
 }
+
+#[test]
+fn lock_does_not_change_which_signatures_are_verified() {
+    let network = TestNetwork::new(4, &[100; 2]);
+    let mut ledger = create_ledger(&network);
+    let probes = [(0, 1), (0, 101), (1, 1), (1, 101), (2, 1)]
+        .map(|(sequence, amount)| network.sign_transfer(0, sequence, &[(1, amount)]));
+    let probes = hash_batch(&ledger, &probes);
+    let unlocked = ledger.precheck_batch(&probes.batch);
+    assert_eq!(vote_on(&mut ledger, &[network.sign_transfer(0, 0, &[(1, 7)])]), [None]);
+    assert!(ledger.precheck_batch(&probes.batch).iter_candidates().eq(unlocked.iter_candidates()));
+}

@@ -84,3 +84,34 @@ fn delegation_needs_a_validator_key_and_expires() {
     let outsider = TestNetwork::derive_account_key(0);
     assert_eq!(sign_with(&outsider).check_access(committee, &[7; 32], NOW), INVALID);
 }
+
+#[test]
+fn delegation_for_more_than_366_days_and_the_clock_offset_is_refused() {
+    let keys = TestNetwork::new(4, &[1]);
+    let committee = keys.network.get_committee();
+    for (day_count, is_accepted) in [(367, true), (368, false)] {
+        let body =
+            DelegationBody { public_key: [7; 32], expires_at: NOW.as_secs() + day_count * 86_400 };
+        let delegation =
+            Delegation::sign(committee, ValidatorIndex(0), &keys.validator_keys[0], &(), body);
+        assert_eq!(delegation.check_access(committee, &[7; 32], NOW).is_ok(), is_accepted);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a certificate confirms a guess of another transfer")]
+fn known_issue_certificate_confirms_a_guess_of_another_transfer() {
+    let keys = TestNetwork::new(4, &[100; 3]);
+    let batch = [0, 1].map(|sender| keys.sign_transfer(sender, 0, &[(2, 42)]));
+    let record = keys.certify_batch(&batch).compute_hashes(keys.network.get_id()).unwrap();
+    let certificate = quorumpay_protocol::codec::encode(&record.extract_certificate(0).unwrap());
+    let confirmed_amount = (1..100).find(|amount| {
+        let guess =
+            keys.sign_transfer(1, 0, &[(2, *amount)]).transfer.compute_id(keys.network.get_id());
+        certificate.windows(32).any(|bytes| bytes == guess.0)
+    });
+    assert_eq!(
+        confirmed_amount, None,
+        "known issue: a certificate confirms a guess of another transfer"
+    );
+}

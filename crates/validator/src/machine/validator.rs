@@ -448,11 +448,11 @@ impl Validator {
                 context.outbox.queue_reply_after_commit(permit, Response::Delegation(delegation));
             }
             Request::DoubleSigning(request) => {
-                let (detector, now, client) =
-                    (self.double_signing.clone(), context.now, permit.client);
+                let (detector, now, client, role) =
+                    (self.double_signing.clone(), context.now, permit.client, permit.role);
                 server.queue_query_after_commit(context, permit, move |_| {
                     Ok(detector
-                        .serve_request(now, client, request)
+                        .serve_request(now, client, role, request)
                         .unwrap_or_else(Response::Rejected))
                 });
             }

@@ -201,3 +201,22 @@ fn votes_that_an_honest_validator_may_sign_are_no_evidence() {
     }
     assert_eq!(cluster.list_evidence(1), []);
 }
+
+#[test]
+fn stranger_learns_who_has_voted_twice_but_not_for_which_transfers() {
+    let mut cluster = Cluster::start(4, 1);
+    let transfers = cluster.sign_equivocation();
+    let sender = transfers[0].transfer.get_slot().sender;
+    let pair =
+        transfers.map(|transfer| cluster.forge_acceptance(3, &transfer, VoteBody::default()));
+    let evidence = Evidence::DoubleVote(pair.into());
+    assert_eq!(cluster.submit_evidence(0, evidence.clone()), Response::Done);
+    let [public, delegated] = [Role::Public, Role::Delegate].map(|role| {
+        cluster
+            .get_node(0)
+            .send_request(role, Request::DoubleSigning(DoubleSigningRequest::ListEvidence))
+    });
+    assert!(!quorumpay_protocol::codec::encode(&public).windows(32).any(|bytes| bytes == sender.0));
+    assert_eq!(public, Response::Accusations(vec![evidence.get_accusation()]));
+    assert_eq!(delegated, Response::Evidence(vec![evidence]));
+}

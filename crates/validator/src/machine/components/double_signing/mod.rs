@@ -9,7 +9,7 @@ mod marker;
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    evidence::{DoubleSigningRequest, InstanceId},
+    evidence::{DoubleSigningRequest, Evidence, InstanceId},
     message::{Rejection, Response},
 };
 
@@ -18,7 +18,10 @@ pub(crate) use self::{
     evidence_store::EvidenceStore,
     marker::{DUPLICATE_MESSAGE, DuplicateMarker},
 };
-use crate::machine::{client::ClientId, signer::Signer};
+use crate::machine::{
+    client::{ClientId, Role},
+    signer::Signer,
+};
 
 pub(crate) struct DoubleSigningDetector {
     signer: Arc<Signer>,
@@ -45,6 +48,7 @@ impl DoubleSigningDetector {
         &self,
         now: Duration,
         client: ClientId,
+        role: Role,
         request: DoubleSigningRequest,
     ) -> Result<Response, Rejection> {
         let network = &self.signer.network;
@@ -73,7 +77,14 @@ impl DoubleSigningDetector {
                 self.evidence.insert_evidence(network, evidence).map(|()| Response::Done)
             }
             DoubleSigningRequest::ListEvidence => {
-                Ok(Response::Evidence(self.evidence.list_evidence()))
+                let list = self.evidence.list_evidence();
+                let is_public = |evidence| matches!(evidence, &Evidence::DuplicateInstance(_));
+                Ok(match role.can_read_history() || list.iter().all(is_public) {
+                    true => Response::Evidence(list),
+                    false => {
+                        Response::Accusations(list.iter().map(Evidence::get_accusation).collect())
+                    }
+                })
             }
         }
     }
