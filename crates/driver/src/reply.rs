@@ -101,7 +101,7 @@ pub enum Refusal {
          the transfer later"
     )]
     OpeningFee(Amount),
-    #[error("a recipient is a key of small order, from which anyone can spend")]
+    #[error("a recipient is no valid public key, so anyone or nobody could spend the payment")]
     SmallOrderRecipient,
 }
 

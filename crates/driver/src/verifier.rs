@@ -137,7 +137,7 @@ impl Verifier {
             }
             Outcome::Invalid => signed.verify(network_id).is_none(),
             Outcome::Refused(Refusal::SmallOrderRecipient) => {
-                signed.transfer.has_small_order_recipient()
+                signed.transfer.has_invalid_recipient()
             }
             Outcome::Refused(Refusal::Equivocation(other)) => {
                 EquivocationProof([signed.clone(), (**other).clone()]).verify(network_id)

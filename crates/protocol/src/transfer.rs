@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorumpay_crypto::{CoordinateHint, HashBatch, SignedDigest, SigningKey, has_small_order};
+use quorumpay_crypto::{Backend, CoordinateHint, HashBatch, SignedDigest, SigningKey};
 use smallvec::SmallVec;
 
 use crate::{
@@ -203,10 +203,11 @@ impl Transfer {
         std::iter::once(&mut self.slot.sender).chain(recipients)
     }
 
-    /// Returns whether anyone can spend one of the outputs.
-    #[inline]
-    pub fn has_small_order_recipient(&self) -> bool {
-        self.get_outputs().iter().any(|output| has_small_order(&output.recipient.0))
+    /// Returns whether anyone or nobody can spend one of the outputs: its recipient has small order, or
+    /// is no curve point.
+    pub fn has_invalid_recipient(&self) -> bool {
+        let keys = Vec::from_iter(self.get_outputs().iter().map(|output| output.recipient.0));
+        !Backend::get_selected().are_valid_public_keys(&keys)
     }
 
     /// Returns the sum of the outputs, which is the debit.

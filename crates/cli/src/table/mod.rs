@@ -68,6 +68,12 @@ pub struct TableSummary {
     total_row: Option<u64>,
 }
 
+impl TableSummary {
+    pub fn has_ignored_column(&self, name: &str) -> bool {
+        self.ignored_columns.iter().any(|ignored| ignored == name)
+    }
+}
+
 impl TableOptions {
     /// Passes each valid row of the file `path` to `consume`, with its number as a spreadsheet
     /// shows it. Fails if any row is invalid or `consume` rejects one, and names those rows.

@@ -142,6 +142,20 @@ fn invalid_descriptors_and_balances_are_refused() {
 }
 
 #[test]
+fn exported_checkpoint_may_have_addresses_that_are_no_valid_keys() {
+    let shell = Shell::new();
+    (0..4)
+        .for_each(|index| drop(describe_operator(&shell, index, &format!("{index}.example:7000"))));
+    let exported = format_invalid_recipients("qp")
+        .replace("amount", "balance,next_sequence,credit_count")
+        .replace(",1\n", ",1,0,1\n");
+    shell.write_file("balances.csv", exported);
+    shell.run_command(&format!(
+        "{BUILD} --expected-total 2 --output-directory out 0.toml 1.toml 2.toml 3.toml"
+    ));
+}
+
+#[test]
 fn balances_must_be_unambiguous_and_have_the_expected_total() {
     let shell = Shell::new();
     (0..4).for_each(|index| drop(describe_operator(&shell, index, &format!("{index}.example:1"))));

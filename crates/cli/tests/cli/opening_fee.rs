@@ -33,7 +33,8 @@ fn build_output(recipient: Address) -> Output {
 }
 
 fn generate_openings(count: usize) -> Vec<Output> {
-    (0..count).map(|_| build_output(Address(rand::random()))).collect()
+    let keys = std::iter::repeat_with(rand::random).filter(quorumpay_crypto::is_valid_public_key);
+    keys.take(count).map(Address).map(build_output).collect()
 }
 
 fn sign_outputs(

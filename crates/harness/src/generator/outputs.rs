@@ -69,7 +69,12 @@ impl<'a> OutputSampler<'a> {
     fn build_output(&self, account: Option<u32>, random: &mut Random) -> (Output, Option<u32>) {
         let recipient = match account {
             Some(account) => self.accounts.get_address(account),
-            None => Address(random.random()),
+            None => loop {
+                let key = random.random();
+                if quorumpay_crypto::is_valid_public_key(&key) {
+                    break Address(key);
+                }
+            },
         };
         let (min, max) = self.traffic.amount.clone().into_inner();
         let amount = min as f64 * (self.log_amount_ratio * random.random::<f64>()).exp();

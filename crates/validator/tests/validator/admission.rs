@@ -159,3 +159,22 @@ fn full_disk_stops_votes_and_certificates_until_space_is_freed() {
         cluster.apply_certificate(0, &transfer);
     }
 }
+
+#[test]
+fn only_transfers_to_a_recipient_that_is_no_curve_point_are_refused() {
+    use quorumpay_protocol::{Address, Transfer, message::RefusalReason, testing::TestNetwork};
+    let mut cluster = Cluster::start(4, 40);
+    let (mut transfers, expected) = (cluster.sign_transfers(0..40), [0, 30, 39]);
+    for sender in expected {
+        let valid = &transfers[sender].transfer;
+        let mut outputs = vec![valid.get_outputs()[0].clone(); 3];
+        outputs[1..].iter_mut().for_each(|output| output.recipient = Address([2; 32]));
+        let transfer = Transfer::new(*valid.get_slot(), outputs).unwrap();
+        transfers[sender] =
+            transfer.sign(cluster.test.network.get_id(), &TestNetwork::derive_account_key(sender));
+    }
+    let response = cluster.send_request(0, quorumpay_testkit::build_vote_request(transfers));
+    let Response::Vote(reply) = response else { panic!("expected a vote, got {response:?}") };
+    assert_eq!(Vec::from_iter(reply.vote.body.refused.iter()), expected);
+    assert_eq!(reply.reasons, [RefusalReason::SmallOrderRecipient; 3]);
+}

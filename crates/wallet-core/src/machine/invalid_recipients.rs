@@ -22,11 +22,11 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// An honest validator votes for a transfer to a recipient of small order only after f + 1 others
+    /// An honest validator votes for a transfer to an invalid recipient only after f + 1 others
     /// have. So if a quorum has no lock, only another transfer can use the slot, and a restore drops the
     /// pending one. At most one of the two is certified, so no payment is made twice.
     pub(super) fn drop_refused_transfers(&mut self, verified: &mut VerifiedAccountState) {
-        let is_invalid = |signed: &SignedTransfer| signed.transfer.has_small_order_recipient();
+        let is_invalid = |signed: &SignedTransfer| signed.transfer.has_invalid_recipient();
         let is_unlocked = verified.unlocked_count >= self.network.get_committee().get_quorum();
         let pending = self.state.get_pending();
         if is_unlocked || pending.is_some_and(|pending| !is_invalid(pending)) {

@@ -236,7 +236,7 @@ impl<S: Store> WalletMachine<S> {
                 let sequence = self.state.header.next_sequence;
                 Some(Obstacle::MissingCertificate { sequence, cause: cause.into() })
             }
-            (Some(_), Some(pending)) if pending.transfer.has_small_order_recipient() => {
+            (Some(_), Some(pending)) if pending.transfer.has_invalid_recipient() => {
                 Some(Obstacle::InvalidRecipient)
             }
             (obstacle, _) => obstacle,

@@ -22,7 +22,13 @@ pub fn read_balances(
         rows.push((output.recipient, row_number, output.amount));
         Ok(())
     })?;
-    check_recipients(path, rows.par_iter().map(|&(address, row_number, _)| (row_number, address)))?;
+    // Earlier releases settled payments to invalid keys, and their balances are part of the supply.
+    if !["next_sequence", "credit_count"].iter().all(|name| table.has_ignored_column(name)) {
+        check_recipients(
+            path,
+            rows.par_iter().map(|&(address, row_number, _)| (row_number, address)),
+        )?;
+    }
     rows.par_sort_unstable();
 
     let repeated = rows.array_windows().find(|[first, second]| first.0 == second.0);

@@ -1,7 +1,8 @@
 //! Hashes batches, verifies their senders' signatures, and signs votes.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
+use quorumpay_crypto::{Backend, is_valid_public_key};
 use quorumpay_ledger::{HashedBatch, PrecheckResult};
 use quorumpay_protocol::{
     Announcement, Batch, BatchId, BatchTree, CoordinateHint, IndexSet, MISSING_HINT, Network,
@@ -11,6 +12,9 @@ use quorumpay_protocol::{
 };
 
 use crate::machine::{admission::AdmissionPermit, signer::Signer};
+
+/// The recipients that are decompressed together. A group with an invalid one is checked again key by key.
+const RECIPIENT_GROUP_LENGTH: usize = 32;
 
 pub(crate) enum VoteRequest {
     /// With no hints, or one per transfer.
@@ -89,15 +93,10 @@ pub(crate) fn verify_batches(network: &Network, staged: Vec<StagedBatch>) -> Vec
                 (tree, Some(partial.indexes), Vec::new())
             }
         };
-        let mut small_order_indexes = IndexSet::default();
         for index in precheck.iter_candidates().filter(|_| tree.is_ok()) {
             signatures.push_transfer(&batch.transfers[index], &ids[index]);
             signature_hints.push(*hints.get(index).unwrap_or(&MISSING_HINT));
-            if batch.transfers[index].transfer.has_small_order_recipient() {
-                small_order_indexes.push(index);
-            }
         }
-        precheck.small_order_indexes = small_order_indexes;
         ends.push(signatures.get_transfer_count());
         VerifiedBatch { permit, hashed_batch, partial_indexes, precheck, tree }
     };
@@ -110,7 +109,28 @@ pub(crate) fn verify_batches(network: &Network, staged: Vec<StagedBatch>) -> Vec
         batches[ends.partition_point(|end| *end <= invalid)].tree =
             Err(Rejection::InvalidSignature);
     }
+    mark_invalid_recipients(&mut batches);
     batches
+}
+
+/// Sets [`PrecheckResult::small_order_indexes`] of each valid batch.
+fn mark_invalid_recipients(batches: &mut [VerifiedBatch]) {
+    let (mut keys, mut owners) = (Vec::new(), Vec::new());
+    for (batch_index, batch) in batches.iter().enumerate().filter(|(_, batch)| batch.tree.is_ok()) {
+        for index in batch.precheck.iter_candidates() {
+            let outputs = batch.hashed_batch.batch.transfers[index].transfer.get_outputs();
+            keys.extend(outputs.iter().map(|output| output.recipient.0));
+            owners.resize(keys.len(), (batch_index, index));
+        }
+    }
+    let groups = keys.chunks(RECIPIENT_GROUP_LENGTH).zip(owners.chunks(RECIPIENT_GROUP_LENGTH));
+    let invalid = groups
+        .filter(|(keys, _)| !Backend::get_selected().are_valid_public_keys(keys))
+        .flat_map(|(keys, owners)| keys.iter().zip(owners))
+        .filter_map(|(key, owner)| (!is_valid_public_key(key)).then_some(*owner));
+    for (batch_index, index) in BTreeSet::from_iter(invalid) {
+        batches[batch_index].precheck.small_order_indexes.push(index);
+    }
 }
 
 /// Returns the offsets in `partial.batch` of the transfers that f + 1 of its votes accept.
