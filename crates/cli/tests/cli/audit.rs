@@ -112,8 +112,6 @@ async fn status_shows_the_lag_and_the_distance_from_the_quorum() {
 #[tokio::test]
 async fn double_votes_of_more_than_f_validators_fail_both_commands() {
     let test = TestCluster::start(&[100]).await;
-    let connection =
-        ValidatorConnection::connect(test.get_network(), ValidatorIndex(0), None).await.unwrap();
     for (signer, exit_code) in [(2, 0), (3, 4)] {
         let evidence = Evidence::DoubleVote(Box::new([1, 2].map(|amount| {
             let transfer = test.keys.sign_transfer(0, 0, &[(0, amount)]).transfer;
@@ -122,9 +120,15 @@ async fn double_votes_of_more_than_f_validators_fail_both_commands() {
             Acceptance::new(&transfer, &tree, 0, vote)
         })));
         let request = Request::DoubleSigning(DoubleSigningRequest::SubmitEvidence(evidence));
-        connection.send_request(request).await.unwrap();
-        run_tool(&test, "status", exit_code).await;
-        run_tool(&test, "audit", exit_code).await;
+        // `status` may not read the evidence, so it needs the word of f + 1 validators.
+        for (holder, tool) in [(0, "audit"), (1, "status")] {
+            let connection =
+                ValidatorConnection::connect(test.get_network(), ValidatorIndex(holder), None)
+                    .await
+                    .unwrap();
+            connection.send_request(request.clone()).await.unwrap();
+            run_tool(&test, tool, exit_code).await;
+        }
     }
 }
 
