@@ -311,7 +311,8 @@ impl Delegation {
         if self.body.public_key != *public_key || !self.verify(committee, &()) {
             return Err(AccessError::InvalidSignature);
         }
-        let max_lifetime = Duration::from_hours(24 * Self::MAX_LIFETIME_DAYS) + MAX_CLOCK_OFFSET;
+        // The signer's clock may be a day ahead.
+        let max_lifetime = Duration::from_hours(24 * (Self::MAX_LIFETIME_DAYS + 1));
         check_expiry(self.body.expires_at, now, max_lifetime)
     }
 }
